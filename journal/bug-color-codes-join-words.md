@@ -1,12 +1,18 @@
 # Terminal color codes join the next word
 
-Found by a model review. **This is still open.**
+Found by a model review.
 
-**How it shows.** A colored word in a log is indexed as `32mword`. Alternative readings also give rare extra matches, and
+**How it showed.** A colored word in a log is indexed as `32mword`. Alternative readings also give rare extra matches, and
 uncertain words in a picture of under 60,000 pixels give no warning.
 
 **Cause.** Escape sequences are read as text.
 
-**Fix to try.** Remove them in an alternative reading.
+**Fix.** Control sequences are removed from the text, and a further reading has spaces in their positions. A small picture gets
+a warning if it has more confident text than a logo, and an uncertain word of over three letters.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**What cannot be detected.** The confidence of tesseract is as low for a drawing as for a misread word, so a small picture with
+few words still gives no warning. An alternative reading exists because the file does not say which is meant; omitting it would
+turn an extra match into a miss.
+
+**Test.** `escapes_and_control_codes_are_decoded` in `crates/sealdex-text/tests/extract/text_files.rs`;
+`uncertain_word_counts_in_a_sentence_but_not_in_a_logo` in `recognition.rs`.

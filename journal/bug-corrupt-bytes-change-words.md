@@ -1,11 +1,18 @@
 # Corrupt bytes change a file's words without a warning
 
-Found by a model review. **This is still open.**
+Found by a model review.
 
-**How it shows.** With 1 to 20 changed bytes, the words of 64 of 400 PDFs and 5 of 200 emails changed silently.
+**How it showed.** With 1 to 20 changed bytes, the words of 64 of 400 PDFs and 5 of 200 emails changed silently.
 
 **Cause.** hayro skips damaged content without reporting it, and ignores the checksums of streams. Mail has no checksum.
 
-**Fix to try.** Verify the checksum of each compressed stream. Damage to uncompressed text cannot be detected.
+**Fix.** `pdf/integrity.rs` verifies the checksum of every compressed stream, and reports unknown filters, missing pages and
+missing content. With 1 to 20 changed bytes, the words of 5 of 408 PDFs changed silently, and of 95 before. None of the 108
+public PDFs gained a warning from it.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**What cannot be detected.** Uncompressed text, dictionaries and mail have no checksum. A changed byte there gives another valid
+file, which no reader can tell from one that was written so.
+
+**Cost.** Each stream is decompressed once more.
+
+**Test.** `corruption_is_reported` in `crates/sealdex-text/tests/extract/pdf_layout.rs`.

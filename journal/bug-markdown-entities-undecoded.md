@@ -1,11 +1,11 @@
 # Entity in Markdown is not decoded
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** `force&nbsp;majeure` and `Lumi&#232;re` in Markdown. docs/files.md says "with escapes decoded".
+**How it showed.** `force&nbsp;majeure` and `Lumi&#232;re` in Markdown. docs/files.md says "with escapes decoded".
 
 **Cause.** `format.rs` reads Markdown as plain text.
 
-**Fix to try.** Add a reading with decoded entities.
+**Fix.** Any plain text gets a further reading with its entities and backslash escapes decoded (`text_file.rs`).
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Test.** `escapes_and_control_codes_are_decoded` in `crates/sealdex-text/tests/extract/text_files.rs`.

@@ -1,12 +1,14 @@
 # Part of a picture is not passed to OCR
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** White text on a transparent PNG on a dark slide (fab3d6f gave a warning), the second frame of a GIF, and a
+**How it showed.** White text on a transparent PNG on a dark slide (fab3d6f gave a warning), the second frame of a GIF, and a
 bitmap in an SVG.
 
 **Cause.** `scan/mod.rs` puts the picture on white and skips it as blank, and reads one frame. `html.rs` reads only `img`.
 
-**Fix to try.** Use a contrasting background, and read or report other frames and `image` elements.
+**Fix.** A picture with light strokes on transparency is also read against black. Up to 25 distinct frames of a GIF, PNG or WebP
+animation are read, with a warning if it has more. The `image` element of SVG is read like `img`.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Test.** `white_text_on_transparency_is_recognized` and `later_frames_are_recognized_or_reported` in
+`crates/sealdex/tests/extract.rs`; `bitmap_in_a_drawing_needs_ocr` in `crates/sealdex-text/tests/extract/metafiles.rs`.

@@ -3,7 +3,8 @@
 use std::io::{Cursor, Write};
 use std::process::Command;
 
-use image::{GrayImage, ImageFormat, Luma, imageops};
+use image::codecs::gif::GifEncoder;
+use image::{DynamicImage, Frame, GrayAlphaImage, GrayImage, ImageFormat, Luma, LumaA, imageops};
 
 const SCAN_PDF: &[u8] = include_bytes!("../../sealdex-text/tests/fixtures/scan.pdf");
 const SCAN_TIFF: &[u8] = include_bytes!("../../sealdex-text/tests/fixtures/scan.tiff");
@@ -88,28 +89,113 @@ fn a_scan_is_reported_as_empty_only_if_no_pass_finds_text() {
     }
 }
 
-#[test]
-fn a_small_picture_beside_text_is_recognized() {
-    let line = load_first_line();
-    let picture = imageops::thumbnail(&line, line.width() / 3, line.height() / 3);
-    let (width, height) = picture.dimensions();
-    let content = format!(
-        "BT /F 12 Tf 50 700 Td (Exhibit) Tj ET {} 0 0 {} 50 50 cm \
-         BI /W {width} /H {height} /CS /G /BPC 8 /F /AHx ID {}> EI",
-        width / 2,
-        height / 2,
-        String::from_iter(picture.iter().map(|value| format!("{value:02x}"))),
-    );
+/// Extracts a PDF with a word of text, `content`, and the tiling pattern `/P` that draws `cell`.
+fn extract_page(content: &str, cell: &str) -> (String, String) {
+    let content = format!("BT /F 12 Tf 50 700 Td (Exhibit) Tj ET {content}");
+    let fonts = "/Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>";
     let pdf = format!(
         "%PDF-1.4\n1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj
         2 0 obj <</Type/Pages/Kids[3 0 R]/Count 1>> endobj
         3 0 obj <</Type/Page/MediaBox[0 0 612 792]/Contents 4 0 R
-        /Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>> endobj
-        4 0 obj <</Length {}>> stream\n{content}\nendstream endobj trailer <</Root 1 0 R>>\n%%EOF",
-        content.len()
+        /Resources<<{fonts}/Pattern<</P 5 0 R>>>>>> endobj
+        4 0 obj <</Length {}>> stream\n{content}\nendstream endobj
+        5 0 obj <</PatternType 1/PaintType 1/TilingType 1/BBox[0 0 612 300]/XStep 612/YStep 300
+        /Resources<<{fonts}>>/Length {}>> stream\n{cell}\nendstream endobj
+        trailer <</Root 1 0 R>>\n%%EOF",
+        content.len(),
+        cell.len()
     );
-    let (text, warnings) = extract_bytes(pdf.as_bytes(), &[]);
-    assert!(text.contains("Exhibit") && text.contains(FIRST_LINE), "{text} {warnings}");
+    extract_bytes(pdf.as_bytes(), &[])
+}
+
+/// Draws `picture` with half a point for each pixel.
+fn draw_picture(picture: &GrayImage) -> String {
+    let (width, height) = picture.dimensions();
+    format!(
+        "{} 0 0 {} 50 50 cm BI /W {width} /H {height} /CS /G /BPC 8 /F /AHx ID {}> EI",
+        width / 2,
+        height / 2,
+        String::from_iter(picture.iter().map(|value| format!("{value:02x}"))),
+    )
+}
+
+fn load_small_line() -> GrayImage {
+    let line = load_first_line();
+    imageops::thumbnail(&line, line.width() / 3, line.height() / 3)
+}
+
+#[test]
+fn a_small_picture_beside_text_is_recognized_in_any_orientation() {
+    let mut picture = load_small_line();
+    for turn_count in 0..4 {
+        let (text, warnings) = extract_page(&draw_picture(&picture), "");
+        assert!(
+            text.contains("Exhibit") && text.contains(FIRST_LINE),
+            "{turn_count}: {text} {warnings}"
+        );
+        picture = imageops::rotate90(&picture);
+    }
+}
+
+#[test]
+fn pictures_and_text_in_a_pattern_are_read() {
+    for cell in
+        [draw_picture(&load_small_line()), format!("BT /F 9 Tf 9 9 Td ({FIRST_LINE}) Tj ET")]
+    {
+        let (text, warnings) = extract_page("/Pattern cs /P scn 0 0 612 300 re f", &cell);
+        assert!(text.contains(FIRST_LINE), "{text} {warnings}");
+    }
+}
+
+#[test]
+fn a_picture_that_cannot_be_decoded_is_reported() {
+    let picture = "50 0 0 50 9 9 cm BI /W 99 /H 99 /CS /G /BPC 8 /F /DCT ID none EI";
+    let (_, warnings) = extract_page(picture, "");
+    assert!(warnings.contains("a picture cannot be decoded"), "{warnings}");
+}
+
+#[test]
+fn outlined_letters_are_recognized_at_any_angle() {
+    let letters = "0 0 m 0 70 l 48 70 l 48 60 l 10 60 l 10 40 l 42 40 l 42 30 l 10 30 l 10 0 l f \
+        60 0 10 70 re f \
+        86 0 m 86 70 l 96 70 l 96 10 l 130 10 l 130 0 l f \
+        142 0 m 142 70 l 192 70 l 192 60 l 152 60 l 152 40 l 188 40 l 188 30 l 152 30 l 152 10 l \
+        192 10 l 192 0 l f";
+    for degrees in [0.0_f32, 45.0, 90.0, 180.0] {
+        let (sine, cosine) = degrees.to_radians().sin_cos();
+        let content = format!("0.9 g {cosine} {sine} {} {cosine} 300 300 cm {letters}", -sine);
+        let (text, warnings) = extract_page(&content, "");
+        assert!(text.contains("FILE"), "{degrees}: {text} {warnings}");
+    }
+}
+
+#[test]
+fn white_text_on_transparency_is_recognized() {
+    let line = load_first_line();
+    let picture = GrayAlphaImage::from_fn(line.width(), line.height(), |x, y| {
+        LumaA([u8::MAX, u8::MAX - line[(x, y)][0]])
+    });
+    let mut file = Cursor::new(Vec::new());
+    picture.write_to(&mut file, ImageFormat::Png).unwrap();
+    let (text, warnings) = extract_bytes(file.get_ref(), &[]);
+    assert!(text.contains(FIRST_LINE) && warnings.is_empty(), "{text} {warnings}");
+}
+
+#[test]
+fn later_frames_are_recognized_or_reported() {
+    let build_animation = |frames: Vec<GrayImage>| {
+        let mut file = Vec::new();
+        let frames = frames.into_iter().map(|frame| Frame::new(DynamicImage::from(frame).into()));
+        GifEncoder::new(&mut file).encode_frames(frames).unwrap();
+        file
+    };
+    let line = load_small_line();
+    let blank = GrayImage::from_pixel(line.width(), line.height(), Luma([u8::MAX]));
+    let (text, warnings) = extract_bytes(&build_animation(vec![blank, line]), &[]);
+    assert!(text.contains(FIRST_LINE), "{text} {warnings}");
+    let frames = (0..30).map(|level| GrayImage::from_pixel(64, 16, Luma([8 * level]))).collect();
+    let (_, warnings) = extract_bytes(&build_animation(frames), &[]);
+    assert!(warnings.contains("only the first 25 frames"), "{warnings}");
 }
 
 #[test]
@@ -147,4 +233,11 @@ fn text_that_exceeds_one_line_of_the_worker_is_read() {
     let page = [r"{\rtf1 ", &"easement ".repeat(1000), &"\x1b".repeat(65 << 20), "}"].concat();
     let (text, warnings) = extract_bytes(page.as_bytes(), &[]);
     assert!(text.contains("easement") && warnings.contains("only in the first"), "{warnings}");
+}
+
+#[test]
+fn a_phrase_spans_the_footer_of_a_scan() {
+    let scan = include_bytes!("../../sealdex-text/tests/fixtures/scan-with-footer.pdf");
+    let (text, warnings) = extract_bytes(scan, &[]);
+    assert!(text.contains("the quiet enjoyment of"), "{text} {warnings}");
 }

@@ -12,6 +12,11 @@ use super::office::package::{self, Archive, open_member};
 use super::output::{Output, format_label};
 use super::plain_text::decode_file;
 use super::zip_directory::{self, LOCAL_SIGNATURE};
+use crate::limits::MAX_TEXT_BYTES;
+
+/// The bytes that are decompressed, and the levels that are opened, to order an archive's members.
+const MAX_MEASURED_BYTES: u64 = 1 << 30;
+const MAX_MEASURED_DEPTH: usize = 3;
 
 pub(super) fn extract_zip(bytes: &[u8], output: &mut Output) -> Result {
     let archives = zip_directory::split_archives(bytes);
@@ -75,9 +80,11 @@ fn extract_archive(bytes: &[u8], output: &mut Output) -> Result {
 fn extract_members(mut archive: Archive, names: &[String], output: &mut Output) {
     let mut members =
         Vec::from_iter(names.iter().enumerate().filter(|(_, name)| is_user_file(name)));
-    // An oversized member comes last, because it can exhaust the file's limits on words and phrases.
+    // A large member comes last, because it can exhaust the file's limits on words and phrases.
+    let mut budget_bytes = MAX_MEASURED_BYTES;
     members.sort_by_cached_key(|&(index, _)| {
-        archive.by_index_raw(index).is_ok_and(|member| member.size() > MAX_MEMBER_BYTES)
+        let size = measure_member(&mut archive, index, MAX_MEASURED_DEPTH, &mut budget_bytes);
+        (size > MAX_TEXT_BYTES as u64).then_some(size)
     });
     for (index, name) in members {
         output.begin_member();
@@ -86,6 +93,44 @@ fn extract_members(mut archive: Archive, names: &[String], output: &mut Output) 
             extract_member(open_member(&mut archive, index)?, name, output)
         });
     }
+}
+
+/// Returns the size of a member, after the decompression of the archives in it.
+fn measure_member(
+    archive: &mut Archive,
+    index: usize,
+    depth: usize,
+    budget_bytes: &mut u64,
+) -> u64 {
+    let size = archive.by_index_raw(index).map_or(0, |member| member.size());
+    let member = open_member(archive, index).ok().filter(|_| size <= MAX_TEXT_BYTES as u64);
+    member.map_or(0, |member| measure_archive(member, depth, budget_bytes)).max(size)
+}
+
+/// Returns the decompressed size of a ZIP or gzip file, and 0 for any other.
+fn measure_archive(mut input: impl Read, depth: usize, budget_bytes: &mut u64) -> u64 {
+    let mut read_bytes = |input: &mut dyn Read, limit: u64, bytes: &mut Vec<u8>| {
+        // Damage is reported when the member is parsed.
+        let start = bytes.len();
+        _ = input.take(limit.min(*budget_bytes)).read_to_end(bytes);
+        *budget_bytes -= (bytes.len() - start) as u64;
+    };
+    let mut bytes = Vec::new();
+    read_bytes(&mut input, LOCAL_SIGNATURE.len() as u64, &mut bytes);
+    let is_gzip = bytes.starts_with(&[0x1f, 0x8b]);
+    if depth == 0 || !is_gzip && !bytes.starts_with(LOCAL_SIGNATURE) {
+        return 0;
+    }
+    read_bytes(&mut input, MAX_TEXT_BYTES as u64, &mut bytes);
+    if is_gzip {
+        let mut content = Vec::new();
+        read_bytes(&mut MultiGzDecoder::new(&*bytes), MAX_MEMBER_BYTES + 1, &mut content);
+        return measure_archive(&*content, depth - 1, budget_bytes).max(content.len() as u64);
+    }
+    let Ok(mut archive) = open_archive(&bytes) else { return 0 };
+    (0..archive.len())
+        .map(|index| measure_member(&mut archive, index, depth - 1, budget_bytes))
+        .fold(0, u64::saturating_add)
 }
 
 pub(super) fn extract_gzip(bytes: &[u8], output: &mut Output) -> Result {

@@ -7,7 +7,7 @@ use super::event::{Event, ImageRole};
 use super::format::Format;
 use super::limits::MAX_FILE_BYTES;
 use super::output::{Output, read_limited};
-use super::{archive, compound, delimited, escapes, html, mail, metafile, office, pdf, plain_text};
+use super::{archive, compound, escapes, html, mail, metafile, office, pdf, text_file};
 
 /// Parses a whole file. Failures become warnings.
 pub(super) fn parse_stream(
@@ -18,7 +18,7 @@ pub(super) fn parse_stream(
 ) {
     Output::new(sink, parse_bytes, has_ocr).read_section("", |output| {
         if format == Format::Text {
-            return extract_plain_text(input, output);
+            return text_file::extract_text(input, output);
         }
         let mut bytes = Vec::new();
         read_limited(input, MAX_FILE_BYTES, &mut bytes)?;
@@ -28,7 +28,7 @@ pub(super) fn parse_stream(
 
 fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
     match format {
-        Format::Text => extract_plain_text(bytes, output)?,
+        Format::Text => text_file::extract_text(bytes, output)?,
         Format::Xml => escapes::extract_xml(bytes, output)?,
         Format::Json => escapes::extract_json(bytes, output)?,
         Format::Html => html::extract_page(bytes, None, output)?,
@@ -49,12 +49,4 @@ fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
         Format::Unsupported => return Err(ExtractError::Unsupported),
     }
     Ok(())
-}
-
-fn extract_plain_text(input: impl Read, output: &mut Output) -> Result {
-    Ok(plain_text::decode_stream(input, |text, bytes| {
-        let alternative = plain_text::decode_alternative(bytes, text).unwrap_or_default();
-        let [text, alternative] = [text, &alternative].map(delimited::separate_fields);
-        output.add_text_with_alternatives(&text, &[&alternative]);
-    })?)
 }

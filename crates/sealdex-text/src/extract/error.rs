@@ -17,6 +17,8 @@ pub(super) enum ExtractError {
     TooLarge { limit_bytes: u64 },
     #[error("files or messages are nested more than {MAX_NESTING_DEPTH} levels deep")]
     TooDeep,
+    #[error("only the first {limit} frames of the animation were read")]
+    TooManyFrames { limit: usize },
     #[error("text extraction exceeded the timeout of {0:?}")]
     Timeout(Duration),
     #[error("the parser failed on this file ({reason})")]

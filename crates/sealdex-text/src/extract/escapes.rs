@@ -92,7 +92,7 @@ fn add_xml_text(xml: &str, output: &mut Output) -> Result {
     })?)
 }
 
-fn decode_entities(text: &str) -> Cow<'_, str> {
+pub(super) fn decode_entities(text: &str) -> Cow<'_, str> {
     ENTITY.replace_all(text, |entity: &Captures| match Tokenizer::new(&entity[0]).next() {
         Some(Ok(Token::String(decoded))) => String::from_utf8_lossy(&decoded).into_owned(),
         _ => entity[0].to_owned(),

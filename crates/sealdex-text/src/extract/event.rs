@@ -56,6 +56,17 @@ pub(super) enum ImageRole {
     PageWithText,
     /// A logo or a banner. Its OCR is an alternative reading, and uncertain words merit no warning.
     SmallPicture,
+    /// A larger picture or outlined text on a page with text. Its OCR is an alternative reading.
+    Stamp,
+    /// What may be light text on the dark areas of the previous image. Like a small picture, but upright.
+    LightText,
+}
+
+impl ImageRole {
+    /// Whether the image may be rotated, and has too few words for the detection of its layout.
+    pub(super) fn is_single_block(self) -> bool {
+        matches!(self, Self::SmallPicture | Self::Stamp)
+    }
 }
 
 fn serialize_base64<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {

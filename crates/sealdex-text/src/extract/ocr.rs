@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::env;
 use std::io::ErrorKind;
+use std::mem;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -13,10 +14,13 @@ use super::collector::Collector;
 use super::error::{ExtractError, Result};
 use super::event::{Event, Image, ImageRole};
 use super::limits::{MAX_IMAGE_OCR_TIME, MAX_OCR_PROCESSES};
+use super::line_numbers::remove_line_numbers;
+use super::pagination::{join_pages, join_wrapped_lines};
 use super::process::{Task, is_interrupted, run_worker};
 use super::readings::find_new_passages;
 use super::recognition::Recognition;
-use super::scan::RENDERED_PAGE_START;
+use super::scan::{RENDERED_PAGE_START, list_rotations};
+use crate::PART_SEPARATOR;
 
 /// Selects tesseract's languages, such as `eng+deu`.
 const LANGUAGES_VARIABLE: &str = "SEALDEX_OCR_LANGUAGES";
@@ -68,6 +72,8 @@ enum Entry {
 struct PassResult {
     events: Vec<Event>,
     role: ImageRole,
+    /// The text of a scanned page, with and without line numbers.
+    page_text: Option<(String, String)>,
     has_words: bool,
     /// The page's warning, if it is a scan in which no other pass finds a word.
     scan_warning: Option<String>,
@@ -84,6 +90,10 @@ pub(super) struct OcrQueue<'a> {
     running_count: usize,
     /// The warning for the current scan, while no pass has found a word in it.
     empty_scan_warning: Option<String>,
+    /// The last scanned page of the current part, without line numbers.
+    previous_lines: String,
+    /// That page as it is displayed, unless other text follows it.
+    adjacent_text: String,
 }
 
 impl<'a> OcrQueue<'a> {
@@ -104,6 +114,8 @@ impl<'a> OcrQueue<'a> {
             entries: VecDeque::new(),
             running_count: 0,
             empty_scan_warning: None,
+            previous_lines: String::new(),
+            adjacent_text: String::new(),
         }
     }
 
@@ -131,7 +143,16 @@ impl<'a> OcrQueue<'a> {
             || matches!(self.entries.front(), Some(Entry::Ready(_)))
         {
             match self.entries.pop_front().expect("a running image has an entry") {
-                Entry::Ready(event) => self.collector.add_event(event),
+                Entry::Ready(event) => {
+                    match &event {
+                        Event::Text(text) if text.starts_with(PART_SEPARATOR) => {
+                            self.previous_lines.clear()
+                        }
+                        Event::Text(text) if !text.trim().is_empty() => self.adjacent_text.clear(),
+                        _ => {}
+                    }
+                    self.collector.add_event(event);
+                }
                 Entry::Running(thread) => {
                     self.running_count -= 1;
                     self.add_pass(thread.join().expect("recognition does not panic"));
@@ -142,6 +163,13 @@ impl<'a> OcrQueue<'a> {
 
     fn add_pass(&mut self, mut pass: PassResult) {
         self.collector.interruption = pass.interruption.or(self.collector.interruption.take());
+        if let Some((text, lines)) = pass.page_text.filter(|_| pass.has_words) {
+            let joins = Vec::from_iter(join_pages(&self.previous_lines, &lines));
+            let known = format!("{} {text}", self.adjacent_text);
+            let passages = find_new_passages(&[&known], &joins.join(&PART_SEPARATOR.to_string()));
+            pass.events.extend(passages.into_iter().map(Event::Alternative));
+            (self.adjacent_text, self.previous_lines) = (text, lines);
+        }
         if pass.role == ImageRole::Scan {
             self.empty_scan_warning = pass.scan_warning;
         } else if pass.has_words && self.empty_scan_warning.take().is_some() {
@@ -156,31 +184,43 @@ impl<'a> OcrQueue<'a> {
 
 fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
     let mut recognition = Recognition::default();
-    let run_tesseract = |extra_arguments: &[&str], recognition: &mut Recognition| {
+    let run_tesseract = |bytes: &[u8], extra_arguments: &[&str], recognition: &mut Recognition| {
         let mut task = get_tesseract_task()?.ok_or(ExtractError::OcrUnavailable)?;
         if let Task::Execute { arguments, .. } = &mut task {
             arguments.extend(extra_arguments.iter().map(|&argument| argument.to_owned()));
         }
-        recognizer.run_task(task, &image.bytes, recognition)
+        recognizer.run_task(task, bytes, recognition)
     };
     let mut arguments = Vec::new();
     if image.bytes.starts_with(RENDERED_PAGE_START) {
         arguments.extend(RESOLUTION_ARGUMENTS);
     }
-    if image.role == ImageRole::SmallPicture {
+    if image.role.is_single_block() || image.role == ImageRole::LightText {
         // One block of text. The analysis of a page's layout discards a lone word.
         arguments.extend(["--psm", "6"]);
     }
-    let mut result = run_tesseract(&arguments, &mut recognition);
-    let mut skipped_text = String::new();
+    let mut result = run_tesseract(&image.bytes, &arguments, &mut recognition);
+    let mut other_texts = Vec::new();
+    // tesseract cannot detect the orientation of a few words, so each is tried.
+    for bytes in list_rotations(&image.bytes).take(3 * usize::from(image.role.is_single_block())) {
+        if result.is_err() || !recognition.may_be_rotated() {
+            break;
+        }
+        let mut rotated = Recognition::default();
+        result = run_tesseract(&bytes, &arguments, &mut rotated).and(result);
+        if rotated.is_clearly_better(&recognition) {
+            other_texts.push(mem::replace(&mut recognition, rotated).text);
+        }
+    }
     if result.is_ok()
         && let Some(mut second) = recognition.select_skipped_areas()
     {
         // Sparse text, for which no area counts as a photograph. Mode 12 also detects rotation.
         let arguments = [RESOLUTION_ARGUMENTS, ["--psm", "12"]];
-        result = run_tesseract(arguments.as_flattened(), &mut second).and(result);
-        skipped_text = recognition.merge_skipped_areas(second);
+        result = run_tesseract(&image.bytes, arguments.as_flattened(), &mut second).and(result);
+        other_texts.push(recognition.merge_skipped_areas(second));
     }
+    let is_uncertain_text = recognition.is_uncertain_text();
     let Recognition { text, has_page, word_count, uncertain_count, .. } = recognition;
     let interruption = result.as_ref().err().and_then(ExtractError::describe_interruption);
     let failure = match result {
@@ -200,20 +240,27 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
     let (warning, scan_warning) = match image.role {
         _ if failure.is_some() => (failure, None),
         ImageRole::Scan if word_count == 0 => (None, Some("OCR found no text".to_owned())),
-        ImageRole::SmallPicture => (None, uncertainty),
+        ImageRole::SmallPicture if is_uncertain_text => (uncertainty, None),
+        ImageRole::SmallPicture | ImageRole::LightText => (None, uncertainty),
         _ => (uncertainty, None),
     };
-    let rejoined = find_new_passages(&[&text], &text.replace("-\n", ""));
+    let unnumbered = remove_line_numbers(&text);
+    let lines = unnumbered.as_ref().unwrap_or(&text);
+    let mut readings = vec![text.replace("-\n", "")];
+    readings.extend(unnumbered.iter().flat_map(|lines| join_wrapped_lines(lines)));
+    let rejoined = find_new_passages(&[&text], &readings.join(&PART_SEPARATOR.to_string()));
+    let page_text = (image.role == ImageRole::Scan).then(|| (text.clone(), lines.clone()));
     let create_event = match image.role {
         ImageRole::Scan | ImageRole::Picture => Event::Text,
-        ImageRole::PageWithText | ImageRole::SmallPicture => Event::Alternative,
+        _ => Event::Alternative,
     };
     let mut events = vec![create_event(text + "\n")];
-    events.extend(rejoined.into_iter().chain([skipped_text]).map(Event::Alternative));
+    events.extend(rejoined.into_iter().chain(other_texts).map(Event::Alternative));
     events.extend(warning.map(|warning| Event::Warning(image.location.clone() + &warning)));
     PassResult {
         events,
         role: image.role,
+        page_text,
         has_words: word_count > 0,
         scan_warning: scan_warning.map(|warning| image.location + &warning),
         is_last_pass: image.is_last_pass,

@@ -225,7 +225,9 @@ impl<'a> Output<'a> {
     /// Requests the OCR of each page of an image file.
     pub(super) fn add_image(&mut self, bytes: &[u8], role: ImageRole) -> Result {
         if !matches!(bytes, [b'I' | b'M', ..]) {
-            return self.request_ocr(bytes.to_vec(), role);
+            self.request_ocr(bytes.to_vec(), role)?;
+            let mut frames = scan::frames::list_later_frames(bytes);
+            return frames.try_for_each(|frame| self.request_ocr(frame?, ImageRole::Picture));
         }
         for (index, page) in scan::tiff::split_pages(bytes).enumerate() {
             self.read_section(&format!("page {}", index + 1), |output| {

@@ -4,7 +4,10 @@ use std::borrow::Cow;
 use std::io::{self, BufRead, BufReader, Read};
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{Encoding, ISO_8859_2, UTF_16BE, UTF_16LE, WINDOWS_1250, WINDOWS_1252};
+use encoding_rs::{
+    Encoding, ISO_8859_2, KOI8_R, MACINTOSH, UTF_16BE, UTF_16LE, WINDOWS_1250, WINDOWS_1251,
+    WINDOWS_1252, WINDOWS_1253, WINDOWS_1254, WINDOWS_1255, WINDOWS_1256, WINDOWS_1257,
+};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::charset::{Charset, parse_charset};
@@ -19,6 +22,13 @@ const MIN_UTF8_CHARACTERS: usize = 16;
 const MAX_STRAY_BYTES: usize = 32;
 /// The top-level domains that make the detector favor Windows-1250, -1254, -1257, or no encoding.
 const ALTERNATIVE_DOMAINS: [Option<&[u8]>; 4] = [Some(b"cz"), Some(b"tr"), Some(b"lt"), None];
+/// The usual encodings of Cyrillic, Greek, Hebrew and Arabic.
+const OTHER_SCRIPT_ENCODINGS: [&Encoding; 5] =
+    [WINDOWS_1251, KOI8_R, WINDOWS_1253, WINDOWS_1255, WINDOWS_1256];
+/// With fewer non-ASCII bytes, the detector's statistics do not rule an encoding out.
+const MIN_DECISIVE_BYTES: usize = 200;
+/// The same for the choice between scripts.
+const MIN_DECISIVE_SCRIPT_BYTES: usize = 32;
 
 /// Passes the text of `input` to `consume` in chunks that split no word, each with its bytes.
 pub(super) fn decode_stream(
@@ -97,7 +107,30 @@ fn decode_chunk(bytes: &[u8]) -> Cow<'_, str> {
     if let Ok(text) = str::from_utf8(bytes) {
         return Cow::Borrowed(text);
     }
+    if let Some(text) = decode_truncated_utf8(bytes).filter(|text| is_split_character(text, bytes))
+    {
+        return Cow::Borrowed(text);
+    }
     Cow::Owned(decode_lines(bytes, guess_encoding(&create_detector(bytes))))
+}
+
+/// Whether the bytes after their prefix `text` are no letter of a legacy encoding. Markup does not
+/// end in a letter, and a word in lower case does not end in a capital such as `Ã`.
+fn is_split_character(text: &str, bytes: &[u8]) -> bool {
+    text.starts_with('<') && text.contains("</")
+        || text.starts_with("<?xml")
+        || text.ends_with(|character: char| character.is_ascii_lowercase())
+            && matches!(bytes[text.len()..], [0xc2..=0xde])
+}
+
+/// Whether `bytes` may be UTF-8 that ends inside a character, unlike `café` in Windows-1252.
+pub(super) fn is_truncated_utf8(bytes: &[u8]) -> bool {
+    decode_truncated_utf8(bytes).is_some_and(|text| {
+        let is_legacy_word = text.is_ascii()
+            && text.ends_with(|character: char| character.is_ascii_alphabetic())
+            && matches!(bytes[text.len()..], [0xdf..=0xff]);
+        !is_legacy_word
+    })
 }
 
 fn guess_encoding(detector: &EncodingDetector) -> &'static Encoding {
@@ -112,17 +145,53 @@ pub(super) fn decode_alternative(bytes: &[u8], text: &str) -> Option<String> {
     if str::from_utf8(bytes).is_ok() || decode_chunk(bytes) != text {
         return None;
     }
+    if decode_truncated_utf8(bytes).is_some_and(|prefix| is_split_character(prefix, bytes)) {
+        return None;
+    }
     let detector = create_detector(bytes);
     let guesses = ALTERNATIVE_DOMAINS.map(|domain| detector.guess(domain, Utf8Detection::Deny));
     let mut encodings = indexmap::IndexSet::from(guesses);
     if encodings.contains(WINDOWS_1252) || encodings.contains(ISO_8859_2) {
         encodings.insert(WINDOWS_1250);
     }
+    let sample = select_legacy_lines(bytes);
+    let legacy_count = sample.iter().filter(|byte| !byte.is_ascii()).count();
+    if legacy_count < MIN_DECISIVE_BYTES {
+        let is_latin = |pair: &[u8]| pair.iter().any(u8::is_ascii_alphabetic) && !pair.is_ascii();
+        if sample.windows(2).any(is_latin) || encodings.contains(WINDOWS_1252) {
+            encodings.extend([WINDOWS_1250, WINDOWS_1254, WINDOWS_1257]);
+        }
+        if legacy_count < MIN_DECISIVE_SCRIPT_BYTES
+            && sample.windows(3).any(|run| run.iter().all(|&byte| byte > 0xa0))
+        {
+            encodings.extend(OTHER_SCRIPT_ENCODINGS);
+        }
+    }
+    // The detector knows neither the code pages of DOS nor that of classic Mac OS.
+    let is_latin =
+        sample.iter().filter(|byte| byte.is_ascii_alphabetic()).count() > 2 * legacy_count;
+    let has_dos_letter = is_latin && sample.windows(3).any(is_dos_letter);
+    encodings.extend(has_dos_letter.then_some(MACINTOSH));
+    let dos_reading = has_dos_letter.then(|| decode_code_page(&sample, 850)).flatten();
     let readings = encodings.into_iter().map(|encoding| decode_lines(bytes, encoding));
     readings
+        .chain(dos_reading)
         .chain(decode_damaged_utf8(bytes, guess_encoding(&detector)))
         .filter(|reading| reading != text)
         .reduce(|first, second| format!("{first}{PART_SEPARATOR}{second}"))
+}
+
+/// Whether the middle byte is a letter in DOS or Mac OS, where Windows-1252 has a rare character.
+fn is_dos_letter(bytes: &[u8]) -> bool {
+    let [before, after] = [bytes[0], bytes[2]].map(|byte| byte.is_ascii_alphabetic());
+    match bytes[1] {
+        // The euro sign, an ellipsis, an apostrophe, a bullet, dashes and a no-break space.
+        0x80 | 0x85 | 0x92 | 0x95..=0x97 | 0xa0 => false,
+        // Quotation marks, the trade mark sign and currency signs.
+        0x91 | 0x93 | 0x94 | 0x99 | 0xa1..=0xa5 => before && after,
+        0x81..=0x9f | 0xa7 => before || after,
+        _ => false,
+    }
 }
 
 /// Returns the text that may be UTF-8 which is truncated, or has stray bytes of another encoding.

@@ -8,6 +8,10 @@ const MIN_CONFIDENCE: f32 = 60.0;
 /// A block without words that is narrower than this is a rule.
 const MIN_SKIPPED_SIDE_PIXELS: u64 = 40;
 const MAX_SKIPPED_AREAS: usize = 1000;
+/// Noise rarely yields a word of this length with this confidence.
+const MIN_RELIABLE_LETTERS: usize = 3;
+const MIN_RELIABLE_CONFIDENCE: f32 = 80.0;
+const MAX_LOGO_LETTERS: usize = 20;
 
 /// Left, top, width and height, in pixels.
 type Area = [u64; 4];
@@ -18,6 +22,10 @@ pub(super) struct Recognition {
     pub has_page: bool,
     pub word_count: usize,
     pub uncertain_count: usize,
+    /// The letters and digits of the words that are hardly noise.
+    reliable_letter_count: usize,
+    /// Whether an uncertain word is too long to be an icon or a trade mark sign.
+    has_long_uncertain_word: bool,
     /// The blocks that tesseract took for photographs, and did not read.
     skipped_areas: Vec<Area>,
     /// Unless empty, the words outside these areas are ignored, and uncertain words only counted.
@@ -37,7 +45,14 @@ impl Recognition {
             ["5", .., left, top, width, height, confidence, word] => {
                 let area = [left, top, width, height]
                     .map(|value| value.parse::<u32>().unwrap_or(0).into());
-                self.add_word(word, area, confidence.parse().unwrap_or(0.0) < MIN_CONFIDENCE);
+                let confidence = confidence.parse().unwrap_or(0.0);
+                let letter_count = word.matches(char::is_alphanumeric).count();
+                if confidence >= MIN_RELIABLE_CONFIDENCE && letter_count >= MIN_RELIABLE_LETTERS {
+                    self.reliable_letter_count += letter_count;
+                }
+                self.has_long_uncertain_word |=
+                    confidence < MIN_CONFIDENCE && letter_count > MIN_RELIABLE_LETTERS;
+                self.add_word(word, area, confidence < MIN_CONFIDENCE);
             }
             _ => {}
         }
@@ -66,6 +81,20 @@ impl Recognition {
         }
     }
 
+    /// Whether no more than half of the letters are in reliable words.
+    pub(super) fn may_be_rotated(&self) -> bool {
+        2 * self.reliable_letter_count <= self.text.matches(char::is_alphanumeric).count()
+    }
+
+    /// Whether the image has more text than a logo, and a word of it is uncertain.
+    pub(super) fn is_uncertain_text(&self) -> bool {
+        self.reliable_letter_count > MAX_LOGO_LETTERS && self.has_long_uncertain_word
+    }
+
+    pub(super) fn is_clearly_better(&self, other: &Self) -> bool {
+        self.reliable_letter_count > 2 * other.reliable_letter_count
+    }
+
     /// Returns a reader for a second pass over the blocks that this one skipped, if there are any.
     pub(super) fn select_skipped_areas(&self) -> Option<Self> {
         let selected_areas = self.skipped_areas.clone();
@@ -89,4 +118,26 @@ fn contains_center(outer: &Area, inner: &Area) -> bool {
     (0..2).all(|axis| {
         (outer[axis]..=outer[axis] + outer[axis + 2]).contains(&(inner[axis] + inner[axis + 2] / 2))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn recognize_words(words: &[(u8, &str)]) -> Recognition {
+        let mut recognition = Recognition::default();
+        for (confidence, word) in words {
+            let row = format!("5\t1\t1\t1\t1\t1\t0\t0\t9\t9\t{confidence}\t{word}");
+            recognition.add_row(row.as_bytes()).unwrap();
+        }
+        recognition
+    }
+
+    #[test]
+    fn uncertain_word_counts_in_a_sentence_but_not_in_a_logo() {
+        let sentence = [(95, "Payment"), (95, "received"), (95, "under"), (95, "protest")];
+        assert!(recognize_words(&[&sentence[..], &[(30, "Osfrel")]].concat()).is_uncertain_text());
+        assert!(!recognize_words(&[&sentence[..], &[(30, "(R)")]].concat()).is_uncertain_text());
+        assert!(!recognize_words(&[(95, "Bank"), (30, "Osfrel")]).is_uncertain_text());
+    }
 }

@@ -6,12 +6,12 @@ use crate::helpers::{assert_phrases, assert_warns, extract_bytes};
 
 /// `/F` is Helvetica, `/W` a font that is not embedded, and `/H` draws `A` to `D` as Hebrew letters
 /// and `E` to `G` as ideographs. `/I` is an image.
-fn extract_pdf(
+pub fn build_pdf(
     pages: &[&str],
     catalog_entries: &str,
     annotations: &str,
     extra_stream: &str,
-) -> Extraction {
+) -> String {
     let build_stream = |entries: &str, content: &str| {
         format!("<< {entries} /Length {} >>\nstream\n{content}\nendstream", content.len())
     };
@@ -53,14 +53,18 @@ fn extract_pdf(
         objects.len() + 1,
         file.len()
     );
-    extract_bytes("a.pdf", file + &table + &trailer)
+    file + &table + &trailer
 }
 
-fn extract_pages(pages: &[&str]) -> Extraction {
+fn extract_pdf(pages: &[&str], catalog: &str, annotations: &str, stream: &str) -> Extraction {
+    extract_bytes("a.pdf", build_pdf(pages, catalog, annotations, stream))
+}
+
+pub fn extract_pages(pages: &[&str]) -> Extraction {
     extract_pdf(pages, "", "", "")
 }
 
-fn draw_lines(lines: &[(f32, u32, &str)]) -> String {
+pub fn draw_lines(lines: &[(f32, u32, &str)]) -> String {
     lines.iter().map(|(x, y, text)| format!("BT /F 12 Tf {x} {y} Td ({text}) Tj ET\n")).collect()
 }
 

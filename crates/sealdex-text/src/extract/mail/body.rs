@@ -8,6 +8,7 @@ use regex::Regex;
 
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::output::Output;
+use crate::extract::text_file::add_other_readings;
 
 static UUENCODED_FILE: LazyLock<Regex> = LazyLock::new(|| {
     let classic = r"begin [0-7]{3,4} (.+)\r?\n((?:[ -`]*\r?\n)+)(?:end$)?";
@@ -50,6 +51,7 @@ pub(super) fn extract_plain_text(text: &str, output: &mut Output) -> Result {
         start = captures.get_match().end();
     }
     output.add_text(&text[start..]);
+    add_other_readings(&text[start..], output);
     if text.contains("-----BEGIN PGP MESSAGE-----") {
         return Err(ExtractError::Encrypted { format: "message" });
     }

@@ -3,17 +3,20 @@
 //! The displayed text follows the drawing order. A second order leaves out line numbers, running
 //! headers and footnotes, and reads column by column. Where it differs, it is indexed too.
 
-use foldhash::HashSet;
+use std::mem;
 
+use foldhash::HashSet;
+use hayro_interpret::kurbo::Rect;
+use indexmap::IndexSet;
+
+use super::footnotes::{FootnoteFinder, TextSizes};
 use super::lines::{Line, is_unspaced};
-use super::margins::remove_margin_lines;
+use super::margins::{list_footer_cuts, list_header_cuts, remove_margin_lines};
 use crate::PART_SEPARATOR;
 use crate::extract::output::Output;
 use crate::extract::readings::Readings;
 
 const HYPHENS: [char; 4] = ['-', '‐', '‑', '\u{ad}'];
-/// Text that is smaller than this fraction of the usual size is a footnote.
-const MIN_BODY_SIZE_FRACTION: f64 = 0.93;
 /// Lines of one page that are repeated before the next, for phrases that span both.
 const CARRIED_LINES: usize = 3;
 /// Lines after a hyphen among which the rest of the word is sought.
@@ -26,44 +29,73 @@ pub(super) struct TextFlow {
     /// The unbroken words so far, in lower case.
     vocabulary: HashSet<String>,
     carried_lines: Vec<Line>,
-    /// The signatures of the previous page's lines.
-    previous_signatures: HashSet<(String, i64)>,
-    /// The previous page's body, without and with the lines that may be headers or footers.
-    previous_bodies: [Vec<Line>; 2],
+    footnote_finder: FootnoteFinder,
+    /// The signatures of the lines of the last page, and of the one before it.
+    previous_signatures: [HashSet<(String, i64)>; 2],
+    /// The previous page's body, without and with the lines that may be headers, footers or notes.
+    previous_bodies: [Vec<Line>; 4],
+    previous_footnotes: Vec<Line>,
 }
 
 impl TextFlow {
-    pub(super) fn add_page(&mut self, mut lines: Vec<Line>, page_height: f64, output: &mut Output) {
+    /// `rules` are the horizontal lines of the page.
+    pub(super) fn add_page(
+        &mut self,
+        mut lines: Vec<Line>,
+        rules: &[Rect],
+        page_height: f64,
+        output: &mut Output,
+    ) {
         attach_drop_capitals(&mut lines);
         self.extend_vocabulary(&lines);
         let signatures: HashSet<_> = lines.iter().map(get_signature).collect();
-        let candidates = select_body(&lines);
-        let bodies =
-            [remove_margin_lines(&candidates, page_height), candidates].map(order_by_column);
-        // A line that recurs at the same height on the adjacent page is a running header or footer.
-        let tails = self.previous_bodies.each_ref().map(|body| {
-            let lines =
-                body.iter().rev().skip_while(|line| signatures.contains(&get_signature(line)));
-            let mut tail: Vec<Line> = lines.take(CARRIED_LINES).cloned().collect();
-            tail.reverse();
-            tail
-        });
+        let unnumbered = remove_numbers(&lines);
+        let sizes = self.footnote_finder.measure_page(&unnumbered, rules, page_height);
+        let select_lines = |is_selected: &dyn Fn(&Line) -> bool| {
+            Vec::from_iter(unnumbered.iter().filter(|line| is_selected(line)).cloned())
+        };
+        let footnotes = select_lines(&|line| sizes.is_footnote(line) && sizes.is_small(line));
+        // Smaller text above the footnotes is a quotation, or the footnote of another column.
+        let [large, all] = [
+            select_lines(&|line| !sizes.is_small(line)),
+            select_lines(&|line| !sizes.is_footnote(line)),
+        ];
+        let [inner_large, inner] =
+            [&large, &all].map(|body| remove_margin_lines(body, page_height));
+        let bodies = [inner_large, large, inner, all].map(order_by_column);
+        // A line that recurs at the same height on a nearby page is a running header or footer.
+        let nearby_signatures = [&signatures, &self.previous_signatures[1]];
+        let tails =
+            self.previous_bodies.each_ref().map(|body| remove_footer(body, &nearby_signatures));
         let heads = bodies.each_ref().map(|body| {
-            let is_header = |line: &&Line| self.previous_signatures.contains(&get_signature(line));
+            let is_header = |line: &&Line| {
+                self.previous_signatures.iter().any(|others| others.contains(&get_signature(line)))
+            };
             &body[body.iter().take_while(is_header).count()..]
         });
-        let continued = [&tails[0], heads[0]].concat();
-        let mut other_joins = String::new();
-        for (tail, head) in [(0, 1), (1, 0), (1, 1)].map(|(tail, head)| (&tails[tail], heads[head]))
-        {
-            let join = self.join_lines(&[tail, &head[..head.len().min(CARRIED_LINES)]].concat());
-            for reading in [join.primary.replace('\n', " "), join.alternative] {
-                other_joins += &format!("{reading}{PART_SEPARATOR}");
+        let mut other_joins = IndexSet::new();
+        let mut add_join = |tail: &[Line], head: &[Line]| {
+            let lines = [get_last_lines(tail), &head[..head.len().min(CARRIED_LINES)]].concat();
+            let join = self.join_lines(&lines);
+            other_joins.extend([join.primary.replace('\n', " "), join.alternative]);
+        };
+        for tail in tails.iter().flat_map(|tail| list_footer_cuts(tail, page_height)) {
+            for head in heads.iter().flat_map(|head| list_header_cuts(head, tail, page_height)) {
+                add_join(tail, head);
             }
         }
+        if !self.previous_footnotes.is_empty() && !footnotes.is_empty() {
+            add_join(&self.previous_footnotes, &footnotes);
+            add_join(remove_footer(&self.previous_footnotes, &nearby_signatures), &footnotes);
+        }
+        // Line numbers can interrupt these too.
+        for lines in [&footnotes[..], heads[2]] {
+            let join = self.join_lines(lines);
+            other_joins.extend([join.primary.replace('\n', " "), join.alternative]);
+        }
 
-        let drawn = self.join_lines(&lines);
-        let reordered = self.join_lines(&continued);
+        let drawn = self.join_parts(&lines, &sizes);
+        let reordered = self.join_lines(&[get_last_lines(tails[0]), heads[0]].concat());
         self.carried_lines.extend(lines);
         let distant = join_distant_halves(&self.carried_lines);
         let alternatives = [
@@ -71,15 +103,32 @@ impl TextFlow {
             &reordered.primary.replace('\n', " "),
             &reordered.alternative,
             &distant,
-            &other_joins,
+            &Vec::from_iter(other_joins).join(&PART_SEPARATOR.to_string()),
         ];
         output.add_text_with_alternatives(
             &(drawn.primary + "\n\n"),
             &alternatives.map(String::as_str),
         );
         self.carried_lines.drain(..self.carried_lines.len().saturating_sub(MAX_INTERVENING_LINES));
-        self.previous_signatures = signatures;
+        self.previous_signatures = [signatures, mem::take(&mut self.previous_signatures[0])];
         self.previous_bodies = bodies;
+        self.previous_footnotes = footnotes;
+    }
+
+    /// Like [`Self::join_lines`], with the footnotes as a part of their own.
+    fn join_parts(&self, lines: &[Line], sizes: &TextSizes) -> Readings {
+        let mut text = Readings::default();
+        for part in
+            lines.chunk_by(|left, right| sizes.is_footnote(left) == sizes.is_footnote(right))
+        {
+            let separator =
+                String::from_iter(sizes.is_footnote(&part[0]).then_some(PART_SEPARATOR));
+            let Readings { primary, alternative } = self.join_lines(part);
+            text.push_text(&separator);
+            text.push_choice(&primary, &alternative);
+            text.push_text(&separator);
+        }
+        text
     }
 
     fn extend_vocabulary(&mut self, lines: &[Line]) {
@@ -197,15 +246,19 @@ fn join_distant_halves(lines: &[Line]) -> String {
     lines.iter().enumerate().filter_map(join_word).collect()
 }
 
-/// Leaves out footnotes, page numbers and the line numbers of pleadings and transcripts.
-fn select_body(lines: &[Line]) -> Vec<Line> {
-    let mut sizes: Vec<f64> = lines
-        .iter()
-        .filter(|line| line.text.primary.len() > 20)
-        .map(|line| line.bounds.size)
-        .collect();
-    sizes.sort_by(f64::total_cmp);
-    let min_size = sizes.get(sizes.len() / 2).map_or(0.0, |size| size * MIN_BODY_SIZE_FRACTION);
+fn get_last_lines(lines: &[Line]) -> &[Line] {
+    &lines[lines.len().saturating_sub(CARRIED_LINES)..]
+}
+
+/// Returns `lines` without the running footer at their end, whose lines are in `signatures`.
+fn remove_footer<'a>(lines: &'a [Line], signatures: &[&HashSet<(String, i64)>]) -> &'a [Line] {
+    let is_footer =
+        |line: &&Line| signatures.iter().any(|others| others.contains(&get_signature(line)));
+    &lines[..lines.len() - lines.iter().rev().take_while(is_footer).count()]
+}
+
+/// Leaves out page numbers, and the line numbers of pleadings and transcripts.
+fn remove_numbers(lines: &[Line]) -> Vec<Line> {
     let parse_number =
         |line: &Line| get_first_word(&line.text.primary).parse::<u16>().ok().map(u32::from);
     let numbers: Vec<u32> = lines.iter().filter_map(parse_number).collect();
@@ -224,7 +277,7 @@ fn select_body(lines: &[Line]) -> Vec<Line> {
             .trim_matches(['-', '–', ' '])
             .bytes()
             .all(|byte| byte.is_ascii_digit());
-        !is_number && line.bounds.size >= min_size
+        !is_number
     });
     body
 }
@@ -244,6 +297,9 @@ fn order_by_column(mut lines: Vec<Line>) -> Vec<Line> {
     let edges: Vec<i64> = (starts.chunk_by(|left, right| left == right))
         .filter(|aligned| aligned.len() >= 2 && count_crossing(aligned[0]) < aligned.len())
         .map(|aligned| aligned[0])
+        // No line ends to the left of an indented quotation.
+        .enumerate()
+        .filter_map(|(index, edge)| (index == 0 || ends[0] <= edge).then_some(edge))
         .collect();
     lines.sort_by_key(|line| edges.partition_point(|&edge| edge <= get_start(line)).max(1));
     lines

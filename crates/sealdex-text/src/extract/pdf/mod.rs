@@ -4,26 +4,27 @@
 //! [`lines`] groups the glyphs into lines, and [`flow`] joins the lines. A page with text that is
 //! not in its text layer is rendered for OCR. [`objects`] reads what is stored outside the pages.
 
+mod dates;
 mod flow;
+mod footnotes;
+mod integrity;
 mod lines;
 mod margins;
 mod objects;
 mod ocr_layer;
+mod outlines;
 mod page;
+mod pictures;
 mod words;
 
 use std::cell::LazyCell;
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::HashSet;
-use hayro::vello_cpu::color::palette::css::WHITE;
-use hayro::{PixmapSettings, RenderCache, RenderSettings};
-use hayro_interpret::hayro_syntax::page::Page;
 use hayro_interpret::hayro_syntax::{LoadPdfError, Pdf};
-use hayro_interpret::kurbo::Rect;
 use hayro_interpret::{InterpreterCache, InterpreterSettings, InterpreterWarning};
-use image::{GenericImageView, GrayImage, Luma, imageops};
 
 use super::error::{ExtractError, Result};
 use super::event::ImageRole;
@@ -31,9 +32,7 @@ use super::output::Output;
 use super::scan::encode_page;
 use flow::TextFlow;
 use page::PageContent;
-
-const OCR_PIXELS_PER_POINT: f32 = 300.0 / 72.0;
-const MAX_RENDERED_SIDE_PIXELS: f32 = 5000.0;
+use pictures::{crop_pictures, group_pictures, render_page, select_new_passages};
 
 /// A page with fewer glyphs over an image is a scan with a stamp or a header.
 const MIN_BODY_GLYPHS: usize = 300;
@@ -46,14 +45,14 @@ pub(super) fn extract_text(bytes: &[u8], output: &mut Output) -> Result {
         }
         _ => ExtractError::damaged("PDF", "no pages were found"),
     })?;
-    output.add_date(objects::get_creation_date(&pdf));
+    dates::add_creation_date(&pdf, bytes, output);
     extract_pages(&pdf, output);
     objects::extract_objects(&pdf, output);
     // hayro recovers what it can from a truncated file, without an error.
     if !bytes.windows(5).rev().take(1 << 16).any(|window| window == b"%%EOF") {
         return Err(ExtractError::damaged("PDF", "the file is truncated"));
     }
-    Ok(())
+    integrity::check_integrity(&pdf)
 }
 
 fn extract_pages(pdf: &Pdf, output: &mut Output) {
@@ -66,48 +65,64 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
     let cache = InterpreterCache::new();
     let mut flow = TextFlow::default();
     let mut seen_pictures = HashSet::default();
+    let mut seen_outlines = HashSet::default();
     let mut unreadable_count = 0;
     let mut textless_count = 0;
     let mut unrecognized_count = 0;
     for (index, page) in pdf.pages().iter().enumerate() {
         output.read_section(&format!("page {}", index + 1), |output| {
-            let content = PageContent::interpret(page, &cache, &settings);
-            let rendering = LazyCell::new(|| render_page(page));
+            let has_invalid_image = Arc::new(AtomicBool::new(false));
+            let mut content = PageContent::interpret(page, &cache, &settings);
+            let rendering = LazyCell::new(|| render_page(page, &has_invalid_image));
             let has_ocr_layer = content.layer.covers_graphics(|| &*rendering);
-            let is_unreadable =
-                has_unsupported_font.swap(false, Relaxed) || content.has_unmapped_words();
-            let needs_ocr = is_unreadable || !has_ocr_layer && content.has_unread_graphics();
+            let (has_unmapped_word, has_unmapped_font) = content.find_unmapped_words();
+            let is_unreadable = has_unsupported_font.swap(false, Relaxed) || has_unmapped_font;
+            // Without other text, the page's own OCR reads the outlines.
+            let passages = match content.glyphs.is_empty() {
+                true => Some(Vec::new()),
+                false => content.outlines.render_passages(),
+            };
+            let needs_ocr = is_unreadable
+                || has_unmapped_word
+                || !has_ocr_layer && (content.has_unread_graphics() || passages.is_none());
             let is_scan = is_unreadable
                 || content.is_mostly_image() && content.glyphs.len() < MIN_BODY_GLYPHS
                 || content.glyphs.is_empty();
+            let passages = select_new_passages(passages.unwrap_or_default(), &mut seen_outlines);
             let pictures = match has_ocr_layer {
                 true => Vec::new(),
                 false => content.find_new_pictures(&mut seen_pictures),
             };
             unreadable_count += usize::from(is_unreadable);
             textless_count += usize::from(content.glyphs.is_empty() && !needs_ocr);
-            flow.add_page(
-                lines::build_lines(content.glyphs),
-                page.render_dimensions().1.into(),
-                output,
-            );
-            if !needs_ocr && pictures.is_empty() {
+            let lines = lines::build_lines(mem::take(&mut content.glyphs));
+            flow.add_page(lines, &content.rules, page.render_dimensions().1.into(), output);
+            for line in content.pattern_lines {
+                output.add_alternative(&line);
+            }
+            if !needs_ocr && pictures.is_empty() && passages.is_empty() {
                 return Ok(());
             }
             if !output.has_ocr {
                 unrecognized_count += 1;
                 return Ok(());
             }
-            let (image, scale) = &*rendering;
-            let (file, role) = match (needs_ocr, is_scan) {
-                (false, _) => (
-                    encode_page(&crop_pictures(image, *scale, &pictures), true),
-                    ImageRole::SmallPicture,
-                ),
-                (true, false) => (encode_page(image, true), ImageRole::PageWithText),
-                (true, true) => (encode_page(image, true), ImageRole::Scan),
-            };
-            output.request_ocr(file, role)
+            if needs_ocr {
+                let role = if is_scan { ImageRole::Scan } else { ImageRole::PageWithText };
+                output.request_ocr(encode_page(&rendering.0, true), role)?;
+            }
+            let crops = group_pictures(&pictures)
+                .into_iter()
+                .map(|(areas, role)| (crop_pictures(&rendering.0, rendering.1, &areas), role));
+            for (image, role) in crops.chain(passages) {
+                // The page's own OCR already reports uncertain words.
+                let role = if needs_ocr { ImageRole::SmallPicture } else { role };
+                output.request_ocr(encode_page(&image, true), role)?;
+            }
+            match has_invalid_image.load(Relaxed) {
+                true => Err(ExtractError::damaged("PDF", "a picture cannot be decoded")),
+                false => Ok(()),
+            }
         });
     }
     for (count, problem) in [
@@ -122,46 +137,4 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
             output.add_warning(format!("{count} of {} pages {problem}", pdf.pages().len()));
         }
     }
-}
-
-/// Returns the image of the page, and its pixels per point.
-fn render_page(page: &Page) -> (GrayImage, f64) {
-    let (width, height) = page.render_dimensions();
-    let scale = OCR_PIXELS_PER_POINT.min(MAX_RENDERED_SIDE_PIXELS / width.max(height));
-    let pixmap = hayro::render(
-        page,
-        &RenderCache::new(),
-        &InterpreterSettings::default(),
-        &RenderSettings { force_image_interpolation: true, ..RenderSettings::default() },
-        &PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE },
-    );
-    let mut image = GrayImage::new(pixmap.width().into(), pixmap.height().into());
-    for (value, pixel) in image.iter_mut().zip(pixmap.data()) {
-        *value =
-            ((u16::from(pixel.r) * 5 + u16::from(pixel.g) * 9 + u16::from(pixel.b) * 2) / 16) as u8;
-    }
-    (image, scale.into())
-}
-
-/// Returns the smallest area of `page` that contains `pictures`, with all else in it erased.
-fn crop_pictures(page: &GrayImage, scale: f64, pictures: &[Rect]) -> GrayImage {
-    let page_bounds = Rect::new(0.0, 0.0, page.width().into(), page.height().into());
-    let areas = (pictures.iter())
-        .map(|bounds| bounds.scale_from_origin(scale).round().intersect(page_bounds))
-        .filter(|area| area.area() > 0.0);
-    let union =
-        areas.clone().reduce(|left, right| left.union(right)).unwrap_or_default().inflate(8.0, 8.0);
-    let mut cropped =
-        GrayImage::from_pixel(union.width() as u32, union.height() as u32, Luma([u8::MAX]));
-    for area in areas {
-        let picture =
-            page.view(area.x0 as u32, area.y0 as u32, area.width() as u32, area.height() as u32);
-        imageops::replace(
-            &mut cropped,
-            &*picture,
-            (area.x0 - union.x0) as i64,
-            (area.y0 - union.y0) as i64,
-        );
-    }
-    cropped
 }

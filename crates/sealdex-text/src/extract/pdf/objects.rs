@@ -5,7 +5,6 @@ use std::collections::{HashSet, VecDeque};
 use encoding_rs::Encoding;
 use hayro_interpret::hayro_syntax::Pdf;
 use hayro_interpret::hayro_syntax::object::{self, Array, Dict, MaybeRef, Object, Stream};
-use mail_parser::DateTime;
 
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::html;
@@ -41,20 +40,6 @@ pub(super) fn decode_string(bytes: &[u8]) -> String {
         special.unwrap_or(byte.into())
     };
     str::from_utf8(bytes).map_or_else(|_| bytes.iter().map(decode_byte).collect(), str::to_owned)
-}
-
-pub(super) fn get_creation_date(pdf: &Pdf) -> Option<DateTime> {
-    pdf.metadata().creation_date.map(|date| DateTime {
-        year: date.year,
-        month: date.month,
-        day: date.day,
-        hour: date.hour,
-        minute: date.minute,
-        second: date.second,
-        tz_before_gmt: date.utc_offset_hour < 0,
-        tz_hour: date.utc_offset_hour.unsigned_abs(),
-        tz_minute: date.utc_offset_minute,
-    })
 }
 
 /// Follows references from the catalog, so that objects deleted by an update are not read.

@@ -7,15 +7,18 @@ use hayro_interpret::font::{self, GlyphRun, PositionedGlyph};
 use hayro_interpret::hayro_cmap::{BfString, WritingMode};
 use hayro_interpret::hayro_syntax::object::{self, Dict};
 use hayro_interpret::hayro_syntax::page::Page;
-use hayro_interpret::kurbo::{Affine, BezPath, PathEl, Point, Rect, Vec2};
+use hayro_interpret::kurbo::{Affine, BezPath, PathEl, Point, Rect, Shape, Vec2};
+use hayro_interpret::pattern::{Pattern, TilingPattern};
 use hayro_interpret::util::TransformExt;
 use hayro_interpret::{
     BlendMode, CacheKey, ClipPath, Context, Device, DrawMode, DrawProps, Image, ImageDrawProps,
-    InterpreterCache, InterpreterSettings, SoftMask, interpret_page,
+    InterpreterCache, InterpreterSettings, Paint, SoftMask, interpret_page,
 };
 
+use super::lines::build_lines;
 use super::objects::decode_string;
 use super::ocr_layer::OcrLayer;
+use super::outlines::Outlines;
 use super::words::Glyph;
 use crate::extract::limits::MIN_PICTURE_PIXELS;
 use crate::extract::scan::is_legible;
@@ -23,17 +26,37 @@ use crate::extract::scan::is_legible;
 const GLYPH_UNITS_PER_EM: f64 = 1000.0;
 /// Images that cover a smaller fraction of a page with text are recognized without the page.
 const MIN_IMAGE_COVERAGE: f64 = 0.03;
+/// A picture that covers a smaller fraction of a page may be a stamp, with an orientation of its own.
+const MAX_STAMP_COVERAGE: f64 = 0.1;
+/// A thicker shape is not a rule.
+const MAX_RULE_POINTS: f64 = 2.0;
+/// The rules of a page among which that of the footnotes is sought.
+const MAX_RULES: usize = 1000;
 /// Filled curve segments in about 30 letters that were converted to outlines.
 const MIN_OUTLINE_CURVES: usize = 300;
 /// Side of a cell, in points, of the grid in which overprinted glyphs are found.
 const GRID_POINTS: f64 = 3.0;
 
+/// An image that has room for a word.
+#[derive(Clone, Copy)]
+pub(super) struct Picture {
+    key: u128,
+    pub bounds: Rect,
+    pub pixel_count: u64,
+}
+
 #[derive(Default)]
 pub(super) struct PageContent {
     /// In drawing order, without spaces.
     pub glyphs: Vec<Glyph>,
-    /// The identity and bounds of each image that has room for a word.
-    pictures: Vec<(u128, Rect)>,
+    /// The text in the cells of tiling patterns.
+    pub pattern_lines: Vec<String>,
+    /// Horizontal lines.
+    pub rules: Vec<Rect>,
+    pub outlines: Outlines,
+    pictures: Vec<Picture>,
+    /// For each tiling pattern, the pixels of the pictures in its cell, if that may show a word.
+    pattern_pixels: HashMap<u128, Option<u64>>,
     follows_space: bool,
     /// The index of a glyph by its first character and grid cell.
     grid: HashMap<(char, i32, i32), usize>,
@@ -65,8 +88,9 @@ impl PageContent {
         content
     }
 
-    /// Isolated glyphs without a Unicode value are normal: bullets and mathematical symbols.
-    pub(super) fn has_unmapped_words(&self) -> bool {
+    /// Returns whether any word has a glyph without a Unicode value, and whether many have.
+    /// Isolated ones are normal: bullets and mathematical symbols.
+    pub(super) fn find_unmapped_words(&self) -> (bool, bool) {
         let is_unmapped = |glyph: &Glyph| {
             glyph.text.starts_with(
                 |character| matches!(character, '\0'..' ' | '\u{e000}'..'\u{f900}' | '\u{fffd}'),
@@ -77,23 +101,55 @@ impl PageContent {
         let damaged_count =
             words.clone().filter(|word| word.len() > 2 && word.iter().any(is_unmapped)).count();
         let unmapped_count = self.glyphs.iter().filter(|glyph| is_unmapped(glyph)).count();
-        damaged_count * 100 > words.count() || unmapped_count * 5 > self.glyphs.len()
+        let is_letter = |glyph: &Glyph| glyph.text.starts_with(char::is_alphanumeric);
+        let is_damaged = |word: &[Glyph]| {
+            word.iter().any(is_unmapped) && (word.len() > 2 || word.iter().any(is_letter))
+        };
+        (
+            words.clone().any(is_damaged),
+            damaged_count * 100 > words.count() || unmapped_count * 5 > self.glyphs.len(),
+        )
     }
 
     /// Whether images or outlines may show text that the text layer lacks.
     pub(super) fn has_unread_graphics(&self) -> bool {
         if self.glyphs.is_empty() {
-            return self.image_pixels > 0 || self.curve_count > 0;
+            return self.image_pixels > 0 || self.curve_count > 0 || self.outlines.has_letters();
         }
         let has_picture = self.image_pixels >= MIN_PICTURE_PIXELS
             && self.image_area >= MIN_IMAGE_COVERAGE * self.page_area;
         has_picture || self.is_mostly_image() || self.curve_count >= MIN_OUTLINE_CURVES
     }
 
-    /// Returns the bounds of the pictures that are not in `seen`.
-    pub(super) fn find_new_pictures(&self, seen: &mut HashSet<u128>) -> Vec<Rect> {
-        let pictures = self.pictures.iter();
-        pictures.filter(|(key, _)| seen.insert(*key)).map(|picture| picture.1).collect()
+    /// Returns the pictures that are not in `seen`, and that the OCR of the page may not read.
+    pub(super) fn find_new_pictures(&self, seen: &mut HashSet<u128>) -> Vec<Picture> {
+        let is_small = |picture: &&Picture| {
+            !self.has_unread_graphics()
+                || picture.bounds.area() < MAX_STAMP_COVERAGE * self.page_area
+        };
+        let pictures = self.pictures.iter().filter(is_small);
+        pictures.filter(|picture| seen.insert(picture.key)).copied().collect()
+    }
+
+    /// Treats a pattern that fills `bounds` as a picture, if its cell has a picture or outlines.
+    fn add_pattern(&mut self, pattern: &TilingPattern, bounds: Rect) {
+        let key = pattern.cache_key();
+        let pixel_count = *self.pattern_pixels.entry(key).or_insert_with(|| {
+            let mut cell = Self::default();
+            pattern.interpret(&mut cell, pattern.matrix);
+            let lines = build_lines(cell.glyphs).into_iter().map(|line| line.text.primary);
+            let text = Vec::from_iter(lines).join(" ");
+            self.pattern_lines.extend(cell.pattern_lines);
+            self.pattern_lines.extend(Some(text).filter(|text| !text.is_empty()));
+            let has_word = cell.outlines.render_passages().is_none_or(|found| !found.is_empty());
+            (has_word || !cell.pictures.is_empty()).then_some(cell.image_pixels)
+        });
+        if let Some(pixel_count) = pixel_count {
+            self.layer.add_graphic(bounds);
+            self.pictures.push(Picture { key, bounds, pixel_count });
+            self.image_pixels += pixel_count;
+            self.image_area += bounds.area();
+        }
     }
 
     pub(super) fn is_mostly_image(&self) -> bool {
@@ -222,7 +278,26 @@ impl Device<'_> for PageContent {
         self.glyphs.push(merged);
     }
 
-    fn draw_path(&mut self, path: &BezPath, _: DrawProps, mode: &DrawMode) {
+    fn draw_path(&mut self, path: &BezPath, properties: DrawProps, mode: &DrawMode) {
+        let page_path = properties.transform * path;
+        let bounds = page_path.bounding_box();
+        if let Paint::Pattern(pattern) = &properties.paint
+            && let Pattern::Tiling(pattern) = &**pattern
+        {
+            self.add_pattern(pattern, bounds);
+        }
+        match mode {
+            _ if bounds.height() < MAX_RULE_POINTS && bounds.width() > 10.0 * MAX_RULE_POINTS => {
+                self.rules.extend((self.rules.len() < MAX_RULES).then_some(bounds));
+            }
+            DrawMode::Fill(rule) | DrawMode::FillAndStroke(rule, _) => {
+                self.outlines.add_path(page_path, *rule);
+            }
+            DrawMode::Stroke(_) if path.elements().last() == Some(&PathEl::ClosePath) => {
+                self.outlines.add_stroke(page_path);
+            }
+            _ => {}
+        }
         if matches!(mode, DrawMode::Fill(_)) {
             let is_curve =
                 |element: &PathEl| matches!(element, PathEl::CurveTo(..) | PathEl::QuadTo(..));
@@ -236,13 +311,18 @@ impl Device<'_> for PageContent {
         let bounds = properties.transform.transform_rect_bbox(bounds);
         self.layer.add_graphic(bounds);
         if is_legible(image.width(), image.height()) {
-            self.pictures.push((image.cache_key(), bounds));
+            self.pictures.push(Picture { key: image.cache_key(), bounds, pixel_count: pixels });
         }
         self.image_pixels += pixels;
         self.image_area += properties.transform.determinant().abs() * pixels as f64;
     }
 
-    fn push_clip_path(&mut self, _: &ClipPath) {}
+    /// Letters with a gradient are a clip path.
+    fn push_clip_path(&mut self, clip: &ClipPath) {
+        self.outlines.add_path(clip.path.clone(), clip.fill);
+    }
+
+    fn push_clip_rect(&mut self, _: &Rect) {}
     fn pop_clip(&mut self) {}
     fn push_transparency_group(
         &mut self,

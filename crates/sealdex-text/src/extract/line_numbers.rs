@@ -1,0 +1,74 @@
+//! Removes the line numbers of a transcript or a pleading from text that has no coordinates.
+
+use std::sync::LazyLock;
+
+use regex::Regex;
+
+/// Fewer consecutive numbers are a coincidence.
+const MIN_NUMBERED_LINES: usize = 3;
+/// The lines with text between two numbers, as for every fifth line or a footer and a header.
+const MAX_INTERVENING_LINES: usize = 8;
+/// In prose, at least one of this many lines continues a sentence or is a question or an answer.
+const MAX_LINES_PER_CUE: usize = 10;
+
+/// A time of day and a page number can precede the number. Some reporters indent with middle dots.
+static LINE_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"^(?:[0-9]{1,2}:[0-9]{2}(?::[0-9]{2})?(?:\s?[AP]M)?[\s·]+)?(?:[0-9]{1,5}:)?([0-9]{1,4})(?:[\s·|]+|$)";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+struct NumberedLine<'a> {
+    index: usize,
+    number: usize,
+    text: &'a str,
+}
+
+/// Returns the lines of `text` without line numbers, and without the footer and header between two
+/// numbered pages, or `None` if it has no line numbers.
+pub(super) fn remove_line_numbers(text: &str) -> Option<String> {
+    let lines = text.split(['\n', '\r', '\x0c']);
+    let lines =
+        lines.map(|line| line.trim_matches(|item: char| item.is_whitespace() || item == '·'));
+    let mut lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
+    let numbered = Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
+        // A row of a table also begins with a number.
+        let is_candidate = line.starts_with(|character: char| character.is_ascii_digit());
+        let captures = is_candidate.then(|| LINE_NUMBER.captures(line))??;
+        let text = &line[captures[0].len()..];
+        let is_row = text.chars().skip(3).any(|character| character == '\t');
+        (!is_row).then_some(NumberedLine { index, number: captures[1].parse().ok()?, text })
+    }));
+    let is_next = |line: &NumberedLine, next: &NumberedLine| {
+        let distance = next.index - line.index;
+        distance <= MAX_INTERVENING_LINES
+            && (next.number == line.number + 1 || next.number == line.number + 5 && distance >= 4)
+    };
+    let runs =
+        Vec::from_iter(numbered.chunk_by(is_next).filter(|run| run.len() >= MIN_NUMBERED_LINES));
+    let texts = runs
+        .iter()
+        .flat_map(|run| run.iter().map(|line| line.text))
+        .filter(|text| !text.is_empty());
+    let cue_count = texts.clone().filter(|text| is_prose(text)).count();
+    if cue_count == 0 || cue_count * MAX_LINES_PER_CUE < texts.count() {
+        return None;
+    }
+    for line in runs.iter().copied().flatten() {
+        lines[line.index] = line.text;
+    }
+    for pair in runs.windows(2) {
+        let (last, first) = (&pair[0][pair[0].len() - 1], &pair[1][0]);
+        if first.number == 1 && first.index - last.index <= MAX_INTERVENING_LINES {
+            lines[last.index + 1..first.index].fill("");
+        }
+    }
+    lines.retain(|line| !line.is_empty());
+    Some(lines.join("\n"))
+}
+
+fn is_prose(line: &str) -> bool {
+    let is_testimony = matches!(line.as_bytes(), [b'Q' | b'A', b'.' | b':' | b' ' | b'\t', ..]);
+    is_testimony
+        || line.starts_with(char::is_lowercase) && line.contains(' ')
+        || line.starts_with("THE ")
+}
