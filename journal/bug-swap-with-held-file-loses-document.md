@@ -12,7 +12,6 @@ distance.
 
 **Other options.** Putting the first document back fails, because it then has the held words itself.
 
-**Limit.** No order of single puts keeps every content of a cycle stored. If an upload of a cycle fails for another cause, which
-is reported, its bytes have no document until a later command stores them.
+**Limit.** [An upload that fails for another cause](bug-failed-swap-leaves-file-without-document.md) has the same effect until the next command.
 
 **Test.** `cycle_with_a_held_document_replaces_none` in `crates/sealdex/tests/cli/sync_moves.rs`.

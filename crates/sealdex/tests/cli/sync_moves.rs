@@ -51,3 +51,23 @@ fn cycle_with_a_held_document_replaces_none() {
     }
     assert_eq!(cluster.run_command("get d/x").assert_success(), "lease d/y");
 }
+
+#[test]
+fn rename_that_changes_only_the_case_is_a_move() {
+    let cluster = start_with_files(&["d/fixed", "d/lease"]);
+    run_commands(&cluster, &[SYNC, "label d/lease --add matter:1"]);
+    move_path(&cluster, "d/lease", "d/Lease");
+    // As on a case-insensitive file system, the old name is not listed, but leads to the file.
+    let [old_path, new_path] = ["d/lease", "d/Lease"].map(|name| cluster.get_path(name));
+    let mut link = Some(|| fs::hard_link(&new_path, &old_path).unwrap());
+    let output = run_through_proxy(&cluster, SYNC, |request| {
+        link.take().into_iter().for_each(|create_link| create_link());
+        if request.starts_with("PUT") {
+            // The command lists the directory again before it deletes.
+            fs::remove_file(&old_path).unwrap();
+        }
+        true
+    });
+    output.assert_success();
+    assert_eq!(cluster.search_ids("matter:1"), ["d/Lease"]);
+}

@@ -2,6 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
 use reqwest::Method;
@@ -22,6 +25,8 @@ pub(super) struct StoredFile<'a> {
     pub input_file: Option<&'a InputFile>,
     /// False if the file may exist: it can be unreadable.
     pub has_vanished: bool,
+    /// Whether its path only leads to a file whose name differs in case, as on an SMB share.
+    has_changed_case: bool,
     /// `None` if the document was found only by its ID.
     pub directory: Option<&'a ScannedDirectory>,
     /// Whether it came from a given directory. One that only came from the target of a link is
@@ -59,11 +64,18 @@ impl StoredFile<'_> {
 
     /// Asks the file system whether the file is missing now.
     pub fn is_file_missing(&self) -> bool {
-        self.directory.is_some_and(|directory| {
-            let relative_path = self.get_source().strip_prefix(&directory.source);
-            relative_path.is_some_and(|path| is_file_missing(&directory.path.join(path)))
-        })
+        self.has_changed_case || self.find_path().is_some_and(|path| is_file_missing(&path))
     }
+
+    fn find_path(&self) -> Option<PathBuf> {
+        let directory = self.directory?;
+        Some(directory.path.join(self.get_source().strip_prefix(&directory.source)?))
+    }
+}
+
+fn is_same_entry(left: &Path, right: &Path) -> bool {
+    let get_inode = |path: &Path| path.symlink_metadata().ok().map(|data| (data.dev(), data.ino()));
+    get_inode(left).is_some_and(|inode| Some(inode) == get_inode(right))
 }
 
 /// Like [`InputFile::get_content_identity`].
@@ -119,6 +131,8 @@ pub(super) fn build_stored_files(
         .iter()
         .flat_map(|file| file.iter_sources().map(move |source| (source, file)))
         .collect();
+    let files_by_lowercase: HashMap<_, _> =
+        input.files.iter().map(|file| (file.source.to_lowercase(), file)).collect();
     let mut files = StoredFiles::new();
     let mut resolver = PathResolver::new();
     for document in documents {
@@ -136,12 +150,18 @@ pub(super) fn build_stored_files(
             document,
             input_file,
             has_vanished: false,
+            has_changed_case: false,
             directory,
             is_from_given_directory,
             input_source,
             has_pending_labels: false,
             is_move_target: false,
         };
+        file.has_changed_case = input_file.is_none()
+            && files_by_lowercase.get(&file.input_source.to_lowercase()).is_some_and(|renamed| {
+                renamed.source != file.input_source
+                    && file.find_path().is_some_and(|path| is_same_entry(&path, &renamed.path))
+            });
         file.has_vanished = input_file.is_none() && file.is_file_missing();
         files.insert(file.document.id.clone(), file);
     }
