@@ -1,7 +1,5 @@
 """Searches with missing or extra matches."""
 
-from harness import check_behavior, known_bug
-
 
 def test_amount_in_a_csv_field_is_found(cluster):
     cluster.upload_file("loans.csv", b"loan,months,rate,fee,units\nAcme,36,5%,$40,250\n")
@@ -18,7 +16,6 @@ def test_argument_that_spells_a_label_with_a_space_in_its_name_is_refused(cluste
         assert cluster.try_cli("search", argument).stdout == "memo\n"
 
 
-@known_bug("date-pages-repeat-document")
 def test_document_whose_date_changes_is_on_one_page(cluster):
     for day in range(1, 4):
         cluster.put_document(f"memo-{day}", "lease", [f"date:2020-01-0{day}"])
@@ -27,4 +24,4 @@ def test_document_whose_date_changes_is_on_one_page(cluster):
     assert page["ids"] == ["memo-3"]
     cluster.run_cli("label", "memo-3", "--add=date:2019-01-03", "--remove=date:2020-01-03")
     later_ids = cluster.search_ids(search | {"limit": 10, "cursor": page["cursor"]})
-    check_behavior("memo-3" not in later_ids, later_ids)
+    assert later_ids == {"memo-1", "memo-2"}

@@ -13,6 +13,7 @@ use sealdex_text::query::Query;
 use sealdex_transport::Lane;
 use tokio::sync::Semaphore;
 
+use super::cursor::SortOrder;
 use super::execute::{Executor, RunReplies};
 use super::plan::{PlannedSearch, SearchPlan};
 use super::request::{PreparedSearch, SearchRequest};
@@ -22,7 +23,7 @@ use super::text::{count_matches, search_text, select_step};
 use super::trace::{TraceMessage, append_later_rounds};
 use crate::Result;
 use crate::formula::{Condition, convert_query};
-use crate::snapshot::{CatalogView, HashedRecord, RunView, Snapshots};
+use crate::snapshot::{CatalogView, DateHistory, HashedRecord, RunView, Snapshots};
 
 /// What all searches of a client share.
 pub(crate) struct SearchContext {
@@ -32,6 +33,9 @@ pub(crate) struct SearchContext {
 
 /// What one search keeps of its snapshot.
 pub(super) struct SnapshotView {
+    pub index: u64,
+    /// Only for a page in date order.
+    pub date_history: Option<Arc<parking_lot::RwLock<DateHistory>>>,
     pub catalog: Arc<CatalogView>,
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
     pub tail: Vec<HashedRecord>,
@@ -233,6 +237,11 @@ impl SearchContext {
     ) -> Result<Vec<SnapshotView>> {
         let snapshot = self.snapshots.lock_snapshot().await?;
         let views = searches.into_iter().map(|(search, scope)| SnapshotView {
+            index: snapshot.index,
+            date_history: search
+                .page
+                .filter(|page| page.order == SortOrder::Date)
+                .map(|_| snapshot.date_history.clone()),
             catalog: snapshot.catalog.clone(),
             hidden: snapshot.hidden.clone(),
             tail: find_tail_candidates(&snapshot, search, scope),

@@ -95,7 +95,7 @@ pub(super) async fn mask_matches(
     scope: Scope,
 ) -> Result<Matches> {
     let ExecutedSearch { plan, snapshot, trace } = executed;
-    let SnapshotView { catalog, hidden, tail, fetched } = snapshot;
+    let SnapshotView { catalog, hidden, tail, fetched, .. } = snapshot;
     let walls = search.restriction.get_walls(&context.snapshots.cluster.keys);
     let mut denied_sets = Vec::new();
     for wall in walls.iter() {

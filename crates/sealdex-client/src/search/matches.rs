@@ -23,7 +23,7 @@ pub(super) struct RunMatches {
 }
 
 /// A match that a page may have.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Candidate {
     /// An index of [`Matches::runs`], or their number for the tail.
     pub source: usize,

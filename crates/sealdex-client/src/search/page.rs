@@ -2,16 +2,18 @@
 
 use std::cmp::Reverse;
 
+use foldhash::{HashMap, HashSet};
 use itertools::{Either, Itertools};
 use sealdex_protocol::limits::MAX_PAGE_IDS;
-use sealdex_scheme::keys::LookupKeys;
+use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use sealdex_text::DocumentDate;
 
-use super::cursor::{Position, SortOrder};
+use super::batch::SnapshotView;
+use super::cursor::{Position, Progress, SortOrder};
 use super::matches::{Candidate, Matches};
 use super::request::Page;
 use super::results::SearchResults;
-use crate::snapshot::get_hash_prefix;
+use crate::snapshot::{DateHistory, get_hash_prefix};
 use crate::{Error, Result};
 
 /// A candidate with the part of its [`Position`] that needs no hashing.
@@ -21,10 +23,18 @@ struct Entry {
     candidate: Candidate,
 }
 
+impl Entry {
+    /// Returns what the document adds to a checksum of [`Progress`].
+    fn get_summand(self) -> u64 {
+        1 << u32::BITS | u64::from(self.key.1)
+    }
+}
+
 pub(super) fn select_page(
     keys: &LookupKeys,
     page: Page,
     mut matches: Matches,
+    snapshot: &SnapshotView,
 ) -> Result<SearchResults> {
     let candidate_count = matches.count_candidates();
     if page.limit.min(candidate_count) > MAX_PAGE_IDS && page.order == SortOrder::Date {
@@ -35,32 +45,116 @@ pub(super) fn select_page(
     }
 
     matches.tail.sort_unstable_by_key(|hashed| hashed.hash);
+    let mut progress = page.after.map_or_else(
+        || Progress { first_index: snapshot.index, ..Progress::default() },
+        |after| after.progress,
+    );
+    let moved = match snapshot.date_history.as_ref().filter(|_| page.limit > 0) {
+        Some(history) => find_moved_candidates(keys, page, &matches, history, &mut progress)?,
+        None => HashSet::default(),
+    };
     let mut selected = match page.limit {
         0 => Vec::new(),
-        limit => merge_sources(keys, page, &matches).take(limit.saturating_add(1)).collect(),
+        limit => {
+            merge_sources(keys, page, &matches, &moved).take(limit.saturating_add(1)).collect()
+        }
     };
     let has_next_page = selected.len() > page.limit;
     selected.truncate(page.limit);
     let cursor = selected.last().filter(|_| has_next_page).map(|&last| {
         let date = get_entry(&matches, page.order, last).key.0;
         let hash = keys.hash_document_id(matches.get_id(last));
-        Position { date, hash }.format_cursor(keys, page.order)
+        for &candidate in selected.iter().filter(|_| page.order == SortOrder::Date) {
+            let summand = get_entry(&matches, page.order, candidate).get_summand();
+            progress.listed_sum = progress.listed_sum.wrapping_add(summand);
+            progress.remaining_sum = progress.remaining_sum.wrapping_sub(summand);
+        }
+        Position { date, hash, progress }.format_cursor(keys, page.order)
     });
     let count = if page.skip_count { selected.len() } else { candidate_count };
     SearchResults::from_page(matches, &selected, count, cursor)
 }
 
-/// Iterates over the candidates after the cursor, in the order of `page`.
+/// Returns the candidates after the cursor that were before it under an earlier date, and sets the
+/// checksum of the others in `progress`. Fails if `history` may lack one.
+fn find_moved_candidates(
+    keys: &LookupKeys,
+    page: Page,
+    matches: &Matches,
+    history: &parking_lot::RwLock<DateHistory>,
+    progress: &mut Progress,
+) -> Result<HashSet<Candidate>> {
+    let mut passed = HashMap::<u32, Vec<DocumentHash>>::default();
+    let mut is_complete = true;
+    if let Some(after) = page.after {
+        let former_dates;
+        (former_dates, is_complete) = history.read().list_former_dates(progress.first_index);
+        for (hash, date) in former_dates {
+            if (Reverse(Some(date)), hash) <= (after.date, after.hash) {
+                passed.entry(get_hash_prefix(hash)).or_default().push(hash);
+            }
+        }
+    }
+    let mut moved = HashSet::default();
+    let [mut earlier_sum, mut remaining_sum] = [0_u64; 2];
+    for source in 0..=matches.runs.len() {
+        let first_later_hash = find_first_later_hash(keys, page, matches, source);
+        for ordinal in matches.iter_ordinals(source, 0) {
+            let candidate = Candidate { source, ordinal };
+            let entry = get_entry(matches, page.order, candidate);
+            let has_hash = |hashes: &Vec<DocumentHash>| {
+                hashes.contains(&keys.hash_document_id(matches.get_id(candidate)))
+            };
+            if !follows_cursor(entry, page, first_later_hash) {
+                earlier_sum = earlier_sum.wrapping_add(entry.get_summand());
+            } else if passed.get(&entry.key.1).is_some_and(has_hash) {
+                moved.insert(candidate);
+            } else {
+                remaining_sum = remaining_sum.wrapping_add(entry.get_summand());
+            }
+        }
+    }
+    // No document has crossed the cursor if the matches on one side of it are the same.
+    if !is_complete && earlier_sum != progress.listed_sum && remaining_sum != progress.remaining_sum
+    {
+        let reason = "has expired, because the matches on both sides of it have changed and this \
+                      gateway does not know their former dates; request the first page again";
+        return Err(Error::from_input("cursor", reason));
+    }
+    progress.remaining_sum = remaining_sum;
+    Ok(moved)
+}
+
+/// Returns the first ordinal of `source` whose hash is above that of the cursor.
+fn find_first_later_hash(keys: &LookupKeys, page: Page, matches: &Matches, source: usize) -> u32 {
+    page.after.map_or(0, |after| match matches.get_run(source) {
+        Some(run) => {
+            run.get_table().find_ordinal(keys, after.hash).map_or_else(|next| next, |last| last + 1)
+        }
+        None => matches.tail.partition_point(|hashed| hashed.hash <= after.hash) as u32,
+    })
+}
+
+/// Whether `entry` is after the cursor of a `page` in date order.
+fn follows_cursor(entry: Entry, page: Page, first_later_hash: u32) -> bool {
+    page.after.is_none_or(|after| {
+        (entry.key.0, entry.candidate.ordinal) >= (after.date, first_later_hash)
+    })
+}
+
+/// Iterates over the candidates after the cursor except the `moved` ones, in the order of `page`.
 fn merge_sources(
     keys: &LookupKeys,
     page: Page,
     matches: &Matches,
+    moved: &HashSet<Candidate>,
 ) -> impl Iterator<Item = Candidate> {
     let get_hash = |entry: &Entry| keys.hash_document_id(matches.get_id(entry.candidate));
     let precedes = move |left: &Entry, right: &Entry| {
         left.key.cmp(&right.key).then_with(|| get_hash(left).cmp(&get_hash(right))).is_lt()
     };
-    let sources = (0..=matches.runs.len()).map(|source| sort_source(keys, page, matches, source));
+    let sources =
+        (0..=matches.runs.len()).map(|source| sort_source(keys, page, matches, moved, source));
     sources.kmerge_by(precedes).map(|entry| entry.candidate)
 }
 
@@ -69,14 +163,10 @@ fn sort_source<'a>(
     keys: &LookupKeys,
     page: Page,
     matches: &'a Matches,
+    moved: &HashSet<Candidate>,
     source: usize,
 ) -> impl Iterator<Item = Entry> + use<'a> {
-    let first_later_hash = page.after.map_or(0, |after| match matches.get_run(source) {
-        Some(run) => {
-            run.get_table().find_ordinal(keys, after.hash).map_or_else(|next| next, |last| last + 1)
-        }
-        None => matches.tail.partition_point(|hashed| hashed.hash <= after.hash) as u32,
-    });
+    let first_later_hash = find_first_later_hash(keys, page, matches, source);
     let start = if page.order == SortOrder::Hash { first_later_hash } else { 0 };
     let ordinals = matches.iter_ordinals(source, start);
     let entries =
@@ -84,9 +174,9 @@ fn sort_source<'a>(
     if page.order == SortOrder::Hash {
         return Either::Left(entries);
     }
-    let lower_bound = page.after.map(|after| (after.date, first_later_hash));
-    let entries =
-        entries.filter(|entry| Some((entry.key.0, entry.candidate.ordinal)) >= lower_bound);
+    let entries = entries.filter(|&entry| {
+        follows_cursor(entry, page, first_later_hash) && !moved.contains(&entry.candidate)
+    });
     Either::Right(entries.k_smallest(page.limit.min(MAX_PAGE_IDS) + 1))
 }
 

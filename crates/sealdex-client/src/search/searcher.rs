@@ -202,7 +202,10 @@ impl Searcher {
                 mask_matches(&self.context, &self.walls, search, &executed, step).await?;
             check_tail_candidates(search, &mut matches.tail).await?;
             let results = match search.page {
-                Some(page) => select_page(&self.context.snapshots.cluster.keys, page, matches)?,
+                Some(page) => {
+                    let keys = &self.context.snapshots.cluster.keys;
+                    select_page(keys, page, matches, &executed.snapshot)?
+                }
                 None => SearchResults::from_matches(matches)?,
             };
             let ExecutedSearch { plan, snapshot, .. } = &executed;

@@ -2,6 +2,7 @@
 
 mod advance;
 mod catalog;
+mod date_history;
 mod deletions;
 mod disk_cache;
 mod lookup;
@@ -24,6 +25,7 @@ use std::time::{Duration, Instant};
 pub(crate) use advance::Snapshot;
 use advance::can_keep_catalog;
 pub(crate) use catalog::CatalogView;
+pub(crate) use date_history::DateHistory;
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals, find_replaced_versions};
 pub(crate) use own_updates::{OwnUpdates, load_updates};
@@ -238,7 +240,7 @@ impl Snapshots {
         let superseded = self.current.read().await.prepare_updates(&catalog, &mut updates);
         let superseded = superseded.resolve_ordinals(&self.cluster, &catalog).await?;
         let mut snapshot = self.current.write().await;
-        snapshot.apply_updates(index, catalog.clone(), updates, superseded);
+        snapshot.apply_updates(&self.cluster.keys, index, catalog.clone(), updates, superseded);
         self.update_epoch(&snapshot);
         *self.cached_catalog.lock() = catalog;
         Ok(())

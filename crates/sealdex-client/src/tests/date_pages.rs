@@ -1,0 +1,92 @@
+//! Pages in date order while dates change.
+
+use super::*;
+
+fn create_memo(year: u32, dated_year: u32, label: &str) -> Document {
+    create_document(&year.to_string(), &format!("all {label} date:{dated_year}-01-01"))
+}
+
+async fn read_page(
+    client: &Client,
+    cursor: Option<&str>,
+    limit: usize,
+) -> Result<(String, Option<String>)> {
+    let cursor = cursor.map(str::to_owned);
+    let request =
+        SearchRequest { sort: SortOrder::Date, limit: Some(limit), cursor, ..create_search("all") };
+    let mut results = client.search(request).await?;
+    Ok((results.collect_ids().await?.join(" "), results.cursor().map(str::to_owned)))
+}
+
+async fn seal_tail(client: &Client) {
+    let seal = client.0.indexer.prepare_seal().await.unwrap();
+    assert!(client.0.indexer.publish_if_claimed(seal).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn document_whose_date_changes_is_on_at_most_one_page() {
+    let (servers, writer) = start_cluster(3).await;
+    import_documents(&writer, (2001..=2006).map(|year| create_memo(year, year, "old")).collect())
+        .await;
+    let reader = connect_client(&servers).await;
+    for client in [&writer, &reader] {
+        assert_eq!(search_ids(client, "all").await.len(), 6);
+    }
+    writer.put_document(create_memo(2007, 2007, "old")).await.unwrap();
+    // This change precedes the first page, so the document must be on a later one.
+    writer.put_document(create_memo(2004, 2010, "old")).await.unwrap();
+    writer.put_document(create_memo(2004, 2004, "old")).await.unwrap();
+    let (ids, cursor) = read_page(&writer, None, 3).await.unwrap();
+    assert_eq!(ids, "2007 2006 2005");
+
+    // One version is in the tail, one is in a run, and one is deleted first.
+    writer.delete_document("2005").await.unwrap();
+    for (year, dated_year) in [(2007, 1997), (2006, 1996), (2005, 1995), (2003, 2003), (2000, 2000)]
+    {
+        writer.put_document(create_memo(year, dated_year, "new")).await.unwrap();
+    }
+    let (ids, cursor) = read_page(&reader, cursor.as_deref(), 2).await.unwrap();
+    assert_eq!(ids, "2004 2003");
+    seal_tail(&writer).await;
+    let last_page = read_page(&reader, cursor.as_deref(), 10).await.unwrap();
+    assert_eq!(last_page, ("2002 2001 2000".into(), None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cursor_expires_only_if_an_unknown_change_may_repeat_a_document() {
+    let (servers, writer) = start_cluster(3).await;
+    import_documents(&writer, (2001..=2004).map(|year| create_memo(year, year, "old")).collect())
+        .await;
+    let (ids, cursor) = read_page(&writer, None, 2).await.unwrap();
+    assert_eq!(ids, "2004 2003");
+    writer.put_document(create_memo(2000, 2000, "new")).await.unwrap();
+    seal_tail(&writer).await;
+    let restarted = connect_client(&servers).await;
+    assert_eq!(read_page(&restarted, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
+
+    // The writer sees which version the import replaces, but a later gateway does not.
+    import_documents(&writer, vec![create_memo(2004, 1994, "new")]).await;
+    assert_eq!(read_page(&writer, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
+    let error =
+        read_page(&connect_client(&servers).await, cursor.as_deref(), 10).await.unwrap_err();
+    assert!(error.to_string().contains("has expired"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_that_misses_a_seal_repeats_no_document() {
+    let (servers, writer) = start_cluster(3).await;
+    import_documents(&writer, (2001..=2003).map(|year| create_memo(year, year, "old")).collect())
+        .await;
+    writer.put_document(create_memo(2004, 2004, "old")).await.unwrap();
+    let reader = connect_client(&servers).await;
+    let (ids, cursor) = read_page(&reader, None, 2).await.unwrap();
+    assert_eq!(ids, "2004 2003");
+    let pause = reader.0.snapshots.advancing.lock().await;
+    for (year, dated_year) in [(2004, 1994), (2003, 1993), (2000, 2000)] {
+        writer.put_document(create_memo(year, dated_year, "new")).await.unwrap();
+    }
+    seal_tail(&writer).await;
+    reader.0.cluster.run_barrier().await.unwrap();
+    drop(pause);
+    assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
+}
