@@ -13,7 +13,7 @@ words give a warning. tesseract cannot detect the orientation of a few words, so
 the letters are in confident words. That applies to small pictures of all formats. A picture that the renderer cannot decode now
 gives a warning too.
 
-**Cost.** Up to four runs of tesseract for a logo. With the other fixes of PDF pictures, the 547 public files took 274 instead
+**Cost.** Up to four runs of tesseract for a logo. With the other fixes of PDF pictures, the 547 public files took 274 to 372 instead
 of 173 CPU seconds (single runs of a development build on a busy machine). Rotating the pass for light text too took 421, so it
 is not rotated.
 
