@@ -12,8 +12,8 @@ restricted caller does not see the vanished documents, and the subdirectory had 
 **Fix.** The proof is now positive. A command records which directories it listed completely, and found intact, with each version
 of a file. A restricted caller's listing counts only for that key. A file without such a listing counts like an edited one: only
 if they are at least as many as the vanished.
+A version includes the modification time, so that also holds for a `desktop.ini` that is created again with the same bytes.
 
 **Cost.** One fingerprint for each file. A directory that no command of this release has listed is judged as before.
 
-**Test.** `file_of_a_command_that_cannot_see_the_lost_mount_does_not_end_the_refusal` in
-`crates/sealdex/tests/cli/sync_evidence.rs`.
+**Test.** The two tests in `crates/sealdex/tests/cli/sync_evidence.rs` whose names end with `does_not_end_the_refusal`.

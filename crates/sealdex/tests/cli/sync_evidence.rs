@@ -211,3 +211,16 @@ fn file_needs_its_date_label_within_a_walled_or_held_period() {
     cluster.run_command("add d --sync").assert_failure(&["d/back/walled", "d/back/held"]);
     assert_eq!(cluster.search_ids("lease"), ["d/back/open", "d/fixed"]);
 }
+
+#[test]
+fn file_that_is_created_again_in_an_empty_mount_point_does_not_end_the_refusal() {
+    let cluster = start_with_files(&["d/memo", "d/share/a", "d/share/b", "d/share/desktop.ini"]);
+    set_modification_time(&cluster, "d/share/desktop.ini", 1);
+    run_commands(&cluster, &["add d --sync --delete"]);
+    move_path(&cluster, "d/share", "unmounted");
+    write_files(&cluster, &["d/share/desktop.ini"]);
+    for _ in 0..2 {
+        cluster.run_command("add d --sync --delete").assert_failure(&["has lost all"]);
+    }
+    assert_eq!(cluster.search_ids("lease").len(), 4);
+}

@@ -9,13 +9,23 @@ use anyhow::Result;
 use sealdex_api::{DocumentResponse, hash_text, iter_source_directories};
 
 use super::added_files::{FileChanges, FileHistory, FileSet, hash_source};
-use super::input::Input;
-use super::stored::StoredFiles;
+use super::input::{Input, InputFile};
+use super::stored::{StoredFile, StoredFiles};
 use crate::client::GatewayClient;
 
-/// A value has a hash of the SHA-256, and the number of the file's ancestors that were listed.
-fn build_listing_value(sha256: &str, directory_count: usize) -> u64 {
-    u64::from(hash_source(sha256)) << 32 | directory_count as u64
+const TIME_HASH_MASK: u64 = 0xffff_ff00;
+
+/// A value has hashes of the SHA-256 and of the modification time, and in its last byte the number of
+/// the file's ancestors that were listed.
+fn build_listing_value(file: &InputFile, directory_count: usize) -> u64 {
+    u64::from(hash_source(&file.sha256)) << 32
+        | u64::from(file.time_hash) & TIME_HASH_MASK
+        | directory_count.min(u8::MAX.into()) as u64
+}
+
+/// A file that is created again with the same bytes, such as `desktop.ini`, is another version.
+fn is_same_version(value: u64, file: &InputFile) -> bool {
+    value >> 8 == build_listing_value(file, 0) >> 8
 }
 
 fn has_content(value: u64, sha256: &str) -> bool {
@@ -46,13 +56,16 @@ impl Listings {
         Ok(Self { history: candidates.find_in_cluster(gateway).await?, caller_hashes })
     }
 
-    /// Returns how many ancestors of the file of `document` were listed while it had these bytes.
-    pub fn count_directories(&self, document: &DocumentResponse) -> usize {
-        let keys = self.caller_hashes.iter().map(|&caller| build_listing_key(caller, &document.id));
-        let sha256 = document.sha256.as_deref().unwrap_or_default();
-        let values = keys.flat_map(|key| self.history.iter_values(key));
-        let counts = values.filter(|&value| has_content(value, sha256)).map(|value| value as u32);
-        counts.max().unwrap_or(0) as usize
+    /// Returns how many ancestors of the file of `stored` were listed together with this version.
+    pub fn count_directories(&self, stored: &StoredFile) -> usize {
+        let DocumentResponse { id, sha256, .. } = &stored.document;
+        let keys = self.caller_hashes.iter().map(|&caller| build_listing_key(caller, id));
+        let is_current = |&value: &u64| match stored.input_file {
+            Some(file) => is_same_version(value, file),
+            None => has_content(value, sha256.as_deref().unwrap_or_default()),
+        };
+        let values = keys.flat_map(|key| self.history.iter_values(key)).filter(is_current);
+        values.map(|value| value as u8).max().unwrap_or(0).into()
     }
 
     /// Records that this command has listed the files of `input`, in the directories below the `lost`.
@@ -71,14 +84,17 @@ impl Listings {
             };
             let count = iter_source_directories(&file.source).take_while(is_listed).count();
             let key = build_listing_key(caller_hash, &file.id);
-            let value = build_listing_value(&file.sha256, count);
+            let value = build_listing_value(file, count);
             if count > 0 && !self.history.has_value(key, value) {
                 changes.inserted.add_value(key, value);
             }
             // The upload of `file` may have failed.
             let stored = stored_files.get(&file.id).and_then(|old| old.document.sha256.as_ref());
+            let stored = stored.filter(|&hash| *hash != file.sha256);
             for value in self.history.iter_values(key) {
-                if !stored.into_iter().chain([&file.sha256]).any(|hash| has_content(value, hash)) {
+                if !is_same_version(value, file)
+                    && stored.is_none_or(|hash| !has_content(value, hash))
+                {
                     changes.removed.add_value(key, value);
                 }
             }

@@ -111,7 +111,7 @@ impl LostDirectories {
             let parents = iter_source_directories(&stored.input_source)
                 .take_while(|parent| parent.starts_with(&directory.root_source))
                 .take(marker.filter(|_| !has_vanished).map_or(usize::MAX, |index| index as usize));
-            let listed_count = self.listings.count_directories(&stored.document);
+            let listed_count = self.listings.count_directories(stored);
             for (index, parent) in parents.enumerate() {
                 let is_listed = index < listed_count;
                 let counts = counts.entry(parent).or_default();
