@@ -11,6 +11,8 @@ found these amounts.
 of a line that has as many fields as an earlier line of its table without such a comma (`extract/delimited.rs`). In any other text, the analyzer
 also indexes the first and the last amount of a number that is not grouped by thousands, unless it has a decimal comma outside a record.
 
+A first version took `$50,000U.S.` for two fields, which a comparison with the third release on sample contracts showed.
+
 **Cost.** The displayed text of a CSV file has those spaces.
 
 **Test.** `a_comma_between_fields_hides_no_amount` in `crates/sealdex-client/src/tests/spellings.rs`, the test in `delimited.rs`, and

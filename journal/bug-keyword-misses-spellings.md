@@ -11,6 +11,8 @@ in `query` match. A rule that denies such a word misses them too.
 (`visit_broken_compounds`). A dotted keyword also matches its joined word, and with two letters its phrase too, so `U.S.` is not `us`.
 `Inc.` and `Acme™` match their word.
 
+A first version joined the page number `-9-` with the next line, which a comparison with the third release on sample contracts showed.
+
 **Cost.** One more term for each distinct hyphenated line end.
 
 **Test.** `keywords_match_the_spellings_of_compounds_and_abbreviations` in `crates/sealdex-client/src/tests/spellings.rs`.

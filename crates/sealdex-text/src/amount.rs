@@ -104,7 +104,9 @@ pub(crate) fn format_amount(number: &str, symbol: char, rules: Rules) -> String 
 /// Whether `number` is like `1,250.75`, `1250` or `12,34,567`, so that no comma of it ends a field.
 pub(crate) fn is_grouped_number(number: &str) -> bool {
     let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
-    let widths = Vec::from_iter(whole.split(',').map(|group| group.chars().count()));
+    // A unit may follow the last digits, as in `$50,000U.S.`.
+    let count_digits = |group: &str| group.chars().take_while(|&next| is_digit(next)).count();
+    let widths = Vec::from_iter(whole.split(',').map(count_digits));
     let is_grouped = match widths[..] {
         [_] => true,
         [1..=3, ref inner @ .., 3] => inner.iter().all(|width| matches!(width, 2 | 3)),

@@ -43,6 +43,10 @@ pub(crate) fn visit_broken_compounds(folded: &str, mut on_compound: impl FnMut(&
             continue;
         }
         let start = folded[..index].trim_end_matches(|last| !is_space(last)).len();
+        // The last hyphen of the page number `-4-` continues on no line.
+        if folded[start..index].strip_prefix('-').is_some_and(|page| page.chars().all(is_digit)) {
+            continue;
+        }
         let mut rest = &folded[start..];
         let [mut hyphenated, mut joined] = [String::new(), String::new()];
         while let Some(next) = rest.chars().next().filter(|&next| !is_space(next)) {

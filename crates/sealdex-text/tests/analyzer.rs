@@ -34,6 +34,14 @@ fn words_are_found_as_people_type_them() {
 }
 
 #[test]
+fn units_and_page_numbers_give_no_further_reading() {
+    for (text, absent_word) in [("($50,000U.S.)", "$50"), ("end\n-9-\n\n11 more", "9-11")] {
+        let words = extract_words(text);
+        assert!(!words.iter().any(|word| word == absent_word), "{words:?}");
+    }
+}
+
+#[test]
 fn text_cannot_produce_a_label_that_access_rules_use() {
     assert_eq!(extract_words("client:acme client：acme"), ["client", "acme"]);
 }
