@@ -1,5 +1,25 @@
 """Searches with missing or extra matches."""
 
+import pytest
+from harness import check_behavior, known_bug
+
+
+@known_bug("ambiguous-text-has-one-reading")
+@pytest.mark.parametrize(
+    ("search", "control_text", "text", "is_match"),
+    [
+        ('"damages and"', "damages and costs", "damages\u00b2 and costs", True),
+        ("third-party", "a third-party claim", "a third\xadparty claim", True),
+        ({"keywords": ["10k:2019"]}, "2019 10k", "10k 2019", False),
+    ],
+)
+def test_ambiguous_text_matches_like_its_control(cluster, search, control_text, text, is_match):
+    cluster.put_document("control", control_text)
+    cluster.put_document("document", text)
+    ids = cluster.search_ids(search)
+    assert ("control" in ids) == is_match
+    check_behavior(("document" in ids) == is_match, ids)
+
 
 def test_amount_in_a_csv_field_is_found(cluster):
     cluster.upload_file("loans.csv", b"loan,months,rate,fee,units\nAcme,36,5%,$40,250\n")
