@@ -85,6 +85,15 @@ pub async fn start_single_server() -> (TestSystem, Api) {
     (system, api)
 }
 
+/// Like [`start_single_server`], with a gateway whose memory budget is `budget_bytes`.
+pub async fn start_with_memory_budget(budget_bytes: usize) -> (TestSystem, Api) {
+    let system = TestSystem::start(1).await;
+    let mut config = system.build_config("gateway");
+    config.client.memory_budget_bytes = Some(budget_bytes);
+    let api = system.start_gateway_with(config).await;
+    (system, api)
+}
+
 /// One gateway as one API key sees it.
 #[derive(Clone)]
 pub struct Api {

@@ -8,7 +8,9 @@ use flate2::write::GzEncoder;
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, ExpectResponse, TestSystem, start_single_server, wait_until};
+use crate::harness::{
+    Api, ExpectResponse, TestSystem, start_single_server, start_with_memory_budget, wait_until,
+};
 
 /// Returns strings whose JSON has about 1 MB.
 fn build_megabyte_list(prefix: &str) -> Vec<String> {
@@ -61,10 +63,7 @@ async fn concurrent_walls_stay_within_their_limit_which_stops_no_restore() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn largest_text_of_a_memory_budget_is_restored_with_that_budget() {
-    let system = TestSystem::start(1).await;
-    let mut config = system.build_config("gateway");
-    config.client.memory_budget_bytes = Some(256 << 20);
-    let api = system.start_gateway_with(config).await;
+    let (_system, api) = start_with_memory_budget(256 << 20).await;
     for id in ["first", "second"] {
         api.put_document(id, json!({"text": "lease ".repeat(1_040_000)})).await;
     }
@@ -92,10 +91,7 @@ async fn small_files_whose_records_exceed_one_update_are_indexed_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn record_above_the_limit_of_a_batch_is_indexed_again() {
-    let system = TestSystem::start(1).await;
-    let mut config = system.build_config("gateway");
-    config.client.memory_budget_bytes = Some(16 << 30);
-    let api = system.start_gateway_with(config).await;
+    let (_system, api) = start_with_memory_budget(16 << 30).await;
     // A record with content has each label as a term, as a marked term and in its details.
     let keywords = Vec::from_iter((0..180_000).map(|number| format!("k{number:0249}")));
     let file = json!({"name": "a.txt", "media_type": "text/plain", "words": ["a"],

@@ -4,7 +4,8 @@ use sealdex_scheme::keys::MasterKey;
 use serde_json::json;
 
 use crate::harness::{
-    Api, ExpectResponse, TestSystem, generate_bytes, start_single_server, wait_until,
+    Api, ExpectResponse, TestSystem, generate_bytes, start_single_server, start_with_memory_budget,
+    wait_until,
 };
 
 const BINARY_LENGTH: usize = (5 << 20) + 1;
@@ -159,10 +160,7 @@ async fn atomic_import_applies_all_or_nothing_and_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn document_with_140_megabytes_of_keywords_is_restored() {
-    let system = TestSystem::start(1).await;
-    let mut config = system.build_config("gateway");
-    config.client.memory_budget_bytes = Some(16 << 30);
-    let api = system.start_gateway_with(config).await;
+    let (_system, api) = start_with_memory_budget(16 << 30).await;
     let keywords = Vec::from_iter((0..560_000).map(|number| format!("k{number:0249}")));
     api.import_lines([json!({"id": "large", "keywords": keywords})]).expect_json().await;
     let backup = api.request("GET /v1/backup").expect_bytes().await;
@@ -173,10 +171,7 @@ async fn document_with_140_megabytes_of_keywords_is_restored() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn file_that_exceeds_the_memory_of_a_restore_is_streamed() {
-    let system = TestSystem::start(1).await;
-    let mut config = system.build_config("gateway");
-    config.client.memory_budget_bytes = Some(1 << 30);
-    let api = system.start_gateway_with(config).await;
+    let (_system, api) = start_with_memory_budget(1 << 30).await;
     let content = generate_bytes(60 << 20);
     api.upload_file("scan.bin", &content, "file").expect_json().await;
     let backup = api.request("GET /v1/backup").expect_bytes().await;
