@@ -1,12 +1,14 @@
 # A byte order mark becomes part of the passphrase
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
 **How it shows.** A key is protected with a `SEALDEX_PASSPHRASE_FILE` that begins with that mark. The visible passphrase is then
 refused as wrong.
 
 **Cause.** `read_passphrase` keeps the mark. `read_api_key` does too.
 
-**Fix to try.** Strip it, and try the former reading for existing keys.
+**Fix.** Both strip it, as does the command line for its API key. A key that does not open is tried once more with the mark before the passphrase, so existing keys open too.
 
-**Test.** `test_byte_order_mark_is_no_part_of_the_passphrase` in `tests/known_bugs/test_backups.py`, marked as expected to fail.
+**Cost.** A wrong passphrase takes two key derivations.
+
+**Test.** `byte_order_mark_is_no_part_of_a_passphrase` and `key_that_was_protected_with_a_byte_order_mark_opens_without_it`.

@@ -12,6 +12,8 @@ use tempfile::{NamedTempFile, PersistError};
 use zeroize::Zeroizing;
 
 const FORMAT_VERSION: u32 = 1;
+/// Some editors write this at the start of a text file.
+pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 #[derive(Serialize)]
 struct VersionedFile<'a, T> {
@@ -29,7 +31,7 @@ struct FileHeader {
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let parse_file = || {
         let text = Zeroizing::new(fs::read_to_string(path)?);
-        let text = text.trim_start_matches('\u{feff}');
+        let text = text.trim_start_matches(BYTE_ORDER_MARK);
         let FileHeader { version } = serde_json::from_str(text)?;
         ensure!(version == FORMAT_VERSION, "its version is {version}, expected {FORMAT_VERSION}");
         Ok(serde_json::from_str(text)?)

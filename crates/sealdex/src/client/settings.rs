@@ -66,7 +66,8 @@ impl ConnectionArguments {
             Some(api_key) if !api_key.is_empty() => api_key.clone(),
             _ => self.read_local_api_key(&urls)?,
         };
-        let api_key = api_key.trim().to_owned();
+        let api_key =
+            api_key.trim_start_matches(sealdex_process::files::BYTE_ORDER_MARK).trim().to_owned();
         Ok(ConnectionSettings { urls, api_key, ca_file: self.ca_file.clone() })
     }
 

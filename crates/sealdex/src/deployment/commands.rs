@@ -1,6 +1,7 @@
 //! `sealdex init`, `bundle`, `create-key` and `protect-key`.
 
 use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
@@ -117,7 +118,16 @@ pub struct ProtectKeyArguments {
 pub fn run_protect_key(arguments: ProtectKeyArguments) -> Result<()> {
     ensure!(arguments.protection.is_requested(), "give --passphrase or --wrap-command");
     for path in &arguments.files {
-        arguments.protection.protect_key(&KeyFile::read(path)?.unlock_key()?)?.write(path)?;
+        let key = KeyFile::read(path)?.unlock_key()?;
+        // Replacing a link would leave the previous contents under the file's other name.
+        let target = path.canonicalize()?;
+        ensure!(
+            target.metadata()?.nlink() == 1,
+            "{} has other hard links, which would keep its present contents\n\
+             hint: remove them, and create them again afterwards",
+            path.display()
+        );
+        arguments.protection.protect_key(&key)?.write(&target)?;
     }
     Ok(())
 }

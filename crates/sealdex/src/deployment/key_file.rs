@@ -4,10 +4,10 @@ use std::io::IsTerminal;
 use std::path::Path;
 use std::{env, fs};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use argon2::{Algorithm, Argon2, Params, Version};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use sealdex_process::files::{read_json_file, write_json_file};
+use sealdex_process::files::{BYTE_ORDER_MARK, read_json_file, write_json_file};
 use sealdex_scheme::keys::MasterKey;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -105,12 +105,17 @@ impl KeyFile {
             Self::Kms(wrapped_key) => wrapped_key.unwrap_key(),
             Self::Passphrase { argon2id, encrypted_key } => {
                 let passphrase = passphrase.context("the master key needs a passphrase")?;
-                let mut buffer = Zeroizing::new(encrypted_key.clone());
-                let key = argon2id
-                    .derive_key(passphrase)?
-                    .open_in_place(Nonce::assume_unique_for_key(NONCE), Aad::empty(), &mut buffer)
-                    .map_err(|_| anyhow!("wrong passphrase, or the master key file is corrupt"))?;
-                Ok(MasterKey::from_bytes(key.try_into()?))
+                // Earlier releases took a file's byte order mark for a part of the passphrase.
+                for prefix in ["", BYTE_ORDER_MARK] {
+                    let cipher =
+                        argon2id.derive_key(&Zeroizing::new([prefix, passphrase].concat()))?;
+                    let mut buffer = Zeroizing::new(encrypted_key.clone());
+                    let nonce = Nonce::assume_unique_for_key(NONCE);
+                    if let Ok(key) = cipher.open_in_place(nonce, Aad::empty(), &mut buffer) {
+                        return Ok(MasterKey::from_bytes(key.try_into()?));
+                    }
+                }
+                bail!("wrong passphrase, or the master key file is corrupt")
             }
         }
     }
@@ -125,6 +130,11 @@ pub fn request_new_passphrase() -> Result<Passphrase> {
 }
 
 fn read_passphrase(prompt: &str) -> Result<Passphrase> {
+    let text = read_passphrase_text(prompt)?;
+    Ok(text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&text).to_owned().into())
+}
+
+fn read_passphrase_text(prompt: &str) -> Result<Passphrase> {
     if let Ok(passphrase) = env::var(PASSPHRASE_VARIABLE) {
         return Ok(passphrase.into());
     }
@@ -157,6 +167,15 @@ mod tests {
         assert_eq!(file.decrypt_key(Some(&passphrase))?.as_bytes(), key.as_bytes());
         assert!(file.decrypt_key(Some(&Passphrase::new("wrong".into()))).is_err());
         assert!(file.decrypt_key(None).is_err());
+        Ok(())
+    }
+
+    #[test]
+    fn key_that_was_protected_with_a_byte_order_mark_opens_without_it() -> Result<()> {
+        let key = MasterKey::generate();
+        let file = KeyFile::new(&key, Some(&Passphrase::new("\u{feff}correct".into())))?;
+        let decrypted = file.decrypt_key(Some(&Passphrase::new("correct".into())))?;
+        assert_eq!(decrypted.as_bytes(), key.as_bytes());
         Ok(())
     }
 }

@@ -67,11 +67,21 @@ impl KeySet {
     /// Replaces the key files of this directory's gateway bundles, unless an operator has added or
     /// renamed a next key there. A replaced file may be the last copy of its key, so a gateway must
     /// have started with this set.
-    pub fn update_copies(&self) -> Result<()> {
+    pub fn update_copies(&self, passphrase: Option<&Passphrase>) -> Result<()> {
+        // `protect-key` changes a file, but not its key.
+        let has_key = |file: Option<&KeyFile>, copy: &KeyFile| {
+            let decrypt_key = |file: &KeyFile| file.decrypt_key(passphrase).ok();
+            file.is_some_and(|file| {
+                let keys = || decrypt_key(file).zip(decrypt_key(copy));
+                file == copy
+                    || keys().is_some_and(|(key, other)| key.as_bytes() == other.as_bytes())
+            })
+        };
+        let (master, own_next) = (Some(&self.master), self.next.as_ref());
         for bundle in self.list_bundles() {
             let is_ahead = |copy: Self| match &copy.next {
-                Some(next) => *next != self.master && copy.next != self.next,
-                None => copy.master != self.master && Some(copy.master) == self.next,
+                Some(next) => !has_key(own_next, next) && !has_key(master, next),
+                None => !has_key(master, &copy.master) && has_key(own_next, &copy.master),
             };
             if Self::read(&bundle).is_ok_and(is_ahead) {
                 eprintln!(

@@ -245,7 +245,8 @@ pub fn get_gateway_bundle(deployment_directory: &Path, number: usize) -> PathBuf
 
 /// Reads the admin API key from a deployment directory or a gateway's bundle.
 pub fn read_api_key(directory: &Path) -> Result<String> {
-    Ok(sealdex_process::files::read_text_file(&directory.join(API_KEY_FILE))?.trim().into())
+    let text = sealdex_process::files::read_text_file(&directory.join(API_KEY_FILE))?;
+    Ok(text.trim_start_matches(sealdex_process::files::BYTE_ORDER_MARK).trim().into())
 }
 
 pub fn read_api_key_time(directory: &Path) -> Result<std::time::SystemTime> {

@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 use super::arguments::{ClusterArguments, PortReservations};
 use super::child::{Child, ChildOptions};
 use crate::deployment::bundle::API_KEY_FILE;
+use crate::deployment::key_file::Passphrase;
 use crate::deployment::{Inventory, KeySet, get_gateway_bundle, get_server_bundle};
 
 /// Exists while the cluster is ready.
@@ -67,6 +68,8 @@ pub struct LocalCluster {
     pub shutdown: CancellationToken,
     server_threads: NonZeroUsize,
     keys: KeySet,
+    /// Decrypts `keys` and their copies.
+    passphrase: Option<Passphrase>,
     lock: File,
     _ports: PortReservations,
 }
@@ -95,8 +98,16 @@ impl LocalCluster {
         let server_threads =
             choose_thread_count(arguments.server_threads, MAX_LOCAL_SERVER_THREADS);
         let shutdown = watch_termination_signals()?;
-        let mut cluster =
-            Self { directory, manifest, shutdown, server_threads, keys, lock, _ports: ports };
+        let mut cluster = Self {
+            directory,
+            manifest,
+            shutdown,
+            server_threads,
+            keys,
+            passphrase,
+            lock,
+            _ports: ports,
+        };
         cluster.update_servers(&inventory.servers)?;
         for (number, address) in (1..).zip(&inventory.gateways) {
             let child = Child::spawn(ChildOptions {
@@ -106,7 +117,7 @@ impl LocalCluster {
                 threads: choose_thread_count(arguments.gateway_threads, MAX_GATEWAY_THREADS),
                 supervisor_lock: &lock_path,
                 key_directory: Some(&cluster.directory),
-                passphrase: passphrase.as_ref(),
+                passphrase: cluster.passphrase.as_ref(),
             })?;
             cluster.manifest.gateways.push(Gateway { url: address.to_gateway_url(), child });
         }
@@ -119,7 +130,7 @@ impl LocalCluster {
             let directory = self.directory.display();
             format!("the cluster was not ready after {START_TIMEOUT:?}: see {directory}/*/*.log")
         })??;
-        self.keys.update_copies()?;
+        self.keys.update_copies(self.passphrase.as_ref())?;
         self.write_manifest()
     }
 

@@ -9,6 +9,7 @@ mod drives;
 mod files;
 mod harness;
 mod import;
+mod key_protection;
 mod key_rotation;
 mod label_variants;
 mod local;
