@@ -3,7 +3,7 @@
 //! Such a hold was placed on the backup's versions, not on those that the target had before it. A
 //! version that is written under the hold is never exempt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::codec;
@@ -22,7 +22,7 @@ const EXEMPTIONS_SETTING: &str = "hold-exemptions";
 /// A rerun cannot replace the versions beyond this count.
 const MAX_STORED_VERSIONS: usize = 50_000;
 
-/// The versions that some holds covered just before a restore placed them.
+/// The versions that each of some holds covered just before a restore placed them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HoldExemption {
     pub(super) hold_ids: Vec<Tombstone>,
@@ -46,26 +46,28 @@ impl HoldTable {
 }
 
 impl Client {
-    /// Stores and returns the exemption of the sealed versions that `holds` cover. It is valid only
-    /// if those holds are placed after this call.
-    pub(super) async fn create_exemption(
+    /// Stores and returns the exemptions of the sealed versions from those of `holds` that cover
+    /// them. They are valid only if those holds are placed after this call.
+    pub(super) async fn create_exemptions(
         &self,
         holds: &[Hold],
         step: &Attempt,
-    ) -> Result<HoldExemption> {
-        let table = HoldTable::from_holds(holds, 0)?;
-        let versions = self.0.snapshots.retry_read(|| self.list_covered_versions(&table)).await?;
-        let hold_ids = holds.iter().map(Hold::get_tombstone).collect();
-        let exemption = HoldExemption { hold_ids, versions };
-        let add_exemption = |stored: &mut Vec<HoldExemption>| {
-            stored.retain(|other| other.hold_ids != exemption.hold_ids);
-            let stored_count: usize = stored.iter().map(|other| other.versions.len()).sum();
-            let versions = exemption.versions.iter().take(MAX_STORED_VERSIONS - stored_count);
-            let hold_ids = exemption.hold_ids.clone();
-            stored.push(HoldExemption { hold_ids, versions: versions.copied().collect() });
+    ) -> Result<Vec<HoldExemption>> {
+        let exemptions = self.0.snapshots.retry_read(|| self.list_covered_versions(holds)).await?;
+        let hold_ids = BTreeSet::from_iter(holds.iter().map(Hold::get_tombstone));
+        let add_exemptions = |stored: &mut Vec<HoldExemption>| {
+            stored.iter_mut().for_each(|other| other.hold_ids.retain(|id| !hold_ids.contains(id)));
+            stored.retain(|other| !other.hold_ids.is_empty());
+            let mut stored_count: usize = stored.iter().map(|other| other.versions.len()).sum();
+            for HoldExemption { hold_ids, versions } in &exemptions {
+                let versions = versions.iter().take(MAX_STORED_VERSIONS - stored_count).copied();
+                let versions = BTreeSet::from_iter(versions);
+                stored_count += versions.len();
+                stored.push(HoldExemption { hold_ids: hold_ids.clone(), versions });
+            }
         };
-        self.modify_exemptions(step, add_exemption).await?;
-        Ok(exemption)
+        self.modify_exemptions(step, add_exemptions).await?;
+        Ok(exemptions)
     }
 
     /// Returns the stored exemptions from any of `holds`.
@@ -113,10 +115,16 @@ impl Client {
         }
     }
 
-    async fn list_covered_versions(&self, holds: &HoldTable) -> Result<BTreeSet<Tombstone>> {
+    /// Groups the versions by the subset of `holds` that covers them.
+    async fn list_covered_versions(&self, holds: &[Hold]) -> Result<Vec<HoldExemption>> {
+        let queries = holds.iter().map(|hold| {
+            Ok((hold.get_tombstone(), HoldTable::from_holds(std::slice::from_ref(hold), 0)?))
+        });
+        let single_holds: Vec<_> = queries.collect::<Result<_>>()?;
+        let holds = &HoldTable::from_holds(holds, 0)?;
         let (cluster, snapshots) = (&self.0.cluster, &self.0.snapshots);
         let catalog = self.0.indexer.load_latest_catalog().await?;
-        let (coverage, mut versions) = (CoverageCache::default(), BTreeSet::new());
+        let (coverage, mut groups) = (CoverageCache::default(), BTreeMap::<_, BTreeSet<_>>::new());
         for run in &catalog.runs {
             let mut ordinals = OrdinalSet::from_all_documents(run.descriptor.document_count);
             ordinals.remove_bits(&run.deleted);
@@ -125,11 +133,17 @@ impl Client {
                 .map(|ordinal| run.read_record(cluster, ordinal, Lane::Bulk))
                 .buffer_unordered(MAX_CONCURRENT_READS);
             while let Some(record) = records.try_next().await? {
-                if record.may_match(&holds.union) {
-                    versions.insert(hash_version(&record));
+                let covering =
+                    single_holds.iter().filter(|(_, hold)| record.may_match(&hold.union));
+                let hold_ids = Vec::from_iter(covering.map(|&(id, _)| id));
+                if !hold_ids.is_empty() {
+                    groups.entry(hold_ids).or_default().insert(hash_version(&record));
                 }
             }
         }
-        Ok(versions)
+        Ok(groups
+            .into_iter()
+            .map(|(hold_ids, versions)| HoldExemption { hold_ids, versions })
+            .collect())
     }
 }

@@ -3,7 +3,7 @@
 use sealdex_text::query::{Query, Syntax};
 
 use super::{Hold, HoldExemption, RESTORED_SUFFIX, replace_holds};
-use crate::{Attempt, Client, Result};
+use crate::{Attempt, Client, Result, Tombstone};
 
 /// What [`Client::restore_holds`] did.
 #[derive(Default)]
@@ -12,6 +12,8 @@ pub struct RestoredHolds {
     pub added_names: Vec<String>,
     /// The names of the holds that an admin has released.
     pub skipped_names: Vec<String>,
+    /// The IDs of the stored holds that stand for one of the backup, which has their name and query.
+    pub matching_ids: Vec<Tombstone>,
     /// The versions that the backup's documents may replace despite its holds.
     pub exemptions: Vec<HoldExemption>,
 }
@@ -45,7 +47,9 @@ impl Client {
                 {
                     hold.name += RESTORED_SUFFIX;
                 }
-                if merged.iter().all(|other| other.name != hold.name) {
+                if let Some(other) = merged.iter().find(|other| other.name == hold.name) {
+                    restored.matching_ids.push(other.get_tombstone());
+                } else {
                     hold.parse_query()?;
                     restored.added_names.push(hold.name.clone());
                     merged.push(hold);
@@ -53,7 +57,7 @@ impl Client {
             }
             let added = &merged[table.holds.len()..];
             if !added.is_empty() {
-                restored.exemptions.push(self.create_exemption(added, step).await?);
+                restored.exemptions = self.create_exemptions(added, step).await?;
                 if !replace_holds(&table, &merged, step, &[]).await? {
                     continue;
                 }

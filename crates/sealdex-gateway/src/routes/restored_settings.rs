@@ -186,7 +186,8 @@ impl RestoredSettings {
             }));
         }
         for hold in self.state.client.list_holds().await? {
-            if self.get_tombstones().contains(&hold.get_tombstone()) {
+            let id = hold.get_tombstone();
+            if self.get_tombstones().contains(&id) && !restored.matching_ids.contains(&id) {
                 self.warnings.push(format!(
                     "the backup records the release of the hold {:?}, which stays in force until \
                      an admin releases it here",

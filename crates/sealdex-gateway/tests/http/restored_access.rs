@@ -194,6 +194,40 @@ async fn hold_of_a_failed_restore_protects_a_version_that_is_written_under_it() 
     assert_eq!(target.search_ids("signed").await, ["lease"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn version_is_exempt_only_from_the_holds_that_covered_it_before_the_restore() {
+    let (_source_system, source) = start_single_server().await;
+    source.put_document("lease", json!({"text": "draft"})).await;
+    for name in ["acme", "bolt"] {
+        let hold = json!({"name": name, "query": format!("client:{name}")});
+        send_json(&source, "POST /v1/holds", &hold).await;
+    }
+    let backup = create_backup(&source).await;
+
+    let (_system, target) = start_single_server().await;
+    target.put_document("lease", json!({"keywords": ["client:acme"], "text": "signed"})).await;
+    let truncated = backup[..backup.len() - 40].to_vec();
+    target.request("POST /v1/restore").body(truncated).expect_error(400, "truncated").await;
+    let change = json!({"add_keywords": ["client:bolt"]});
+    send_json(&target, "PATCH /v1/documents/lease", &change).await;
+    target.request("POST /v1/restore").body(backup).expect_error(409, "bolt").await;
+    assert_eq!(target.search_ids("signed").await, ["lease"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_that_was_placed_again_is_not_reported_as_released() {
+    let ((_source_system, source), (_system, standby)) =
+        tokio::join!(start_single_server(), start_single_server());
+    for _ in 0..2 {
+        send_json(&source, "POST /v1/holds", &json!({"name": "h", "query": "client:acme"})).await;
+        let warnings = restore_backup(&standby, &create_backup(&source).await).await;
+        assert!(!warnings.contains("release"), "{warnings}");
+        delete_entry(&source, "holds/h").await;
+    }
+    let warnings = restore_backup(&standby, &create_backup(&source).await).await;
+    assert!(warnings.contains("records the release"), "{warnings}");
+}
+
 /// Stores a document, and gives it `label` after the returned backup.
 async fn add_label_after_backup(admin: &Api, label: &str) -> Vec<u8> {
     admin.put_document("brief", json!({"text": "lease"})).await;
