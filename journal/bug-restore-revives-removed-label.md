@@ -10,4 +10,6 @@ it would wait for the updates that wait for it.
 
 **Cost.** During that third build, conditional updates wait, and get 429 if it outlasts their timeout.
 
-**Test.** `import_keeps_no_label_that_is_removed_while_its_part_is_built`.
+The same exclusion ends the 504 that a restore got while its documents kept gaining a walled label.
+
+**Test.** `import_keeps_no_label_that_is_removed_while_its_part_is_built`, and `test_restore_finishes_while_documents_gain_a_walled_label` in `tests/known_bugs/test_backups.py`.

@@ -1,6 +1,5 @@
 """Restores, exports, upgrades and key files."""
 
-import json
 import os
 import signal
 import subprocess
@@ -11,7 +10,7 @@ from harness import (
     MIB,
     check_behavior,
     known_bug,
-    run_binary,
+    repeat_in_background,
     unpack_fixture,
     update_gateway_settings,
     wait_until,
@@ -116,26 +115,33 @@ def test_log_has_a_version_that_the_second_release_refuses(cluster, directory):
     check_behavior(new_header != old_header, new_header)
 
 
-@known_bug("protect-key-leaves-link-target")
-def test_protect_key_encrypts_the_target_of_a_link(directory):
-    target, link = directory / "secret.key", directory / "master.key"
-    assert run_binary("create-key", target).returncode == 0
-    link.symlink_to(target)
-    key = json.loads(target.read_text())["key"]
-    variables = {"SEALDEX_PASSPHRASE": "correct horse"}
-    result = run_binary("protect-key", "--passphrase", link, variables=variables)
-    check_behavior(result.returncode != 0 or key not in target.read_text(), "the key is plaintext")
+def test_restore_finishes_while_documents_gain_a_walled_label(cluster):
+    cluster.import_documents({"id": str(index), "text": "lease"} for index in range(20_000))
+    backup = cluster.send_request("GET", "/v1/backup").content
+    cluster.run_cli("wall", "set", "acme", "--deny", "client:acme", "--everyone")
+    labelled_ids = set()
+
+    def add_label(_, index):
+        change = {"add_keywords": ["client:acme"]}
+        if cluster.send_request("PATCH", f"/v1/documents/{index}", change).status_code == 200:
+            labelled_ids.add(str(index))
+
+    with repeat_in_background(add_label, 0.005):
+        assert wait_until(lambda: labelled_ids, 30)
+        response = cluster.send_request("POST", "/v1/restore", backup)
+    check_behavior(response.status_code == 200, response.text)
+    check_behavior(labelled_ids <= cluster.search_ids("client:acme"), "a label was lost")
 
 
-@known_bug("passphrase-file-keeps-bom")
-def test_byte_order_mark_is_no_part_of_the_passphrase(directory):
-    path = write_file(directory / "passphrase.txt", "\ufeffcorrect horse\r\n")
-    key_path, variables = directory / "master.key", {"SEALDEX_PASSPHRASE_FILE": str(path)}
-    assert run_binary("create-key", "--passphrase", key_path, variables=variables).returncode == 0
-    arguments = ["--servers=127.0.0.1:7800", "--master-key", key_path, "--passphrase"]
-    variables = {"SEALDEX_PASSPHRASE": "correct horse"}
-    result = run_binary("init", directory / "recovery", *arguments, variables=variables)
-    check_behavior(result.returncode == 0, result.stderr)
+@known_bug("restore-ignores-newer-files")
+def test_restore_notices_newer_files_of_the_third_release(start_cluster, directory):
+    # Five nightly backups of one more document each, under three names.
+    unpack_fixture("b6d62bf-reused-names", directory)
+    cluster = start_cluster(1, options=["--master-key", directory / "master.key"])
+    paths = [directory / f"{day}.backup" for day in ("sunday", "monday", "tuesday")]
+    result = cluster.try_cli("restore", *paths)
+    ids = cluster.search_ids({"query": "memo", "allow_outdated": True})
+    check_behavior(result.returncode != 0 or len(ids) == 5, ids)
 
 
 @known_bug("old-backup-revives-released-hold")

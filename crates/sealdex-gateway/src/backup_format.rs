@@ -15,7 +15,7 @@
 
 use axum::body::Body;
 use bytes::{Bytes, BytesMut};
-use sealdex_api::encode_backup_trailer;
+use sealdex_api::{BACKUP_TRAILER_BYTES, encode_backup_trailer};
 use sealdex_client::{BodyKind, MemoryAccount, MemoryReservation, StoredAnalysis};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message, is_message_length};
 use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
@@ -71,6 +71,8 @@ pub(crate) enum Entry {
     AddedFiles(u8, Vec<[u8; 16]>),
     /// See [`ChainPosition::chain_id`]. Only the manifest has this.
     ChainId(u128),
+    /// See [`ChainPosition::snapshot_time`]. Both sections have this.
+    SnapshotTime(u64),
 }
 
 /// The relation of a backup to its bases.
@@ -81,6 +83,40 @@ pub(crate) struct ChainPosition {
     pub chain_id: Option<u128>,
     /// See [`Entry::Generation`].
     pub generation: u32,
+    /// Microseconds since the Unix epoch, and above that of every base even if a clock is wrong.
+    /// 0 in formats 1 to 3.
+    pub snapshot_time: u64,
+}
+
+impl ChainPosition {
+    /// Stores `entry` if it is one of the fields.
+    pub fn apply_entry(&mut self, entry: &Entry) {
+        match *entry {
+            Entry::Generation(generation) => self.generation = generation,
+            Entry::ChainId(id) => self.chain_id = Some(id),
+            Entry::SnapshotTime(time) => self.snapshot_time = time,
+            _ => {}
+        }
+    }
+
+    /// Fails unless a backup at `base` can be a base of the one at this position.
+    pub fn check_base(&self, base: &Self) -> Result<(), ApiError> {
+        let (generation, last_generation) = (base.generation, self.generation);
+        if generation >= last_generation {
+            return Err(build_error(format!(
+                "the backups are out of order: one of generation {generation} cannot be a base of \
+                 one of generation {last_generation}"
+            )));
+        }
+        if base.snapshot_time > self.snapshot_time {
+            return Err(build_error(format!(
+                "the backups are out of order: one of generation {generation} is newer than the \
+                 last one, of generation {last_generation}; omit the files after the newest. A \
+                 full backup has generation 0"
+            )));
+        }
+        Ok(())
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -221,12 +257,12 @@ impl BackupReader {
         account: &MemoryAccount,
     ) -> Result<Self, ApiError> {
         let mut reader = Self::open_input(master_keys, RESTORE_KEY_ERROR, body, account).await?;
-        let mut newest_generation = None;
+        let mut newest: Option<ChainPosition> = None;
         while reader.section != Section::Documents {
-            let generation = reader.read_position().await?.generation;
-            match newest_generation {
-                Some(newest_generation) => check_base_generation(generation, newest_generation)?,
-                None => newest_generation = Some(generation),
+            let position = reader.read_position().await?;
+            match newest {
+                Some(newest) => newest.check_base(&position)?,
+                None => newest = Some(position),
             }
             if !reader.open_next_file().await? {
                 return Err(build_error("the file is only the manifest of a backup"));
@@ -236,32 +272,33 @@ impl BackupReader {
     }
 
     /// Reads the rest of the current file, and returns its position.
-    async fn read_position(&mut self) -> Result<ChainPosition, ApiError> {
+    pub async fn read_position(&mut self) -> Result<ChainPosition, ApiError> {
         let mut position = ChainPosition::default();
         while let Some(entries) = self.read_entries().await? {
-            for entry in entries {
-                match entry {
-                    Entry::Generation(number) => position.generation = number,
-                    Entry::ChainId(id) => position.chain_id = Some(id),
-                    _ => {}
-                }
-            }
+            entries.iter().for_each(|entry| position.apply_entry(entry));
         }
         Ok(position)
     }
 
-    /// After the end of a file, consumes the input, and returns the position of the next file.
-    /// Returns `None` if there is none, or if it is damaged or has another master key.
-    pub async fn read_next_position(&mut self) -> Result<Option<ChainPosition>, ApiError> {
-        if !self.open_next_file().await? {
-            return Ok(None);
+    /// After a frame of a manifest has failed authentication, skips the rest of that manifest. If
+    /// its end cannot be found, this skips the rest of the input.
+    pub async fn skip_manifest(&mut self) -> Result<(), ApiError> {
+        let input = &mut self.input;
+        if let Section::Manifest { start_offset } = self.section {
+            while input.fill_buffer(BACKUP_TRAILER_BYTES).await? {
+                if input.buffer.starts_with(&encode_backup_trailer(input.offset - start_offset)) {
+                    return input.read_exact(BACKUP_TRAILER_BYTES).await.map(drop);
+                }
+                let length = u32::from_le_bytes(input.read_array().await?) as usize;
+                if length > 2 * FRAME_BYTES || !input.fill_buffer(length).await? {
+                    break;
+                }
+                input.read_exact(length).await?;
+            }
         }
-        let position = match self.read_position().await {
-            Err(error) if error.code == ErrorCode::InvalidBackup => None,
-            result => Some(result?),
-        };
-        while read_chunk(&mut self.input.body).await?.is_some() {}
-        Ok(position)
+        input.buffer.clear();
+        while read_chunk(&mut input.body).await?.is_some() {}
+        Ok(())
     }
 
     /// Opens a backup of which the documents may be omitted.
@@ -311,6 +348,7 @@ impl BackupReader {
     pub async fn open_next_file(&mut self) -> Result<bool, ApiError> {
         let has_next_file = self.input.fill_buffer(1).await?;
         if has_next_file {
+            self.section = Section::Ended;
             (self.frames, self.section) = self.input.read_header(&self.master_keys[0]).await?;
         }
         Ok(has_next_file)
@@ -455,20 +493,6 @@ impl Input {
     async fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], ApiError> {
         Ok(self.read_exact(LENGTH).await?[..].try_into().expect("read_exact returns LENGTH bytes"))
     }
-}
-
-/// Fails unless a backup of `generation` can be a base of one of `newest_generation`.
-pub(crate) fn check_base_generation(
-    generation: u32,
-    newest_generation: u32,
-) -> Result<(), ApiError> {
-    if generation >= newest_generation {
-        return Err(build_error(format!(
-            "the backups are out of order: one of generation {generation} cannot be a base of one \
-             of generation {newest_generation}"
-        )));
-    }
-    Ok(())
 }
 
 fn build_damage_error(offset: u64, reason: &str) -> ApiError {

@@ -5,6 +5,7 @@ use futures::TryStreamExt;
 use sealdex_client::{BodyKind, StoredDocument};
 use sealdex_scheme::keys::MasterKey;
 
+use super::backup_base::BackupBase;
 use crate::access::{DirectoryStore, list_snapshot_entries};
 use crate::backup_format::{
     BASE_KEY_ERROR, BackupReader, BackupWriter, ChainPosition, Entry, EntryKind, FRAME_BYTES,
@@ -12,7 +13,6 @@ use crate::backup_format::{
 };
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
-use crate::error::{ApiError, ErrorCode};
 use crate::response::{BodyWriter, respond_with_body, stream_body};
 use crate::scan::DocumentScan;
 use crate::version_set::VersionSet;
@@ -24,13 +24,14 @@ const VERSIONS_PER_ENTRY: usize = 128;
     (status = 200, description = "The backup file", content_type = "application/octet-stream")))]
 pub(crate) async fn create_backup(context: &mut RequestContext, _: Request) -> HandlerResult {
     let base_versions = VersionSet::new(context.get_permit().get_memory_account())?;
-    let position = ChainPosition { chain_id: Some(rand::random()), generation: 0 };
+    let snapshot_time = get_unix_microseconds();
+    let position = ChainPosition { chain_id: Some(rand::random()), generation: 0, snapshot_time };
     stream_backup(context, position, base_versions, None).await
 }
 
 /// Get a backup without the documents that are unchanged since an earlier one
 #[utoipa::path(post, path = "/v1/backup",
-    request_body(description = "The earlier backup, or only its manifest and trailer. Those of a backup that the new one replaces may follow",
+    request_body(description = "The earlier backup, or only its manifest and trailer. Those of the backup that the new one replaces may follow, and then those of backups that were written after the base",
         content(("application/octet-stream"))),
     responses((status = 200, description = "The backup file", content_type = "application/octet-stream")))]
 pub(crate) async fn create_incremental_backup(
@@ -39,39 +40,23 @@ pub(crate) async fn create_incremental_backup(
 ) -> HandlerResult {
     let account = context.get_permit().get_memory_account().clone();
     let base_key = context.state.client.list_master_keys().swap_remove(0);
-    let mut reader = BackupReader::open_base(&base_key, request.into_body(), &account).await?;
-    let mut base_versions = VersionSet::new(&account)?;
-    let (mut base_generation, mut chain_id) = (None, None);
-    while let Some(entries) = reader.read_entries().await? {
-        for entry in entries {
-            match entry {
-                Entry::Generation(number) => base_generation = Some(number),
-                Entry::ChainId(id) => chain_id = Some(id),
-                Entry::Manifest(versions) => base_versions.add_versions(&versions).await?,
-                _ => {}
-            }
-        }
-    }
-    let replaced = reader.read_next_position().await?.filter(|next| next.chain_id == chain_id);
-    let replaced_generation = replaced.map(|replaced| replaced.generation);
-    let base_generation = base_generation.ok_or_else(|| {
-        let message = "the earlier backup has format 1, without a manifest; take a full backup";
-        ApiError::new(ErrorCode::InvalidBackup, message)
-    })?;
-    if let Some(generation) = replaced_generation.filter(|&number| number < base_generation) {
-        return Err(ApiError::invalid_input(format!(
-            "the new backup would replace one of generation {generation}, which its base of \
-             generation {base_generation} may need; choose another file name, or take a full backup"
-        )));
-    }
-    let base_versions = base_versions.into_sorted().await?;
-    let position = ChainPosition { chain_id, generation: base_generation + 1 };
-    stream_backup(context, position, base_versions, Some(base_key)).await
+    let reader = BackupReader::open_base(&base_key, request.into_body(), &account).await?;
+    let BackupBase { position: base, versions } = BackupBase::read(reader, &account).await?;
+    let position = ChainPosition {
+        generation: base.generation + 1,
+        snapshot_time: get_unix_microseconds().max(base.snapshot_time + 1),
+        ..base
+    };
+    stream_backup(context, position, versions, Some(base_key)).await
+}
+
+fn get_unix_microseconds() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 async fn stream_backup(
     context: &mut RequestContext,
-    ChainPosition { chain_id, generation }: ChainPosition,
+    ChainPosition { chain_id, generation, snapshot_time }: ChainPosition,
     mut base_versions: VersionSet,
     base_key: Option<MasterKey>,
 ) -> HandlerResult {
@@ -90,6 +75,7 @@ async fn stream_backup(
     let produce = async move |mut writer: BodyWriter| {
         let mut backup = BackupWriter::start(&master_key, &mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
+        backup.write_entry(&Entry::SnapshotTime(snapshot_time), &mut writer.buffer);
         let mut tombstones = settings.list_tombstones()?;
         if state.access.directory.is_upgraded()? {
             tombstones.push(DirectoryStore::get_unrecorded_tombstone());
@@ -126,6 +112,7 @@ async fn stream_backup(
         }
         backup.begin_manifest(&mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
+        backup.write_entry(&Entry::SnapshotTime(snapshot_time), &mut writer.buffer);
         if let Some(chain_id) = chain_id {
             backup.write_entry(&Entry::ChainId(chain_id), &mut writer.buffer);
         }

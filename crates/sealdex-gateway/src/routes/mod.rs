@@ -2,6 +2,7 @@
 
 pub(crate) mod archive;
 pub(crate) mod backup;
+mod backup_base;
 pub(crate) mod by_query;
 pub(crate) mod cluster;
 pub(crate) mod conditions;

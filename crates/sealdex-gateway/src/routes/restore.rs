@@ -21,7 +21,7 @@ use super::restored_settings::RestoredSettings;
 use crate::access::DirectoryEntry;
 use crate::admission::UserShare;
 use crate::backup_format::{
-    BackupReader, Entry, EntryKind, FRAME_BYTES, build_error, check_base_generation,
+    BackupReader, ChainPosition, Entry, EntryKind, FRAME_BYTES, build_error,
 };
 use crate::context::{GatewayState, RequestContext};
 use crate::drives::ProtectedLabels;
@@ -125,12 +125,12 @@ fn list_protected_labels(state: &GatewayState) -> sealdex_client::Result<Vec<Str
 
 impl Restore {
     async fn store_all(&mut self) -> Result<(), ApiError> {
-        let (generation, mut missing) = self.read_newest_backup().await?;
-        if generation == 0 {
+        let (newest, mut missing) = self.read_newest_backup().await?;
+        if newest.generation == 0 {
             self.reader.expect_end().await?;
         }
         while self.reader.open_next_file().await? {
-            self.read_base_backup(generation, &mut missing).await?;
+            self.read_base_backup(&newest, &mut missing).await?;
         }
         let missing_count = missing.iter_versions().count();
         if missing_count > 0 {
@@ -146,21 +146,21 @@ impl Restore {
         Ok(())
     }
 
-    /// Returns the backup's generation, and the versions that its bases must supply.
-    async fn read_newest_backup(&mut self) -> Result<(u32, VersionSet), ApiError> {
-        let mut generation = 0;
+    /// Returns the backup's position, and the versions that its bases must supply.
+    async fn read_newest_backup(&mut self) -> Result<(ChainPosition, VersionSet), ApiError> {
+        let mut position = ChainPosition::default();
         let mut included = VersionSet::new(&self.account)?;
         let mut manifest = VersionSet::new(&self.account)?;
         while let Some(entries) = self.reader.read_entries().await? {
             for entry in entries {
                 let Some(entry) = self.settings.consume_entry(entry).await? else { continue };
+                position.apply_entry(&entry);
                 match entry {
-                    Entry::Generation(number) => generation = number,
-                    Entry::Version(version) if generation > 0 => {
+                    Entry::Version(version) if position.generation > 0 => {
                         included.add_versions(&[version]).await?;
                         self.version_bytes = included.get_reserved_bytes();
                     }
-                    Entry::Manifest(versions) if generation > 0 => {
+                    Entry::Manifest(versions) if position.generation > 0 => {
                         manifest.add_versions(&versions).await?;
                     }
                     entry => self.add_document_entry(entry).await?,
@@ -175,22 +175,25 @@ impl Restore {
         let mut missing = manifest.into_sorted().await?;
         let subtract = move || {
             included.iter_versions().for_each(|version| _ = missing.remove_version(version));
-            (generation, missing)
+            (position, missing)
         };
         self.user.run_blocking(subtract).await
     }
 
     async fn read_base_backup(
         &mut self,
-        newest_generation: u32,
+        newest: &ChainPosition,
         missing: &mut VersionSet,
     ) -> Result<(), ApiError> {
         self.version_bytes = missing.get_reserved_bytes();
-        let mut is_needed = false;
+        let (mut position, mut is_needed) = (ChainPosition::default(), false);
         while let Some(entries) = self.reader.read_entries().await? {
             for entry in entries {
+                position.apply_entry(&entry);
                 match entry {
-                    Entry::Generation(number) => check_base_generation(number, newest_generation)?,
+                    Entry::Generation(_) | Entry::SnapshotTime(_) => {
+                        newest.check_base(&position)?
+                    }
                     Entry::Version(version) => is_needed = missing.remove_version(version),
                     entry if is_needed => self.add_document_entry(entry).await?,
                     _ => {}

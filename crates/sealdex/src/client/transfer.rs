@@ -67,7 +67,10 @@ pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
         // The gateway refuses to replace a backup that the base may need.
         let replaced =
             find_manifest(&arguments.file).ok().filter(|_| arguments.file != Path::new("-"));
-        body = Some(RequestBody::Files([manifest].into_iter().chain(replaced).collect()));
+        let later = list_later_manifests(&base);
+        // The second manifest is always that of the replaced file.
+        let replaced = replaced.or_else(|| (!later.is_empty()).then(|| manifest.clone()));
+        body = Some(RequestBody::Files([vec![manifest], Vec::from_iter(replaced), later].concat()));
     }
     let gateway = &arguments.connection.connect()?;
     let requirement = if body.is_some() { " and the earlier backups" } else { "" };
@@ -78,6 +81,17 @@ pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
         "The backup holds no key. Restoring it needs this cluster's master key{requirement}."
     );
     Ok(())
+}
+
+/// Returns the manifests of the backups in the directory of `base` that were written after it. They
+/// may have replaced files that it needs.
+fn list_later_manifests(base: &Path) -> Vec<FileSuffix> {
+    let get_time = |path: &Path| fs::metadata(path).and_then(|metadata| metadata.modified()).ok();
+    let (entries, base_time) = (fs::read_dir(base.with_file_name(".")), get_time(base));
+    let mut paths = Vec::from_iter(entries.into_iter().flatten().flatten().map(|next| next.path()));
+    paths.retain(|path| get_time(path) > base_time);
+    paths.sort();
+    paths.iter().filter_map(|path| find_manifest(path).ok()).collect()
 }
 
 /// Returns the manifest and the trailer of the backup at `path`.

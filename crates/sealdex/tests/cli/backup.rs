@@ -113,6 +113,47 @@ fn incremental_backup_replaces_a_backup_of_another_chain() {
     cluster.run_command("restore sunday monday tuesday wednesday").assert_success();
 }
 
+const WEEKDAYS: [&str; 4] = ["sunday", "monday", "tuesday", "wednesday"];
+
+/// Adds a document, and writes the nightly backup of `day`, which counts from the first Sunday.
+fn run_nightly_backup(cluster: &Cluster, day: usize) {
+    cluster.write_file("a.jsonl", format!(r#"{{"id": "day{day}", "text": "all"}}"#));
+    cluster.run_command("import a.jsonl").assert_success();
+    let index = day % WEEKDAYS.len();
+    let base = index.checked_sub(1).map(|previous| format!("--since {}", WEEKDAYS[previous]));
+    let arguments = format!("backup {} {}", WEEKDAYS[index], base.unwrap_or_default());
+    cluster.run_command(&arguments).assert_success();
+}
+
+#[test]
+fn restore_refuses_a_base_that_is_newer_than_the_last_file() {
+    let cluster = Cluster::start(1);
+    (0..6).for_each(|day| run_nightly_backup(&cluster, day));
+    cluster.run_command("delete day0").assert_success();
+    for files in ["sunday monday tuesday wednesday", "sunday monday tuesday -"] {
+        let output = cluster.run_with_input(&format!("restore {files}"), "wednesday");
+        output.assert_failure(&["generation 1 is newer"]);
+    }
+    assert_eq!(cluster.search_ids("all").len(), 5);
+}
+
+#[test]
+fn backup_after_a_failed_night_restores_with_the_remaining_files() {
+    let (cluster, other_cluster) = (Cluster::start(1), Cluster::start(1));
+    other_cluster.run_command("backup foreign").assert_success();
+    (0..3).for_each(|day| run_nightly_backup(&cluster, day));
+    // Only the first week's files have the version without the label.
+    cluster.run_command("label day0 --add status:review").assert_success();
+    (3..6).for_each(|day| run_nightly_backup(&cluster, day));
+    cluster.run_command("label day0 --remove status:review").assert_success();
+    // The manifest of another cluster's backup precedes the others in the request.
+    std::fs::copy(other_cluster.get_path("foreign"), cluster.get_path("foreign")).unwrap();
+    run_nightly_backup(&cluster, 7);
+    cluster.run_command("delete day0 day7").assert_success();
+    cluster.run_command("restore sunday monday tuesday wednesday").assert_success();
+    assert_eq!(cluster.search_ids("all").len(), 7);
+}
+
 #[test]
 fn chain_in_the_wrong_order_installs_nothing() {
     let cluster = Cluster::start(1);
