@@ -1,4 +1,4 @@
-"""Purges and key rotations that do not finish, or that report success too early."""
+"""Purges and key rotations finish despite concurrent work and faults, and not too early."""
 
 import contextlib
 import os
@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from harness import MIB, check_behavior, known_bug, repeat_in_background, wait_until
+from harness import MIB, check_behavior, repeat_in_background, wait_until
 from proxies import start_thread
 
 DEADLINE_SECONDS = 16
@@ -39,7 +39,6 @@ def open_export(cluster):
         yield response.read
 
 
-@known_bug("relabeling-keeps-old-object", is_race=True)
 def test_compact_purges_while_labels_of_another_document_change(cluster):
     cluster.upload_file("kept", b"\0" + os.urandom(200_000))
     fragments = store_large_file(cluster)
@@ -50,7 +49,6 @@ def test_compact_purges_while_labels_of_another_document_change(cluster):
     check_behavior(not remaining_fragments, remaining_fragments)
 
 
-@known_bug("relabeling-keeps-old-object", is_race=True)
 def test_rotation_finishes_while_labels_change(cluster):
     cluster.install_next_key()
     store_large_file(cluster)
@@ -60,7 +58,6 @@ def test_rotation_finishes_while_labels_change(cluster):
     check_behavior(is_finished, "still rotating after 30 s")
 
 
-@known_bug("export-inherits-pins", is_race=True)
 def test_rotation_finishes_while_exports_overlap(cluster):
     cluster.install_next_key()
     cluster.upload_file("large", b"\0" + os.urandom(16 * MIB))
@@ -72,10 +69,11 @@ def test_rotation_finishes_while_exports_overlap(cluster):
             read_previous_export = read_export
             read_export = stack.enter_context(open_export(cluster))
             read_previous_export()
+            if not cluster.is_rotating():
+                break
         check_behavior(not cluster.is_rotating(), "still rotating after 12 exports")
 
 
-@known_bug("abandoned-verify-blocks-purge")
 def test_purge_continues_after_verify_is_interrupted(start_cluster):
     cluster = start_cluster(settings=SHORT_DEADLINE)
     fragments = store_large_file(cluster)
@@ -93,7 +91,6 @@ def test_purge_continues_after_verify_is_interrupted(start_cluster):
     check_behavior(is_purged, "the healthy servers still store the content")
 
 
-@known_bug("open-import-postpones-purge", is_race=True)
 def test_purge_continues_while_an_import_is_open(start_cluster):
     cluster = start_cluster(5, settings=SHORT_DEADLINE)
 
@@ -112,6 +109,8 @@ def test_purge_continues_while_an_import_is_open(start_cluster):
             time.sleep(1)
         cluster.run_cli("delete", "0")
         for _ in range(3 * DEADLINE_SECONDS):
+            if not segments <= cluster.list_files("segment"):
+                break
             yield b'{"id": "slow"}\n'
             time.sleep(1)
         check_behavior(not segments <= cluster.list_files("segment"), "no segment was replaced")
@@ -122,7 +121,6 @@ def test_purge_continues_while_an_import_is_open(start_cluster):
     cluster.request_json("POST", "/v1/import", generate_lines())
 
 
-@known_bug("restarts-postpone-purge", is_race=True)
 def test_purge_continues_while_the_gateway_keeps_restarting(start_cluster):
     cluster = start_cluster(settings={"indexer": {"purge_deadline_seconds": 40}})
     # Fewer than a quarter of the documents are deleted, so only the deadline starts a merge.
@@ -130,19 +128,15 @@ def test_purge_continues_while_the_gateway_keeps_restarting(start_cluster):
     fragments = store_large_file(cluster)
     cluster.run_cli("delete", "large")
     deadline = time.monotonic() + 60
-    while time.monotonic() < deadline:
+    while time.monotonic() < deadline and fragments & cluster.list_files("fragment"):
         cluster.restart_process(cluster.gateway)
         time.sleep(3)
     check_behavior(not fragments & cluster.list_files("fragment"), "the content is still stored")
 
 
-@known_bug("full-disk-blocks-rotation")
 def test_rotate_key_ends_while_a_server_has_a_full_disk(cluster):
     cluster.install_next_key()
     store_large_file(cluster)
     cluster.limit_file_size(cluster.servers[2], 0)
-    try:
-        cluster.try_cli("rotate-key", timeout=40)
-    except subprocess.TimeoutExpired:
-        assert cluster.is_rotating()
-        check_behavior(False, "rotate-key neither finished nor failed in 40 s")
+    result = cluster.try_cli("rotate-key", timeout=40)
+    check_behavior(result.returncode == 0 and not cluster.is_rotating(), result.stderr)

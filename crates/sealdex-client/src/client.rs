@@ -85,7 +85,7 @@ impl Client {
         shutdown: DropGuard,
     ) -> Result<Self> {
         let cluster = snapshots.cluster.clone();
-        Ok(Self(Arc::new(Components {
+        let client = Self(Arc::new(Components {
             searcher: Searcher::start(snapshots.clone()),
             holds: HoldCache::default(),
             contended_documents: ContendedDocuments::default(),
@@ -95,7 +95,9 @@ impl Client {
             cluster,
             snapshots,
             _shutdown: shutdown,
-        })))
+        }));
+        client.start_relocation();
+        Ok(client)
     }
 
     /// Returns the budget to which callers charge the memory of their requests.

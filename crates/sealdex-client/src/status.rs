@@ -361,7 +361,7 @@ fn name_task(task: &Task) -> &'static str {
         Task::Rebuild(_) => "rebuild",
         Task::Import | Task::PublishImport => "import",
         Task::Upload | Task::ConditionalUpdate => "upload",
-        Task::Scan => "scan",
+        Task::Scan | Task::LegacyScan => "scan",
         Task::Repair => "repair",
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use sealdex_protocol::command::Task;
+use sealdex_protocol::ObjectId;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
@@ -31,9 +31,9 @@ pub struct VerifyReport {
 
 impl Client {
     /// Makes every server check its files and start repairs, and authenticates every fragment.
+    /// It pins no object, so a disk that hangs cannot delay the purge on other servers.
     pub async fn verify(&self) -> Result<VerifyReport> {
         let cluster = &self.0.cluster;
-        let _scan = cluster.open_session(Task::Scan).await?;
         cluster.run_barrier().await?;
         let state = cluster.read_state(Clone::clone);
         let mut report = VerifyReport::default();
@@ -74,9 +74,10 @@ impl Client {
         let earlier_counts = Vec::from_iter(
             members.iter().map(|member| get_checks(member).map(|checks| checks.count)),
         );
-        let objects = Vec::from_iter(state.objects.iter_range(..).map(|(object, _)| object));
+        let objects = cluster.read_state(|state| state.objects.clone());
+        let objects = Vec::from_iter(objects.iter_range(..).map(|(object, _)| object));
         let mut checks = futures::stream::iter(objects)
-            .map(|object| async move { (object, cluster.verify_object(object).await) })
+            .map(|object| async move { (object, self.verify_listed_object(object).await) })
             .buffer_unordered(8);
         let mut wrong_counts = BTreeMap::<u16, u64>::new();
         while let Some((object, result)) = checks.next().await {
@@ -99,6 +100,19 @@ impl Client {
             report.problems.push(format!("server {number}: {problem}"));
         }
         Ok(report)
+    }
+
+    /// Returns the holders of wrong fragments, and none if a merge has removed `object` meanwhile.
+    async fn verify_listed_object(&self, object: ObjectId) -> Result<Vec<u16>> {
+        let cluster = &self.0.cluster;
+        let result = cluster.verify_object(object).await;
+        if result.is_err()
+            && cluster.run_barrier().await.is_ok()
+            && cluster.read_state(|state| state.objects.get_layout(object).is_none())
+        {
+            return Ok(Vec::new());
+        }
+        result
     }
 
     /// Finds the replicas that pass their servers' checks although no gateway wrote them, and starts their repair.

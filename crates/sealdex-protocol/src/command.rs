@@ -151,14 +151,16 @@ pub enum Task {
     Import,
     /// Uploads objects for updates.
     Upload,
-    /// Keeps every object that exists when the session opens, or is added while it is open.
-    Scan,
+    /// The [`Self::Scan`] of earlier releases, which also keeps the objects that only sessions pin.
+    LegacyScan,
     /// Copies or re-encodes files on a server.
     Repair,
     /// An import that is about to be published. Excludes updates that have a `read_index`.
     PublishImport,
     /// An update that [`Task::PublishImport`] excluded. Later publications of imports wait for it.
     ConditionalUpdate,
+    /// Keeps every object that an envelope references at any time while the session is open.
+    Scan,
 }
 
 impl Task {

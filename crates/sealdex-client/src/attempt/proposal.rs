@@ -17,6 +17,8 @@ use crate::{Error, Result};
 
 /// Lists the indexes of the sealed updates that readers refused.
 pub(crate) const REFUSALS_SETTING: &str = "refused-updates";
+/// Holds the Unix time in seconds at which the last periodic purge began.
+pub(crate) const PURGE_TIME_SETTING: &str = "purge-time";
 
 /// A command that is harmless however late it applies. See the [`Command`] of the same name.
 pub(crate) enum Maintenance {
@@ -37,6 +39,11 @@ pub(crate) enum Maintenance {
     },
     /// Writes [`REFUSALS_SETTING`].
     RecordRefusals {
+        expected_version: u64,
+        value: Envelope,
+    },
+    /// Writes [`PURGE_TIME_SETTING`].
+    RecordPurgeTime {
         expected_version: u64,
         value: Envelope,
     },
@@ -96,6 +103,9 @@ impl FencedProposal {
             }
             Maintenance::RecordRefusals { expected_version, value } => {
                 Command::PutSetting { name: REFUSALS_SETTING.into(), expected_version, value }
+            }
+            Maintenance::RecordPurgeTime { expected_version, value } => {
+                Command::PutSetting { name: PURGE_TIME_SETTING.into(), expected_version, value }
             }
             Maintenance::ReencryptSetting { name, expected_version, value, uploads } => {
                 Command::PutLargeSetting { name, expected_version, value, uploads }

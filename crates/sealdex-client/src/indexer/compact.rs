@@ -1,20 +1,17 @@
 //! Seals and compactions on request.
 
-use std::time::Duration;
-
-use futures::future::join_all;
+use foldhash::HashSet;
 use rand::seq::SliceRandom;
+use sealdex_protocol::ObjectId;
+use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::Task;
-use sealdex_protocol::message::Request;
-use sealdex_transport::Lane;
 use tokio::time::sleep;
 
-use super::Indexer;
+use super::{Indexer, MergePlan, Repacking};
 use crate::attempt::proposal::Maintenance;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_concurrently};
-use crate::{Client, Error, Result};
-
-const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::snapshot::CatalogView;
+use crate::{Client, Result};
 
 impl Client {
     /// Moves every update that was acknowledged before the call from the tail into runs.
@@ -28,7 +25,10 @@ impl Client {
     pub async fn compact(&self) -> Result<()> {
         let indexer = &self.0.indexer;
         self.seal().await?;
-        let version = indexer.load_latest_catalog().await?.source.version;
+        self.synchronize().await?;
+        let (version, objects) = self.0.cluster.read_state(|state| {
+            (state.catalog.version, state.objects.iter_range(..).map(|(id, _)| id).collect())
+        });
         loop {
             let catalog = indexer.load_latest_catalog().await?;
             let mut plans = indexer.plan_merges(&catalog, version);
@@ -39,26 +39,88 @@ impl Client {
             if plans.is_empty() {
                 break;
             }
-            plans.shuffle(&mut rand::rng());
-            let merges = plans.iter().map(|plan| async {
-                let _permit = indexer.get_merge_permits(plan.weight).acquire().await?;
-                // The first attempt of a large merge may outlast the whole retry period.
-                match indexer.merge_runs(plan).await {
-                    Err(_) => retry_operation(|| indexer.merge_runs(plan)).await,
-                    result => result,
-                }
-            });
-            if !run_concurrently(4, merges.collect()).await?.contains(&true) {
-                sleep(POLL_INTERVAL).await;
-            }
+            indexer.run_merges(plans).await?;
         }
-        indexer.release_pinned_objects().await?;
+        self.remove_objects(objects, version).await?;
         indexer.snapshots.wait_for_transition().await?;
         indexer.purge_servers().await
+    }
+
+    /// Returns once the catalog has none of `objects` that may hold a content which was deleted by
+    /// the catalog's `version`. After the merges, relabeled records and sessions can still keep some.
+    async fn remove_objects(&self, mut objects: HashSet<ObjectId>, version: u64) -> Result<()> {
+        let (cluster, indexer) = (&self.0.cluster, &self.0.indexer);
+        loop {
+            let catalog = indexer.load_latest_catalog().await?;
+            indexer.retain_unpurged(&mut objects, &catalog, version);
+            if objects.is_empty() {
+                return Ok(());
+            }
+            let is_affected =
+                |envelope: &Envelope| envelope.objects.iter().any(|id| objects.contains(id));
+            let runs = indexer.summarize_runs(&catalog, 0).into_iter().zip(&catalog.runs);
+            let runs = runs.filter(|(_, view)| is_affected(&view.run.descriptor));
+            let plans =
+                Vec::from_iter(runs.map(|(run, _)| MergePlan::from_run(&run, Repacking::Purge)));
+            drop(catalog);
+            let is_tail_affected = cluster
+                .read_state(|state| state.tail.iter().any(|next| is_affected(&next.records)));
+            if is_tail_affected {
+                if self.relocate_contents(&objects).await.is_err() {
+                    self.synchronize().await?;
+                    retry_operation(|| self.relocate_contents(&objects)).await?;
+                }
+                self.seal().await?;
+            } else if plans.is_empty() {
+                indexer.release_pinned_objects().await?;
+            }
+            if !plans.is_empty() {
+                indexer.run_merges(plans).await?;
+            }
+        }
     }
 }
 
 impl Indexer {
+    /// Runs those of `plans` that no other client has claimed, and pauses if there was none.
+    async fn run_merges(&self, mut plans: Vec<MergePlan>) -> Result<()> {
+        plans.shuffle(&mut rand::rng());
+        let merges = plans.iter().map(|plan| async {
+            let _permit = self.get_merge_permits(plan.weight).acquire().await?;
+            // The first attempt of a large merge may outlast the whole retry period.
+            match self.merge_runs(plan).await {
+                Err(_) => retry_operation(|| self.merge_runs(plan)).await,
+                result => result,
+            }
+        });
+        if !run_concurrently(4, merges.collect()).await?.contains(&true) {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Removes from `objects` those that have left the catalog, or hold nothing that was deleted by
+    /// its `version`.
+    fn retain_unpurged(
+        &self,
+        objects: &mut HashSet<ObjectId>,
+        catalog: &CatalogView,
+        version: u64,
+    ) {
+        let purged_runs = catalog.runs.iter().filter(|run| {
+            !run.descriptor.has_foreign_content
+                && (run.descriptor.purged.version >= version || run.deleted_count == 0)
+        });
+        self.cluster.read_state(|state| {
+            let settings = state.iter_encrypted_settings().map(|(_, setting)| &setting.value);
+            let runs = purged_runs.map(|view| &view.run.descriptor);
+            for envelope in settings.chain(&state.catalog.deletions).chain(runs) {
+                envelope.objects.iter().for_each(|object| _ = objects.remove(object));
+            }
+            objects.retain(|&object| state.objects.get_layout(object).is_some());
+        });
+    }
+
     /// Ends the current sessions that keep replaced objects in the catalog. Writers retry under a
     /// new session, but a scan cannot, so it is waited for.
     async fn release_pinned_objects(&self) -> Result<()> {
@@ -77,46 +139,6 @@ impl Indexer {
                 sleep(POLL_INTERVAL).await;
                 cluster.run_barrier().await?;
             }
-        }
-        Ok(())
-    }
-
-    /// Makes every server that is up delete its garbage files and old log entries.
-    pub async fn purge_servers(&self) -> Result<()> {
-        let cluster = &self.cluster;
-        // Servers keep the state of the last checkpoint and every later command.
-        cluster.commit_checkpoint().await?;
-        let request = &Request::Purge { index: cluster.get_index() };
-        let membership = cluster.get_membership();
-        let purges = membership.members.iter().map(|member| async move {
-            let deadline = tokio::time::Instant::now() + PURGE_TIMEOUT;
-            let number = member.id.number;
-            while cluster
-                .get_membership()
-                .get_member_by_number(number)
-                .is_some_and(|now| !now.is_down)
-            {
-                match cluster
-                    .connections
-                    .call(&member.address, Lane::Bulk, request, PURGE_TIMEOUT / 2)
-                    .await
-                {
-                    Ok(_) => {
-                        return cluster.collect_garbage(&member.address, true).await.map(|()| true);
-                    }
-                    Err(_) if tokio::time::Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-                    Err(error) => {
-                        return Err(Error::Unavailable {
-                            reason: format!("server {number} did not purge its files: {error}"),
-                        });
-                    }
-                }
-            }
-            Ok(false)
-        });
-        let is_purged: Vec<bool> = join_all(purges).await.into_iter().collect::<Result<_>>()?;
-        if is_purged.contains(&false) {
-            cluster.propose_command(Maintenance::RequestPurge).await??;
         }
         Ok(())
     }

@@ -10,7 +10,10 @@ mod footprint;
 mod import;
 mod policy;
 mod publish;
+mod purge;
 mod reencryption;
+mod relocation;
+mod retired_objects;
 mod scheduler;
 mod tasks;
 mod vocabulary;
@@ -23,6 +26,7 @@ use std::time::Duration;
 pub(crate) use contents::Repacking;
 use footprint::InputSize;
 pub use import::{BatchImporter, EncodedDocuments, Importer};
+use parking_lot::Mutex;
 pub(crate) use policy::MergePlan;
 use policy::RunSummary;
 use sealdex_protocol::RunId;
@@ -46,6 +50,7 @@ pub(crate) struct Indexer {
     workers: workers::BuildWorkers,
     common_residents: CommonResidents,
     pub watchdog: watchdog::Watchdog,
+    retired_objects: Mutex<retired_objects::RetiredObjects>,
     /// Bound the concurrent merges and rebuilds: the small ones, and the large ones.
     merge_permits: [Arc<Semaphore>; 2],
 }
@@ -65,6 +70,7 @@ impl Indexer {
             common_residents: CommonResidents::default(),
             hold_coverage: CoverageCache::default(),
             watchdog: watchdog::Watchdog::default(),
+            retired_objects: Mutex::default(),
             merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),
         });
         if indexer.config.enabled {
@@ -79,13 +85,8 @@ impl Indexer {
         let summaries = self.summarize_runs(catalog, compaction_version);
         // Searches wait for the rewrite of outdated runs, so it precedes every other merge.
         let outdated = summaries.iter().zip(&catalog.runs).filter(|(_, run)| run.is_outdated());
-        let rewrites = Vec::from_iter(outdated.map(|(run, _)| MergePlan {
-            inputs: vec![run.id],
-            depth: run.shard.depth,
-            weight: run.weight,
-            repacking: Repacking::Sparse,
-            is_paced: false,
-        }));
+        let rewrites =
+            Vec::from_iter(outdated.map(|(run, _)| MergePlan::from_run(run, Repacking::Sparse)));
         if rewrites.is_empty() {
             policy::plan_merges(
                 &summaries,
@@ -98,17 +99,13 @@ impl Indexer {
     }
 
     fn summarize_runs(&self, catalog: &CatalogView, compaction_version: u64) -> Vec<RunSummary> {
-        let now = get_purge_point(catalog).unix_seconds;
         let summaries =
             catalog.runs.iter().map(|RunView { run, descriptor, deleted_count, .. }| {
                 let (stored, deleted) =
                     (u64::from(descriptor.document_count), u64::from(*deleted_count));
                 let needs_compaction = descriptor.purged.version < compaction_version;
-                // Half of the deadline is left for the merge and for the servers' purge. Later shards
-                // are due earlier, so that the runs of one import are not rewritten at once.
-                let fraction = 0.5 - policy::get_shard_position(run.shard) / 8.0;
-                let max_age = (self.config.purge_deadline_seconds as f64 * fraction) as u64;
-                let is_overdue = now.abs_diff(descriptor.purged.unix_seconds) >= max_age;
+                let position = policy::get_shard_position(run.shard);
+                let is_overdue = self.is_overdue(descriptor.purged.unix_seconds, position);
                 let has_garbage = deleted > 0 || descriptor.has_foreign_content;
                 RunSummary {
                     id: run.id,
@@ -122,6 +119,15 @@ impl Indexer {
                 }
             });
         summaries.collect()
+    }
+
+    /// Whether garbage from `unix_seconds` must be removed from the shard at `shard_position`.
+    fn is_overdue(&self, unix_seconds: u64, shard_position: f64) -> bool {
+        // Half of the deadline is left for the merge and for the servers' purge. Later shards are
+        // due earlier, so that the runs of one import are not rewritten at once.
+        let fraction = 0.5 - shard_position / 8.0;
+        let max_age = (self.config.purge_deadline_seconds as f64 * fraction) as u64;
+        get_unix_seconds().abs_diff(unix_seconds) >= max_age
     }
 
     pub async fn load_latest_catalog(&self) -> Result<Arc<CatalogView>> {
@@ -198,6 +204,9 @@ impl Indexer {
 }
 
 fn get_purge_point(catalog: &CatalogView) -> PurgePoint {
-    let unix_seconds = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    PurgePoint { version: catalog.source.version, unix_seconds }
+    PurgePoint { version: catalog.source.version, unix_seconds: get_unix_seconds() }
+}
+
+fn get_unix_seconds() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

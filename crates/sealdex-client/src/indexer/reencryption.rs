@@ -63,7 +63,7 @@ impl Indexer {
         let Some(outdated) = outdated else { return Ok(()) };
         if self.reencrypt_data(outdated).await? {
             // A client with only the current key needs a checkpoint under it, which this commits.
-            self.purge_servers().await?;
+            self.purge_servers_or_defer().await?;
             let command = Maintenance::FinishKeyRotation(outdated.rotation.epoch.number);
             if cluster.propose_command(command).await?.is_ok() {
                 tracing::info!(task = "key rotation", "finished");
@@ -121,24 +121,22 @@ impl Indexer {
             outdated.contains_envelope(&run.run.descriptor)
                 || run.descriptor.get_key_epoch() != outdated.rotation.epoch.number
         });
-        let create_plan = |inputs, depth, weight| MergePlan {
-            inputs,
-            depth,
-            weight,
-            repacking: Repacking::All,
-            is_paced: false,
-        };
-        let mut plans = Vec::from_iter(
-            runs.map(|(run, _)| create_plan(vec![run.id], run.shard.depth, run.weight)),
-        );
+        let mut plans = Vec::from_iter(runs.map(|(summary, run)| {
+            (MergePlan::from_run(&summary, Repacking::All), run.run.descriptor.objects.clone())
+        }));
         plans.shuffle(&mut rand::rng());
         if catalog.source.deletions.iter().any(|delta| outdated.contains_envelope(delta)) {
-            plans.push(create_plan(Vec::new(), 0, 0));
+            let (inputs, repacking) = (Vec::new(), Repacking::All);
+            let plan = MergePlan { inputs, depth: 0, weight: 0, repacking, is_paced: false };
+            plans.push((plan, Vec::new()));
         }
         drop(catalog);
-        for plan in &plans {
+        for (plan, objects) in &plans {
             let _permit = self.get_merge_permits(plan.weight).acquire().await?;
-            self.merge_runs(plan).await?;
+            if self.merge_runs(plan).await? {
+                let retired = objects.iter().filter(|object| outdated.objects.contains(object));
+                self.retired_objects.lock().add_overdue(retired.copied());
+            }
         }
         Ok(is_clean && plans.is_empty())
     }

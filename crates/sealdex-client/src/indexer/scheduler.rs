@@ -21,7 +21,7 @@ const SEAL_BYTES: u64 = 4 << 20;
 const SEAL_AGE: Duration = Duration::from_secs(10);
 /// During an import or an outage, a large merge waits until it has this many inputs.
 const MIN_INPUTS_WHILE_BUSY: usize = 48;
-/// A client that restarts more often than it purges must still purge.
+/// The first purge starts after this long, or at once if the cluster's last one is overdue.
 const FIRST_PURGE_DELAY: Duration = Duration::from_secs(60);
 
 /// With several, the transfers of one overlap the build of another. Memory may allow fewer.
@@ -46,6 +46,7 @@ impl Indexer {
         };
         let purge_interval = Duration::from_secs(self.config.purge_deadline_seconds) / 8;
         let mut next_purge = Instant::now() + purge_interval.min(FIRST_PURGE_DELAY);
+        let mut has_purged = false;
         // The index of the oldest update in the tail, and when it was first seen there.
         let mut oldest = (None, Instant::now());
         loop {
@@ -65,17 +66,21 @@ impl Indexer {
             }
             let unsealed_time = first_index.map(|_| oldest.1.elapsed());
             self.watchdog.set_unsealed_time(unsealed_time.unwrap_or_default());
-            let is_due =
-                tail_bytes >= SEAL_BYTES || oldest.1.elapsed() >= SEAL_AGE.min(purge_interval);
+            // The timers of a client that keeps restarting never expire.
+            let is_purge_overdue = !has_purged && self.is_purge_overdue(purge_interval);
+            let is_due = is_purge_overdue
+                || tail_bytes >= SEAL_BYTES
+                || oldest.1.elapsed() >= SEAL_AGE.min(purge_interval);
             if first_index.is_some() && is_due && !is_sealing {
                 self.start_task("seal", &seal_permit, |indexer| async move {
                     indexer.seal_tail().await
                 });
             }
-            if Instant::now() >= next_purge {
+            if is_purge_overdue || Instant::now() >= next_purge {
+                has_purged = true;
                 next_purge = Instant::now() + purge_interval;
                 self.start_task("purge", &purge_permit, |indexer| async move {
-                    indexer.purge_servers().await.map(|()| true)
+                    indexer.run_periodic_purge().await.map(|()| true)
                 });
             }
             self.start_rebuilds_and_merges(&mut rebuilds);

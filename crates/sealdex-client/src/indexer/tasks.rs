@@ -73,12 +73,15 @@ impl Indexer {
         let mut runs =
             self.build_runs(session.id, records, depth, Repacking::Never, purged).await?;
         // A relabeled document keeps an older run's object, and with it that run's deleted contents.
+        let mut retired = self.retired_objects.lock();
+        retired.apply_catalog(&catalog);
         for run in &mut runs {
             let objects = foldhash::HashSet::from_iter(&run.objects);
             let sources = catalog.runs.iter().filter(|source| {
                 source.run.descriptor.objects.iter().any(|object| objects.contains(object))
             });
             let times = sources.map(|source| source.descriptor.purged.unix_seconds);
+            let times = times.chain(run.objects.iter().flat_map(|&id| retired.get_purge_time(id)));
             run.descriptor.purged.unix_seconds = times.fold(purged.unix_seconds, u64::min);
         }
         let replaces = Replaced::Documents(Arc::new(hashes));

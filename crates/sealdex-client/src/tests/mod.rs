@@ -30,6 +30,7 @@ mod queries;
 mod query_properties;
 mod races;
 mod reindexing;
+mod relocations;
 mod residents;
 mod restores;
 mod retries;

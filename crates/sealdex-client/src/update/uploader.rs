@@ -27,6 +27,15 @@ pub(crate) struct Uploaded {
     _session: Arc<SessionGuard>,
 }
 
+impl Uploaded {
+    /// Selects those of the `uploads` of `session` that hold `extents`.
+    pub fn from_extents(extents: Extents, uploads: &[Upload], session: Arc<SessionGuard>) -> Self {
+        let is_used = |upload: &&Upload| extents.iter_objects().any(|used| used == upload.object);
+        let uploads = uploads.iter().filter(is_used).cloned().collect();
+        Self { extents, uploads, _session: session }
+    }
+}
+
 type QueuedUpload = (Vec<Bytes>, oneshot::Sender<Result<Uploaded>>);
 
 pub(crate) struct Uploader {

@@ -32,9 +32,16 @@ impl ClusterState {
             self.objects.insert_upload(upload);
             // The uploader's reference keeps a shared object for its commands that arrive later.
             for (&id, session) in &mut self.sessions {
-                let is_pinning = id == upload.session || session.task == Task::Scan;
+                let is_pinning = id == upload.session || session.task == Task::LegacyScan;
                 if is_pinning && session.pinned_objects.insert(upload.object) {
                     self.objects.add_reference(upload.object);
+                }
+            }
+        }
+        for scan in self.sessions.values_mut().filter(|session| session.task == Task::Scan) {
+            for &object in references.clone() {
+                if scan.pinned_objects.insert(object) {
+                    self.objects.add_reference(object);
                 }
             }
         }

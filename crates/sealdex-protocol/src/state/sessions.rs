@@ -30,8 +30,10 @@ impl ClusterState {
 
     pub(super) fn open_session(&mut self, index: u64, task: &Task) -> Result<(), Rejection> {
         // Maintenance is exempt from the limit, so that overload cannot block recovery.
-        let is_for_user =
-            matches!(task, Task::Import | Task::Upload | Task::Scan | Task::ConditionalUpdate);
+        let is_for_user = matches!(
+            task,
+            Task::Import | Task::Upload | Task::Scan | Task::LegacyScan | Task::ConditionalUpdate
+        );
         if is_for_user && self.sessions.len() >= MAX_SESSIONS {
             return Err(Rejection::TooManySessions);
         }
@@ -47,7 +49,12 @@ impl ClusterState {
         match task {
             Task::Seal if self.has_task(task) => return Err(Rejection::TaskClaimed),
             Task::Seal => self.min_read_index = index,
-            Task::Scan => pinned_objects.extend(self.objects.iter_range(..).map(|(id, _)| id)),
+            Task::Scan => {
+                pinned_objects.extend(self.iter_envelopes().flat_map(|next| &next.objects))
+            }
+            Task::LegacyScan => {
+                pinned_objects.extend(self.objects.iter_range(..).map(|(id, _)| id))
+            }
             _ => {}
         }
         pinned_objects.iter().for_each(|&object| self.objects.add_reference(object));

@@ -52,6 +52,14 @@ pub(crate) struct MergePlan {
     pub is_paced: bool,
 }
 
+impl MergePlan {
+    /// Plans to rewrite `run` by itself, at its depth.
+    pub fn from_run(run: &RunSummary, repacking: Repacking) -> Self {
+        let (inputs, depth) = (vec![run.id], run.shard.depth);
+        Self { inputs, depth, weight: run.weight, repacking, is_paced: false }
+    }
+}
+
 /// Returns a measure of the size of a segment.
 pub(crate) fn get_weight(document_count: u64, pair_count: u64) -> u64 {
     pair_count + 16 * document_count
@@ -152,6 +160,11 @@ pub(crate) fn plan_merges(
             if total <= MAX_MERGE_WEIGHT && (is_compaction || total <= 4 * weight) {
                 inputs.extend(below);
                 depth = depth.max(trie.find_depth(shard.depth, total));
+            } else if !is_compaction {
+                // The scheduler may postpone the split for as long as an import is open.
+                for run in below.into_iter().filter(|run| run.needs_rewrite) {
+                    shards.entry(run.shard).or_default().push(run);
+                }
             }
         } else {
             let is_leaf = shard.depth >= trie.leaf_depth;

@@ -193,3 +193,17 @@ fn runs_move_up_only_while_their_merge_fits_the_memory() {
     assert_eq!(list_depths(32_000_000), [1, 1]);
     assert_eq!(list_depths(8_000_000), [0; 0]);
 }
+
+#[test]
+fn overdue_run_does_not_wait_for_a_split_above_it() {
+    let depth = get_leaf_depth(4 * MAX_MERGE_WEIGHT, 9);
+    let create_leaf =
+        |prefix| create_run(Shard { depth, prefix }, (4 * MAX_MERGE_WEIGHT) >> depth, false);
+    let mut runs = Vec::from_iter((0..1 << depth).map(create_leaf));
+    runs[0].needs_rewrite = true;
+    runs.push(create_run(Shard::ROOT, MAX_MERGE_WEIGHT / 2, false));
+    let plans = plan_merges(&runs, 9, MAX_MERGE_WEIGHT);
+    let plans = Vec::from_iter(plans.into_iter().map(|plan| (plan.inputs, plan.repacking)));
+    let split = (vec![runs.last().unwrap().id], Repacking::Sparse);
+    assert_eq!(plans, [split, (vec![runs[0].id], Repacking::Purge)]);
+}

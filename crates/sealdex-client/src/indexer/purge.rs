@@ -1,0 +1,116 @@
+//! Makes the servers delete their garbage files and old log entries.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use sealdex_protocol::codec;
+use sealdex_protocol::membership::Member;
+use sealdex_protocol::message::Request;
+use sealdex_transport::Lane;
+use tokio::time::{Instant, sleep};
+
+use super::{Indexer, get_unix_seconds};
+use crate::attempt::proposal::{Maintenance, PURGE_TIME_SETTING};
+use crate::cluster::POLL_INTERVAL;
+use crate::settings::{decode_setting, encrypt_setting, get_setting};
+use crate::{Error, Result};
+
+const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a server may refuse a purge that it can also run later.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What one server did.
+enum PurgeOutcome {
+    Purged,
+    Down,
+    Failed(Error),
+}
+
+impl Indexer {
+    /// Purges every server that is up. One that is down purges when it returns.
+    pub async fn purge_servers(&self) -> Result<()> {
+        self.request_purges(PURGE_TIMEOUT).await?.into_iter().next().map_or(Ok(()), Err)
+    }
+
+    /// Like [`Self::purge_servers`], but a server that fails, as with a full disk, counts as down.
+    pub(super) async fn purge_servers_or_defer(&self) -> Result<()> {
+        for error in self.request_purges(DEFERRAL_TIMEOUT).await? {
+            tracing::warn!(%error, "a server will purge once it has recovered");
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::purge_servers`], and stores the time for [`Self::is_purge_overdue`].
+    pub(super) async fn run_periodic_purge(&self) -> Result<()> {
+        let time = codec::encode(&get_unix_seconds());
+        let errors = self.request_purges(PURGE_TIMEOUT).await?;
+        let expected_version =
+            self.cluster.read_state(|state| state.get_setting_version(PURGE_TIME_SETTING));
+        let value = encrypt_setting(&self.cluster, PURGE_TIME_SETTING, expected_version + 1, &time);
+        // A conflict means that another client has just purged, or that a key rotation will.
+        let command = Maintenance::RecordPurgeTime { expected_version, value };
+        _ = self.cluster.propose_command(command).await?;
+        errors.into_iter().next().map_or(Ok(()), Err)
+    }
+
+    /// Whether no client has purged for `interval`. Before the first purge, the oldest run stands
+    /// for the last one.
+    pub(super) fn is_purge_overdue(&self, interval: Duration) -> bool {
+        let stored = get_setting(&self.cluster, PURGE_TIME_SETTING).and_then(decode_setting::<u64>);
+        let time = match stored {
+            Ok((1.., time)) => Some(time),
+            _ => {
+                let catalog = self.snapshots.get_cached_catalog();
+                catalog.runs.iter().map(|run| run.descriptor.purged.unix_seconds).min()
+            }
+        };
+        time.is_some_and(|time| get_unix_seconds().abs_diff(time) > interval.as_secs())
+    }
+
+    /// Returns the errors of the servers that are up and did not purge within `timeout`. The log
+    /// orders those to purge later, like the servers that are down.
+    async fn request_purges(&self, timeout: Duration) -> Result<Vec<Error>> {
+        let cluster = &self.cluster;
+        // Servers keep the state of the last checkpoint and every later command.
+        cluster.commit_checkpoint().await?;
+        let request = &Request::Purge { index: cluster.get_index() };
+        let (membership, deadline) = (cluster.get_membership(), Instant::now() + timeout);
+        let purges =
+            membership.members.iter().map(|member| self.purge_server(member, request, deadline));
+        let outcomes: Vec<_> = join_all(purges).await.into_iter().collect::<Result<_>>()?;
+        if outcomes.iter().any(|outcome| !matches!(outcome, PurgeOutcome::Purged)) {
+            cluster.propose_command(Maintenance::RequestPurge).await??;
+        }
+        let errors = outcomes.into_iter().filter_map(|outcome| match outcome {
+            PurgeOutcome::Failed(error) => Some(error),
+            PurgeOutcome::Purged | PurgeOutcome::Down => None,
+        });
+        Ok(errors.collect())
+    }
+
+    async fn purge_server(
+        &self,
+        member: &Member,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<PurgeOutcome> {
+        let (cluster, number) = (&self.cluster, member.id.number);
+        while cluster.get_membership().get_member_by_number(number).is_some_and(|now| !now.is_down)
+        {
+            let call =
+                cluster.connections.call(&member.address, Lane::Bulk, request, PURGE_TIMEOUT / 2);
+            match call.await {
+                Ok(_) => {
+                    cluster.collect_garbage(&member.address, true).await?;
+                    return Ok(PurgeOutcome::Purged);
+                }
+                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                Err(error) => {
+                    let reason = format!("server {number} did not purge its files: {error}");
+                    return Ok(PurgeOutcome::Failed(Error::Unavailable { reason }));
+                }
+            }
+        }
+        Ok(PurgeOutcome::Down)
+    }
+}

@@ -1,0 +1,91 @@
+//! Neither a document whose labels keep changing nor a later scan keeps a replaced object.
+
+use sealdex_protocol::ObjectId;
+use sealdex_protocol::command::Task;
+
+use super::*;
+
+fn create_text(id: &str) -> String {
+    format!("{id}{}", " ".repeat(200_000))
+}
+
+/// Stores the texts `kept` and `deleted` in one object, which it returns.
+async fn store_shared_object(client: &Client) -> ObjectId {
+    let documents = ["kept", "deleted"]
+        .map(|id| Document { body: Body::Text(create_text(id)), ..create_document(id, "all") });
+    import_documents(client, documents.into()).await;
+    let document = client.get_document("kept").await.unwrap().unwrap();
+    document.record.get_content_extents().0[0].object
+}
+
+fn has_object(client: &Client, object: ObjectId) -> bool {
+    client.0.cluster.read_state(|state| state.objects.get_layout(object).is_some())
+}
+
+/// Runs `work` while labels are added to `kept`, and checks that it loses neither those nor its text.
+async fn change_labels_during(client: &Client, work: impl Future<Output = ()>) {
+    let is_finished = std::cell::Cell::new(false);
+    let add_label = async |index: usize| {
+        let change = LabelChange::new(&[format!("review:{index}")], &[]).unwrap();
+        let (attempt, restriction) = (client.begin_attempt(None, None), Restriction::default());
+        let condition = Condition::default();
+        client.change_labels("kept", change, condition, &attempt, &restriction).await.unwrap();
+    };
+    add_label(0).await;
+    let add_labels = async {
+        let mut label_count = 1;
+        while !is_finished.get() {
+            add_label(label_count).await;
+            label_count += 1;
+        }
+        label_count
+    };
+    let (label_count, ()) = tokio::join!(add_labels, async {
+        work.await;
+        is_finished.set(true);
+    });
+    let document = client.get_document("kept").await.unwrap().unwrap();
+    assert_eq!(document.keywords.len(), 1 + label_count);
+    assert!(read_bytes(client, &document).await == create_text("kept").as_bytes());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compaction_removes_the_object_of_a_document_whose_labels_keep_changing() {
+    let (_servers, client) = start_cluster(1).await;
+    let object = store_shared_object(&client).await;
+    client.delete_document("deleted").await.unwrap();
+    change_labels_during(&client, async {
+        client.compact().await.unwrap();
+        assert!(!has_object(&client, object));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deadline_removes_the_object_of_a_document_whose_labels_keep_changing() {
+    let servers = InProcessCluster::start(1).await;
+    let mut config = create_config(&servers);
+    config.indexer = IndexerConfig { enabled: true, purge_deadline_seconds: 8, ..config.indexer };
+    let client = Client::connect(config).await.unwrap();
+    let object = store_shared_object(&client).await;
+    change_labels_during(&client, async {
+        client.delete_document("deleted").await.unwrap();
+        wait_until(async || !has_object(&client, object)).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scan_does_not_pin_the_objects_that_only_an_earlier_scan_keeps() {
+    let (_servers, client) = start_cluster(1).await;
+    let object = store_shared_object(&client).await;
+    let earlier_scan = client.0.cluster.open_session(Task::Scan).await.unwrap();
+    merge_runs(&client, 0).await;
+    let (_, documents) = client.open_scan().await.unwrap();
+    assert!(has_object(&client, object));
+    drop(earlier_scan);
+    wait_until(async || !has_object(&client, object)).await;
+    for document in documents.try_collect::<Vec<_>>().await.unwrap() {
+        assert!(read_bytes(&client, &document).await == create_text(&document.id).as_bytes());
+    }
+}
