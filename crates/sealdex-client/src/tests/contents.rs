@@ -87,3 +87,11 @@ async fn merge_repacks_more_large_files_than_may_be_in_transfer() {
     assert!(read_bytes(&client, &document).await == bytes);
     assert_eq!(client.get_status().await.unwrap().restarted_task_count, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_error_of_streamed_content_is_retryable() {
+    let (_servers, client) = start_cluster(1).await;
+    let chunks = [Ok(create_bytes(10)), Err(std::io::Error::other("planted"))];
+    let result = client.upload_content(futures::stream::iter(chunks)).await;
+    assert!(matches!(result, Err(Error::Unavailable { reason }) if reason.contains("planted")));
+}

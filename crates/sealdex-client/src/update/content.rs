@@ -15,7 +15,8 @@ use crate::{Client, Error, Result};
 
 impl Client {
     /// Encrypts and uploads a stream in bounded memory, for use in a [`Body::File`](crate::Body).
-    /// The servers discard it if the [`Content`] is dropped without a put.
+    /// The servers discard it if the [`Content`] is dropped without a put. An error of `stream`
+    /// is [`Error::Unavailable`], because another attempt may succeed.
     pub async fn upload_content(
         &self,
         stream: impl Stream<Item = std::io::Result<Bytes>>,
@@ -23,8 +24,9 @@ impl Client {
         let mut hasher = Sha256::new();
         let mut length = 0;
         let mut chunks = Box::pin(stream.fuse().map(|chunk| {
-            let chunk = chunk
-                .map_err(|error| Error::from_input("content", format!("is unreadable: {error}")))?;
+            let chunk = chunk.map_err(|error| Error::Unavailable {
+                reason: format!("cannot read the content: {error}"),
+            })?;
             hasher.update(&chunk);
             length += chunk.len();
             check_limit("content", length, MAX_CONTENT_BYTES as usize).map(|()| chunk)

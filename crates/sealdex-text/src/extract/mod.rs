@@ -16,6 +16,7 @@ mod escapes;
 mod event;
 mod format;
 mod html;
+mod input;
 mod limits;
 mod line_numbers;
 mod mail;
@@ -51,6 +52,7 @@ pub use collector::Extraction;
 use error::{ExtractError, Result};
 use event::Event;
 use format::Format;
+use input::MonitoredInput;
 pub use ocr::AcquireOcrPermit;
 use ocr::OcrQueue;
 use process::Task;
@@ -97,7 +99,7 @@ impl Default for ExtractOptions {
 pub fn extract_file(path: &Path, file_name: &str, options: &ExtractOptions) -> Extraction {
     let mut collector = Collector::new(options.max_text_bytes);
     let (format, result) = match open_file(path, file_name) {
-        Ok((file, format)) => (format, read_file(file, format, options, &mut collector)),
+        Ok((file, format)) => (format, read_input(file, format, options, &mut collector)),
         Err(error) => (Format::Unsupported, Err(ExtractError::from_interruption(error))),
     };
     if let Err(error) = result {
@@ -116,8 +118,20 @@ fn open_file(path: &Path, file_name: &str) -> io::Result<(File, Format)> {
     Ok((file, Format::detect(&head, file_name)))
 }
 
+/// Like [`read_file`], but a read error of `input` is an interruption, whatever the parser reports.
+fn read_input(
+    input: impl Read + Send,
+    format: Format,
+    options: &ExtractOptions,
+    collector: &mut Collector,
+) -> Result {
+    let mut input = MonitoredInput::new(input);
+    let result = read_file(&mut input, format, options, collector);
+    input.check_reads().and(result)
+}
+
 fn read_file(
-    file: File,
+    file: impl Read + Send,
     format: Format,
     options: &ExtractOptions,
     collector: &mut Collector,
@@ -148,6 +162,38 @@ fn read_file(
             });
             queue.drain_entries(0);
             result.map(drop)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct FailingReader;
+
+    impl Read for FailingReader {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            Err(io::Error::other("planted"))
+        }
+    }
+
+    #[test]
+    fn read_error_after_the_head_is_an_interruption() {
+        // This worker fails, as a parser may on an input that ends early.
+        let worker = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/scripted-worker.sh");
+        for worker_program in [None, Some(worker.into())] {
+            let options = ExtractOptions {
+                worker_program,
+                ocr_timeout: Duration::ZERO,
+                ..Default::default()
+            };
+            for format in [Format::Text, Format::Pdf] {
+                let input = b"%PDF-1.4\ncat >/dev/null; exit 1\n".chain(FailingReader);
+                let result = read_input(input, format, &options, &mut Collector::new(1 << 20));
+                let reason = result.unwrap_err().describe_interruption().unwrap();
+                assert!(reason.contains("planted"), "{reason}");
+            }
         }
     }
 }
