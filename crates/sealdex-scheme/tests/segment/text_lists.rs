@@ -385,3 +385,30 @@ fn long_documents_have_twice_the_resident_keywords_and_half_the_space() {
     let bytes_per_pair = (layout.heap.len() + layout.cross_tags.len()) / 200_000;
     assert!(bytes_per_pair <= 35, "bytes_per_pair = {bytes_per_pair}");
 }
+
+/// With one block in each of thousands of rounds, a lookup of all words in each takes many minutes.
+#[test]
+fn words_of_a_prefix_are_not_looked_up_in_every_round() {
+    const DOCUMENT_COUNT: u32 = 1000;
+    let texts = Texts::new((0..DOCUMENT_COUNT).map(|ordinal| {
+        let word = if ordinal % 2 == 0 { "page" } else { "sheet" };
+        (0..100).map(|page| format!("acme{:08} {word} ", ordinal * 100 + page)).collect()
+    }));
+    let searcher = texts.open_searcher(1, u32::MAX);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        for query in ["\"acme* page\"", "acme* w/5 page"] {
+            let queries = [list_text_leaves(query).pop().unwrap().1];
+            let search = &mut TextSearch::new(1, DOCUMENT_COUNT);
+            let rounds =
+                run_rounds(&searcher, search, &queries, 0..DOCUMENT_COUNT, TEXT_BLOCK_BYTES);
+            sender.send((rounds.len(), search.get_matches(0).count_ordinals())).unwrap();
+        }
+    });
+    for _ in 0..2 {
+        let outcome = receiver.recv_timeout(std::time::Duration::from_secs(120));
+        let (round_count, match_count) = outcome.expect("the search did not end");
+        assert!(round_count > 5000, "{round_count}");
+        assert_eq!(match_count, 500);
+    }
+}

@@ -75,14 +75,22 @@ impl BlockCache {
         self.plaintext.len()
     }
 
-    /// Returns a request for up to `max_count` of the missing blocks, and forgets the others.
+    /// Returns a request for up to `max_count` of the missing blocks. The others stay recorded.
     pub fn take_request(&mut self, max_count: usize) -> Option<BlockRequest> {
-        let mut indexes = std::mem::take(&mut self.missing);
         // Any other order would show servers the order of a query's words.
-        indexes.sort_unstable();
-        indexes.dedup();
-        indexes.truncate(max_count);
+        self.missing.sort_unstable();
+        self.missing.dedup();
+        let indexes = Vec::from_iter(self.missing.drain(..max_count.min(self.missing.len())));
         (!indexes.is_empty()).then_some(BlockRequest(indexes))
+    }
+
+    /// Whether a missing block was recorded, but is in no request yet.
+    pub fn has_missing_blocks(&self) -> bool {
+        !self.missing.is_empty()
+    }
+
+    pub fn clear_missing_blocks(&mut self) {
+        self.missing.clear();
     }
 
     /// Returns the block at `index`, or records that it is missing.

@@ -16,6 +16,9 @@ use crate::ordinals::OrdinalSet;
 
 /// Documents are searched in steps that read about this much, which bounds a search's memory.
 const MAX_STEP_BYTES: usize = 1 << 20;
+/// Each step visits every list, so with very many lists it reads this much for each. That is less
+/// than the memory of their operands.
+const STEP_BYTES_PER_OPERAND: usize = 16;
 /// A step keeps the blocks of earlier ones up to this size, because it may need their offsets.
 const MAX_RETAINED_BYTES: usize = 128 << 10;
 /// The partition of a list that covers one candidate, with the rest of its blocks.
@@ -79,7 +82,12 @@ impl TextSearch {
 
     /// Returns a request for up to `max_bytes` of the missing blocks.
     pub fn take_request(&mut self, max_bytes: usize) -> Option<BlockRequest> {
-        self.cache.take_request(max_bytes / TEXT_BLOCK_BYTES)
+        let request = self.cache.take_request(max_bytes / TEXT_BLOCK_BYTES);
+        // A step names its blocks again in each round.
+        if self.has_found_lists() {
+            self.cache.clear_missing_blocks();
+        }
+        request
     }
 
     /// Adds the reply to a request.
@@ -94,6 +102,10 @@ impl TextSearch {
 
     /// Looks up the lists of `queries`, and returns whether that is complete.
     pub fn find_lists(&mut self, index: &TextIndex, queries: &[TextQuery]) -> bool {
+        // A pass looks up every word of a prefix, so one in each round would take quadratic time.
+        if self.cache.has_missing_blocks() {
+            return self.has_found_lists();
+        }
         for (state, query) in self.queries.iter_mut().zip(queries) {
             let cache = &mut self.cache;
             let mut finder = OperandFinder { index, cache, query, query_digest: None };
@@ -177,7 +189,10 @@ impl TextSearch {
     }
 
     fn begin_step(&mut self, index: &TextIndex, ordinals: Range<u32>) -> Option<StepState> {
-        let step_count = self.estimate_bytes() / MAX_STEP_BYTES + 1;
+        let operands = self.queries.iter().flat_map(|state| &state.operands);
+        let operand_count = operands.map(Vec::len).sum::<usize>().next_power_of_two();
+        let step_bytes = MAX_STEP_BYTES.max(operand_count * STEP_BYTES_PER_OPERAND);
+        let step_count = self.estimate_bytes() / step_bytes + 1;
         let start = self.next_ordinal.max(ordinals.start);
         let end = ordinals.end.min(start + self.document_count.div_ceil(step_count as u32));
         let ordinals = (start < end).then(|| self.claim_documents(start..end))?;
