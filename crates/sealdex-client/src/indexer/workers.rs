@@ -16,6 +16,13 @@ const MAX_WEIGHT_IN_MEMORY: u64 = 128_000_000;
 /// However small the memory is, no lighter run is split. One document can be as heavy.
 const MIN_SPLIT_WEIGHT: u64 = 4 * MAX_SMALL_WEIGHT;
 
+// A heavier run is split before it is built, so the merge policy's estimates cannot exceed a segment.
+const _: () = {
+    use sealdex_scheme::segment::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT};
+    assert!(MAX_WEIGHT_IN_MEMORY <= MAX_PAIR_COUNT as u64);
+    assert!(MAX_WEIGHT_IN_MEMORY <= 16 * MAX_DOCUMENT_COUNT as u64);
+};
+
 const MAX_LARGE_UPLOADS: usize = 8;
 
 pub(super) struct BuildWorkers {

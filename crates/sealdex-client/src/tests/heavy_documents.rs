@@ -52,3 +52,27 @@ async fn distinct_words_are_built_in_runs_that_fit_the_memory() {
     client.compact().await.unwrap();
     check_runs().await;
 }
+
+/// The merge policy takes deleted documents to be of average size, so it underestimates this merge.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn merge_after_the_deletion_of_small_documents_is_split_by_its_true_weight() {
+    let servers = InProcessCluster::start(1).await;
+    let config = ClientConfig { memory_budget_bytes: Some(128 << 20), ..create_config(&servers) };
+    let client = Client::connect(config).await.unwrap();
+    for index in 0..8 {
+        let text = String::from_iter((0..110_000).map(|row| format!("t{index}r{row}\n")));
+        client.put_document(create_text_document(&format!("t{index}"), text)).await.unwrap();
+    }
+    let small_ids = Vec::from_iter((0..100).map(|index| format!("small{index}")));
+    for id in &small_ids {
+        client.put_document(create_document(id, "all")).await.unwrap();
+    }
+    client.seal().await.unwrap();
+    for id in &small_ids {
+        client.delete_document(id).await.unwrap();
+    }
+    client.compact().await.unwrap();
+    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
+    assert!(catalog.runs.iter().all(|run| run.descriptor.count_weighted_pairs() <= 8_000_000));
+    assert_eq!(search_ids(&client, "all").await.len(), 8);
+}
