@@ -11,8 +11,12 @@ alternatives, as in `(the w/1 the)|(the w/2 the)|...`.
 proximities, whose spans differ. Of those it keeps only the outermost spans, as the windows of an
 [exact search](bug-nested-proximity-reuses-word.md).
 
-**What remains.** The time still grows with the alternatives times the text. 999 distinct proximities on a segment of 15,000 documents
-had no answer in 100 s from a debug build on a busy machine. The gateway's peak memory stayed at 443 MiB.
+**The time.** It grew with the alternatives times the text: 999 distinct proximities on a segment of 15,000 documents had no answer in 100 s.
+A proximity inside another lists all its matches. So a new query or hold may have one word in at most 100 of those, and gets 400 otherwise
+(`query/repetition.rs`). The test reads only the query, so it reveals nothing behind a wall. Stored holds are not tested.
 
-**Tests.** `tests/resource_limits.rs` in `sealdex-text`, under limits of 256 MiB and 60 CPU seconds.
-`test_many_proximities_of_a_common_word_are_answered_or_refused` in `tests/known_bugs/test_limits.py` shows the time, and is marked as expected to fail.
+**Limit.** The time is now at most 100 passes over the occurrences, which is not short for a common word: 100 proximities of a word with 750,000 occurrences took 48 s
+of CPU time in a debug build. Proximities that are not nested have no such limit, because real lists of search terms repeat a name in hundreds of them. Each costs what a search of its own does.
+A read ends with 503 after 150 s.
+
+**Tests.** `tests/resource_limits.rs` in `sealdex-text`, under limits of 256 MiB and 60 CPU seconds, and `nested_proximities_of_one_word_are_limited` in `sealdex-gateway`.

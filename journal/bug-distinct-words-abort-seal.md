@@ -21,8 +21,20 @@ moves the abort to the next merge. A leaf depth that follows the budget lets gat
 **Cost.** Each build reads its token streams once more (not measured). A gateway with a budget under about 10 GB builds more and
 smaller segments at full size, and each costs a search its tokens. Middle-sized runs of text weigh more, so they merge earlier.
 
-**What remains.** One document is never split, so its build can exceed a small budget. A rebuild keeps its run whole.
-On 12666f5, on a loaded machine, the original script still aborted the gateway once; after one restart everything was sealed and
-merged. The allocation that failed was not identified, and this remainder has no test of its own.
+**Address space.** After that fix the script still aborted the gateway once. `ulimit -v` counts mapped bytes, and mimalloc never unmaps its arenas,
+which large vectors fragment. These are the peaks in MiB of one run each, under a limit of 4,096:
 
-**Tests.** `distinct_words_are_built_in_runs_that_fit_the_memory` and `runs_move_up_only_while_their_merge_fits_the_memory` in `sealdex-client`.
+| mimalloc | Mapped | Resident |
+|---|--:|--:|
+| Defaults: arenas of 1 GiB | 3,874 | 1,746 |
+| Arenas of 64 MiB, a wrong guess | aborted at each of three starts | 1,546 |
+| No arenas | 2,315 | 1,245 |
+| **Objects above 4 MiB outside the arenas** | 2,881 | 1,400 |
+
+Without arenas, each page of small objects would be a mapping, so the last row was chosen. It applies only under `ulimit -v` or `ulimit -d`.
+Twice the resident size is still mapped, so the default budget now starts from half of such a limit. That halves the largest request of those gateways.
+
+**What remains.** One document is never split, and a rebuild keeps its run whole (`bug-memory-budget-is-not-enforced.md`).
+
+**Tests.** `distinct_words_are_built_in_runs_that_fit_the_memory` and `runs_move_up_only_while_their_merge_fits_the_memory` in `sealdex-client`, and
+`large_allocation_is_unmapped_when_it_is_freed` in `sealdex-process`.

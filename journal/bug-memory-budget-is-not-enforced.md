@@ -1,14 +1,16 @@
 # The memory budget is an estimate, and requests can exceed it
 
-Found by a model tester. **This is still open.**
+Found by a model tester. **This is still open.** The part about walls is fixed: see `bug-ranges-of-walls-exhaust-memory.md`.
 
-**How it shows.** A wall of 512 ranges such as `m:1..4096` has 8 KB and takes 1 GiB, so a few abort the gateway. Other charges
-fall short by up to 190 MiB, a hostile file can take 4 GiB in a parser, the largest segment sets the memory of a merge, and the
-index build of one document or one rebuilt run is never split.
+**How it shows.** With a budget of 128 MiB, the put and the index build of one text of 458,752 distinct words peak at 490 MiB. A request's charge
+falls short by up to 190 MiB, a hostile file can take 4 GiB in a parser, a rebuilt run is never split, and the lists of a prefix of a million words are not charged.
 
-**Cause.** `access/rule.rs` counts a range as one keyword, and each gateway expands it. Charges are estimates, and nothing
-limits the allocations themselves.
+**Cause.** Charges are estimates, nothing limits the allocations themselves, and one document is the smallest unit of a build.
 
-**Fix to try.** Count the expanded terms of walls, keys and holds, and calibrate the other charges.
+**Options.** None is built.
 
-**Test.** `test_wall_of_ranges_stays_near_the_memory_budget` in `tests/known_bugs/test_limits.py`, marked as expected to fail.
+- A charge for each token of a text, before its distinct words are known, would refuse prose that fits.
+- Refusing a document whose build exceeds the share would refuse its restore too, and does not help with one that another gateway has accepted.
+- A build that spills its vocabulary to disk would end this, but is a new segment builder.
+
+**Test.** `test_document_of_distinct_words_stays_near_the_memory_budget` in `tests/known_bugs/test_limits.py`, marked as expected to fail.

@@ -20,7 +20,7 @@ The test `merge_repacks_more_large_files_than_may_be_in_transfer` timed out afte
 | Build weight, then upload slots | Always taken in that order, by futures that are polled together |
 | Merge permits, then the memory budget | Taken in that order, before the task claims a session or takes any other permit. Seals and small merges do not wait for memory |
 | Upload groups | Held by a spawned task, whose objects are too small to need transfer bytes or wait only for them |
-| A transfer's share of the budget | It grows while it is held, so two transfers can wait for each other. The wait ends after 30 s with an error |
+| A transfer's share of the budget | It grows while it is held, so two transfers can wait for each other. The later one then gets an error (`bug-transfers-wait-for-each-other.md`) |
 
 ## Detecting a stall
 

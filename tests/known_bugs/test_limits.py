@@ -7,9 +7,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import psutil
-from harness import MIB, SMALL_SEGMENTS, check_behavior, known_bug, wait_until, write_file
-from proxies import open_connection, start_thread
+from harness import MIB, SMALL_SEGMENTS, check_behavior, known_bug, write_file
+from proxies import open_connection
 
 
 def start_download(cluster, path, api_key):
@@ -21,27 +20,6 @@ def start_download(cluster, path, api_key):
     return connection
 
 
-def check_search_ends(cluster, query):
-    """Check that `query` gets a reply within 10 s of the gateway's CPU time."""
-    gateway = psutil.Process(cluster.gateway["pid"])
-    max_cpu_seconds = gateway.cpu_times().user + 10
-    search = {"query": query, "limit": 0}
-    thread = start_thread(cluster.get_status_code, "POST", "/v1/search", search)
-    assert wait_until(lambda: not thread.is_alive() or gateway.cpu_times().user > max_cpu_seconds)
-    check_behavior(gateway.cpu_times().user <= max_cpu_seconds, "over 10 s of CPU time")
-
-
-@known_bug("memory-budget-is-not-enforced")
-def test_wall_of_ranges_stays_near_the_memory_budget(start_cluster):
-    cluster = start_cluster(settings={"memory_budget_bytes": 128 * MIB})
-    wall = {"deny": [f"m{index}:1..4096" for index in range(200)], "everyone": True}
-    cluster.send_request("PUT", "/v1/walls/ranges", wall)
-    status = Path(f"/proc/{cluster.gateway['pid']}/status").read_text()
-    peak_bytes = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
-    check_behavior(peak_bytes < 256 * MIB, peak_bytes)
-
-
-@known_bug("uploads-abort-under-address-limit", is_race=True)
 def test_concurrent_uploads_succeed_under_an_address_space_limit(cluster):
     # 256 arenas are the default of glibc on 32 cores.
     cluster.restart_process(cluster.gateway, "ulimit -v 6000000; export MALLOC_ARENA_MAX=256")
@@ -56,7 +34,6 @@ def test_concurrent_uploads_succeed_under_an_address_space_limit(cluster):
     check_behavior(statuses <= {200, 429}, statuses)
 
 
-@known_bug("unread-download-blocks-uploads")
 def test_upload_gets_a_reply_while_another_user_does_not_read_a_download(start_cluster):
     cluster = start_cluster(settings={"memory_budget_bytes": 1024 * MIB})
     files = {"file": ("video.bin", b"\0" + os.urandom(64 * MIB))}
@@ -66,25 +43,6 @@ def test_upload_gets_a_reply_while_another_user_does_not_read_a_download(start_c
     check_behavior(status in (200, 429), status)
 
 
-@known_bug("prefix-of-serial-numbers-stalls")
-def test_prefix_of_many_serial_numbers_is_answered_or_refused(cluster):
-    cluster.import_documents(
-        {"id": str(i), "text": " ".join(f"acme{i * 200 + page:08} page" for page in range(200))}
-        for i in range(5000)
-    )
-    assert cluster.search_ids('"acme00000001 page"') == {"0"}
-    check_search_ends(cluster, '"acme* page"')
-
-
-@known_bug("alternatives-exhaust-memory", is_race=True)
-def test_many_proximities_of_a_common_word_are_answered_or_refused(start_cluster):
-    cluster = start_cluster(settings=SMALL_SEGMENTS)
-    cluster.import_documents({"id": str(i), "text": "the contract " * 150} for i in range(5000))
-    alternatives = "|".join(f"(the w/{distance} the)" for distance in range(1, 1000))
-    check_search_ends(cluster, f"({alternatives}) w/5 contract")
-
-
-@known_bug("unread-response-keeps-slot", is_race=True)
 def test_unread_backups_release_their_slots_after_300_seconds(cluster, directory):
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     clock_path = write_file(directory / "clock", "+0")
@@ -102,3 +60,14 @@ def test_unread_backups_release_their_slots_after_300_seconds(cluster, directory
             time.sleep(0.3)
         status = cluster.get_status_code("GET", "/v1/backup")
     check_behavior(status != 429, status)
+
+
+@known_bug("memory-budget-is-not-enforced")
+def test_document_of_distinct_words_stays_near_the_memory_budget(start_cluster):
+    cluster = start_cluster(settings={"memory_budget_bytes": 128 * MIB, **SMALL_SEGMENTS})
+    text = " ".join(f"{index:x}" for index in range(0x10000, 0x80000))
+    if cluster.get_status_code("PUT", "/v1/documents/table", {"text": text}) != 413:
+        cluster.request_json("POST", "/v1/compact")
+    status = Path(f"/proc/{cluster.gateway['pid']}/status").read_text()
+    peak_bytes = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
+    check_behavior(peak_bytes < 192 * MIB, peak_bytes)

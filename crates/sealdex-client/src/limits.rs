@@ -15,3 +15,5 @@ pub(crate) const MAX_STORED_WORDS: usize = 2 * MAX_TEXT_TERMS;
 pub(crate) const MAX_ADDED_FILE_BUCKET_BYTES: usize = 64 << 20;
 /// A larger bucket is stored in objects instead of the replicated state.
 pub(crate) const MAX_INLINE_ADDED_FILE_BYTES: usize = 2 << 10;
+/// Words, labels and range values in the queries of all holds. Only a new hold is checked.
+pub(crate) const MAX_HOLD_TABLE_TERMS: usize = 200_000;

@@ -5,16 +5,21 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::error::{Error, Result, check_limit};
 
 /// The rest is for the tail and the allocator's slack.
 const DEFAULT_BUDGET_PERCENT: u64 = 85;
+/// Resource limits also count stacks, unused capacity and the free parts of the allocator's arenas
+/// (`journal/bug-distinct-words-abort-seal.md`).
+const MAPPED_BYTES_PER_RESIDENT_BYTE: u64 = 2;
 const MIN_BUDGET_BYTES: usize = 128 << 20;
 /// A user may hold this many times the bytes that remain free.
 const USER_TO_FREE_RATIO: usize = 3;
@@ -68,8 +73,21 @@ pub struct MemoryReservation {
 struct Pool {
     total_bytes: usize,
     free_bytes: Mutex<usize>,
+    /// Notified when bytes are released, and when a [`PendingResize`] ends.
     released: Notify,
+    /// Oldest first.
+    pending_resizes: Mutex<Vec<Arc<PendingResize>>>,
 }
+
+/// A reservation that holds memory while it waits for more.
+struct PendingResize {
+    account: Arc<Account>,
+    held_bytes: usize,
+    added_bytes: usize,
+}
+
+/// Keeps a [`PendingResize`] registered in its pool.
+struct PendingResizeGuard(Arc<PendingResize>);
 
 struct Account {
     pool: Arc<Pool>,
@@ -146,7 +164,7 @@ impl MemoryBudget {
     }
 }
 
-/// Returns the least of the machine's memory, the cgroup's limit and the resource limits.
+/// Returns the least of the machine's memory, the cgroup's limit and what the resource limits allow.
 fn read_memory_limit() -> Result<u64, sysinfo::Error> {
     let process_id = Pid::from_u32(std::process::id());
     let mut system = System::new()?;
@@ -156,15 +174,52 @@ fn read_memory_limit() -> Result<u64, sysinfo::Error> {
     let cgroup = system.process(process_id).and_then(|process| process.cgroup_limits());
     let limits = [
         cgroup.map(|limits| limits.total_memory),
-        getrlimit(Resource::As).current,
-        getrlimit(Resource::Data).current,
+        getrlimit(Resource::As).current.map(|bytes| bytes / MAPPED_BYTES_PER_RESIDENT_BYTE),
+        getrlimit(Resource::Data).current.map(|bytes| bytes / MAPPED_BYTES_PER_RESIDENT_BYTE),
     ];
     Ok(limits.into_iter().flatten().fold(system.total_memory(), u64::min))
 }
 
 impl Pool {
     fn new(total_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { total_bytes, free_bytes: Mutex::new(total_bytes), released: Notify::new() })
+        Arc::new(Self {
+            total_bytes,
+            free_bytes: Mutex::new(total_bytes),
+            released: Notify::new(),
+            pending_resizes: Mutex::default(),
+        })
+    }
+}
+
+impl PendingResizeGuard {
+    fn new(resize: PendingResize) -> Self {
+        let resize = Arc::new(resize);
+        resize.account.pool.pending_resizes.lock().push(resize.clone());
+        Self(resize)
+    }
+
+    /// Whether this is the newest of the pending resizes, and none of them could succeed even if all
+    /// other memory were released.
+    fn must_break_deadlock(&self) -> bool {
+        let pool = &self.0.account.pool;
+        let resizes = pool.pending_resizes.lock();
+        let held_bytes: usize = resizes.iter().map(|resize| resize.held_bytes).sum();
+        let can_succeed = |resize: &Arc<PendingResize>| {
+            let own = resizes.iter().filter(|other| Arc::ptr_eq(&other.account, &resize.account));
+            let own_bytes: usize = own.map(|other| other.held_bytes).sum();
+            let available_bytes = pool.total_bytes - (held_bytes - own_bytes);
+            own_bytes + resize.added_bytes <= resize.account.get_threshold(available_bytes)
+        };
+        resizes.last().is_some_and(|newest| Arc::ptr_eq(newest, &self.0))
+            && !resizes.iter().any(can_succeed)
+    }
+}
+
+impl Drop for PendingResizeGuard {
+    fn drop(&mut self) {
+        let pool = &self.0.account.pool;
+        pool.pending_resizes.lock().retain(|other| !Arc::ptr_eq(other, &self.0));
+        pool.released.notify_waiters();
     }
 }
 
@@ -208,6 +263,48 @@ impl MemoryAccount {
             }
         }
     }
+
+    /// Like [`Self::reserve`], but fails with [`Error::Overloaded`] once other accounts have left too
+    /// little for `max_wait` in total. In that time, it does not delay the account's later waiters.
+    pub async fn reserve_with_timeout(
+        &self,
+        bytes: usize,
+        max_wait: Duration,
+    ) -> Result<MemoryReservation> {
+        let bytes = bytes.min(self.get_max_bytes());
+        let mut remaining = max_wait;
+        loop {
+            tokio::select! {
+                biased;
+                () = self.wait_for_share(|share_bytes| share_bytes < bytes) => {}
+                reservation = self.reserve(bytes) => return Ok(reservation),
+            }
+            let start_time = Instant::now();
+            let has_room = self.wait_for_share(|share_bytes| share_bytes >= bytes);
+            timeout(remaining, has_room).await.map_err(|_| Error::Overloaded {
+                reason: format!(
+                    "the request needs {bytes} bytes of memory, which other users have held for \
+                     {max_wait:?}"
+                ),
+            })?;
+            remaining = remaining.saturating_sub(start_time.elapsed());
+        }
+    }
+
+    /// Waits until `predicate` holds for the most that this account may hold beside the others.
+    async fn wait_for_share(&self, predicate: impl Fn(usize) -> bool) {
+        loop {
+            let released = self.0.pool.released.notified();
+            let available_bytes = {
+                let free_bytes = self.0.pool.free_bytes.lock();
+                *free_bytes + *self.0.reserved_bytes.lock()
+            };
+            if predicate(self.0.get_threshold(available_bytes)) {
+                return;
+            }
+            released.await;
+        }
+    }
 }
 
 impl MemoryReservation {
@@ -242,6 +339,35 @@ impl MemoryReservation {
         *reserved_bytes += added_bytes;
         self.bytes = bytes;
         Ok(())
+    }
+
+    /// Like [`Self::try_resize`], but waits up to `max_wait` for the memory. Of reservations that
+    /// wait only for each other, the newest fails at once.
+    pub async fn resize_with_timeout(&mut self, bytes: usize, max_wait: Duration) -> Result<()> {
+        let deadline = Instant::now() + max_wait;
+        let account = self.account.clone();
+        let mut pending = None;
+        loop {
+            let released = account.pool.released.notified();
+            let error = match self.try_resize(bytes) {
+                Err(error @ Error::Overloaded { .. }) => error,
+                result => return result,
+            };
+            let create_guard = || {
+                PendingResizeGuard::new(PendingResize {
+                    account: account.clone(),
+                    held_bytes: self.bytes,
+                    added_bytes: bytes - self.bytes,
+                })
+            };
+            // An empty reservation blocks no other.
+            if self.bytes > 0 && pending.get_or_insert_with(create_guard).must_break_deadlock()
+                || Instant::now() >= deadline
+                || timeout_at(deadline, released).await.is_err()
+            {
+                return Err(error);
+            }
+        }
     }
 
     fn release_bytes(&mut self, bytes: usize) {
@@ -299,6 +425,57 @@ mod tests {
         drop(first);
         assert_eq!(oversized.await.get_bytes(), 180);
         assert_eq!(small.await.get_bytes(), 1);
+    }
+
+    const MAX_WAIT: Duration = Duration::from_secs(30);
+
+    #[tokio::test(start_paused = true)]
+    async fn waiter_for_the_memory_of_other_users_times_out_and_is_overtaken() {
+        let budget = MemoryBudget::new(2560);
+        let _other = budget.get_account("a").try_reserve(100).unwrap();
+        let account = budget.get_account("b");
+        let mut large = account.reserve_with_timeout(1000, MAX_WAIT).boxed();
+        assert!((&mut large).now_or_never().is_none());
+        assert!(account.reserve_with_timeout(1, MAX_WAIT).now_or_never().unwrap().is_ok());
+        assert!(matches!(large.await, Err(Error::Overloaded { .. })));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waiter_for_the_memory_of_its_own_user_does_not_time_out() {
+        let account = MemoryBudget::new(2560).get_account("a");
+        let own = account.try_reserve(100).unwrap();
+        let mut large = account.reserve_with_timeout(1000, MAX_WAIT).boxed();
+        assert!(timeout(10 * MAX_WAIT, &mut large).await.is_err());
+        drop(own);
+        assert_eq!(large.await.unwrap().get_bytes(), 480);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn newer_of_two_resizes_that_wait_for_each_other_fails_at_once() {
+        for users in [["a", "a"], ["a", "b"]] {
+            let budget = MemoryBudget::new(2560);
+            let [mut older, mut newer] =
+                users.map(|user| budget.get_account(user).try_reserve(200).unwrap());
+            let mut older_resize = older.resize_with_timeout(400, MAX_WAIT).boxed();
+            assert!((&mut older_resize).now_or_never().is_none());
+            let result = newer.resize_with_timeout(400, MAX_WAIT).now_or_never().unwrap();
+            assert!(matches!(result, Err(Error::Overloaded { .. })));
+            drop(newer);
+            older_resize.now_or_never().unwrap().unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn resizes_wait_until_their_timeout_for_memory_that_may_be_released() {
+        let account = MemoryBudget::new(2560).get_account("a");
+        let [mut older, mut newer, _running] =
+            [100, 100, 250].map(|bytes| account.try_reserve(bytes).unwrap());
+        let start_time = Instant::now();
+        let resize = async |reservation: &mut MemoryReservation| {
+            assert!(reservation.resize_with_timeout(200, MAX_WAIT).await.is_err());
+            assert!(start_time.elapsed() >= MAX_WAIT);
+        };
+        tokio::join!(resize(&mut older), resize(&mut newer));
     }
 
     #[test]

@@ -16,7 +16,8 @@ pub const MAX_SEARCHES_PER_REQUEST: usize = 256;
 pub const MAX_FORM_OVERHEAD_BYTES: usize = 64 << 20;
 /// Bytes of the IDs of one request for import buckets.
 pub const MAX_BUCKET_REQUEST_BYTES: usize = 16 << 20;
-/// How long an import, a restore or a backup in progress waits for more memory.
+/// How long an import, a restore or a backup in progress waits for more memory, and an upload for
+/// the memory of other users.
 pub const TRANSFER_MEMORY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Peak bytes that an import or a restore allocates for each byte of a file, or of its base64.
 pub const MEMORY_PER_FILE_BYTE: usize = 4;
@@ -138,6 +139,10 @@ pub const PROVIDER_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_NAME_BYTES: usize = 128;
 /// Keywords in `require` and `deny` of one API key together.
 pub const MAX_RULE_KEYWORDS: usize = 4096;
+/// Terms to which the ranges in `deny` of one wall or API key expand. Each takes about 500 bytes.
+pub const MAX_RULE_RANGE_TERMS: usize = 100_000;
+/// The same for all walls and API keys together.
+pub const MAX_DIRECTORY_RANGE_TERMS: usize = 500_000;
 /// Bytes of audit records that wait for the disk.
 pub const MAX_AUDIT_BUFFER_BYTES: usize = 64 << 20;
 /// Bytes in a message with the head of another gateway.

@@ -1,7 +1,8 @@
-//! The thread that returns the allocator's free memory to the operating system.
+//! Makes the allocators return free memory and address space to the operating system.
 
 use std::time::Duration;
 
+use rlimit::Resource;
 use sealdex_transport::priority::{ThreadPriority, set_thread_priority};
 
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -9,6 +10,32 @@ const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 const FALLBACK_PURGE_DELAY: std::ffi::c_long = 10_000;
 /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings omit.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+/// `mi_option_arena_max_object_size`, in KiB.
+const MAX_ARENA_OBJECT_OPTION: libmimalloc_sys::mi_option_t = 45;
+/// Under a limit on the address space, a larger allocation gets its own mapping.
+const MAX_ARENA_OBJECT_KIB: std::ffi::c_long = 4 << 10;
+
+/// Keeps the mapped size near the allocated size if `ulimit -v` or `ulimit -d` limits it. Call it
+/// before the first thread starts.
+pub fn adapt_to_address_space_limit() {
+    let is_limited =
+        |resource: &Resource| resource.get_soft().is_ok_and(|soft| soft != rlimit::INFINITY);
+    if [Resource::AS, Resource::DATA].iter().any(is_limited) {
+        restrict_arenas();
+    }
+}
+
+/// Neither allocator unmaps its arenas (`journal/bug-uploads-abort-under-address-limit.md`).
+fn restrict_arenas() {
+    // SAFETY: no other thread sets or reads this option yet.
+    unsafe { libmimalloc_sys::mi_option_set(MAX_ARENA_OBJECT_OPTION, MAX_ARENA_OBJECT_KIB) };
+    // glibc, from which C libraries allocate, would map an arena of 64 MiB for each thread.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: no other thread allocates from glibc yet.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 2);
+    }
+}
 
 /// Purges free memory before mimalloc does. mimalloc purges on any thread that allocates, and after
 /// a segment build that stops a search thread for up to 50 ms (`journal/search-path-tuning.md`).
@@ -31,7 +58,21 @@ pub fn start_purge_thread() {
 mod tests {
     #[test]
     fn option_number_names_the_purge_delay_with_its_default_of_one_second() {
-        // SAFETY: no test sets an option.
+        // SAFETY: no test sets this option.
         assert_eq!(unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY_OPTION) }, 1000);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn large_allocation_is_unmapped_when_it_is_freed() {
+        const BYTES: usize = 64 << 20;
+        super::restrict_arenas();
+        // SAFETY: the block is freed once, and `msync` does not access it.
+        unsafe {
+            let block = libmimalloc_sys::mi_malloc_aligned(BYTES, 64 << 10);
+            assert_eq!(libc::msync(block, BYTES, libc::MS_ASYNC), 0);
+            libmimalloc_sys::mi_free(block);
+            assert_eq!(libc::msync(block, BYTES, libc::MS_ASYNC), -1);
+        }
     }
 }

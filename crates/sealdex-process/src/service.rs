@@ -9,7 +9,7 @@ use sealdex_transport::priority::ThreadPriority;
 use tokio_util::sync::CancellationToken;
 
 use crate::address::Address;
-use crate::allocator::start_purge_thread;
+use crate::allocator::{adapt_to_address_space_limit, start_purge_thread};
 use crate::files::create_private_directory;
 use crate::startup::{reserve_file_descriptors, run_main, watch_termination_signals};
 use crate::supervisor_lock::watch_supervisor;
@@ -47,6 +47,7 @@ impl ServiceArguments {
         main: impl AsyncFnOnce(Self) -> Result<()>,
     ) -> ExitCode {
         reserve_file_descriptors();
+        adapt_to_address_space_limit();
         start_purge_thread();
         let thread_count = choose_thread_count(self.threads, max_threads);
         let priority = ThreadPriority::Interactive;

@@ -22,5 +22,7 @@ pub const MAX_QUERY_WORDS: usize = 4096;
 pub const MAX_QUERY_DEPTH: usize = 32;
 /// Proximity operators that apply to one another's matches.
 pub const MAX_PROXIMITY_DEPTH: usize = 8;
+/// Proximities inside another proximity that have the same word, in a new query.
+pub const MAX_NESTED_PROXIMITIES_PER_WORD: usize = 100;
 /// Estimated words that the prefixes in the phrases and proximity of a query stand for together.
 pub const MAX_ESTIMATED_EXPANSIONS: u64 = 65_536;

@@ -21,6 +21,7 @@ pub use table::{Hold, LegacyHold, RESTORED_SUFFIX};
 pub(crate) use table::{HoldCache, HoldTable};
 
 use crate::error::check_limit;
+use crate::limits::MAX_HOLD_TABLE_TERMS;
 use crate::{Attempt, Client, Error, Result, SettingsSnapshot};
 
 const MAX_CONCURRENT_READS: usize = 32;
@@ -64,7 +65,8 @@ impl Client {
             let reason = "must start with a letter or a digit and have no control characters";
             return Err(Error::from_input("name", reason));
         }
-        hold.parse_query()?;
+        let query = hold.parse_query()?;
+        query.check_repetitions().map_err(|error| Error::from_input("query", error.to_string()))?;
         let request = format!("add {:?} {}", hold.name, hold.query).into_bytes();
         attempt.synchronize().await?;
         loop {
@@ -78,6 +80,8 @@ impl Client {
             let holds = [&table.holds[..], std::slice::from_ref(&hold)].concat();
             let table_bytes = HoldTable::encode_holds(&holds).len();
             check_limit("the table of all holds", table_bytes, MAX_HOLD_TABLE_BYTES)?;
+            let field = "the list of the words, labels and range values of all holds";
+            check_limit(field, table.count_terms_with(&query), MAX_HOLD_TABLE_TERMS)?;
             if replace_holds(&table, &holds, attempt, &request).await? {
                 return Ok(hold);
             }

@@ -1,10 +1,11 @@
 //! The limits of the directory. They are totals, while a write compares only its own bucket.
 
 use super::entry::DirectoryEntry;
-use super::index::DirectoryIndex;
+use super::index::{DirectoryIndex, count_entry_range_terms};
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{
-    MAX_DIRECTORY_BYTES, MAX_DIRECTORY_ENTRIES, MAX_DIRECTORY_RULE_BYTES, MAX_DIRECTORY_RULES,
+    MAX_DIRECTORY_BYTES, MAX_DIRECTORY_ENTRIES, MAX_DIRECTORY_RANGE_TERMS,
+    MAX_DIRECTORY_RULE_BYTES, MAX_DIRECTORY_RULES,
 };
 
 /// The changes that may be in progress at once, in all gateways.
@@ -42,7 +43,7 @@ pub(super) fn check_directory_capacity(
         ApiError::new(ErrorCode::TooLarge, message)
     })?;
     if !matches!(entry, DirectoryEntry::Rule(_)) {
-        return Ok(capacity);
+        return Ok(capacity.max(check_range_capacity(index, entry)?));
     }
     // Writers must not use up the space for walls and API keys.
     let rules = index.entries.values().filter(|entry| matches!(***entry, DirectoryEntry::Rule(_)));
@@ -56,6 +57,25 @@ pub(super) fn check_directory_capacity(
         let message = format!(
             "directory rules are at their limit of {MAX_DIRECTORY_RULES} rules or \
              {MAX_DIRECTORY_RULE_BYTES} bytes; one rule with path_labels can replace many"
+        );
+        ApiError::new(ErrorCode::TooLarge, message)
+    })
+}
+
+/// Fails unless `index` has room for the values of the ranges in `entry`.
+fn check_range_capacity(
+    index: &DirectoryIndex,
+    entry: &DirectoryEntry,
+) -> Result<Capacity, ApiError> {
+    let previous = index.entries.get(&entry.get_id());
+    let previous_count = previous.map_or(0, |previous| count_entry_range_terms(previous));
+    let added_count = count_entry_range_terms(entry).saturating_sub(previous_count);
+    let capacity =
+        compute_total_capacity(index.range_term_count, added_count, MAX_DIRECTORY_RANGE_TERMS);
+    capacity.ok_or_else(|| {
+        let message = format!(
+            "the ranges of all walls and API keys would exceed the limit of \
+             {MAX_DIRECTORY_RANGE_TERMS} values; give those documents one label, and deny that"
         );
         ApiError::new(ErrorCode::TooLarge, message)
     })

@@ -9,6 +9,7 @@ use sealdex_client::{KeywordSet, Restriction};
 use super::api_key::SecretHash;
 use super::entry::{Created, DirectoryEntry, DirectoryEntryId, normalize_name};
 use super::person::{Person, Profile};
+use super::rule::count_range_terms;
 use super::token::TokenClaims;
 use super::walls::{NameIndex, WallIndex, iter_group_spellings, iter_wall_groups};
 
@@ -19,6 +20,8 @@ pub(crate) struct DirectoryIndex {
     pub(super) walls: WallIndex,
     /// Derives from the master key in use.
     pub(super) epoch_secret: [u8; 32],
+    /// The sum of [`count_entry_range_terms`] over `entries`.
+    pub(super) range_term_count: usize,
     grants: HashMap<String, KeywordSet>,
     keys_by_name: NameIndex,
     people_by_name: NameIndex,
@@ -46,9 +49,11 @@ impl DirectoryIndex {
         self.walls.replace_wall(old_wall, new_wall);
         if let Some(old) = &old {
             self.remove_from_tables(old);
+            self.range_term_count -= count_entry_range_terms(old);
         }
         if let Some(new) = new {
             self.add_to_tables(new);
+            self.range_term_count += count_entry_range_terms(new);
         }
     }
 
@@ -162,4 +167,14 @@ impl DirectoryIndex {
 
 pub(super) fn iter_person_groups(person: &Person) -> impl Iterator<Item = &str> {
     person.groups.iter().flat_map(|group| iter_group_spellings(group))
+}
+
+/// Returns the number of terms to which the ranges in `deny` of a wall or an API key expand.
+pub(super) fn count_entry_range_terms(entry: &DirectoryEntry) -> usize {
+    let deny = match entry {
+        DirectoryEntry::Wall(wall) => &wall.deny,
+        DirectoryEntry::ApiKey { description, .. } => &description.deny,
+        _ => return 0,
+    };
+    deny.iter().map(|keyword| count_range_terms(keyword)).sum()
 }

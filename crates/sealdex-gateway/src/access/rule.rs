@@ -3,10 +3,10 @@
 use sealdex_client::KeywordSet;
 use sealdex_protocol::limits::MAX_KEYWORD_BYTES;
 use sealdex_text::normalize_keyword;
-use sealdex_text::query::{check_denied_keyword, parse_required_keyword};
+use sealdex_text::query::{check_denied_keyword, parse_denied_keyword, parse_required_keyword};
 
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::MAX_RULE_KEYWORDS;
+use crate::limits::{MAX_RULE_KEYWORDS, MAX_RULE_RANGE_TERMS};
 
 /// Normalizes `require` and `deny` in place.
 pub(super) fn normalize_rule(require: &mut [String], deny: &mut [String]) -> Result<(), ApiError> {
@@ -22,9 +22,38 @@ pub(super) fn normalize_rule(require: &mut [String], deny: &mut [String]) -> Res
     if let Some(keyword) = require.iter().find(|keyword| deny.contains(keyword)) {
         return Err(ApiError::invalid_input(format!("{keyword:?} is in both require and deny")));
     }
+    check_range_terms(deny)?;
     KeywordSet::from_denied(&typed)?;
     let result = typed.iter().try_for_each(|keyword| check_denied_keyword(keyword));
     result.map_err(|error| ApiError::invalid_input(format!("deny {error}")))
+}
+
+/// Returns the number of terms to which the normalized denied `keyword` expands if it has a range,
+/// and otherwise 0.
+pub(super) fn count_range_terms(keyword: &str) -> usize {
+    let mut term_count = 0;
+    if keyword.contains("..") {
+        for query in parse_denied_keyword(keyword).unwrap_or_default() {
+            query.visit_leaves(&mut |_| term_count += 1);
+        }
+    }
+    term_count
+}
+
+/// Expands one keyword of `deny` at a time, and stops at the limit.
+fn check_range_terms(deny: &[String]) -> Result<(), ApiError> {
+    let mut term_count = 0;
+    for keyword in deny {
+        term_count += count_range_terms(keyword);
+        if term_count > MAX_RULE_RANGE_TERMS {
+            let message = format!(
+                "the ranges in deny exceed the limit of {MAX_RULE_RANGE_TERMS} values at \
+                 {keyword:?}; give those documents one label, and deny that"
+            );
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+    }
+    Ok(())
 }
 
 /// Replaces each of `keywords` with the label that it spells.

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use sealdex_client::Arrival;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
+use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
 pub(crate) use self::arrival::ArrivalTracker;
@@ -31,7 +32,9 @@ use self::shared_body::SharedBody;
 use self::slots::ConnectionSlot;
 pub(crate) use self::slots::ConnectionSlots;
 use crate::context::ConnectionMonitor;
-use crate::limits::{LINGER_TIMEOUT, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT};
+use crate::limits::{
+    BODY_IDLE_TIMEOUT, LINGER_TIMEOUT, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
+};
 use crate::pending_read::PendingRead;
 use crate::router::Dispatcher;
 
@@ -55,6 +58,10 @@ impl Connection {
         let socket = stream.socket.clone();
         socket.lock().set_nodelay(true)?;
         let arrival = stream.arrival.clone();
+        // Only closing the connection releases the slot and the memory of an unread response.
+        let mut stream = TimeoutWriter::new(stream);
+        stream.set_timeout(Some(BODY_IDLE_TIMEOUT));
+        let stream = Box::pin(stream);
         let Some(tls) = tls else {
             return self.serve_requests(stream, &socket, &arrival).await;
         };

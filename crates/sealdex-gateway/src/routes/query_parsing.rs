@@ -1,7 +1,7 @@
 //! Parses the queries of one request. A range makes a query thousands of times larger than its text,
 //! so each result is charged before the next is parsed, and much work leaves the request's thread.
 
-use sealdex_text::query::{Condition, Pattern, Query};
+use sealdex_text::query::{Condition, Pattern, Query, parse_query};
 
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -44,6 +44,15 @@ impl QueryParser {
         context.get_permit().reserve_memory(self.json_memory_bytes + self.query_memory_bytes)?;
         Ok(parsed)
     }
+}
+
+/// Parses the field `query` of a request. Returns `None` if it is absent or blank.
+pub(super) fn parse_query_field(text: Option<&str>) -> Result<Option<Query>, ApiError> {
+    let Some(text) = text.filter(|text| !text.trim().is_empty()) else { return Ok(None) };
+    let query = parse_query(text);
+    let query = query.map_err(|error| ApiError::invalid_input(error).with_location("query"))?;
+    query.check_repetitions().map_err(|error| ApiError::invalid_input(format!("query {error}")))?;
+    Ok(Some(query))
 }
 
 fn estimate_query_memory(query: &Query) -> usize {

@@ -2,8 +2,9 @@
 
 use sealdex_api::{SearchBody, SortKey};
 use sealdex_client::{SearchRequest, SortOrder, build_source_query};
-use sealdex_text::query::{Query, parse_query};
+use sealdex_text::query::Query;
 
+use super::query_parsing::parse_query_field;
 use crate::access::Caller;
 use crate::error::ApiError;
 
@@ -12,9 +13,7 @@ pub(crate) fn build_search_request(
     body: SearchBody,
     caller: &Caller,
 ) -> Result<SearchRequest, ApiError> {
-    let typed = body.query.as_deref().filter(|query| !query.trim().is_empty()).map(parse_query);
-    let typed = typed.transpose();
-    let typed = typed.map_err(|error| ApiError::invalid_input(error).with_location("query"))?;
+    let typed = parse_query_field(body.query.as_deref())?;
     let source = body.source.map(|directory| {
         build_source_query(&format!("{}/", directory.strip_suffix('/').unwrap_or(&directory)))
     });

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use sealdex_client::{BodyKind, Condition, StoredDocument};
-use sealdex_text::query::{Query, find_matches, parse_query};
+use sealdex_text::query::{Query, find_matches};
 use sealdex_text::{ExtractOptions, PART_SEPARATOR};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -18,7 +18,7 @@ use utoipa::ToSchema;
 use super::conditions::{check_read_condition, read_condition};
 use super::documents::find_permitted_document;
 use super::extraction::{estimate_parser_memory, extract_spooled_file, spool_content};
-use super::query_parsing::QueryParser;
+use super::query_parsing::{QueryParser, parse_query_field};
 use crate::admission::RequestClass;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -68,11 +68,7 @@ pub(crate) async fn get_text(context: &mut RequestContext, mut request: Request)
     let body = std::mem::take(request.body_mut());
     let TextRequest { query, excerpt_only } = read_json(context, body).await?;
     let text_bytes = query.as_ref().map_or(0, String::len);
-    let parse = move || {
-        let query = query.as_deref().filter(|query| !query.trim().is_empty()).map(parse_query);
-        let query = query.unwrap_or(Ok(Query::any([])));
-        query.map_err(|error| ApiError::invalid_input(error).with_location("query"))
-    };
+    let parse = move || Ok(parse_query_field(query.as_deref())?.unwrap_or(Query::any([])));
     let query = QueryParser::new(context)
         .parse_and_charge(context, text_bytes, parse, |query| Some(query))
         .await?;

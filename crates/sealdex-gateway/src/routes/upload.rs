@@ -22,6 +22,7 @@ use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
 use crate::limits::{
     MAX_CONTENT_UPLOAD_MEMORY_BYTES, MAX_FORM_OVERHEAD_BYTES, MEMORY_PER_TEXT_BYTE,
+    TRANSFER_MEMORY_TIMEOUT,
 };
 use crate::request::read_chunk;
 
@@ -98,7 +99,9 @@ pub(super) async fn receive_upload(
     let parsing_bytes = parsing_bytes.min(account.get_max_bytes() / 2).max(expected_bytes);
     // A spooled file can wait for memory at no cost, but many keywords cannot.
     let mut reservation = match keyword_bytes {
-        ..=SPOOL_BUFFER_BYTES => account.reserve(parsing_bytes).await,
+        ..=SPOOL_BUFFER_BYTES => {
+            account.reserve_with_timeout(parsing_bytes, TRANSFER_MEMORY_TIMEOUT).await?
+        }
         _ => account.try_reserve(parsing_bytes)?,
     };
 
@@ -117,7 +120,8 @@ pub(super) async fn receive_upload(
             let text = std::mem::take(&mut extraction.text);
             tokio::fs::write(path, text).await.map_err(ApiError::from_spool_error)?;
             drop(reservation);
-            reservation = account.reserve(needed_bytes).await;
+            reservation =
+                account.reserve_with_timeout(needed_bytes, TRANSFER_MEMORY_TIMEOUT).await?;
             extraction.text =
                 tokio::fs::read_to_string(path).await.map_err(ApiError::from_spool_error)?;
         }

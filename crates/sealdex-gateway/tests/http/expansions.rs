@@ -50,3 +50,68 @@ async fn labels_of_directories_are_limited_and_charged() {
     let reply = find_labels(256, 10).expect_json().await;
     assert_eq!(reply["directories"][255]["labels"][9], format!("a9:255{}", "x".repeat(200)));
 }
+
+fn list_ranges(prefix: &str, range_count: usize) -> Vec<String> {
+    (0..range_count).map(|index| format!("{prefix}{index}:1000..4999")).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn range_values_of_walls_and_keys_are_limited() {
+    let (_system, api) = start_small_gateway().await;
+    let put_wall = |name: &str, range_count: usize| {
+        let wall = json!({"deny": list_ranges(name, range_count), "people": ["ann"]});
+        api.request(&format!("PUT /v1/walls/{name}")).json(&wall)
+    };
+    let create_key = |range_count: usize| {
+        let key = json!({"name": "key", "scope": "read", "deny": list_ranges("k", range_count)});
+        api.request("POST /v1/api-keys").json(&key)
+    };
+    put_wall("a", 512).expect_error(413, "100000 values").await;
+    create_key(512).expect_error(413, "100000 values").await;
+    for name in ["a", "b", "c", "d", "e"] {
+        put_wall(name, 24).expect_json().await;
+    }
+    put_wall("f", 6).expect_error(413, "500000 values").await;
+    create_key(6).expect_error(413, "500000 values").await;
+    put_wall("a", 18).expect_json().await;
+    create_key(6).expect_json().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn range_values_of_holds_are_limited() {
+    let (_system, api) = start_small_gateway().await;
+    let add_hold = |name: &str, query: &str| {
+        api.request("POST /v1/holds").json(&json!({"name": name, "query": query}))
+    };
+    for (index, range) in list_ranges("m", 50).iter().enumerate() {
+        add_hold(&index.to_string(), range).expect_json().await;
+    }
+    add_hold("excess", "n:1000..4999").expect_error(413, "range values of all holds").await;
+    api.request("DELETE /v1/holds/0").expect_json().await;
+    add_hold("excess", "n:1000..4999").expect_json().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nested_proximities_of_one_word_are_limited() {
+    let (_system, api) = start_small_gateway().await;
+    api.put_document("a", json!({"text": "the a1 b1 contract"})).await;
+    let join_alternatives = |count: usize, build: fn(usize) -> String| {
+        Vec::from_iter((1..=count).map(build)).join(" OR ")
+    };
+    let nest = |count, build| format!("({}) w/5 contract", join_alternatives(count, build));
+    for query in [
+        nest(100, |index| format!("(the w/{index} a1)")),
+        nest(500, |index| format!("(a{index} w/5 b{index})")),
+        join_alternatives(500, |index| format!("(the w/5 a{index})")),
+    ] {
+        assert_eq!(api.search_ids(&query).await, ["a"]);
+    }
+    let query = nest(101, |index| format!("(the w/5 a{index})"));
+    for (route, body) in [
+        ("POST /v1/search", json!({"query": query})),
+        ("POST /v1/documents/a/text", json!({"query": query})),
+        ("POST /v1/holds", json!({"name": "h", "query": query})),
+    ] {
+        api.request(route).json(&body).expect_error(400, "more than 100 proximities").await;
+    }
+}

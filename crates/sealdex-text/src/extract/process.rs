@@ -5,7 +5,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
+use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -78,11 +78,12 @@ pub(super) fn run_worker(
     let mut stderr = child.stderr.take().expect("standard error is piped");
     thread::scope(|scope| {
         let (line_sender, line_receiver) = mpsc::sync_channel(1);
-        let writer =
-            scope.spawn(move || io::copy(&mut input, &mut stdin).and_then(|_| stdin.flush()));
+        let writer = spawn_thread(scope, move || {
+            io::copy(&mut input, &mut stdin).and_then(|_| stdin.flush())
+        });
         // The channel stays connected until the process has closed both of its outputs.
         let exit_sender = line_sender.clone();
-        let error_reader = scope.spawn(move || {
+        let error_reader = spawn_thread(scope, move || {
             let mut message = Vec::new();
             let _ = stderr.by_ref().take(MAX_WARNING_BYTES as u64).read_to_end(&mut message);
             let _ = io::copy(&mut stderr, &mut io::sink());
@@ -90,7 +91,7 @@ pub(super) fn run_worker(
             message
         });
         // Returns the last line if it is unterminated, as it may be when the worker is killed.
-        let line_reader = scope.spawn(move || {
+        let line_reader = spawn_thread(scope, move || {
             loop {
                 let mut line = Vec::new();
                 let length = stdout.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line);
@@ -101,6 +102,13 @@ pub(super) fn run_worker(
                 }
             }
         });
+        let (Ok(writer), Ok(error_reader), Ok(line_reader)) = (writer, error_reader, line_reader)
+        else {
+            // The threads that did start end when the pipes and the channel close.
+            drop(line_receiver);
+            let _ = child.kill().and_then(|()| child.wait());
+            return Err(ExtractError::from_interruption("cannot start the threads of a worker"));
+        };
         let mut last_sample = ProcessSample::default();
         let mut stopped_time = Duration::ZERO;
         let mut forward_lines = || loop {
@@ -157,6 +165,14 @@ pub(super) fn run_worker(
             _ => Ok(message),
         }
     })
+}
+
+/// Unlike [`Scope::spawn`], this does not panic if the process is out of threads or address space.
+fn spawn_thread<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    run: impl FnOnce() -> T + Send + 'scope,
+) -> io::Result<ScopedJoinHandle<'scope, T>> {
+    thread::Builder::new().spawn_scoped(scope, run)
 }
 
 /// What only Linux reports of a process.

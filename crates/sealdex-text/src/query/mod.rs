@@ -19,6 +19,7 @@ mod pattern;
 mod prefix;
 mod proximity;
 mod range;
+mod repetition;
 mod rule;
 mod spaced_terms;
 mod spellings;
@@ -38,6 +39,7 @@ pub use lexer::Syntax;
 pub use parser::{list_required_operands, parse_query};
 pub use pattern::Pattern;
 pub use proximity::{PART_DISTANCE, Span};
+pub use repetition::RepetitionError;
 pub use rule::{RuleError, check_denied_keyword, parse_denied_keyword, parse_required_keyword};
 pub use tree::Query;
 
