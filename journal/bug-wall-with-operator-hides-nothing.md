@@ -9,11 +9,12 @@ refuses, such as `to:Smith and Jones` or `date:>2004`.
 split into items.
 
 **Fix.** A denied keyword hides every meaning that the refusal offers (`spellings.rs`, shared with stored holds), and its quoted items.
-A new keyword with a field or an operator that still has no meaning gets 400. A stored one keeps hiding its label, because
-refusing it would lock its key out.
+A new keyword with a field or an operator that still has no meaning gets 400. Refusing a stored one would lock its people out, so it hides
+whatever its operands find: `falcon /s merger` hides both words, `date:>2004` the period `2004..`, and another invalid date every dated document.
+A stored `a NEAR b` is in lower case, and cannot be told from the phrase that it now hides. The changelog says to replace it.
 
 **Cost.** `client:Smith and Jones` now also denies `client:Smith AND Jones`, so it waits for reindexing as a denied word does.
 
 **Tests.** `a_wall_hides_what_a_search_for_its_keyword_finds` in `crates/sealdex-client/src/tests/label_meanings.rs`, and
 `wall_on_an_invalid_search_is_refused` in `crates/sealdex-gateway/tests/http/wall_labels.rs`.
-The stored keyword is still open, and has no warning: `a_stored_wall_on_an_invalid_search_hides_what_it_was_meant_to` is marked `should_panic`.
+`a_stored_wall_on_an_invalid_search_hides_what_it_was_meant_to` shows the stored keywords.

@@ -23,10 +23,11 @@ are variant terms until that text is reindexed.
 Not fixed: a document of 0.1.0 has no positions, so until it is reindexed a wall on an abbreviation, a phrase or a field does not
 hide it. That release did not hide it either.
 
-Also not fixed: a wall on a word of 0.1.0 that is no word now, such as a bare combining mark or a Thai syllable cut inside the vowel
-sara am, does not hide text that is stored later. Stored documents keep those words. I denied each of the 11,044 words that the
-released 0.1.0 indexed in 1,500 generated texts of valid words, and 728 missed their text. The 20 most frequent were all such Thai
-fragments, and `ŉ` was not among them. Matching them needs the old segmenter beside the new analyzer, or a wall on every text with the base letter.
+A wall on a word of 0.1.0 that is no word now, such as a Thai syllable cut inside the vowel sara am, did not hide text that was stored later.
+I denied each of the 11,044 words that the released 0.1.0 indexed in 1,500 generated texts of valid words, and 728 missed their text. The 20 most
+frequent were all such Thai fragments, and `ŉ` was not among them. I first thought that matching them needs the old segmenter. But those cuts are at the mark
+that sara am decomposes into, so a Thai or Lao keyword now also hides itself with that mark after it, and without its leading marks. A wall on bare marks hides every text with
+the vowel's second half. I did not repeat the count.
 
 ## Cost
 
@@ -34,4 +35,4 @@ A wall on `client:smith` also hides `client:smith, john`. A label with a list or
 
 ## Tests
 
-`typed_labels_select_exactly_and_protect_their_variants` and `a_new_analyzer_delays_the_queries_that_labels_do_not_decide`.
+`typed_labels_select_exactly_and_protect_their_variants`, `a_wall_on_a_fragment_of_a_thai_syllable_hides_new_text` and `a_new_analyzer_delays_the_queries_that_labels_do_not_decide`.

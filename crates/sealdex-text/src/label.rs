@@ -21,9 +21,27 @@ pub(crate) fn split_label(text: &str) -> Option<(&str, &str)> {
         .then_some((name, value))
 }
 
+/// Like [`split_label`] for any name with a letter, as in `401k:open`, `m&a:7` and `matter no:1042`.
+pub(crate) fn split_any_label(text: &str) -> Option<(&str, &str)> {
+    let (name, value) = text.split_once(':')?;
+    (name.contains(is_letter) && !value.starts_with("//") && !value.starts_with('\\'))
+        .then_some((name.trim_end(), value))
+}
+
+/// Like [`split_any_label`] for a name that is one word.
+fn split_one_word_label(text: &str) -> Option<(&str, &str)> {
+    split_any_label(text).filter(|(name, _)| !name.contains(LIST_SEPARATORS))
+}
+
+type SplitLabel = fn(&str) -> Option<(&str, &str)>;
+
 /// Removes invisible characters, and the brackets or single quotes that enclose `keyword` or its
 /// value, as in `matter:(a|b)` and `['matter:a']`.
 pub(crate) fn remove_enclosures(keyword: &str) -> String {
+    remove_enclosures_with(keyword, split_label)
+}
+
+fn remove_enclosures_with(keyword: &str, split_label: SplitLabel) -> String {
     const OPENINGS: [char; 5] = ['(', '[', '{', '\'', '‘'];
     let visible = keyword.replace(is_invisible, "");
     let value = split_label(&visible).map_or(&*visible, |(_, value)| value);
@@ -87,10 +105,14 @@ pub(crate) fn may_imply_labels(keyword: &[u8]) -> bool {
 /// Returns the other labels that the normalized `keyword` evidently stands for: `client:acme` for
 /// `client: acme` or `client:"acme"`, and both labels for `client:acme year:2019`.
 pub(crate) fn list_implied_labels(keyword: &str) -> Vec<String> {
+    list_implied_labels_with(keyword, split_label)
+}
+
+fn list_implied_labels_with(keyword: &str, split_label: SplitLabel) -> Vec<String> {
     if !may_imply_labels(keyword.as_bytes()) {
         return Vec::new();
     }
-    let unquoted = remove_enclosures(keyword).replace(QUOTES, "");
+    let unquoted = remove_enclosures_with(keyword, split_label).replace(QUOTES, "");
     let boundaries = unquoted.match_indices(LIST_SEPARATORS).map(|(index, _)| index + 1);
     let mut starts = Vec::from_iter(std::iter::once(0).chain(boundaries));
     starts.retain(|&start| split_label(&unquoted[start..]).is_some());
@@ -114,9 +136,38 @@ pub(crate) fn list_implied_labels(keyword: &str) -> Vec<String> {
 /// Returns the normalized `keyword`, followed by the distinct other keywords that it may stand for.
 pub(crate) fn list_label_readings(keyword: &str) -> IndexSet<String> {
     let mut readings = IndexSet::from([keyword.to_owned()]);
-    let list = &remove_enclosures(keyword);
-    readings.extend(list_implied_labels(keyword));
-    readings.extend(list_implied_labels(list));
+    // A wider rule can split a keyword differently, so the readings of each rule are kept.
+    let rules: [(SplitLabel, SplitLabel); 2] =
+        [(split_label, split_label), (split_one_word_label, split_any_label)];
+    let ascii = replace_punctuation(keyword);
+    for spelling in [keyword].into_iter().chain(ascii.as_deref()) {
+        for (split_word, split_item) in rules {
+            let list = &remove_enclosures_with(spelling, split_item);
+            let implied = [spelling, list].map(|next| list_implied_labels_with(next, split_word));
+            readings.extend(implied.iter().flatten().cloned());
+            add_list_items(&mut readings, list, split_item);
+            // The implied labels have lost the quotes that keep a value whole.
+            for label in implied[1].iter().filter(|_| !list.contains(QUOTES)) {
+                add_list_items(&mut readings, label, split_item);
+            }
+        }
+    }
+    readings.retain(|reading| !reading.is_empty());
+    readings
+}
+
+/// Returns `keyword` with ASCII quotes and list separators, if it has others or a line break.
+fn replace_punctuation(keyword: &str) -> Option<String> {
+    let replace = |character| match character {
+        '«' | '»' | '‹' | '›' | '「' | '」' | '『' | '』' | '〝' | '〞' | '‟' => '"',
+        '、' | '،' => ',',
+        '؛' | '\n'..='\r' | '\u{85}' | '\u{2028}' | '\u{2029}' => ';',
+        _ => character,
+    };
+    Some(String::from_iter(keyword.chars().map(replace))).filter(|replaced| replaced != keyword)
+}
+
+fn add_list_items(readings: &mut IndexSet<String>, list: &str, split_label: SplitLabel) {
     let mut name = None;
     for item in split_items(list) {
         let item = item.replace(QUOTES, "");
@@ -130,8 +181,6 @@ pub(crate) fn list_label_readings(keyword: &str) -> IndexSet<String> {
             (None, None) => _ = readings.insert(item),
         }
     }
-    readings.retain(|reading| !reading.is_empty());
-    readings
 }
 
 /// Splits at `|`, `;`, `,` and `or` outside quotes, but not inside `acme, inc.` or `1,000`.

@@ -4,12 +4,13 @@
 //! Only walls and holds match these variants. Each is indexed under a term that no search, grant or
 //! removal can spell, so for those a label is its whole string.
 
-use crate::date::DocumentDate;
 use crate::fold::{fold_words, is_invisible};
 use crate::label::{QUOTES, list_label_readings, may_imply_labels};
 use crate::limits::MAX_TERM_BYTES;
-use crate::query::{Check, Condition, Query, parse_query};
+use crate::query::{Check, Condition, Query};
 use crate::term::{HAS_FOREIGN_DATES, HAS_SEVERAL_DATES, HAS_VARIANT_DATE, Term, is_internal};
+
+const SENTENCE_ENDS: [char; 2] = ['.', '。'];
 
 /// Returns the normalized `label` without accents, quotes, invisible characters, repeated spaces,
 /// and spaces around its first colon.
@@ -25,7 +26,7 @@ fn fold_label(label: &str) -> String {
 /// Whether [`list_label_variants`] can return anything for `label`. It is much faster.
 #[inline]
 pub fn may_have_variants(label: &[u8]) -> bool {
-    may_imply_labels(label) || !label.is_ascii() || label.contains(&0x7f)
+    may_imply_labels(label) || !label.is_ascii() || label.contains(&0x7f) || label.ends_with(b".")
 }
 
 /// Returns the folded readings of the normalized `label` that differ from it, ascending.
@@ -35,6 +36,10 @@ pub fn list_label_variants(label: &str) -> Vec<String> {
     }
     let readings = list_label_readings(label);
     let mut variants = Vec::from_iter(readings.iter().map(|reading| fold_label(reading)));
+    // A label that was copied from a sentence keeps its period.
+    let sentences = variants.iter().filter(|variant| variant.ends_with(SENTENCE_ENDS));
+    let trimmed = sentences.map(|variant| variant.trim_end_matches(SENTENCE_ENDS).to_owned());
+    variants.extend(Vec::from_iter(trimmed));
     variants.retain(|variant| variant != label && !variant.is_empty());
     variants.sort_unstable();
     variants.dedup();
@@ -71,15 +76,6 @@ pub fn list_deniable_labels(label: &str) -> Vec<String> {
     labels
 }
 
-/// Returns the query of the protected `term` if it names a period, as `date:2003` does. Other
-/// `date:` labels then decide whether a document matches.
-pub fn parse_protected_period(term: &str) -> Option<Query> {
-    if !term.starts_with("date:") || DocumentDate::from_label(term.as_bytes()).is_some() {
-        return None;
-    }
-    parse_query(term).ok().filter(|query| query.has_leaf(Query::tests_date))
-}
-
 impl Query {
     /// Extends `self` to the documents that match it if their labels stand for their variants.
     pub fn include_label_variants(&self) -> Self {
@@ -89,6 +85,11 @@ impl Query {
         }
         let undated = query.remove_leaves(Self::tests_date);
         Self::any([query, Self::all([Self::from_term(HAS_VARIANT_DATE), undated])])
+    }
+
+    /// Like [`Self::include_label_variants`], but a date inside a label dates no document.
+    pub fn include_term_variants(&self) -> Self {
+        self.widen_terms(true)
     }
 
     fn widen_terms(&self, is_positive: bool) -> Self {

@@ -20,6 +20,7 @@ mod extracted;
 mod fold;
 mod joined_words;
 mod label;
+mod label_selection;
 mod label_variants;
 pub mod limits;
 mod normalize;
@@ -39,9 +40,10 @@ pub use extract::{
 };
 pub use extracted::{ExtractedText, FileDate, FileFields, Member};
 pub use label::remove_label_quotes;
+pub use label_selection::LabelSelection;
 pub use label_variants::{
     build_variant_term, list_covering_terms, list_deniable_labels, list_label_variants,
-    may_have_variants, parse_protected_period,
+    may_have_variants,
 };
 pub use normalize::normalize_keyword;
 pub use restore::restore_text;

@@ -4,7 +4,6 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use sealdex_scheme::keys::LookupKeys;
-use sealdex_text::list_covering_terms;
 use sealdex_text::query::{Query, parse_denied_keyword};
 
 use crate::document::validate_keywords;
@@ -64,10 +63,12 @@ impl KeywordSet {
     }
 }
 
-/// Returns `query` and, if it is one term, the terms of the labels that may stand for it.
+/// Returns the alternatives of `query`, in which each label also matches those that stand for it.
 fn list_covering_queries(query: Query) -> Vec<Query> {
-    let Query::Term(term) = &query else { return vec![query] };
-    list_covering_terms(term).into_iter().map(Query::Term).collect()
+    match query.include_term_variants() {
+        Query::Any(alternatives) => alternatives,
+        query => vec![query],
+    }
 }
 
 impl PartialEq for KeywordSet {

@@ -10,8 +10,7 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
 use sealdex_text::query::Query;
-use sealdex_text::term::is_internal;
-use sealdex_text::{list_covering_terms, list_deniable_labels, parse_protected_period};
+use sealdex_text::{LabelSelection, list_covering_terms, list_deniable_labels};
 
 use super::keyword_set::KeywordSet;
 use crate::formula::{Condition, convert_query, retain_possible};
@@ -31,11 +30,10 @@ struct LabelCounts {
 }
 
 impl WallLabels {
-    pub(crate) fn from_labels(labels: &[String]) -> Self {
-        let terms = labels.iter().flat_map(|label| list_covering_terms(label));
+    pub(crate) fn from_selection(selection: &LabelSelection) -> Self {
+        let terms = selection.terms.iter().flat_map(|label| list_covering_terms(label));
         let counts = terms.map(|term| (term.into(), 1)).collect();
-        let compound_queries =
-            labels.iter().filter_map(|label| parse_protected_period(label)).collect();
+        let compound_queries = selection.periods.iter().cloned().map(Query::from_period).collect();
         Self(Arc::new(RwLock::new(LabelCounts {
             counts,
             terms: OnceLock::new(),
@@ -67,6 +65,13 @@ impl WallLabels {
                 && !new.matches(query)
                 && !relabeled.as_ref().is_ok_and(|relabeled| relabeled.matches(query))
         })
+    }
+
+    /// Whether `candidate` is in a period or a conjunction that has `old` but not `new`.
+    pub(crate) fn is_match_regained(&self, old: &Record, new: &Record, candidate: &Record) -> bool {
+        let is_regained =
+            |query| old.matches(query) && !new.matches(query) && candidate.matches(query);
+        self.0.read().compound_queries.iter().any(is_regained)
     }
 
     /// Replaces the keywords of one wall atomically. `None` stands for an absent wall.
@@ -127,10 +132,10 @@ impl WallLabels {
 
 /// Returns the disjunction of the queries of `set` that are not one term, but depend on labels.
 fn build_compound_query(set: &KeywordSet) -> Option<Query> {
-    let is_label = |leaf: &Query| matches!(leaf, Query::Term(term) if term.contains(':') && !is_internal(term.as_bytes()));
-    let queries = set.get_queries().iter().filter(|query| {
+    let queries = set.get_queries().iter().filter(|&query| {
         !matches!(query, Query::Term(_))
-            && query.has_leaf(|leaf| leaf.tests_date() || is_label(leaf))
+            && (query.has_leaf(Query::tests_date)
+                || !LabelSelection::from_queries([query]).is_empty())
     });
     let queries = Vec::from_iter(queries.cloned());
     (!queries.is_empty()).then(|| Query::any(queries))

@@ -195,7 +195,8 @@ async fn import_keeps_a_label_that_became_protected_while_its_part_was_built() {
         let is_protected = std::sync::Mutex::new(false);
         importer.keep_labels(move || {
             let is_protected = std::mem::replace(&mut *is_protected.lock().unwrap(), true);
-            Ok(Vec::from_iter(is_protected.then(|| "walled".into())))
+            let query = is_protected.then(|| sealdex_text::query::Query::from_term("walled"));
+            Ok(sealdex_text::LabelSelection::from_queries(&query))
         });
         let mut encoded = EncodedDocuments::default();
         encoded.push(Document { body: body.clone(), ..create_document("a", labels) }).unwrap();

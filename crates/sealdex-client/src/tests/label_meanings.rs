@@ -8,7 +8,7 @@ use super::*;
 use crate::record::Record;
 
 /// Ways to type the label `{name}:{value}`, or a label that contains it.
-const SPELLINGS: [&str; 16] = [
+const SPELLINGS: [&str; 24] = [
     "{name}:{value}",
     "{name}: {value}",
     "{name} :{value}",
@@ -25,6 +25,14 @@ const SPELLINGS: [&str; 16] = [
     "year:2019, {name}: {value}",
     "title:Claim against former {name}: {value}",
     "{name}:{value}|{name}:beta",
+    "{name}:«{value}»",
+    "{name}:「{value}」",
+    "{name}:beta、{value}",
+    "{name}:beta\n{value}",
+    "{name}:{value}\r\nbeta",
+    "{name}:{value}.",
+    "adverse {name}:beta,{value}",
+    "{name}:beta|{value}",
 ];
 /// The members of each group are variants of one another.
 const VALUES: [&[&str]; 4] = [
@@ -80,7 +88,7 @@ async fn typed_labels_select_exactly_and_protect_their_variants() {
     let mut documents = Vec::new();
     let mut labels = Vec::new();
     for number in 0..96 {
-        let name = *["client", "Client", "matter"].choose(rng).unwrap();
+        let name = *["client", "Client", "matter", "401k", "m&a"].choose(rng).unwrap();
         let group = rng.random_range(0..VALUES.len());
         let spelling = SPELLINGS[number % SPELLINGS.len()].replace("{name}", name);
         let label = spelling.replace("{value}", VALUES[group].choose(rng).unwrap());
@@ -110,7 +118,7 @@ async fn typed_labels_select_exactly_and_protect_their_variants() {
         assert!(find_allowed(&client, wall).await.is_disjoint(&expected), "wall {label:?}");
     }
     for (name, group) in BTreeSet::from_iter(labels.iter().map(|(.., meaning)| meaning.clone())) {
-        let keyword = format!("{name}:\"{}\"", VALUES[group].choose(rng).unwrap());
+        let keyword = format!("\"{name}\":\"{}\"", VALUES[group].choose(rng).unwrap());
         let wall = Restriction::new(&[], std::slice::from_ref(&keyword)).unwrap();
         let allowed = find_allowed(&client, wall).await;
         place_hold(&client, &keyword).await;
@@ -282,19 +290,53 @@ fn a_required_keyword_is_its_whole_string_or_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the wall misses the fragment")]
 fn a_wall_on_a_fragment_of_a_thai_syllable_hides_new_text() {
-    // Release 0.1.0 cut `น้ำ` inside its vowel, and indexed this part as a word.
-    let wall = Restriction::new(&[], &["น้".into()]).unwrap();
-    let record = Record::encode(&create_text("a", &[], "น้ำเงิน")).unwrap();
-    assert!(!wall.allows_record(&record), "the wall misses the fragment");
+    // Release 0.1.0 cut `น้ำ` inside its vowel, and indexed the parts as words.
+    for fragment in ["น้", "น้\u{e4d}", "\u{e4d}", "ำเงิน", "ນ້"] {
+        assert!(is_hidden(fragment, &create_text("a", &[], "น้ำเงิน ນ້ຳ")), "{fragment}");
+        assert!(!is_hidden(fragment, &create_text("a", &[], "เงิน")), "{fragment}");
+    }
 }
 
-/// An open bug: journal/bug-wall-with-operator-hides-nothing.md.
 #[test]
-#[should_panic(expected = "the stored wall hides nothing")]
 fn a_stored_wall_on_an_invalid_search_hides_what_it_was_meant_to() {
-    let wall = Restriction::new(&[], &["date:>2004".into()]).unwrap();
-    let record = Record::encode(&create_message(&[])).unwrap();
-    assert!(!wall.allows_record(&record), "the stored wall hides nothing");
+    let (message, other) = (create_message(&[]), create_text("other", &[], "An eagle or a date"));
+    for keyword in [
+        "date:>2004",
+        "date: >= 2019-03",
+        "date:<2020",
+        "date:after 2004",
+        "date:05/03/2019",
+        "client:x or date:>2004",
+        "falcon /s price",
+        "\"project falcon\" price or cost",
+    ] {
+        assert!(is_hidden(keyword, &message), "{keyword}");
+        assert!(!is_hidden(keyword, &other), "{keyword}");
+    }
+    for keyword in ["date:>2020", "date:<2004", "date:unknown", "date:1..5"] {
+        assert!(!is_hidden(keyword, &message), "{keyword}");
+    }
+}
+
+#[test]
+fn a_wall_on_a_list_or_a_conjunction_hides_each_value_and_its_variants() {
+    for (keyword, label) in [
+        ("m&a:6|7", "m&a:7"),
+        ("401k:2018|2019", "401k:2019"),
+        ("\"matter no\":1040..1050|1060", "matter no:1060"),
+        ("\"matter no\":1060|1040..1050", "matter no:1042"),
+        ("\"matter no\":1060", "matter no:1042,1060"),
+        ("client:acme、beta", "client:beta"),
+        ("client:acme \"project falcon\"", "client: acme"),
+    ] {
+        assert!(is_hidden(keyword, &create_message(&[label])), "{keyword}");
+        assert!(!is_hidden(keyword, &create_message(&["m&a:8", "client:x"])), "{keyword}");
+    }
+    assert!(!is_hidden("client:john", &create_message(&["client:\"smith, john\""])));
+}
+
+fn is_hidden(denied_keyword: &str, document: &Document) -> bool {
+    let wall = Restriction::new(&[], &[denied_keyword.into()]).unwrap();
+    !wall.allows_record(&Record::encode(document).unwrap())
 }

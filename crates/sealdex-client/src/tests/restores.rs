@@ -32,7 +32,9 @@ async fn import_keeps_no_label_that_is_removed_while_its_part_is_built() {
         }));
         // The removal waits if the import excludes it.
         _ = tokio::task::block_in_place(|| receiver.recv_timeout(Duration::from_millis(300)));
-        Ok(split_words("walled"))
+        Ok(sealdex_text::LabelSelection::from_queries([&sealdex_text::query::Query::from_term(
+            "walled",
+        )]))
     });
     finish_import(importer, create_documents("restored")).await;
     let removals = std::mem::take(&mut *removals.lock());

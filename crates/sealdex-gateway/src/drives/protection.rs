@@ -5,7 +5,6 @@
 
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
-use std::ops::RangeInclusive;
 
 use sealdex_api::{
     DirectoryLabels, decode_day_hash, get_source_directory, hash_label, is_label_replaced,
@@ -13,76 +12,49 @@ use sealdex_api::{
 };
 use sealdex_client::{Client, KeywordSet, Restriction, SearchRequest, build_source_query};
 use sealdex_text::query::Query;
-use sealdex_text::{DocumentDate, list_covering_terms, list_deniable_labels, remove_label_quotes};
+use sealdex_text::{
+    LabelSelection, list_covering_terms, list_deniable_labels, remove_label_quotes,
+};
 
 use super::rules::RuleSet;
 use crate::access::DirectoryEntry;
 use crate::error::ApiError;
 use crate::limits::{MEMORY_PER_JSON_DELIMITER, MEMORY_PER_TEXT_BYTE};
 
-/// The terms that a wall denies or a hold selects.
+/// The labels and periods that a wall denies or a hold selects.
 #[derive(Default)]
-pub(crate) struct ProtectedLabels {
-    terms: HashSet<String>,
-    /// The days of the periods that walls deny or holds select.
-    periods: Vec<RangeInclusive<i32>>,
-}
+pub(crate) struct ProtectedLabels(pub LabelSelection);
 
 impl ProtectedLabels {
     pub fn new(entries: &[DirectoryEntry], holds: &Query) -> Self {
-        let mut labels = Self::default();
-        labels.add_terms(holds);
-        for entry in entries {
-            let DirectoryEntry::Wall(wall) = entry else { continue };
-            let set = KeywordSet::parse_denied(wall.deny.clone());
-            let is_leaf = |query: &&Query| matches!(query, Query::Term(_) | Query::Date(_));
-            set.get_queries().iter().filter(is_leaf).for_each(|leaf| labels.add_terms(leaf));
-        }
-        labels
-    }
-
-    fn add_terms(&mut self, query: &Query) {
-        match query {
-            Query::Term(term) => _ = self.terms.insert(term.to_string()),
-            Query::Date(days) => self.periods.push(days.clone()),
-            Query::All(parts) | Query::Any(parts) => {
-                parts.iter().for_each(|part| self.add_terms(part));
-            }
-            _ => {}
-        }
-    }
-
-    pub fn into_sorted(self) -> Vec<String> {
-        let mut labels = Vec::from_iter(self.terms);
-        labels.sort_unstable();
-        labels
+        let walls = Vec::from_iter(entries.iter().filter_map(|entry| match entry {
+            DirectoryEntry::Wall(wall) => Some(KeywordSet::parse_denied(wall.deny.clone())),
+            _ => None,
+        }));
+        let denied = walls.iter().flat_map(KeywordSet::get_queries);
+        Self(LabelSelection::from_queries(denied.chain([holds])))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.terms.is_empty() && self.periods.is_empty()
+        self.0.is_empty()
     }
 
     /// Returns those of the hexadecimal `hashes` that are the [`hash_label`] of a protected label.
     pub fn select_hashes(&self, mut hashes: Vec<String>) -> Vec<String> {
         let protected = LazyCell::new(|| {
-            self.terms.iter().map(|label| hash_label(label)).collect::<HashSet<_>>()
+            self.0.terms.iter().map(|label| hash_label(label)).collect::<HashSet<_>>()
         });
         hashes.retain(|hash| {
             u64::from_str_radix(hash, 16).is_ok_and(|hash| {
-                protected.contains(&hash) || self.contains_day(decode_day_hash(hash))
+                protected.contains(&hash)
+                    || decode_day_hash(hash).is_some_and(|day| self.0.contains_day(day))
             })
         });
         hashes
     }
 
     pub fn contains_label(&self, label: &str) -> bool {
-        let day = DocumentDate::from_label(label.as_bytes()).map(|date| date.get_day());
-        list_deniable_labels(label).into_iter().any(|term| self.terms.contains(&term))
-            || self.contains_day(day)
-    }
-
-    fn contains_day(&self, day: Option<i32>) -> bool {
-        day.is_some_and(|day| self.periods.iter().any(|days| days.contains(&day)))
+        self.0.contains_label(label)
     }
 }
 
@@ -213,7 +185,7 @@ impl LabelFinder<'_> {
             for meaning in list_deniable_labels(&label).into_iter().rev() {
                 let is_listed = |common: &String| list_deniable_labels(common).contains(&meaning);
                 let spellings = list_covering_terms(&meaning).into_iter().map(Query::Term);
-                if self.protected.terms.contains(&meaning)
+                if self.protected.0.terms.contains(&meaning)
                     && !common_labels.iter().any(is_listed)
                     && is_common(Query::any(spellings)).await?
                 {

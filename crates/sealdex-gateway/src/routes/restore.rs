@@ -11,8 +11,8 @@ use sealdex_client::{
     Attempt, Body, BodyKind, Content, Document, EncodedDocuments, Importer, KeywordSet,
     MemoryAccount, MemoryReservation,
 };
-use sealdex_text::ExtractedText;
 use sealdex_text::query::Query;
+use sealdex_text::{ExtractedText, LabelSelection};
 use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -108,7 +108,7 @@ pub(crate) async fn restore_backup(
 }
 
 /// Returns the labels that a wall or an API key denies or a hold selects, as of the last read barrier.
-fn list_protected_labels(state: &GatewayState) -> sealdex_client::Result<Vec<String>> {
+fn list_protected_labels(state: &GatewayState) -> sealdex_client::Result<LabelSelection> {
     let entries = state.access.directory.list_replica_entries();
     let entries =
         entries.map_err(|error| sealdex_client::Error::Corrupt { reason: error.message })?;
@@ -120,7 +120,7 @@ fn list_protected_labels(state: &GatewayState) -> sealdex_client::Result<Vec<Str
             );
         }
     }
-    Ok(ProtectedLabels::new(&entries, &Query::any(queries)).into_sorted())
+    Ok(ProtectedLabels::new(&entries, &Query::any(queries)).0)
 }
 
 impl Restore {

@@ -148,3 +148,34 @@ async fn wall_on_an_invalid_search_is_refused() {
         set_wall(keyword).expect_json().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_writer_nor_a_restore_takes_a_document_out_of_a_compound_wall() {
+    let (_system, admin) = start_single_server().await;
+    let writer = admin.create_key(json!({ "name": "writer", "scope": "write" })).await;
+    let walled = admin.create_key(json!({ "name": "walled", "scope": "read" })).await;
+    let message = b"From: ann@example.com\nDate: Tue, 6 May 2003 10:00:00 +0000\n\nfalcon\n";
+    writer.upload_file("mail.eml", message, "date:2010-01-01").expect_json().await;
+    for id in ["field", "plain", "public"] {
+        writer.put_document(id, json!({ "text": "project falcon" })).await;
+    }
+    let backup = admin.request("GET /v1/backup").expect_bytes().await;
+    for (id, change) in [
+        ("field", json!({ "add_keywords": ["client:acme"] })),
+        ("plain", json!({ "add_keywords": ["secret"] })),
+        ("mail.eml", json!({ "remove_keywords": ["date:2010-01-01"] })),
+    ] {
+        writer.request(&format!("PATCH /v1/documents/{id}")).json(&change).expect_json().await;
+    }
+    let deny = ["client:acme \"project falcon\"", "secret \"project falcon\"", "date:2003"];
+    let wall = json!({ "deny": deny, "people": ["walled"] });
+    admin.request("PUT /v1/walls/w").json(&wall).expect_json().await;
+    for (id, label) in [("field", "client:acme"), ("plain", "secret")] {
+        let removal = json!({ "remove_keywords": [label] });
+        let request = writer.request(&format!("PATCH /v1/documents/{id}")).json(&removal);
+        request.expect_error(403, "a wall would no longer hide it").await;
+    }
+    restore_backup(&admin, &backup).await;
+    assert_eq!(walled.search_ids("falcon").await, ["public"]);
+    assert_eq!(admin.search_ids("falcon").await.len(), 4);
+}

@@ -125,16 +125,21 @@ fn expand_days(head: &str, last: &str) -> Option<KeywordRange> {
 pub(super) fn lower_dates(value: &str, syntax: Syntax) -> Option<Query> {
     let completed = complete_last_end(value).filter(|_| syntax == Syntax::Current);
     let days = parse_days(completed.as_deref().unwrap_or(value)).filter(|days| !days.is_empty())?;
-    let later =
-        Query::all([Query::from_term(HAS_SEVERAL_DATES), Query::from_any_date(days.clone())]);
     let foreign = (syntax == Syntax::Legacy).then(|| {
         let check = Query::Check(Box::new(Check(Condition::AnyFileDate(days.clone()))));
         Query::all([Query::from_term(HAS_FOREIGN_DATES), check])
     });
-    Some(Query::any([Query::Date(days), later].into_iter().chain(foreign)))
+    Some(Query::any([Query::from_period(days)].into_iter().chain(foreign)))
 }
 
 impl Query {
+    /// Returns the query for the documents that have a date of their own among `days`.
+    pub fn from_period(days: RangeInclusive<i32>) -> Self {
+        let later =
+            Self::all([Self::from_term(HAS_SEVERAL_DATES), Self::from_any_date(days.clone())]);
+        Self::any([Self::Date(days), later])
+    }
+
     /// Returns the check that any of a document's own dates is among `days`.
     pub(crate) fn from_any_date(days: RangeInclusive<i32>) -> Self {
         Self::Check(Box::new(Check(Condition::AnyDate(days))))

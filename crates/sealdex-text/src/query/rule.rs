@@ -9,13 +9,14 @@ use super::arguments::join_arguments;
 use super::error::{QueryError, SyntaxProblem};
 use super::lexer::{LexemeKind, Syntax, split_lexemes};
 use super::parser::parse_query;
-use super::range::expand_range;
+use super::range::{expand_range, lower_dates};
 use super::spellings::{list_meanings, list_spellings};
 use super::tree::Query;
 use super::typed_label::QuotedNameLabel;
+use crate::fold::{is_mark, is_unspaced};
 use crate::label::{
     QUOTES, iter_apostrophe_spellings, list_implied_labels, list_label_readings, remove_enclosures,
-    split_items, split_label,
+    split_any_label, split_items, split_label,
 };
 use crate::normalize::normalize_keyword;
 
@@ -56,7 +57,7 @@ pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
     let values = list_range_values(keyword, &readings)?;
     let spellings = readings.iter().chain(&values).flat_map(|next| iter_apostrophe_spellings(next));
     let mut queries = IndexSet::new();
-    for spelling in spellings {
+    for spelling in spellings.chain(list_completed_fragments(keyword).into_iter().map(Into::into)) {
         let query = Query::from_keyword(&spelling);
         add_alternatives(&mut queries, query.remove_leaves(|leaf| matches!(leaf, Query::Check(_))));
     }
@@ -66,7 +67,62 @@ pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
     for query in arguments.iter().flat_map(|argument| parse_argument(argument)) {
         add_alternatives(&mut queries, query);
     }
+    let mut guesses =
+        Vec::from_iter(arguments.iter().filter_map(|next| parse_date_comparison(next)));
+    // Only an earlier release stored such a keyword.
+    if values.is_empty()
+        && parse_date_comparison(keyword).is_none()
+        && check_denied_keyword(keyword).is_err()
+    {
+        guesses.extend(parse_invalid_search(keyword));
+    }
+    guesses.into_iter().for_each(|query| add_alternatives(&mut queries, query));
     Ok(queries.into_iter().collect())
+}
+
+/// Returns the whole characters that `keyword` is a part of. The first release indexed such parts as
+/// words, because it split Thai and Lao text inside the vowel sara am.
+fn list_completed_fragments(keyword: &str) -> Vec<String> {
+    let (nikhahit, sara_aa) = match keyword.chars().next_back() {
+        _ if !keyword.chars().all(is_unspaced) => return Vec::new(),
+        Some('\u{e01}'..='\u{e7f}') => ('\u{e4d}', "\u{e32}"),
+        Some('\u{e81}'..='\u{eff}') => ('\u{ecd}', "\u{eb2}"),
+        _ => return Vec::new(),
+    };
+    match keyword.trim_start_matches(is_mark) {
+        "" => vec![sara_aa.to_owned()],
+        rest => vec![rest.to_owned(), format!("{rest}{nikhahit}")],
+    }
+}
+
+/// Returns a query for each operand of the invalid search `keyword`, which together cover whatever
+/// it was meant to find. A `date:` that names no period stands for any date.
+fn parse_invalid_search(keyword: &str) -> impl Iterator<Item = Query> {
+    let lexemes = split_lexemes(keyword, Syntax::Current).unwrap_or_default();
+    let operands = lexemes.into_iter().filter(|lexeme| lexeme.kind == LexemeKind::Operand);
+    operands.flat_map(|lexeme| {
+        let operand = &keyword[lexeme.span];
+        let mut meanings = parse_argument(operand);
+        if operand.starts_with("date:")
+            && !meanings.iter().any(|next| next.has_leaf(Query::tests_date))
+        {
+            let any_date = || Query::from_period(i32::MIN..=i32::MAX);
+            meanings.push(parse_date_comparison(operand).unwrap_or_else(any_date));
+        }
+        meanings
+    })
+}
+
+/// Reads `date:>2004` and `date:>=2004` as `date:2004..`, and `date:<2004` as `date:..2004`.
+fn parse_date_comparison(keyword: &str) -> Option<Query> {
+    let value = keyword.strip_prefix("date:")?.trim_start();
+    let period = value.get(1..)?.trim_start_matches(['=', ' ']);
+    let range = match value.chars().next()? {
+        '>' => format!("{period}.."),
+        '<' => format!("..{period}"),
+        _ => return None,
+    };
+    lower_dates(&range, Syntax::Current)
 }
 
 /// Refuses a new denied `keyword`, as typed, that is meant as a search but would hide only a label.
@@ -156,13 +212,17 @@ fn list_quoted_arguments(keyword: &str) -> IndexSet<String> {
     let mut arguments = IndexSet::from([keyword.to_owned()]);
     let mut prefix = String::new();
     for item in split_items(keyword) {
-        match split_label(item) {
-            Some((name, value)) => {
-                prefix = format!("{name}:");
-                arguments.insert([&prefix, value.trim_start()].concat())
-            }
-            None => arguments.insert([&prefix, item].concat()),
-        };
+        if split_label(item).is_none() {
+            arguments.insert([&prefix, item].concat());
+        }
+        // A colon inside a quoted value or phrase ends no name.
+        let has_whole_quotes = |name: &str| name.matches(QUOTES).count().is_multiple_of(2);
+        if let Some((name, value)) =
+            split_any_label(item).filter(|(name, _)| has_whole_quotes(name))
+        {
+            prefix = format!("{name}:");
+            arguments.insert([&prefix, value.trim_start()].concat());
+        }
     }
     arguments
 }

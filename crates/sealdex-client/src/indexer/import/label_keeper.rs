@@ -5,32 +5,89 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use sealdex_protocol::RunId;
 use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_text::{LabelSelection, remove_label_quotes};
 use sealdex_transport::Lane;
 
 use crate::cluster::{Cluster, run_concurrently};
+use crate::record::Record;
 use crate::snapshot::{CatalogView, HashedRecord, find_replaced_versions};
 use crate::{Error, Result, WallLabels};
 
 const MAX_CONCURRENT_READS: usize = 64;
 
-/// Returns the protected labels in ascending order, as of the last read barrier.
-pub(super) type LabelSource = Arc<dyn Fn() -> Result<Vec<String>> + Send + Sync>;
+/// Returns the protected labels and periods, as of the last read barrier.
+pub(super) type LabelSource = Arc<dyn Fn() -> Result<LabelSelection> + Send + Sync>;
 
 /// Serves one publication. Only runs matter, because the tail overrides every run.
 pub(in crate::indexer) struct LabelKeeper {
     cluster: Arc<Cluster>,
     source: LabelSource,
-    labels: Vec<String>,
+    labels: LabelSelection,
     /// The runs that were compared with the records under `labels`.
     checked_runs: HashSet<RunId>,
-    /// The labels that [`Self::add_labels`] copied, by the index of the record.
-    copied_labels: HashMap<usize, Vec<String>>,
+    /// What [`Self::add_labels`] changed, by the index of the record.
+    changes: HashMap<usize, LabelDifference>,
+}
+
+/// How the labels of a record must change so that it stays covered like its stored version.
+#[derive(Default)]
+struct LabelDifference {
+    missing: Vec<String>,
+    /// The `date:` labels that would override a file's own date in a protected period.
+    overriding: Vec<String>,
+}
+
+impl LabelDifference {
+    fn new(protected: &WallLabels, old: &Record, new: &Record) -> Result<Self> {
+        let removed = protected.list_removed_labels(old, new).into_iter();
+        let mut difference =
+            Self { missing: removed.map(|(label, _)| label).collect(), ..Self::default() };
+        if !protected.is_match_removed(old, new) {
+            return Ok(difference);
+        }
+        let list_exclusive_dates = |record: &Record, other: &Record| {
+            let (mut labels, other_labels) = (record.list_labels(), other.list_labels());
+            labels.retain(|label| {
+                remove_label_quotes(label).as_deref().unwrap_or(label).starts_with("date:")
+                    && !other_labels.contains(label)
+            });
+            Vec::from_iter(labels.into_iter().map(str::to_owned))
+        };
+        difference.missing.extend(list_exclusive_dates(old, new));
+        let completed = difference.apply_to_record(new)?;
+        difference.overriding = list_exclusive_dates(new, old);
+        if !protected.is_match_regained(old, &completed, &difference.apply_to_record(new)?) {
+            difference.overriding.clear();
+        }
+        Ok(difference)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.missing.is_empty() && self.overriding.is_empty()
+    }
+
+    fn apply_to_record(&self, record: &Record) -> Result<Record> {
+        let labels = record.list_labels().into_iter().map(str::to_owned);
+        let kept = labels.filter(|label| !self.overriding.contains(label));
+        record.replace_labels(&Vec::from_iter(kept.chain(self.missing.iter().cloned())))
+    }
+
+    /// Returns the part of this applied difference that the stored version `old` now contradicts.
+    fn select_stale(&self, old: &Record) -> Self {
+        let old_labels = old.list_labels();
+        let select = |labels: &[String], is_stored| {
+            let stale =
+                labels.iter().filter(|label| old_labels.contains(&label.as_str()) == is_stored);
+            stale.cloned().collect()
+        };
+        Self { missing: select(&self.missing, false), overriding: select(&self.overriding, true) }
+    }
 }
 
 impl LabelKeeper {
     pub(super) fn new(cluster: Arc<Cluster>, source: LabelSource) -> Self {
-        let (checked_runs, copied_labels) = Default::default();
-        Self { cluster, source, labels: Vec::new(), checked_runs, copied_labels }
+        let (labels, checked_runs, changes) = Default::default();
+        Self { cluster, source, labels, checked_runs, changes }
     }
 
     /// Adds to the ascending `records` the protected labels of their versions in `catalog`.
@@ -39,11 +96,10 @@ impl LabelKeeper {
         catalog: &CatalogView,
         records: &mut [HashedRecord],
     ) -> Result<()> {
-        for (index, missing) in self.find_differing_labels(catalog, records).await? {
+        for (index, difference) in self.find_differing_labels(catalog, records).await? {
             let record = &mut records[index].record;
-            let labels = record.list_labels().into_iter().map(str::to_owned).chain(missing.clone());
-            *record = record.replace_labels(&Vec::from_iter(labels))?;
-            self.copied_labels.insert(index, missing);
+            *record = difference.apply_to_record(record)?;
+            self.changes.insert(index, difference);
         }
         Ok(())
     }
@@ -69,7 +125,7 @@ impl LabelKeeper {
         &mut self,
         catalog: &CatalogView,
         records: &[HashedRecord],
-    ) -> Result<Vec<(usize, Vec<String>)>> {
+    ) -> Result<Vec<(usize, LabelDifference)>> {
         let (cluster, labels) = (&self.cluster, (self.source)()?);
         if labels != self.labels {
             self.labels = labels;
@@ -77,42 +133,35 @@ impl LabelKeeper {
         }
         let runs =
             Vec::from_iter(catalog.runs.iter().filter(|run| self.checked_runs.insert(run.run.id)));
-        if self.labels.is_empty() && self.copied_labels.is_empty() || runs.is_empty() {
+        if self.labels.is_empty() && self.changes.is_empty() || runs.is_empty() {
             return Ok(Vec::new());
         }
-        let protected = &WallLabels::from_labels(&self.labels);
+        let protected = &WallLabels::from_selection(&self.labels);
         let hashes = Vec::from_iter(records.iter().map(|record| record.hash));
         let mut reads = Vec::new();
         for (index, run, ordinal) in find_replaced_versions(cluster, &runs, records, hashes).await?
         {
             tokio::task::coop::consume_budget().await;
             let new = &records[index].record;
-            let copied = self.copied_labels.get(&index).map_or(&[][..], Vec::as_slice);
+            let applied = self.changes.get(&index);
             let are_kept = |resident| {
                 let old = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
                 protected.are_certainly_kept(&cluster.keys, resident, &old, new)
             };
-            if copied.is_empty() && run.get_resident_index().is_some_and(are_kept) {
+            if applied.is_none() && run.get_resident_index().is_some_and(are_kept) {
                 continue;
             }
             reads.push(async move {
                 let old = run.read_record(cluster, ordinal, Lane::Bulk).await?;
-                let removed = protected.list_removed_labels(&old, new).into_iter();
-                let mut removed = Vec::from_iter(removed.map(|(label, _)| label));
-                let old_labels = old.list_labels();
-                if protected.is_match_removed(&old, new) {
-                    let new_labels = new.list_labels();
-                    let dates = old_labels
-                        .iter()
-                        .filter(|label| label.starts_with("date:") && !new_labels.contains(label));
-                    removed.extend(dates.map(|&label| label.to_owned()));
+                let stale = applied.map(|applied| applied.select_stale(&old));
+                match stale.filter(|stale| !stale.is_empty()) {
+                    Some(stale) => Ok((index, stale)),
+                    None => Ok((index, LabelDifference::new(protected, &old, new)?)),
                 }
-                let stale = copied.iter().filter(|label| !old_labels.contains(&label.as_str()));
-                Ok((index, Vec::from_iter(removed.into_iter().chain(stale.cloned()))))
             });
         }
         let mut differing = run_concurrently(MAX_CONCURRENT_READS, reads).await?;
-        differing.retain(|(_, labels)| !labels.is_empty());
+        differing.retain(|(_, difference)| !difference.is_empty());
         Ok(differing)
     }
 }

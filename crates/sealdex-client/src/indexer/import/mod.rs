@@ -125,10 +125,10 @@ impl Importer {
     }
 
     /// Makes each document keep those labels of the version that it replaces which `list_labels`
-    /// returns, in ascending order. It is called after a read barrier, before each publication.
+    /// selects, and stay in its periods. It is called after a read barrier, before each publication.
     pub fn keep_labels(
         &self,
-        list_labels: impl Fn() -> Result<Vec<String>> + Send + Sync + 'static,
+        list_labels: impl Fn() -> Result<sealdex_text::LabelSelection> + Send + Sync + 'static,
     ) {
         _ = self.fence.kept_labels.set(Arc::new(list_labels));
     }
