@@ -2,6 +2,8 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
@@ -19,20 +21,23 @@ use crate::snapshot::{CatalogView, OrdinalSet, RunView};
 use crate::{Client, Error, Restriction, Result};
 
 const MAX_CONCURRENT_READS: usize = 64;
+/// After this long, reading the replaced records takes the place of the search.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The checks of one import.
 pub struct ContentCheck {
     client: Client,
     restriction: Restriction,
-    /// A superset of the ordinals with content, for each run that was searched.
-    candidates: Mutex<HashMap<RunId, OrdinalSet>>,
+    candidates: Mutex<ContentCandidates>,
+    has_search_failed: AtomicBool,
     skipped: parking_lot::Mutex<HashSet<DocumentHash>>,
 }
 
 impl ContentCheck {
     /// Creates a check that ignores the documents outside `restriction`.
     pub fn new(client: Client, restriction: Restriction) -> Self {
-        Self { client, restriction, candidates: Mutex::default(), skipped: Default::default() }
+        let (candidates, has_search_failed, skipped) = Default::default();
+        Self { client, restriction, candidates, has_search_failed, skipped }
     }
 
     /// Returns those `ids` whose current version has content, and makes the import skip their
@@ -102,6 +107,12 @@ impl ContentCheck {
         self.client.0.snapshots.retry_read(find_ids).await
     }
 
+    /// Sends the search of [`Self::find_ids_with_content`] alone. Servers then cannot tell that an
+    /// import has no version to test.
+    pub(crate) async fn send_cover_search(&self, catalog: &Arc<CatalogView>) {
+        self.retain_candidates(catalog, &mut Vec::new()).await;
+    }
+
     /// Searches all new runs, whichever have `versions`. If that fails, their versions all stay,
     /// because an import must not need the segments.
     async fn retain_candidates(
@@ -109,21 +120,43 @@ impl ContentCheck {
         catalog: &Arc<CatalogView>,
         versions: &mut Vec<(&RunView, u32)>,
     ) {
-        if versions.is_empty() {
+        let mut candidates = self.candidates.lock().await;
+        if versions.is_empty() && self.has_search_failed.load(Relaxed) {
             return;
         }
-        let mut candidates = self.candidates.lock().await;
-        let runs = catalog.runs.iter().map(|run| run.run.id).enumerate();
-        let (run_indexes, run_ids): (Vec<_>, Vec<_>) =
-            runs.filter(|(_, id)| !candidates.contains_key(id)).unzip();
-        if !run_indexes.is_empty() {
-            let query = Query::any([HAS_TEXT, IS_OUTDATED].map(Query::from_term));
-            let context = Arc::new(SearchContext::new(self.client.0.snapshots.clone()));
-            let sets = context.find_candidates(query, catalog.clone(), run_indexes).await;
-            candidates.extend(run_ids.into_iter().zip(sets.unwrap_or_default()));
-        }
-        versions.retain(|(run, ordinal)| {
-            candidates.get(&run.run.id).is_none_or(|ordinals| ordinals.contains(*ordinal))
-        });
+        let found = find_content_candidates(&self.client, catalog, &candidates).await;
+        self.has_search_failed.store(found.is_none(), Relaxed);
+        candidates.extend(found.unwrap_or_default());
+        versions.retain(|(run, ordinal)| may_have_content(&candidates, run, *ordinal));
     }
+}
+
+/// A superset of the ordinals with content, for each run that was searched.
+pub(crate) type ContentCandidates = HashMap<RunId, OrdinalSet>;
+
+pub(crate) fn may_have_content(
+    candidates: &ContentCandidates,
+    run: &RunView,
+    ordinal: u32,
+) -> bool {
+    candidates.get(&run.run.id).is_none_or(|ordinals| ordinals.contains(ordinal))
+}
+
+/// Searches the runs of `catalog` that `known` lacks. Returns `None` if that fails or is slow.
+pub(crate) async fn find_content_candidates(
+    client: &Client,
+    catalog: &Arc<CatalogView>,
+    known: &ContentCandidates,
+) -> Option<ContentCandidates> {
+    let runs = catalog.runs.iter().map(|run| run.run.id).enumerate();
+    let (run_indexes, run_ids): (Vec<_>, Vec<_>) =
+        runs.filter(|(_, id)| !known.contains_key(id)).unzip();
+    if run_indexes.is_empty() {
+        return Some(ContentCandidates::default());
+    }
+    let query = Query::any([HAS_TEXT, IS_OUTDATED].map(Query::from_term));
+    let context = Arc::new(SearchContext::new(client.0.snapshots.clone()));
+    let search = context.find_candidates(query, catalog.clone(), run_indexes);
+    let sets = tokio::time::timeout(SEARCH_TIMEOUT, search).await.ok()?.ok()?;
+    Some(run_ids.into_iter().zip(sets).collect())
 }

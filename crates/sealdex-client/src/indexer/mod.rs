@@ -8,6 +8,7 @@ mod compact;
 mod contents;
 mod footprint;
 mod import;
+mod last_seal;
 mod policy;
 mod publish;
 mod purge;
@@ -49,6 +50,7 @@ pub(crate) struct Indexer {
     pub hold_coverage: CoverageCache,
     workers: workers::BuildWorkers,
     common_residents: CommonResidents,
+    last_seal: last_seal::LastSeal,
     pub watchdog: watchdog::Watchdog,
     retired_objects: Mutex<retired_objects::RetiredObjects>,
     /// Bound the concurrent merges and rebuilds: the small ones, and the large ones.
@@ -68,6 +70,7 @@ impl Indexer {
             )?,
             snapshots,
             common_residents: CommonResidents::default(),
+            last_seal: last_seal::LastSeal::default(),
             hold_coverage: CoverageCache::default(),
             watchdog: watchdog::Watchdog::default(),
             retired_objects: Mutex::default(),
@@ -99,14 +102,19 @@ impl Indexer {
     }
 
     fn summarize_runs(&self, catalog: &CatalogView, compaction_version: u64) -> Vec<RunSummary> {
+        let seal_version = self.last_seal.record_catalog(catalog);
         let summaries =
-            catalog.runs.iter().map(|RunView { run, descriptor, deleted_count, .. }| {
+            catalog.runs.iter().map(|view @ RunView { run, descriptor, deleted_count, .. }| {
                 let (stored, deleted) =
                     (u64::from(descriptor.document_count), u64::from(*deleted_count));
                 let needs_compaction = descriptor.purged.version < compaction_version;
                 let position = policy::get_shard_position(run.shard);
                 let is_overdue = self.is_overdue(descriptor.purged.unix_seconds, position);
-                let has_garbage = deleted > 0 || descriptor.has_foreign_content;
+                let may_have_garbage = || {
+                    deleted > 0
+                        || descriptor.has_foreign_content
+                        || last_seal::may_have_deletions(catalog, view, seal_version)
+                };
                 RunSummary {
                     id: run.id,
                     shard: run.shard,
@@ -114,7 +122,7 @@ impl Indexer {
                         * (stored - deleted)
                         / stored,
                     needs_rewrite: deleted * 4 > stored
-                        || (has_garbage && (is_overdue || needs_compaction)),
+                        || ((is_overdue || needs_compaction) && may_have_garbage()),
                     needs_compaction,
                 }
             });

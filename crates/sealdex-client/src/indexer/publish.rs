@@ -116,6 +116,8 @@ impl Indexer {
             if let Some((fence, holds)) = import {
                 if deletions.iter().any(|(_, ordinals)| !ordinals.is_empty()) {
                     fence.check_content(imported_records).await?;
+                } else {
+                    fence.send_cover_search(&catalog, imported_records).await;
                 }
                 let check = hold_check.check_replacements(
                     &self.snapshots,

@@ -182,7 +182,7 @@ impl Restriction {
         self
     }
 
-    fn may_erase_protected_content(&self, new: Option<&Record>) -> bool {
+    pub(crate) fn may_erase_protected_content(&self, new: Option<&Record>) -> bool {
         self.0.as_ref().is_some_and(|rule| rule.protects_content)
             && new.is_some_and(|new| !new.has_content())
     }
@@ -269,7 +269,7 @@ impl Restriction {
     }
 
     /// Whether `index` shows that [`Self::check_replacement`] has the same result without the record of
-    /// the document in `old`.
+    /// the document in `old`, unless `new` erases its protected content.
     pub(crate) fn certainly_allows(
         &self,
         keys: &LookupKeys,
@@ -277,9 +277,6 @@ impl Restriction {
         old: &OrdinalSet,
         new: Option<&Record>,
     ) -> bool {
-        if self.may_erase_protected_content(new) {
-            return false;
-        }
         let Some(rule) = &self.0 else { return true };
         let Some(index) = index else { return false };
         let requirement =

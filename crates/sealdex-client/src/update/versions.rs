@@ -10,6 +10,7 @@ use sealdex_transport::Lane;
 
 use super::request::{Dependency, Records, UpdateRequest};
 use crate::cluster::run_concurrently;
+use crate::content_check::{ContentCandidates, find_content_candidates, may_have_content};
 use crate::holds::HoldTable;
 use crate::read::TailLookup;
 use crate::snapshot::{CatalogView, LoggedOperation, Resolution, RunView};
@@ -79,12 +80,22 @@ impl Client {
         // An import compares its documents with the versions that a restricted caller deletes.
         let needs_deleted_versions = !restriction.is_empty()
             && self.0.cluster.read_state(|state| state.has_task(&Task::Import));
+        // The search does not depend on `versions`, so servers do not learn whether there are any.
+        let mut content = ContentCandidates::default();
+        if operations
+            .iter()
+            .any(|next| restriction.may_erase_protected_content(next.record.as_ref()))
+        {
+            content = find_content_candidates(self, catalog, &content).await.unwrap_or_default();
+        }
         for operation in operations {
             let Some(&(run, ordinal)) = versions.get(&operation.get_hash()) else { continue };
             let keys = &self.0.cluster.keys;
             let mut ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
             let new = operation.record.as_ref();
             if (new.is_some() || !needs_deleted_versions)
+                && !(restriction.may_erase_protected_content(new)
+                    && may_have_content(&content, run, ordinal))
                 && restriction.certainly_allows(keys, run.get_resident_index(), &ordinals, new)
             {
                 let coverage = &self.0.indexer.hold_coverage;

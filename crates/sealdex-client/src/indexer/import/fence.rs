@@ -33,6 +33,7 @@ use crate::attempt::{Attempt, Guard, RequestDigest, spawn_periodically};
 use crate::cluster::{Cluster, POLL_INTERVAL, SessionGuard};
 use crate::holds::HoldTable;
 use crate::record::Record;
+use crate::snapshot::CatalogView;
 use crate::snapshot::HashedRecord;
 use crate::update::hash_document;
 use crate::{Client, ContentCheck, Document, Error, HoldExemption, Result};
@@ -250,6 +251,15 @@ impl ImportFence {
             return Err(Error::from_erased_content(&id));
         }
         Ok(())
+    }
+
+    /// Shows servers the search of [`Self::check_content`], for `records` that replace nothing.
+    pub async fn send_cover_search(&self, catalog: &Arc<CatalogView>, records: &[HashedRecord]) {
+        if let Some(check) = self.content_check.get()
+            && records.iter().any(|new| !new.record.has_content())
+        {
+            check.send_cover_search(catalog).await;
+        }
     }
 
     /// Commits `publication`, unless another attempt has done this import's work.
