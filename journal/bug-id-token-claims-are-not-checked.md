@@ -1,12 +1,13 @@
-# An ID token with another client's `azp`, a future `nbf` or an empty `sub` signs in
+# An ID token with another client's `azp`, a future `nbf` or an empty `sub` signed in
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** The provider must have signed such a token for this audience and nonce. A group that is a JSON number is also
-dropped, so by reading its wall does not apply.
+**How it showed.** The provider had signed such a token for this audience and nonce. A group that was a JSON number was also
+dropped, so its wall did not apply.
 
-**Cause.** `access/provider.rs` does not check those claims.
+**Cause.** The library checks none of those claims, and `parse_profile` read only strings.
 
-**Fix to try.** Refuse these tokens, and read a numeric group as its digits.
+**Fix.** `check_token_claims` refuses these tokens. `nbf` may be five minutes ahead, for the provider's clock. A numeric group is its digits.
 
-**Test.** `test_invalid_id_token_is_refused` in `tests/known_bugs/test_access.py`, marked as expected to fail.
+**Tests.** `an_id_token_for_another_party_or_time_or_without_a_subject_is_refused` and `a_wall_applies_to_a_group_that_is_a_number` in
+`crates/sealdex-gateway/tests/http/credentials.rs`.

@@ -1,11 +1,11 @@
-# An expiry with two fractions is accepted
+# An expiry with two fractions was accepted
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** `2999-01-01T00:00:00.5.5+02:00` gets 200 instead of 400.
+**How it showed.** `2999-01-01T00:00:00.5.5+02:00` got 200, and was stored as UTC.
 
-**Cause.** Probably, humantime ignores what follows a fraction.
+**Cause.** Only the first fraction was cut off, and humantime ignores an offset after a fraction.
 
-**Fix to try.** Parse the expiry strictly.
+**Fix.** The library parses only up to the seconds. What follows must be one optional fraction, and then nothing, `Z` or `+00:00`.
 
-**Test.** `test_expiry_with_two_fractions_is_refused` in `tests/known_bugs/test_access.py`, marked as expected to fail.
+**Test.** `an_expiry_with_an_offset_is_refused` in `crates/sealdex-gateway/tests/http/credentials.rs`.

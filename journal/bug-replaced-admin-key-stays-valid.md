@@ -17,8 +17,9 @@ The write is retried each second. Each gateway also records when its `api.key` w
 replaces the earlier. The order of the starts cannot decide, because either gateway may start first. Refusing both keys would lock
 the admin out after a correct replacement.
 
-File times can be wrong, as for an old key that is mounted afresh at each start. Then the new key gets 401 and its gateway logs an
-error, so the failure is visible, and another new key on that gateway replaces both.
+A model review then found that an old key which is copied or mounted afresh has the later time, and displaced the new one. Equal times kept both. Now the later
+key stays valid only if it was written over a second after its bundle's `gateway.json`, which shows an edit. Otherwise the order is unknown, and both keys are refused until
+another key is written. An old `api.key` that is rewritten alone, on a gateway that has recorded no key yet, equals an edit in everything that a gateway can see.
 
 ## Cost
 
@@ -26,4 +27,4 @@ Gateways cannot have different admin keys at once. The stored history has a furt
 
 ## Tests
 
-`of_two_admin_keys_without_a_history_the_older_is_refused` and `a_new_admin_key_is_recorded_once_the_servers_accept_writes`.
+`of_two_admin_keys_without_a_history_the_older_is_refused`, `a_copied_admin_key_does_not_stay_valid_by_its_file_time` and `a_new_admin_key_is_recorded_once_the_servers_accept_writes`.

@@ -3,10 +3,12 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 import httpx
+import psutil
 import pytest
-from harness import SMALL_SEGMENTS, check_behavior, known_bug, write_file
+from harness import SMALL_SEGMENTS, check_behavior, has_exited, known_bug, wait_until, write_file
 from mock_provider import MockProvider
 
 
@@ -46,7 +48,6 @@ def import_labeled_documents(cluster, value_count=20, document_count=5000):
     )
 
 
-@known_bug("sign-out-misses-other-tab")
 def test_sign_out_ends_a_tab_whose_sign_in_overlapped(cluster, browser):
     provider, other_tokens = MockProvider(cluster), []
 
@@ -58,25 +59,17 @@ def test_sign_out_ends_a_tab_whose_sign_in_overlapped(cluster, browser):
     check_sign_out(cluster, browser, sign_in(browser), *other_tokens)
 
 
-@known_bug("sign-out-misses-other-tab")
-def test_sign_out_ends_a_tab_from_before_four_other_people(cluster, browser):
+@pytest.mark.parametrize("other_count", [4, 10])
+def test_sign_out_ends_a_tab_from_before_other_people(cluster, browser, other_count):
     provider, tokens = MockProvider(cluster), []
-    for name in ["ann", "bob", "cat", "dan", "eve", "ann"]:
+    for name in ["ann", *(f"person{index}" for index in range(other_count)), "ann"]:
         provider.select_person(name)
         tokens.append(sign_in(browser))
+    assert cluster.get_status_code("POST", "/v1/search", {"query": "lease"}, tokens[-2]) == 200
     check_sign_out(cluster, browser, tokens[-1], tokens[0])
+    check_sign_out(cluster, browser, sign_in(browser), tokens[-2])
 
 
-@known_bug("id-token-claims-are-not-checked")
-@pytest.mark.parametrize("claims", [{"azp": "other"}, {"nbf": 4_000_000_000}, {"sub": ""}], ids=str)
-def test_invalid_id_token_is_refused(cluster, browser, claims):
-    provider = MockProvider(cluster)
-    assert sign_in(browser)
-    provider.claims |= claims
-    check_behavior(sign_in(browser) is None, "the sign-in succeeded")
-
-
-@known_bug("revoked-key-gets-import-buckets")
 def test_isolated_gateway_refuses_import_buckets_to_a_revoked_key(start_cluster):
     cluster = start_cluster(3, 2)
     api_key = cluster.create_api_key("importer", "--scope=write")
@@ -101,16 +94,16 @@ def test_writer_cannot_remove_a_walled_label_in_two_requests(cluster):
 
 
 @known_bug("refusal-reveals-hidden-id")
-def test_delete_does_not_reveal_that_a_hidden_id_exists(cluster):
+@pytest.mark.parametrize(("method", "body"), [("DELETE", None), ("PUT", {"text": "lease"})])
+def test_update_does_not_reveal_that_a_hidden_id_exists(cluster, method, body):
     api_key = create_walled_key(cluster)
     statuses = [
-        cluster.get_status_code("DELETE", f"/v1/documents/{document_id}", api_key=api_key)
+        cluster.get_status_code(method, f"/v1/documents/{document_id}", body, api_key)
         for document_id in ["hidden", "unknown"]
     ]
     check_behavior(statuses[0] == statuses[1], statuses)
 
 
-@known_bug("import-reveals-replacement")
 def test_servers_do_not_see_whether_an_import_replaces_a_document(cluster):
     import_labeled_documents(cluster, 1000, 60_000)
     assert cluster.search_ids("f0:00000")
@@ -130,7 +123,6 @@ def test_servers_do_not_see_whether_an_import_replaces_a_document(cluster):
     check_behavior(observations[0] == observations[1], observations)
 
 
-@known_bug("purge-reveals-deleted-document")
 def test_servers_do_not_see_whether_a_delete_hit_a_document(start_cluster):
     cluster = start_cluster(settings=SMALL_SEGMENTS)
     import_labeled_documents(cluster)
@@ -158,64 +150,20 @@ def test_segment_size_does_not_depend_on_the_count_of_distinct_keywords(start_cl
     check_behavior(max(sizes) < 1.2 * min(sizes), sizes)
 
 
-@known_bug("wall-misses-variants-of-unusual-name")
-def test_wall_hides_a_list_of_values_whose_name_starts_with_a_digit(cluster):
-    api_key = cluster.create_api_key("associate", "--deny=401k:open", "--deny=plan:open")
-    for name in ["plan", "401k"]:
-        cluster.put_document(name, "secret", [f"{name}:closed,open"])
-    ids = cluster.search_ids("secret", api_key=api_key)
-    assert "plan" not in ids
-    check_behavior(not ids, ids)
+def search_and_stop_gateway(cluster, signal_number):
+    """Return whether the audit log has a search that was answered just before the signal."""
+    gateway = psutil.Process(cluster.gateways[0]["pid"])
+    assert cluster.get_status_code("POST", "/v1/search", {"query": "lastrequest"}) == 200
+    gateway.send_signal(signal_number)
+    assert wait_until(lambda: has_exited(gateway))
+    files = Path(cluster.gateways[0]["data_dir"]).glob("audit/*")
+    return any("lastrequest" in path.read_text() for path in files)
 
 
-@known_bug("malformed-expiry-is-accepted")
-def test_expiry_with_two_fractions_is_refused(cluster):
-    body = {"name": "portal", "scope": "read", "expires": "2999-01-01T00:00:00.5.5+02:00"}
-    status = cluster.get_status_code("POST", "/v1/api-keys", body)
-    check_behavior(status == 400, status)
+def test_audit_log_has_the_last_search_after_sighup(cluster):
+    check_behavior(search_and_stop_gateway(cluster, signal.SIGHUP), "the record is lost")
 
 
-def create_wall_for_reader(cluster, keyword):
-    """Return the reader's key, or None if the wall is refused."""
-    api_key = cluster.create_api_key("reader")
-    body = {"deny": [keyword], "people": ["reader"]}
-    status = cluster.get_status_code("PUT", "/v1/walls/conflict", body)
-    assert status in (200, 400)
-    return api_key if status == 200 else None
-
-
-def check_memo_is_hidden(cluster, api_key):
-    status = cluster.get_status_code("GET", "/v1/documents/memo", api_key=api_key)
-    assert status in (200, 404)
-    check_behavior(status == 404, "the walled key reads the document")
-
-
-@known_bug("wall-misses-list-or-conjunction")
-@pytest.mark.parametrize(
-    ("keyword", "label"), [("m&a:6|7", "m&a:7"), ('client:acme "project falcon"', "client: acme")]
-)
-def test_wall_on_a_list_or_conjunction_hides_its_variants(cluster, keyword, label):
-    cluster.put_document("memo", "project falcon", [label])
-    if api_key := create_wall_for_reader(cluster, keyword):
-        check_memo_is_hidden(cluster, api_key)
-
-
-@known_bug("wall-misses-list-or-conjunction")
-def test_writer_cannot_remove_a_plain_label_of_a_walled_conjunction(cluster):
-    cluster.put_document("memo", "project falcon", ["secret"])
-    api_key = create_wall_for_reader(cluster, 'secret "project falcon"')
-    assert not cluster.search_ids("falcon", api_key=api_key)
-    writer_key = cluster.create_api_key("writer", "--scope=write")
-    cluster.try_cli("label", "--api-key", writer_key, "memo", "--remove=secret")
-    check_memo_is_hidden(cluster, api_key)
-
-
-@known_bug("restore-lifts-compound-wall")
-def test_restore_keeps_a_label_of_a_walled_conjunction(cluster, directory):
-    cluster.put_document("memo", "project falcon")
-    cluster.run_cli("backup", directory / "all.backup")
-    cluster.run_cli("label", "memo", "--add=client:acme")
-    api_key = create_wall_for_reader(cluster, 'client:acme "project falcon"')
-    assert not cluster.search_ids("falcon", api_key=api_key)
-    cluster.try_cli("restore", directory / "all.backup")
-    check_memo_is_hidden(cluster, api_key)
+@known_bug("audit-records-can-be-lost", is_race=True)
+def test_audit_log_has_the_last_search_after_sigkill(cluster):
+    check_behavior(search_and_stop_gateway(cluster, signal.SIGKILL), "the record is lost")

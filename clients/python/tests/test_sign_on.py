@@ -217,7 +217,9 @@ def test_sign_out_revokes_every_token_of_the_browser(url, has_valid_token):
         assert list(map(get_status, tabs)) == [401, 401, 401]
         page = browser.get(f"{url}/v1/sign-on/start", follow_redirects=True)
         tabs.append({"Authorization": f"Bearer {page.url.fragment.removeprefix('token=')}"})
-        cookie_item = browser.cookies["sealdex-sessions"].split(".")[0]
+        cookie_item = next(
+            browser.cookies[name] for name in reversed(list(browser.cookies)) if "sessions" in name
+        )
         tabs.append({"Authorization": f"Bearer {cookie_item}"})
         assert list(map(get_status, tabs)) == [401, 401, 401, 200, 401]
 

@@ -1,25 +1,29 @@
 //! The audit log: a JSON line for each request, in a file for each UTC day.
 //!
-//! A request only appends to a buffer. A thread writes the buffer out, so no request waits for
-//! the disk.
+//! A request only appends to a buffer. One thread writes the buffer out and another syncs the
+//! files, so no search waits for the disk.
 
 use std::cell::Cell;
-use std::fs::OpenOptions;
+use std::collections::BTreeSet;
+use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 
+use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_AUDIT_BUFFER_BYTES;
 use crate::response::append_json;
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_RETAINED_LINE_BYTES: usize = 4 << 10;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(200);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct AuditRecord<'a> {
     /// The name of the API key, unless the person signed in or was not authenticated.
@@ -37,31 +41,51 @@ pub(crate) struct AuditLog {
     pending: Mutex<PendingRecords>,
     /// Lines that were taken from `pending`, and stay here until a write succeeds.
     unwritten_lines: Mutex<Vec<u8>>,
+    /// Whether `pending` has reached [`MAX_AUDIT_BUFFER_BYTES`].
+    is_full: AtomicBool,
+    /// The files, and the directory of a new one, that were written since their last fsync.
+    unsynced_paths: Mutex<BTreeSet<PathBuf>>,
+    /// Held while paths that were taken from `unsynced_paths` are synced.
+    sync_lock: Mutex<()>,
 }
 
 #[derive(Default)]
 struct PendingRecords {
     lines: Vec<u8>,
-    dropped_count: u64,
+    refused_count: u64,
 }
 
 impl AuditLog {
-    /// Starts the writer thread, which ends when the log is dropped.
+    /// Starts the threads that write and sync, which end when the log is dropped.
     pub fn start(directory: PathBuf) -> Arc<Self> {
         let log = Arc::new(Self::new(directory));
-        let weak_log = Arc::downgrade(&log);
-        std::thread::spawn(move || {
-            loop {
-                std::thread::sleep(FLUSH_INTERVAL);
-                let Some(log) = weak_log.upgrade() else { return };
-                log.flush();
-            }
-        });
+        for run_step in [Self::write_records, Self::sync_files] {
+            let weak_log = Arc::downgrade(&log);
+            std::thread::spawn(move || {
+                loop {
+                    std::thread::sleep(FLUSH_INTERVAL);
+                    let Some(log) = weak_log.upgrade() else { return };
+                    run_step(&log);
+                }
+            });
+        }
         log
     }
 
     fn new(directory: PathBuf) -> Self {
-        Self { directory, pending: Mutex::default(), unwritten_lines: Mutex::default() }
+        let (pending, unwritten_lines, is_full, unsynced_paths, sync_lock) = Default::default();
+        Self { directory, pending, unwritten_lines, is_full, unsynced_paths, sync_lock }
+    }
+
+    /// Refuses and counts a new request while the buffer is full, so that none is served unrecorded.
+    pub fn check_capacity(&self) -> Result<(), ApiError> {
+        if !self.is_full.load(Relaxed) {
+            return Ok(());
+        }
+        self.pending.lock().refused_count += 1;
+        let message =
+            "the gateway cannot write its audit log; check the disk of its data directory";
+        Err(ApiError::new(ErrorCode::Unavailable, message))
     }
 
     pub fn append_record(&self, record: &AuditRecord) {
@@ -85,18 +109,40 @@ impl AuditLog {
         line.extend_from_slice(b"}\n");
 
         let mut pending = self.pending.lock();
-        if pending.lines.len() + line.len() <= MAX_AUDIT_BUFFER_BYTES {
-            pending.lines.extend_from_slice(&line);
-        } else {
-            pending.dropped_count += 1;
+        pending.lines.extend_from_slice(&line);
+        if pending.lines.len() >= MAX_AUDIT_BUFFER_BYTES {
+            self.is_full.store(true, Relaxed);
         }
         if line.capacity() <= MAX_RETAINED_LINE_BYTES {
             SPARE_LINE.set(line);
         }
     }
 
-    /// Writes the buffered records. After an I/O error they are kept for the next call.
+    /// Makes the buffered records durable.
     pub fn flush(&self) {
+        self.write_records();
+        self.sync_files();
+    }
+
+    /// Like [`Self::flush`], but leaves the records to the threads if the disk is stalled.
+    pub async fn wait_for_flush(self: &Arc<Self>) {
+        let log = self.clone();
+        _ = tokio::time::timeout(FLUSH_TIMEOUT, tokio::task::spawn_blocking(move || log.flush()))
+            .await;
+    }
+
+    fn sync_files(&self) {
+        let _guard = self.sync_lock.lock();
+        let paths = std::mem::take(&mut *self.unsynced_paths.lock());
+        for path in paths {
+            if let Err(error) = File::open(&path).and_then(|file| file.sync_all()) {
+                tracing::error!(%error, ?path, "cannot sync the audit log");
+            }
+        }
+    }
+
+    /// Writes the buffered records. After an I/O error they are kept for the next call.
+    fn write_records(&self) {
         let mut lines = self.unwritten_lines.lock();
         let result = self.write_lines(&mut lines).and_then(|()| {
             self.take_pending_lines(&mut lines);
@@ -110,11 +156,12 @@ impl AuditLog {
     fn take_pending_lines(&self, lines: &mut Vec<u8>) {
         let mut pending = self.pending.lock();
         std::mem::swap(&mut pending.lines, lines);
-        let dropped_count = std::mem::take(&mut pending.dropped_count);
+        let refused_count = std::mem::take(&mut pending.refused_count);
+        self.is_full.store(false, Relaxed);
         drop(pending);
-        if dropped_count > 0 {
+        if refused_count > 0 {
             begin_line(lines);
-            append_field(lines, br#","dropped_records":"#, &dropped_count);
+            append_field(lines, br#","dropped_records":"#, &refused_count);
             lines.extend_from_slice(b"}\n");
         }
     }
@@ -126,7 +173,7 @@ impl AuditLog {
         let time = humantime::format_rfc3339(SystemTime::now()).to_string();
         let date = &time[.."YYYY-MM-DD".len()];
         let path = self.directory.join(format!("{date}.v{FORMAT_VERSION}.jsonl"));
-        let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
+        let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
         let complete_length = file.metadata()?.len();
         if let Err(error) = file.write_all(lines) {
             // Removes the partial write, which the retry would duplicate.
@@ -134,6 +181,8 @@ impl AuditLog {
             return Err(error);
         }
         lines.clear();
+        let directory = (complete_length == 0).then(|| self.directory.clone());
+        self.unsynced_paths.lock().extend([path].into_iter().chain(directory));
         Ok(())
     }
 }
@@ -153,7 +202,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn records_survive_a_write_error_and_overflow_is_recorded() {
+    fn records_survive_a_write_error_and_a_full_buffer_refuses_requests() {
         let root = tempfile::tempdir().unwrap();
         let log = AuditLog::new(root.path().join("audit"));
         let append = |target_json: &[u8]| {
@@ -171,18 +220,23 @@ mod tests {
         append(b"1");
         log.flush();
         append(b"2");
-        append(&vec![b'3'; MAX_AUDIT_BUFFER_BYTES]);
+        assert!(log.check_capacity().is_ok());
+        append(format!("\"{}\"", "3".repeat(MAX_AUDIT_BUFFER_BYTES)).as_bytes());
+        log.flush();
+        assert!(log.check_capacity().is_err());
         std::fs::create_dir(&log.directory).unwrap();
         log.flush();
+        assert!(log.check_capacity().is_ok());
 
         let file = std::fs::read_dir(&log.directory).unwrap().next().unwrap().unwrap();
         let text = std::fs::read_to_string(file.path()).unwrap();
         let records: Vec<serde_json::Value> =
             text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-        assert_eq!(records.len(), 3);
+        assert_eq!(records.len(), 4);
         assert_eq!(records[0]["api_key"], "a\"b");
         assert_eq!(records[0]["target"], 1);
         assert_eq!(records[1]["target"], 2);
-        assert_eq!(records[2]["dropped_records"], 1);
+        assert_eq!(records[2]["target"].as_str().map(str::len), Some(MAX_AUDIT_BUFFER_BYTES));
+        assert_eq!(records[3]["dropped_records"], 1);
     }
 }

@@ -27,8 +27,10 @@ pub struct GatewayConfig {
     pub data_directory: PathBuf,
     /// The built-in API key, which has the name `admin` and the admin scope.
     pub admin_api_key: String,
-    /// When `admin_api_key` was written. Of two gateways' keys, the later replaces the earlier.
+    /// When `admin_api_key` was written. Of two gateways' keys, the later is valid if it was edited.
     pub admin_api_key_time: SystemTime,
+    /// Whether that key was written by itself, and not copied or mounted with its bundle.
+    pub is_admin_api_key_edited: bool,
     /// Serves HTTPS instead of HTTP.
     pub https: Option<HttpsConfig>,
     /// How text is extracted from uploaded files.

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, get, on, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
+use sealdex_api::access::Permission;
 use sealdex_client::Arrival;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tower_service::Service;
@@ -109,6 +110,9 @@ async fn serve_request(
     request: Request,
 ) -> Response {
     let start_time = Instant::now();
+    if let Err(error) = state.audit_log.check_capacity() {
+        return error.into_response();
+    }
     let (result, context) = match authenticate_request(&state, endpoint, request.headers()).await {
         Ok(mut context) => {
             let result = {
@@ -133,6 +137,10 @@ async fn serve_request(
         status,
         target_json: context.as_ref().map_or(&[], |context| &context.audit_target),
     });
+    if matches!(endpoint.permission, Permission::Admin | Permission::Export) && context.is_some() {
+        drop(context);
+        state.audit_log.wait_for_flush().await;
+    }
     response
 }
 

@@ -15,4 +15,4 @@ pub mod threads;
 pub use address::Address;
 pub use mimalloc::MiMalloc as Allocator;
 pub use service::{DATA_DIRECTORY, ServiceArguments};
-pub use startup::{run_main, watch_termination_signals};
+pub use startup::{is_hangup_fatal, run_main, watch_termination_signals};

@@ -77,11 +77,20 @@ pub fn reserve_file_descriptors() {
     }
 }
 
-/// Returns a token that SIGINT or SIGTERM cancels. A second signal ends the process at once.
+/// Returns a token that SIGINT, SIGTERM or SIGHUP cancels. A second SIGINT or SIGTERM ends the
+/// process at once.
 pub fn watch_termination_signals() -> Result<CancellationToken> {
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;
     let shutdown = CancellationToken::new();
+    if is_hangup_fatal() {
+        let (mut hangups, cancel_guard) =
+            (signal(SignalKind::hangup())?, shutdown.clone().drop_guard());
+        tokio::spawn(async move {
+            hangups.recv().await;
+            drop(cancel_guard);
+        });
+    }
     let cancel_guard = shutdown.clone().drop_guard();
     tokio::spawn(async move {
         select(pin!(interrupts.recv()), pin!(terminations.recv())).await;
@@ -90,6 +99,15 @@ pub fn watch_termination_signals() -> Result<CancellationToken> {
         std::process::exit(1);
     });
     Ok(shutdown)
+}
+
+/// A handler of SIGHUP would undo `nohup`, which ignores that signal.
+pub fn is_hangup_fatal() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let bit = 1 << (SignalKind::hangup().as_raw_value() - 1);
+    mask.and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok())
+        .is_some_and(|mask| mask & bit == 0)
 }
 
 fn initialize_logging(log_file: Option<&Path>) -> Result<()> {

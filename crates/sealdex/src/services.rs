@@ -1,6 +1,7 @@
 //! `sealdex gateway`: one gateway from its bundle.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use sealdex_client::ClientConfig;
@@ -13,6 +14,17 @@ use sealdex_text::ExtractOptions;
 use crate::deployment::bundle::{self, GatewaySettings};
 use crate::deployment::{KeySet, WRONG_KEY_HINT, read_api_key, read_api_key_time};
 
+/// The files of a bundle that is copied or mounted as a whole are written within this time.
+const MAX_COPY_DURATION: Duration = Duration::from_secs(1);
+
+/// Whether a file with `write_time` was written after the files of `bundle` were.
+fn is_later_than_bundle(bundle: &Path, write_time: SystemTime) -> bool {
+    let metadata = bundle.join(bundle::GATEWAY_SETTINGS_FILE).metadata();
+    metadata
+        .and_then(|metadata| metadata.modified())
+        .is_ok_and(|time| write_time > time + MAX_COPY_DURATION)
+}
+
 pub async fn run_gateway(
     arguments: ServiceArguments,
     key_directory: Option<PathBuf>,
@@ -24,6 +36,7 @@ pub async fn run_gateway(
     let key_files = KeyFiles::record_files(key_names.map(|name| key_directory.join(name)));
     let client = read_client_config(bundle, key_directory)?;
     let shutdown = arguments.watch_for_shutdown()?;
+    let admin_api_key_time = read_api_key_time(bundle)?;
     let config = GatewayConfig {
         client,
         key_files,
@@ -31,7 +44,8 @@ pub async fn run_gateway(
         listen_address: arguments.listen.unwrap_or(settings.listen_address).to_string(),
         public_address: settings.public_address.map(|address| address.to_string()),
         admin_api_key: read_api_key(bundle)?,
-        admin_api_key_time: read_api_key_time(bundle)?,
+        admin_api_key_time,
+        is_admin_api_key_edited: is_later_than_bundle(bundle, admin_api_key_time),
         https: read_https_config(bundle)?,
         extract_options: ExtractOptions {
             worker_program: Some(std::env::current_exe()?),

@@ -7,10 +7,10 @@ pub fn generate_api_key() -> String {
     format_api_key(&rand::random::<[u8; SECRET_BYTES]>())
 }
 
-/// Returns the secret that every attempt with the caller's scoped `idempotency_key` can compute
+/// Returns the secret that every attempt with the caller's `seed` can compute
 /// from the stored random `salt`.
-pub(super) fn derive_api_key(salt: &Salt, idempotency_key: &str) -> String {
-    let input = [salt, idempotency_key.as_bytes()].concat();
+pub(super) fn derive_api_key(salt: &Salt, seed: &str) -> String {
+    let input = [salt, seed.as_bytes()].concat();
     format_api_key(&blake3::derive_key("sealdex API key secret 1", &input)[..SECRET_BYTES])
 }
 

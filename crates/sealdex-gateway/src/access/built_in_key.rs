@@ -29,8 +29,9 @@ struct KeyHistory {
     /// By gateway ID.
     current: BTreeMap<String, SecretHash>,
     replaced: BTreeSet<SecretHash>,
-    /// The earliest write time of each key that is not replaced, since the Unix epoch.
-    write_times: BTreeMap<SecretHash, Duration>,
+    /// The earliest write time of each key that is not replaced, since the Unix epoch, and whether
+    /// that is the time of an edit. The key of a copied file may be much older.
+    write_times: BTreeMap<SecretHash, (Duration, bool)>,
 }
 
 /// The key with which one gateway has started.
@@ -38,6 +39,7 @@ struct Registration {
     gateway_id: String,
     hash: SecretHash,
     write_time: SystemTime,
+    is_edited: bool,
 }
 
 fn load_history(client: &Client) -> Result<(u64, KeyHistory)> {
@@ -51,16 +53,23 @@ fn load_history(client: &Client) -> Result<(u64, KeyHistory)> {
 
 impl KeyHistory {
     /// Replaces the gateway's previous key. Another gateway may have a different key although
-    /// neither has a previous one, as after an upgrade: then the later key replaces the earlier.
-    fn add_registration(&mut self, Registration { gateway_id, hash, write_time }: &Registration) {
+    /// neither has a previous one, as after an upgrade: then an edit replaces every earlier key.
+    /// Without one the order of the keys is unknown, and all count as replaced.
+    fn add_registration(&mut self, registration: &Registration) {
+        let Registration { gateway_id, hash, write_time, is_edited } = registration;
         let previous = self.current.insert(gateway_id.clone(), *hash);
         self.replaced.extend(previous.filter(|previous| previous != hash));
         let write_time = write_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let write_time = (write_time, *is_edited);
         let earliest = self.write_times.entry(*hash).or_insert(write_time);
         *earliest = write_time.min(*earliest);
         self.write_times.retain(|hash, _| !self.replaced.contains(hash));
-        let latest = self.write_times.values().copied().max();
-        let earlier = self.write_times.extract_if(.., |_, time| Some(*time) < latest);
+        let mut times = Vec::from_iter(self.write_times.values().copied());
+        times.sort_unstable();
+        let [.., (previous_time, _), _] = times[..] else { return };
+        let earlier = self
+            .write_times
+            .extract_if(.., |_, (time, is_edited)| *time <= previous_time || !*is_edited);
         self.replaced.extend(earlier.map(|(hash, _)| hash));
     }
 }
@@ -79,7 +88,8 @@ impl Registration {
             if history == stored || attempt.put_setting(&[], SETTING_NAME, version, &value).await? {
                 if history.replaced.contains(&self.hash) {
                     tracing::error!(
-                        "api.key holds a replaced admin key, which this gateway refuses"
+                        "api.key holds an admin key that was replaced or conflicts with another \
+                         gateway's; write the current key into it, or a new one if none works"
                     );
                 }
                 return Ok(());
@@ -115,7 +125,12 @@ impl BuiltInKey {
         let hash = hash_secret(secret.as_bytes());
         let gateway_id = config.client.tls.compute_fingerprint();
         let gateway_id = gateway_id.expect("the servers accepted the certificate").to_string();
-        let registration = Registration { gateway_id, hash, write_time: config.admin_api_key_time };
+        let registration = Registration {
+            gateway_id,
+            hash,
+            write_time: config.admin_api_key_time,
+            is_edited: config.is_admin_api_key_edited,
+        };
         // A cluster that accepts no writes can still answer searches.
         let retry_task = registration.record(client).await.err().map(|error| {
             tracing::warn!(%error, "other gateways accept the previous admin key until a write succeeds");

@@ -167,15 +167,20 @@ impl Caller {
         let owner = self.claims.as_ref().map_or(&*self.token, |claims| claims.person_id.as_bytes());
         blake3::keyed_hash(&hash_secret(owner), idempotency_key).to_string()
     }
+
+    /// Returns the input from which a retry computes the secret of a new API key. Unlike
+    /// `idempotency_key`, it needs the caller's bearer token, and does not follow from its stored hash.
+    pub fn derive_secret_seed(&self, idempotency_key: &str) -> String {
+        let key = blake3::derive_key("sealdex API key seed 1", &self.token);
+        blake3::keyed_hash(&key, idempotency_key.as_bytes()).to_string()
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// An open bug: journal/bug-api-key-secret-is-derivable.md.
     #[test]
-    #[should_panic(expected = "the stored entries yield the secret")]
     fn stored_entries_and_a_guessed_idempotency_key_do_not_yield_a_secret() {
         let create_key = |name: &str, idempotency_key: Option<&str>| {
             let description = serde_json::json!({"name": name, "scope": "admin"});
@@ -184,10 +189,15 @@ mod tests {
         };
         let (creator_entry, creator_secret) = create_key("creator", None);
         let creator = Caller::from_built_in_key(creator_secret.as_bytes(), Permission::Admin);
-        let (entry, _) = create_key("created", Some(&creator.scope_idempotency_key(b"1")));
+        let seed = creator.derive_secret_seed(&creator.scope_idempotency_key(b"1"));
+        let (entry, secret) = create_key("created", Some(&seed));
+        assert_eq!(entry.recover_secret(&seed), Some(secret));
 
         let DirectoryEntry::ApiKey { secret_hash, .. } = creator_entry else { unreachable!() };
         let guess = blake3::keyed_hash(&secret_hash, b"1").to_string();
-        assert!(entry.recover_secret(&guess).is_none(), "the stored entries yield the secret");
+        let impostor = Caller::from_built_in_key(&secret_hash, Permission::Admin);
+        for seed in [impostor.derive_secret_seed(&guess), guess] {
+            assert!(entry.recover_secret(&seed).is_none(), "the stored entries yield the secret");
+        }
     }
 }

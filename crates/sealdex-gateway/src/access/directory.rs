@@ -106,23 +106,18 @@ impl DirectoryStore {
         self.apply_change(&entry.get_id(), Change::Add(entry.into()), attempt).await
     }
 
-    /// Returns the secret of the API key `name`, which a request with `idempotency_key` has created.
-    pub async fn recover_secret(
-        &self,
-        name: &str,
-        idempotency_key: &str,
-    ) -> Result<String, ApiError> {
+    /// Returns the secret of the API key `name`, which a request with `seed` has created.
+    pub async fn recover_secret(&self, name: &str, seed: &str) -> Result<String, ApiError> {
         let id = DirectoryEntryId::ApiKey(name.to_owned());
-        let find_secret =
-            || self.read_index(|index| index.entries.get(&id)?.recover_secret(idempotency_key));
+        let find_secret = || self.read_index(|index| index.entries.get(&id)?.recover_secret(seed));
         if let Some(secret) = find_secret()? {
             return Ok(secret);
         }
         self.client.synchronize().await.map_err(|error| ApiError::from(error).qualify(true))?;
         find_secret()?.ok_or_else(|| {
             let message = format!(
-                "this Idempotency-Key created the {id}, which has been revoked since; send a new \
-                 Idempotency-Key to create another"
+                "this Idempotency-Key created the {id}, which has been revoked since or belongs to \
+                 an earlier sign-in or release; send a new Idempotency-Key to create another"
             );
             ApiError::new(ErrorCode::IdempotencyKeyReused, message)
         })

@@ -99,7 +99,7 @@ impl DirectoryEntry {
     /// Returns a new API key and its secret.
     pub fn create_api_key(
         mut description: ApiKeyDescription,
-        idempotency_key: Option<&str>,
+        seed: Option<&str>,
     ) -> Result<(Self, String), ApiError> {
         check_name("name", &description.name)?;
         if !description.name.starts_with(char::is_alphanumeric) {
@@ -125,19 +125,15 @@ impl DirectoryEntry {
             *expires = humantime::format_rfc3339_seconds(time).to_string();
         }
         let salt = rand::random();
-        let secret =
-            idempotency_key.map_or_else(generate_api_key, |key| derive_api_key(&salt, key));
+        let secret = seed.map_or_else(generate_api_key, |key| derive_api_key(&salt, key));
         let secret_hash = hash_secret(secret.as_bytes());
-        Ok((
-            Self::ApiKey { description, secret_hash, salt: idempotency_key.and(Some(salt)) },
-            secret,
-        ))
+        Ok((Self::ApiKey { description, secret_hash, salt: seed.and(Some(salt)) }, secret))
     }
 
-    /// Returns the secret of this API key, if a request with `idempotency_key` created it.
-    pub fn recover_secret(&self, idempotency_key: &str) -> Option<String> {
+    /// Returns the secret of this API key, if a request with `seed` created it.
+    pub fn recover_secret(&self, seed: &str) -> Option<String> {
         let Self::ApiKey { secret_hash, salt: Some(salt), .. } = self else { return None };
-        let secret = derive_api_key(salt, idempotency_key);
+        let secret = derive_api_key(salt, seed);
         (hash_secret(secret.as_bytes()) == *secret_hash).then_some(secret)
     }
 
@@ -282,11 +278,17 @@ pub(crate) fn normalize_name(name: &str) -> String {
 
 /// Parses a time in UTC. A date means its start.
 pub(super) fn parse_expiry(text: &str) -> Result<SystemTime, ApiError> {
-    // After a fraction of a second, the library ignores an offset instead of refusing it.
-    let (seconds, rest) = text.split_once('.').unwrap_or((text, ""));
-    let text = format!("{seconds}{}", rest.trim_start_matches(|next: char| next.is_ascii_digit()));
-    let time = humantime::parse_rfc3339_weak(&text);
-    time.or_else(|_| humantime::parse_rfc3339_weak(&format!("{text} 00:00:00"))).map_err(|_| {
+    const SECONDS_BYTES: usize = "YYYY-MM-DDTHH:MM:SS".len();
+    // The library ignores some of what follows the seconds, such as an offset after a fraction.
+    let (seconds, mut zone) = text.split_at_checked(SECONDS_BYTES).unwrap_or((text, ""));
+    let is_digit = |next: char| next.is_ascii_digit();
+    if let Some(fraction) = zone.strip_prefix('.').filter(|rest| rest.starts_with(is_digit)) {
+        zone = fraction.trim_start_matches(is_digit);
+    }
+    let time = humantime::parse_rfc3339_weak(seconds)
+        .or_else(|_| humantime::parse_rfc3339_weak(&format!("{seconds} 00:00:00")));
+    let is_valid = ["", "Z", "+00:00"].contains(&zone) && !seconds.contains('.');
+    time.ok().filter(|_| is_valid).ok_or_else(|| {
         ApiError::invalid_input(
             "expires must be in UTC, such as 2027-06-30 or 2027-06-30T17:00:00Z",
         )

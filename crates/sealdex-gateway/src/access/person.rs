@@ -92,10 +92,13 @@ impl Person {
     }
 
     /// Continues this person's session among the browser's `sessions`, unless it was revoked.
-    pub fn create_claims(&self, lifetime: Duration, sessions: &[TokenClaims]) -> TokenClaims {
-        let session = sessions
-            .iter()
-            .find(|claims| claims.person_id == self.id && !self.is_token_revoked(claims));
+    pub fn create_claims<'a>(
+        &self,
+        lifetime: Duration,
+        mut sessions: impl Iterator<Item = &'a TokenClaims>,
+    ) -> TokenClaims {
+        let session =
+            sessions.find(|claims| claims.person_id == self.id && !self.is_token_revoked(claims));
         TokenClaims {
             person_id: self.id.clone(),
             generation: self.token_generation,

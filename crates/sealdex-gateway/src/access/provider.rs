@@ -1,6 +1,7 @@
 //! The authorization code flow of OpenID Connect, with PKCE.
 
 use std::error::Error;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::http;
 use base64::Engine;
@@ -30,6 +31,8 @@ const GROUPS_SCOPE: &str = "groups";
 const GROUPS_SCOPE_SUFFIX: &str = "-groups";
 /// These say whether `email` is verified. The second is Entra's.
 const VERIFICATION_CLAIMS: [&str; 2] = ["email_verified", "xms_edov"];
+/// How far the provider's clock may be ahead of the gateway's.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(300);
 
 type Claims = serde_json::Map<String, Value>;
 
@@ -195,6 +198,7 @@ impl Provider {
         let payload =
             BASE64_URL_SAFE_NO_PAD.decode(id_token.split('.').nth(1).unwrap_or_default())?;
         let mut claims: Claims = serde_json::from_slice(&payload)?;
+        check_token_claims(&self.settings, &claims)?;
         if let Some(url) = self.client.user_info_url()
             && !has_group_overage(&self.settings, &claims)
             && needs_user_info(&self.settings, &claims)
@@ -210,6 +214,22 @@ impl Provider {
         }
         Ok((claims, id_token))
     }
+}
+
+/// Checks the claims of an ID token that the library ignores.
+fn check_token_claims(settings: &SignOnSettings, claims: &Claims) -> Result<(), &'static str> {
+    let get_claim = |name| claims.get(name).filter(|value| !value.is_null());
+    if get_claim("azp").is_some_and(|party| party.as_str() != Some(&settings.client_id)) {
+        return Err("the ID token's azp is not the client_id");
+    }
+    let max_time = (UNIX_EPOCH.elapsed().unwrap_or_default() + MAX_CLOCK_SKEW).as_secs_f64();
+    if get_claim("nbf").is_some_and(|time| time.as_f64().is_none_or(|time| time > max_time)) {
+        return Err("the ID token's nbf is not a past time; check the gateway's clock");
+    }
+    if get_claim("sub").and_then(Value::as_str).is_none_or(|subject| subject.trim().is_empty()) {
+        return Err("the ID token's sub is empty");
+    }
+    Ok(())
 }
 
 async fn fetch_user_info(
@@ -281,12 +301,15 @@ fn parse_profile(settings: &SignOnSettings, claims: &Claims) -> Result<Profile, 
         Value::Array(groups) => groups,
         group => std::slice::from_ref(group),
     };
-    let groups = groups.iter().filter_map(Value::as_str).filter(is_distinct);
+    let groups = groups.iter().filter_map(|group| match group {
+        Value::Number(number) => Some(number.to_string()),
+        group => group.as_str().filter(is_distinct).map(normalize_name),
+    });
     Ok(Profile {
         issuer: settings.issuer.clone(),
         subject: get_claim("sub").as_str().ok_or("the ID token has no subject")?.to_owned(),
         name: normalize_name(name),
-        groups: groups.map(normalize_name).collect(),
+        groups: groups.collect(),
     })
 }
 

@@ -66,10 +66,11 @@ pub(crate) async fn create_api_key(
     request: Request,
 ) -> HandlerResult {
     let idempotency_key = context.read_idempotency_key(&request)?;
+    let seed = idempotency_key.map(|key| context.caller.derive_secret_seed(&key));
     let description: ApiKeyDescription = read_json(context, request.into_body()).await?;
     context.set_audit_target(&description);
     let name = description.name.clone();
-    let (entry, mut key) = DirectoryEntry::create_api_key(description, idempotency_key.as_deref())?;
+    let (entry, mut key) = DirectoryEntry::create_api_key(description, seed.as_deref())?;
     let directory = &context.state.access.directory;
     if let DirectoryEntry::ApiKey { description, .. } = &entry {
         directory.read_index(|index| context.caller.check_new_key(index, description))??;
@@ -78,9 +79,9 @@ pub(crate) async fn create_api_key(
         let message = format!("an API key with the name {name:?} exists");
         return Err(ApiError::new(ErrorCode::AlreadyExists, message));
     }
-    if let Some(idempotency_key) = idempotency_key {
+    if let Some(seed) = seed {
         // The stored entry may be that of another attempt.
-        key = directory.recover_secret(&name, &idempotency_key).await?;
+        key = directory.recover_secret(&name, &seed).await?;
     }
     Ok(respond_with_json(&CreatedApiKey { name, key }))
 }

@@ -65,6 +65,8 @@ pub(crate) async fn get_import_buckets(
     let BucketsBody { ids } =
         read_json_with_limit(context, request.into_body(), MAX_BUCKET_REQUEST_BYTES).await?;
     let client = context.state.client.clone();
+    // Only a read barrier shows that the caller's key was revoked through another gateway.
+    client.synchronize().await?;
     let hash_ids = move || ids.iter().map(|id| client.get_import_bucket(id)).collect();
     let buckets = context.get_user_share().run_blocking(hash_ids).await?;
     Ok(respond_with_json(&BucketsResponse { buckets }))

@@ -1,5 +1,7 @@
 //! The routes through which a browser signs in with OpenID Connect, and signs out.
 
+use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -28,17 +30,19 @@ use crate::response::respond_with_json;
 
 const DEFAULT_TOKEN_SECONDS: u32 = 3600;
 /// Holds the [`AttemptSecret`].
-const ATTEMPT_COOKIE: Cookie = Cookie { name: "sealdex-sign-in", lifetime_seconds: 600 };
+const ATTEMPT_COOKIE: Cookie =
+    Cookie { name: Cow::Borrowed("sealdex-sign-in"), lifetime_seconds: 600 };
 /// Makes sign-ins ignore the provider's session, from a sign-out until the next success.
 const SIGNED_OUT_COOKIE: Cookie =
-    Cookie { name: "sealdex-signed-out", lifetime_seconds: 365 * 24 * 3600 };
+    Cookie { name: Cow::Borrowed("sealdex-signed-out"), lifetime_seconds: 365 * 24 * 3600 };
 /// Holds the ID token, without which Okta does not end its session.
 const ID_TOKEN_COOKIE: Cookie =
-    Cookie { name: "sealdex-id-token", lifetime_seconds: 30 * 24 * 3600 };
-/// Holds the latest claims of each person who has signed in since the browser's last sign-out.
-const SESSIONS_COOKIE: Cookie =
-    Cookie { name: "sealdex-sessions", lifetime_seconds: 365 * 24 * 3600 };
-const MAX_COOKIE_SESSIONS: usize = 4;
+    Cookie { name: Cow::Borrowed("sealdex-id-token"), lifetime_seconds: 30 * 24 * 3600 };
+/// Starts the name of each cookie with the latest claims of a session. Each session has its own, so
+/// that sign-ins which overlap do not overwrite one another's.
+const SESSION_COOKIE_PREFIX: &str = "sealdex-sessions";
+/// A further sign-in in the same browser ends the oldest session.
+const MAX_SESSION_COOKIES: usize = 8;
 /// By default, nginx allows 4 KiB for all headers of a response.
 const MAX_ID_TOKEN_COOKIE_BYTES: usize = 2560;
 
@@ -147,28 +151,41 @@ impl<'a> BrowserRequest<'a> {
         let (profile, id_token) = provider.redeem_code(code.to_owned(), &secret).await?;
         self.person = Some(profile.name.clone());
         let person = directory.record_sign_in(&profile, &self.attempt).await?;
-        let mut sessions = read_sessions(&settings, &token_key, self.headers);
-        let claims = person.create_claims(get_token_lifetime(&settings), &sessions);
+        let mut others = read_session_cookies(&settings, &token_key, self.headers);
+        let sessions = others.iter().flat_map(|(_, sessions)| sessions);
+        let claims = person.create_claims(get_token_lifetime(&settings), sessions);
         let token = claims.encode_token(&token_key);
-        sessions.retain(|session| session.person_id != person.id);
-        sessions.insert(0, claims);
+        let session_cookie = Cookie::from_session_suffix(&format!("-{:x}", claims.session_id));
+        others.retain(|(cookie, _)| cookie.name != session_cookie.name);
+        // A sign-out could not revoke a session that has no cookie.
+        let evicted = others.split_off(others.len().min(MAX_SESSION_COOKIES - 1));
+        let kept = others.iter().flat_map(|(_, sessions)| sessions).chain([&claims]);
+        let kept_ids = BTreeSet::from_iter(kept.map(|claims| claims.session_id));
+        let ended = evicted.iter().flat_map(|(_, sessions)| sessions).filter(|claims| {
+            claims.expiry > SystemTime::now() && !kept_ids.contains(&claims.session_id)
+        });
+        let ended = Vec::from_iter(ended);
+        self.attempt = self.attempt.begin_next_part();
+        self.revoke_claims(&settings, ended).await?;
         let url = format!("{}/#token={token}", settings.public_url.trim_end_matches('/'));
         let cookies = [
             (ATTEMPT_COOKIE, ""),
             (SIGNED_OUT_COOKIE, ""),
-            (SESSIONS_COOKIE, &encode_sessions(&sessions, &token_key)),
+            (session_cookie, &claims.encode_token(&derive_cookie_key(&token_key))),
             (
                 ID_TOKEN_COOKIE,
                 if id_token.len() <= MAX_ID_TOKEN_COOKIE_BYTES { &id_token } else { "" },
             ),
         ];
+        let cookies =
+            cookies.into_iter().chain(evicted.into_iter().map(|(cookie, _)| (cookie, "")));
         Ok(redirect_with_cookies(
             &url,
             cookies.map(|(cookie, value)| cookie.build_header(&settings, value)),
         ))
     }
 
-    /// Revokes the sessions of the cookie even if the bearer token has expired, because another tab
+    /// Revokes the sessions of the cookies even if the bearer token has expired, because another tab
     /// can have a newer one.
     async fn revoke_sessions(&mut self) -> HandlerResult {
         let access = &self.state.access;
@@ -178,20 +195,10 @@ impl<'a> BrowserRequest<'a> {
         let sign_on = access.directory.get_sign_on();
         if !sign_on.as_ref().is_err_and(|error| error.code == ErrorCode::NotFound) {
             let (settings, token_key) = sign_on?;
-            let sessions = read_sessions(&settings, &token_key, self.headers);
-            let sessions = caller.iter().flat_map(|caller| &caller.claims).chain(&sessions);
-            let ids =
-                BTreeSet::from_iter(sessions.map(|claims| (&claims.person_id, claims.session_id)));
-            let expiry = SystemTime::now() + get_token_lifetime(&settings);
-            for (person_id, session_id) in ids {
-                access
-                    .directory
-                    .revoke_tokens(person_id, &session_id.to_le_bytes(), &self.attempt, |person| {
-                        person.revoke_session(session_id, expiry)
-                    })
-                    .await?;
-                self.attempt = self.attempt.begin_next_part();
-            }
+            let cookies = read_session_cookies(&settings, &token_key, self.headers);
+            let sessions = cookies.iter().flat_map(|(_, sessions)| sessions);
+            let sessions = caller.iter().flat_map(|caller| &caller.claims).chain(sessions);
+            self.revoke_claims(&settings, sessions.collect()).await?;
         }
         if caller?.claims.is_some()
             && let Some(url) = self.find_end_session_url().await
@@ -199,6 +206,25 @@ impl<'a> BrowserRequest<'a> {
             return Ok(respond_with_json(&json!({ "end_session_url": url })));
         }
         Ok(respond_with_json(&json!({})))
+    }
+
+    async fn revoke_claims(
+        &mut self,
+        settings: &SignOnSettings,
+        sessions: Vec<&TokenClaims>,
+    ) -> Result<(), ApiError> {
+        let ids = sessions.into_iter().map(|claims| (&claims.person_id, claims.session_id));
+        let expiry = SystemTime::now() + get_token_lifetime(settings);
+        for (person_id, session_id) in BTreeSet::from_iter(ids) {
+            let directory = &self.state.access.directory;
+            directory
+                .revoke_tokens(person_id, &session_id.to_le_bytes(), &self.attempt, |person| {
+                    person.revoke_session(session_id, expiry)
+                })
+                .await?;
+            self.attempt = self.attempt.begin_next_part();
+        }
+        Ok(())
     }
 
     /// An unreachable provider does not fail the sign-out, because the token is revoked already.
@@ -231,31 +257,34 @@ fn get_token_lifetime(settings: &SignOnSettings) -> Duration {
     Duration::from_secs(settings.token_seconds.unwrap_or(DEFAULT_TOKEN_SECONDS).into())
 }
 
-/// With a key of their own, the items of [`SESSIONS_COOKIE`] are not valid as bearer tokens.
+/// With a key of their own, the values of the session cookies are not valid as bearer tokens.
 fn derive_cookie_key(token_key: &[u8; 32]) -> [u8; 32] {
     blake3::derive_key("sealdex sessions cookie", token_key)
 }
 
-fn encode_sessions(sessions: &[TokenClaims], token_key: &[u8; 32]) -> String {
-    let key = derive_cookie_key(token_key);
-    let items = sessions.iter().take(MAX_COOKIE_SESSIONS).map(|claims| claims.encode_token(&key));
-    Vec::from_iter(items).join(".")
-}
-
-fn read_sessions(
+/// Returns the session cookies with their valid claims, the latest first. The one cookie of the
+/// third release has several.
+fn read_session_cookies(
     settings: &SignOnSettings,
     token_key: &[u8; 32],
     headers: &HeaderMap,
-) -> Vec<TokenClaims> {
+) -> Vec<(Cookie, Vec<TokenClaims>)> {
     let key = derive_cookie_key(token_key);
-    let cookie = SESSIONS_COOKIE.find_value(settings, headers).unwrap_or_default();
-    let items = cookie.split('.').take(MAX_COOKIE_SESSIONS);
-    items.filter_map(|item| TokenClaims::decode_token(item.as_bytes(), &key)).collect()
+    let (prefix, _) = Cookie::from_session_suffix("").format_affixes(settings);
+    let mut cookies = Vec::from_iter(iter_cookies(headers).filter_map(|cookie| {
+        let (suffix, value) = cookie.strip_prefix(prefix.trim_end_matches('='))?.split_once('=')?;
+        let sessions =
+            value.split('.').filter_map(|item| TokenClaims::decode_token(item.as_bytes(), &key));
+        Some((Cookie::from_session_suffix(suffix), Vec::from_iter(sessions)))
+    }));
+    cookies.sort_by_key(|(_, sessions)| Reverse(sessions.iter().map(|claims| claims.expiry).max()));
+    cookies
 }
 
 /// Bounds the calls to the provider, which anyone can cause, and loads the latest settings.
 async fn admit_sign_in(state: &GatewayState) -> Result<SemaphorePermit<'static>, ApiError> {
     static PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_SIGN_INS);
+    state.audit_log.check_capacity()?;
     let permit = PERMITS.try_acquire().map_err(|_| {
         ApiError::new(
             ErrorCode::Overloaded,
@@ -280,9 +309,9 @@ fn redirect_to_provider(
     )
 }
 
-fn redirect_with_cookies<const COUNT: usize>(
+fn redirect_with_cookies(
     url: &str,
-    cookies: [(HeaderName, String); COUNT],
+    cookies: impl IntoIterator<Item = (HeaderName, String)>,
 ) -> Response {
     (AppendHeaders(cookies), [(CACHE_CONTROL, "no-store")], Redirect::to(url)).into_response()
 }
@@ -300,12 +329,22 @@ fn render_failure(error: ApiError, headers: &HeaderMap) -> Response {
     (error.get_status(), headers, Html(page)).into_response()
 }
 
+fn iter_cookies(headers: &HeaderMap) -> impl Iterator<Item = &str> {
+    let lists = headers.get_all(COOKIE).into_iter().flat_map(HeaderValue::to_str);
+    lists.flat_map(|list| list.split(';')).map(str::trim)
+}
+
 struct Cookie {
-    name: &'static str,
+    name: Cow<'static, str>,
     lifetime_seconds: u32,
 }
 
 impl Cookie {
+    fn from_session_suffix(suffix: &str) -> Self {
+        let name = format!("{SESSION_COOKIE_PREFIX}{suffix}").into();
+        Self { name, lifetime_seconds: 365 * 24 * 3600 }
+    }
+
     /// Returns the cookie's start and its last attribute. No other host can set a `__Host-` cookie.
     fn format_affixes(&self, settings: &SignOnSettings) -> (String, &'static str) {
         match settings.public_url.starts_with("http:") {
@@ -316,9 +355,7 @@ impl Cookie {
 
     fn find_value(&self, settings: &SignOnSettings, headers: &HeaderMap) -> Option<String> {
         let (prefix, _) = self.format_affixes(settings);
-        let lists = headers.get_all(COOKIE).into_iter().flat_map(HeaderValue::to_str);
-        let cookies = lists.flat_map(|list| list.split(';'));
-        let mut values = cookies.filter_map(|cookie| cookie.trim().strip_prefix(&prefix));
+        let mut values = iter_cookies(headers).filter_map(|cookie| cookie.strip_prefix(&prefix));
         values.find(|value| !value.is_empty()).map(str::to_owned)
     }
 

@@ -78,7 +78,9 @@ async fn an_expiry_with_an_offset_is_refused() {
         let key = json!({ "name": name, "scope": "read", "expires": expires });
         admin.request("POST /v1/api-keys").json(&key)
     };
-    for suffix in ["+09:00", ".817293+09:00", ".8-05:00", ".5+0900"] {
+    for suffix in
+        ["+09:00", ".5.5+02:00", ".5.5Z", ".Z", "Zx", ".817293+09:00", ".8-05:00", ".5+0900"]
+    {
         create_key("a", &format!("2999-01-09T19:01:38{suffix}")).expect_error(400, "UTC").await;
     }
     for (name, suffix) in [("a", ".817Z"), ("b", ".817293+00:00"), ("c", ".5")] {
@@ -107,6 +109,55 @@ async fn of_two_admin_keys_without_a_history_the_older_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copied_admin_key_does_not_stay_valid_by_its_file_time() {
+    for (is_new_first, is_edited, seconds) in [(true, false, 1), (false, false, 1), (true, true, 0)]
+    {
+        let system = TestSystem::start(1).await;
+        let mut configs = [system.build_config("old"), system.build_config("new")];
+        configs[0].admin_api_key_time = UNIX_EPOCH + Duration::from_secs(seconds);
+        configs[0].is_admin_api_key_edited = is_edited;
+        configs[1].admin_api_key = NEW_KEY.into();
+        configs.rotate_left(is_new_first.into());
+        let mut gateways = Vec::new();
+        for config in configs {
+            gateways.push(system.start_gateway_with(config).await);
+        }
+        assert!(!is_key_accepted(&gateways[usize::from(is_new_first)], ADMIN_KEY).await);
+        let third_key = "third-admin-key-0123456789";
+        let config =
+            GatewayConfig { admin_api_key: third_key.into(), ..system.build_config("third") };
+        assert!(is_key_accepted(&system.start_gateway_with(config).await, third_key).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_token_for_another_party_or_time_or_without_a_subject_is_refused() {
+    let (_system, admin) = start_single_server().await;
+    create_staff_group(&admin).await;
+    let now = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for (claims, expected) in [
+        (json!({ "azp": "other" }), false),
+        (json!({ "nbf": now + 3600 }), false),
+        (json!({ "sub": "" }), false),
+        (json!({ "azp": "c", "nbf": now + 60 }), true),
+    ] {
+        let person = sign_in_with(&admin, claims.clone(), json!({})).await;
+        assert_eq!(person.is_some(), expected, "{claims}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wall_applies_to_a_group_that_is_a_number() {
+    let (_system, admin) = start_single_server().await;
+    create_staff_group(&admin).await;
+    admin.put_document("a", json!({ "keywords": ["price", "matter:merger"] })).await;
+    let wall = json!({ "deny": ["matter:merger"], "groups": ["42"] });
+    admin.request("PUT /v1/walls/merger").json(&wall).expect_json().await;
+    let person = sign_in_with(&admin, json!({ "groups": ["staff", 42] }), json!({})).await.unwrap();
+    assert!(person.search_ids("price").await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_new_admin_key_is_recorded_once_the_servers_accept_writes() {
     let system = TestSystem::start(1).await;
     let config = system.build_config("gateway");
@@ -131,4 +182,13 @@ async fn a_new_admin_key_is_recorded_once_the_servers_accept_writes() {
     assert!(is_key_accepted(&running, ADMIN_KEY).await);
     system.cluster.set_interceptor(0, None);
     wait_until(async || !is_key_accepted(&running, ADMIN_KEY).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_admin_request_and_an_export_are_in_the_audit_log_before_their_reply() {
+    let (system, admin) = start_single_server().await;
+    for (index, route) in ["GET /v1/walls", "GET /v1/export"].repeat(3).into_iter().enumerate() {
+        admin.request(route).expect_bytes().await;
+        assert_eq!(crate::harness::read_audit_records(&system).len(), index + 1, "{route}");
+    }
 }

@@ -54,6 +54,7 @@ impl TestSystem {
             data_directory: self.directory.path().join(gateway_name),
             admin_api_key: ADMIN_KEY.to_owned(),
             admin_api_key_time: std::time::UNIX_EPOCH,
+            is_admin_api_key_edited: true,
             https: None,
             extract_options: Default::default(),
         }

@@ -10,6 +10,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use indicatif::HumanBytes;
 use reqwest::{Body, Method, RequestBuilder};
 use sealdex_api::{BACKUP_TRAILER_BYTES, decode_backup_trailer};
+use sealdex_process::is_hangup_fatal;
 use tempfile::NamedTempFile;
 use tokio::io::AsyncSeekExt;
 use tokio::signal::unix::{SignalKind, signal};
@@ -214,13 +215,4 @@ pub(super) async fn cancel_on_interrupt(task: impl Future<Output = Result<()>>) 
         result = task => result,
         _ = futures::future::select_all(arrivals) => anyhow::bail!("interrupted"),
     }
-}
-
-/// A handler of SIGHUP would undo `nohup`, which ignores that signal.
-fn is_hangup_fatal() -> bool {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
-    let bit = 1 << (SignalKind::hangup().as_raw_value() - 1);
-    mask.and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok())
-        .is_some_and(|mask| mask & bit == 0)
 }
