@@ -1,6 +1,6 @@
 # No leader is accepted while the winners of elections are quarantined
 
-Found by running the script of the unchecked parity fragments, which gave no verdict. **This is still open.**
+Found by running the script of the unchecked parity fragments, which gave no verdict.
 
 **How it shows.** Two of five servers have wrong fragments. `verify` repairs them, and `status` reports 2 tolerated losses. If the
 leader and another server are then lost, the gateway can report no leader for 36 s, although the servers have elected one.
@@ -10,6 +10,7 @@ quarantined server wins. Service resumed when the quarantine ended. Before `veri
 
 **Wrong guess.** The first run without a verdict was put down to the machine's load.
 
-**Fix to try.** Keep asking until a server that is not quarantined leads, and count quarantined servers in the tolerated losses.
+**Fix.** A gateway kept a dead leader rather than follow a quarantined one, and then deposed the new leader for its silence. It now
+follows a quarantined server of a later term once its leader fails a call or is silent for 1 s. Every reply of a leader is verified anyway.
 
-**Test.** `test_leader_is_elected_beside_two_quarantined_servers` in `tests/known_bugs/test_storage.py`, marked as expected to fail.
+**Test.** `test_leader_is_elected_beside_two_quarantined_servers` in `tests/known_bugs/test_storage.py`.

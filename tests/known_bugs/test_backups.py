@@ -104,7 +104,6 @@ def test_add_waits_for_the_index_rebuild(start_cluster, directory):
     assert cluster.get_labels(directory / "drive/lease.txt") == []
 
 
-@known_bug("second-release-opens-migrated-data")
 def test_log_has_a_version_that_the_second_release_refuses(cluster, directory):
     fixture = unpack_fixture("fab3d6f", directory / "fixture")
     old_header, new_header = (

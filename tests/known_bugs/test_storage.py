@@ -1,5 +1,6 @@
 """Repair, checks and monitoring that miss a fault of a server."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -18,7 +19,6 @@ from harness import (
     repeat_in_background,
     run_binary,
     unpack_fixture,
-    update_gateway_settings,
     wait_until,
     write_file,
 )
@@ -45,59 +45,15 @@ def check_memo_stays_deleted(cluster, duration):
     check_behavior(not wait_until(is_served, duration), "the deleted document is served")
 
 
-def remove_servers(cluster, servers):
-    for server in servers:
-        cluster.run_cli("node", "remove", str(server["number"]))
-        cluster.erase_disk(server)
-    cluster.run_cli("compact")
-
-
-def add_servers_again(cluster, servers):
-    """Return False if the cluster refuses the number of a removed server."""
-    for server in servers:
-        cluster.restart_process(server)
-        if cluster.try_cli("node", "add", str(server["number"]), server["address"]).returncode:
-            return False
-    return True
-
-
-@known_bug("reused-server-number", is_race=True)
-def test_old_disk_forms_no_second_cluster_after_numbers_are_reused(cluster, directory):
-    machine, others = [cluster.servers[0], cluster.gateway], cluster.servers[1:]
-    cluster.put_document("memo", "lease")
-    remove_servers(cluster, others)
-    for index, process in enumerate(machine):
-        cluster.copy_disk(process, directory / f"disk-{index}")
-    cluster.wait_until_ready()
-    if not add_servers_again(cluster, others):
-        return
-    assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == 1)
-    cluster.run_cli("delete", "memo")
-    for index, process in enumerate(machine):
-        cluster.erase_disk(process, directory / f"disk-{index}")
-    seeds = [{"number": 1, "address": machine[0]["address"]}]
-    update_gateway_settings(cluster.directory / "gateway-1", {"seeds": seeds})
-    time.sleep(2)
-    for process in machine:
-        cluster.restart_process(process)
-    check_memo_stays_deleted(cluster, 30)
-
-
-@known_bug("reused-server-number", is_race=True)
-def test_majority_restarts_after_one_server_missed_the_reuse_of_numbers(start_cluster):
-    cluster = start_cluster(5)
-    remove_servers(cluster, cluster.servers[3:])
-    cluster.kill_process(cluster.servers[2])
-    if not add_servers_again(cluster, cluster.servers[3:]):
-        return
-    for server in cluster.servers:
-        cluster.kill_process(server)
-    cluster.erase_disk(cluster.gateway)
-    for process in [*cluster.servers[2:], cluster.gateway]:
-        cluster.restart_process(process)
-    is_served = wait_until(lambda: cluster.get_status_code("PUT", "/v1/documents/a", {}) == 200, 30)
-    assert all(child.poll() is None for child in cluster.children[-4:])
-    check_behavior(is_served, "every put failed for 30 s")
+def test_number_of_a_removed_server_is_refused(cluster):
+    server = cluster.servers[2]
+    cluster.run_cli("node", "remove", "3")
+    cluster.erase_disk(server)
+    cluster.restart_process(server)
+    result = cluster.try_cli("node", "add", "3", server["address"])
+    assert result.returncode != 0
+    assert "number 3 counts as removed" in str(result.stderr)
+    assert len(cluster.get_status()["servers"]) == 2
 
 
 @known_bug("rollback-without-witness")
@@ -116,7 +72,6 @@ def test_delete_survives_old_disk_while_its_witnesses_are_down(cluster, director
     check_memo_stays_deleted(cluster, 90)
 
 
-@known_bug("full-server-blocks-object-repair", is_race=True)
 def test_server_is_added_while_another_has_a_full_disk(start_cluster):
     # Without merges each upload stays an object, which server 3 repairs with probability 1/5.
     cluster = start_cluster(settings={"indexer": {"enabled": False}})
@@ -136,7 +91,6 @@ def test_server_is_added_while_another_has_a_full_disk(start_cluster):
         kill_processes(list_processes_of(cluster.directory))
 
 
-@known_bug("unreachable-segment-is-not-rebuilt")
 def test_search_resumes_when_only_the_gateway_lost_a_replica_group(start_cluster):
     cluster = start_cluster(7, settings=SMALL_SEGMENTS)
     with ServerRelays(cluster) as relays:
@@ -153,7 +107,6 @@ def test_search_resumes_when_only_the_gateway_lost_a_replica_group(start_cluster
     check_behavior(is_served, "every search failed for 40 s")
 
 
-@known_bug("two-cut-links-stop-gateway", is_race=True)
 def test_gateway_that_reaches_a_majority_and_its_leader_serves(cluster):
     with ServerRelays(cluster) as relays:
         cluster.put_document("memo", "lease")
@@ -169,7 +122,25 @@ def test_gateway_that_reaches_a_majority_and_its_leader_serves(cluster):
     check_behavior(is_served, "every put failed for 30 s")
 
 
-@known_bug("io-error-stops-server")
+def test_follower_that_is_cut_off_from_the_leader_gets_a_snapshot_from_a_peer(cluster):
+    with ServerRelays(cluster) as relays:
+        cluster.put_document("memo", "lease")
+        leader = cluster.servers[cluster.get_status()["leader"] - 1]
+        first, second = (server for server in cluster.servers if server is not leader)
+        for process in [leader, second, cluster.gateway]:
+            relays.block_links(process, [first])
+        relays.block_links(first, [leader, second])
+        cluster.put_document("later", "lease")
+        # This purges the entries on the other servers.
+        cluster.try_cli("compact")
+        with relays.condition:
+            relays.unblock_links()
+            relays.block_links(leader, [first])
+            relays.block_links(first, [leader])
+            relays.block_links(cluster.gateway, [second])
+        assert wait_until(lambda: cluster.get_status_code("PUT", "/v1/documents/memo", {}) == 200)
+
+
 def test_server_rejoins_with_an_unreadable_log_file(cluster):
     cluster.put_document("memo", "lease")
     cluster.run_cli("compact")
@@ -185,7 +156,6 @@ def test_server_rejoins_with_an_unreadable_log_file(cluster):
     check_behavior(process.poll() is None, "the server exited")
 
 
-@known_bug("founder-file-removed-without-formatting")
 def test_founder_keeps_its_marker_until_it_has_formatted(cluster, directory):
     bundle = create_deployment(directory / "deployment")
     assert (bundle / "founder").exists()
@@ -196,7 +166,19 @@ def test_founder_keeps_its_marker_until_it_has_formatted(cluster, directory):
     check_behavior((bundle / "founder").exists(), "the new cluster can never start")
 
 
-@known_bug("verify-accepts-missing-trailer")
+def test_founder_formats_a_directory_that_holds_its_log_file(directory):
+    bundle = create_deployment(directory / "deployment")
+    log_path = bundle / "data/server.log"
+    write_file(log_path, "")
+    server = psutil.Popen([BINARY, "server", bundle, "--log-file", log_path])
+    try:
+        assert wait_until(lambda: not (bundle / "founder").exists())
+        assert (bundle / "data/log/identity").exists()
+    finally:
+        server.kill()
+        server.wait()
+
+
 def test_replica_without_its_trailer_is_reported_or_repaired(start_cluster):
     cluster = start_cluster(settings=SMALL_SEGMENTS)
     cluster.import_documents(build_documents(2000))
@@ -208,12 +190,16 @@ def test_replica_without_its_trailer_is_reported_or_repaired(start_cluster):
     os.truncate(path, truncated_size)
     cluster.restart_process(server)
     cluster.wait_until_ready()
-    is_reported = cluster.try_cli("verify").returncode != 0
-    is_truncated = path.exists() and path.stat().st_size == truncated_size
-    check_behavior(is_reported or not is_truncated, "verify passes")
+    cluster.try_cli("verify")
+
+    def is_replaced():
+        with contextlib.suppress(FileNotFoundError):
+            return path.stat().st_size != truncated_size
+        return True
+
+    check_behavior(wait_until(is_replaced), "the truncated file stays")
 
 
-@known_bug("verify-accepts-foreign-identity")
 def test_identity_of_another_server_is_reported_or_repaired(cluster):
     source, target = (Path(server["data_dir"], "log/identity") for server in cluster.servers[1:])
     shutil.copyfile(source, target)
@@ -221,7 +207,6 @@ def test_identity_of_another_server_is_reported_or_repaired(cluster):
     check_behavior(is_reported or target.read_bytes() != source.read_bytes(), "verify passes")
 
 
-@known_bug("server-converts-foreign-identity")
 def test_refused_data_directory_is_unchanged(directory):
     data_directory = unpack_fixture("0.1.0", directory) / "cluster/server-3/data"
     identity = (data_directory / "log/identity").read_bytes()
@@ -231,7 +216,6 @@ def test_refused_data_directory_is_unchanged(directory):
     check_behavior(is_unchanged, "log/identity was converted")
 
 
-@known_bug("killed-local-leaves-processes", is_race=True)
 def test_no_process_outlives_local_that_is_killed_at_its_start(directory):
     command = [BINARY, "local", "--data-dir", directory / "cluster", "--port=0", "--servers=9"]
     supervisor = psutil.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -247,7 +231,6 @@ def test_no_process_outlives_local_that_is_killed_at_its_start(directory):
     check_behavior(not servers, f"{len(servers)} servers were running")
 
 
-@known_bug("outage-hides-metrics", is_race=True)
 def test_metrics_answer_while_users_search_without_a_majority(cluster):
     monitor_key = cluster.create_api_key("prometheus", "--scope=monitor")
     keys = [cluster.create_api_key(f"user{index}", "--scope=read") for index in range(40)]
@@ -262,10 +245,9 @@ def test_metrics_answer_while_users_search_without_a_majority(cluster):
         time.sleep(15)
         for _ in range(5):
             statuses.append(cluster.get_status_code("GET", "/metrics", api_key=monitor_key))
-    check_behavior(429 not in statuses, statuses)
+    check_behavior(statuses == [200] * 5, statuses)
 
 
-@known_bug("stale-document-count")
 def test_isolated_gateway_reports_no_stale_document_count(start_cluster):
     cluster = start_cluster(3, 2)
     with ServerRelays(cluster) as relays:
@@ -275,7 +257,6 @@ def test_isolated_gateway_reports_no_stale_document_count(start_cluster):
     check_behavior(response.json().get("document_count") != 0, "document_count is 0")
 
 
-@known_bug("replicas-in-one-zone", is_race=True)
 def test_replicas_span_zones_while_two_disks_are_full(start_cluster):
     cluster = start_cluster(9, options=["--zones=3"], settings=SMALL_SEGMENTS)
     zones = {server["number"]: server["zone"] for server in cluster.get_status()["servers"]}
@@ -297,7 +278,6 @@ def test_replicas_span_zones_while_two_disks_are_full(start_cluster):
     check_behavior(wait_until(spans_zones, 20), "all replicas of a segment are in one zone")
 
 
-@known_bug("quarantined-leader-stops-service", is_race=True)
 def test_leader_is_elected_beside_two_quarantined_servers(start_cluster, directory):
     cluster = start_cluster(5)
     for index in range(24):

@@ -16,7 +16,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 /// The fields of the status that describe the stored data.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClusterSize {
-    pub document_count: u64,
+    pub document_count: Option<u64>,
     pub pair_count: u64,
     pub segment_count: u64,
     pub index_bytes: u64,

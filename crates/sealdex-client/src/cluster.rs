@@ -86,6 +86,7 @@ impl Cluster {
         cluster.spawn_task(cluster.clone().run_garbage_collection());
         cluster.spawn_task(cluster.clone().run_object_audits());
         cluster.spawn_task(cluster.clone().run_removal_checks());
+        cluster.spawn_task(cluster.clone().request_reachable_replicas());
         let guard = cluster.shutdown.clone().drop_guard();
         Ok((cluster, guard))
     }

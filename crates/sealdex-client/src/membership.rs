@@ -49,7 +49,7 @@ impl Attempt {
         {
             return Err(Error::from_input("zone", "is required, because every member has one"));
         }
-        self.change_membership(MembershipCommand::AddServer(address)).await
+        self.change_membership(MembershipCommand::AddNewServer(address)).await
     }
 
     /// Like [`Self::add_server`], in `zone`.
@@ -57,7 +57,7 @@ impl Attempt {
         let number = address.number;
         let set_zone = MembershipCommand::SetZone { number, zone };
         let step = self.begin_step(self.hash_request(&codec::encode(&set_zone)));
-        match step.change_membership(MembershipCommand::AddServer(address)).await {
+        match step.change_membership(MembershipCommand::AddNewServer(address)).await {
             Err(error) if !self.is_applied().await? => Err(error),
             _ => self.change_membership(set_zone).await.map_err(Error::qualify_after_change),
         }

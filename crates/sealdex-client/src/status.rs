@@ -31,8 +31,8 @@ pub struct ClusterStatus {
     pub leader: Option<u16>,
     /// The number of commands in the log so far.
     pub log_index: u64,
-    /// Documents that a search can find.
-    pub document_count: u64,
+    /// Documents that a search can find. `None` if this client cannot count the latest updates.
+    pub document_count: Option<u64>,
     /// Documents that wait to be indexed again. `None` if there may be some, but searches fail or wait.
     pub outdated_document_count: Option<u64>,
     /// Keyword-document pairs in segments, those of deleted documents included.
@@ -140,7 +140,7 @@ impl Client {
         };
         let head = cluster.log.replica.read().get_head();
         snapshots.adopt_latest_catalog(STATUS_TIMEOUT / 2).await;
-        _ = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await;
+        let is_current = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await.is_ok();
         let catalog = snapshots.get_cached_catalog();
         let mut may_be_outdated =
             catalog.runs.iter().any(|run| run.descriptor.format.has_outdated_records());
@@ -151,17 +151,12 @@ impl Client {
                     let versions = &snapshot.tail.versions.0;
                     let sealed_count: usize =
                         snapshot.hidden.iter().map(|hidden| hidden.count_zeroes(..)).sum();
-                    (
-                        sealed_count
-                            + versions.values().filter(|(_, record)| record.is_some()).count(),
-                        versions.len(),
-                    )
+                    let tail_count =
+                        versions.values().filter(|(_, record)| record.is_some()).count();
+                    (Some((sealed_count + tail_count) as u64), versions.len())
                 }
-                // During an outage the snapshot can be busy for long. Then only sealed documents count.
-                Err(_) => (
-                    catalog.runs.iter().map(|run| run.deleted.count_zeroes(..)).sum(),
-                    cluster.read_state(|state| state.tail.len()),
-                ),
+                // During an outage the snapshot can be busy for long.
+                Err(_) => (None, cluster.read_state(|state| state.tail.len())),
             };
         let membership = cluster.get_membership();
         let members = membership.members.iter();
@@ -208,7 +203,7 @@ impl Client {
             ClusterStatus {
                 leader,
                 log_index: state.index,
-                document_count: document_count as u64,
+                document_count: document_count.filter(|_| has_leader && is_current),
                 outdated_document_count,
                 pair_count: catalog.runs.iter().map(|run| run.descriptor.pair_count).sum(),
                 tail_operations,

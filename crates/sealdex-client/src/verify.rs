@@ -6,15 +6,19 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use sealdex_protocol::ObjectId;
-use sealdex_protocol::membership::Member;
+use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::Lane;
 use serde::Serialize;
+use tokio::time::{Instant, sleep};
 
+use crate::cluster::run_blocking;
 use crate::{Client, Result};
 
 const SERVER_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The result of [`Client::verify`].
 #[derive(Clone, Debug, Default, Serialize)]
@@ -99,6 +103,9 @@ impl Client {
             };
             report.problems.push(format!("server {number}: {problem}"));
         }
+        if report.problems.is_empty() {
+            report.problems.extend(self.wait_for_object_repairs().await?);
+        }
         Ok(report)
     }
 
@@ -113,6 +120,33 @@ impl Client {
             return Ok(Vec::new());
         }
         result
+    }
+
+    /// The damage that an earlier check has found is no longer in the catalog, but may still wait for
+    /// its repair. Describes what is left after [`REPAIR_TIMEOUT`].
+    async fn wait_for_object_repairs(&self) -> Result<Option<String>> {
+        let cluster = &self.0.cluster;
+        let deadline = Instant::now() + REPAIR_TIMEOUT;
+        loop {
+            let mut weak_objects = cluster.list_suspect_objects();
+            cluster.run_barrier().await?;
+            let state = cluster.read_state(Clone::clone);
+            let count_weak = move || {
+                let objects = state.objects.iter_range(..).filter(|(_, layout)| {
+                    !state.membership.is_durable_in(layout, MemberState::is_current)
+                });
+                weak_objects.extend(objects.map(|(object, _)| object));
+                weak_objects.extend(state.unverified_changes.keys());
+                weak_objects.len()
+            };
+            match run_blocking(usize::MAX, count_weak).await? {
+                0 => return Ok(None),
+                count if Instant::now() >= deadline => {
+                    return Ok(Some(format!("objects that wait for their repair: {count}")));
+                }
+                _ => sleep(REPAIR_POLL_INTERVAL).await,
+            }
+        }
     }
 
     /// Finds the replicas that pass their servers' checks although no gateway wrote them, and starts their repair.

@@ -52,7 +52,7 @@ impl Dispatcher {
         mut request: Request,
     ) -> Response {
         let is_fixed_read = |endpoint: &&Endpoint| {
-            endpoint.class == RequestClass::Read
+            endpoint.class.is_read()
                 && endpoint.path == request.uri().path()
                 && !endpoint.path.contains('{')
                 && MethodFilter::try_from(request.method().clone()).ok() == Some(endpoint.method)
@@ -83,7 +83,7 @@ fn build_router(state: &Arc<GatewayState>) -> Router {
         let handler = async move |Extension(peer), read: Extension<Arc<PendingRead>>, request| {
             let response =
                 async move { serve_request(state, endpoint, peer, &read, request).await };
-            if endpoint.class == RequestClass::Read {
+            if endpoint.class.is_read() {
                 return Ok(response.await);
             }
             // A disconnect drops this future. In its own task, the update and its audit record
@@ -117,9 +117,9 @@ async fn serve_request(
         Ok(mut context) => {
             let result = {
                 let handler = pin!(run_handler(&mut context, endpoint, request));
-                match endpoint.class {
-                    RequestClass::Read => read.run_handler(start_time.into(), handler).await,
-                    _ => handler.await,
+                match endpoint.class.is_read() {
+                    true => read.run_handler(start_time.into(), handler).await,
+                    false => handler.await,
                 }
             };
             (result, Some(context))
@@ -171,14 +171,14 @@ async fn run_handler(
     if !endpoint.reads_query_string {
         read_query_parameters(&request, [])?;
     }
-    if endpoint.class != RequestClass::Read {
+    if !endpoint.class.is_read() {
         context.begin_attempt(&request)?;
     }
     context.permit =
         Some(context.state.admission.admit_request(&context.caller.name, endpoint.class).await?);
     // A revocation through another gateway is certain to be visible only after a read barrier.
     // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
-    if endpoint.class == RequestClass::Read {
+    if endpoint.class.is_read() {
         let response = run_read(context, endpoint, request).await?;
         let (head, body) = response.into_parts();
         return Ok(Response::from_parts(head, charge_body(body, context.permit.take()).await?));

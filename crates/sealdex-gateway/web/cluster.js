@@ -77,7 +77,7 @@ function renderStatus(status) {
   };
   getElement("servers").replaceChildren(...status.servers.map(createChip));
   const statistics = [
-    ["Documents", formatNumber(status.document_count)],
+    ["Documents", status.document_count === null ? "unknown" : formatNumber(status.document_count)],
     ["Keyword pairs", formatNumber(status.pair_count)],
     ["Can lose", formatCount(status.tolerated_server_losses, "server")],
     ["Segments", formatNumber(status.segment_count)],

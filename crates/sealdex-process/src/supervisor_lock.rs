@@ -8,10 +8,13 @@ use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tokio_util::sync::CancellationToken;
 
 use crate::files::open_for_append;
+
+/// The supervisor sets this for its children. Anyone else may run their commands without a supervisor.
+pub const SUPERVISED_VARIABLE: &str = "SEALDEX_SUPERVISED";
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -38,7 +41,8 @@ fn open_process_lock(supervisor_lock: &Path) -> Result<File> {
     open_for_append(&supervisor_lock.with_file_name("processes.lock"))
 }
 
-/// Cancels `shutdown` when the supervisor releases the lock at `path`, if one holds it now.
+/// Cancels `shutdown` when the supervisor releases the lock at `path`, if one holds it now or has
+/// started this process.
 pub fn watch_supervisor(path: &Path, shutdown: CancellationToken) -> Result<()> {
     let file = open_for_append(path)?;
     if let Err(TryLockError::WouldBlock) = file.try_lock_shared() {
@@ -51,6 +55,8 @@ pub fn watch_supervisor(path: &Path, shutdown: CancellationToken) -> Result<()> 
                 shutdown.cancel();
             }
         });
+    } else if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
+        bail!("the `sealdex local` that started this process has exited");
     }
     Ok(())
 }

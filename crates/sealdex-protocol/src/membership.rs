@@ -63,7 +63,7 @@ impl Member {
 /// A change to the servers or the gateways.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MembershipCommand {
-    /// Adds a [`MemberState::Learner`].
+    /// Adds a [`MemberState::Learner`] with any number. Only the logs of earlier releases have it.
     AddServer(ServerAddress),
     /// Starts the removal of the server with this number.
     RemoveServer(u16),
@@ -84,6 +84,9 @@ pub enum MembershipCommand {
     RegisterGateway { key: KeyFingerprint, url: String },
     /// Makes the servers refuse this gateway certificate for good.
     RevokeGateway(KeyFingerprint),
+    /// Like [`Self::AddServer`], but refuses a number that [`Membership::is_removed`]. A server with an
+    /// earlier state would refuse that certificate, and so never learn of the addition.
+    AddNewServer(ServerAddress),
 }
 
 impl MembershipCommand {
@@ -202,4 +205,9 @@ pub enum MembershipError {
     LastServer { number: u16 },
     #[error("the cluster already lists {limit} gateways")]
     TooManyGateways { limit: usize },
+    #[error(
+        "number {number} counts as removed, because the cluster has had a server {highest_number}: \
+         create a new bundle with `sealdex bundle server`, and add servers in ascending order"
+    )]
+    NumberRemoved { number: u16, highest_number: u16 },
 }

@@ -74,6 +74,7 @@ impl Request {
                 | StorageRequest::DeleteFiles(_)
                 | StorageRequest::Verify
                 | StorageRequest::ScrubSegment { .. }
+                | StorageRequest::KeepReplicas(_)
                 | StorageRequest::WriteChunk { .. }
                 | StorageRequest::FinishSegment(_),
             ) => role == Role::Gateway,

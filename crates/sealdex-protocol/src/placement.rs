@@ -33,16 +33,19 @@ pub fn rank_servers(membership: &Membership, shard: Shard) -> Vec<&Member> {
 }
 
 /// Moves servers that are up to the front of `ranking` until its replicas span the most zones.
-fn spread_over_zones(ranking: &mut [&Member]) {
+pub fn spread_over_zones(ranking: &mut [&Member]) {
     let live_count = ranking.partition_point(|member| member.state.is_target() && !member.is_down);
     for index in 1..live_count.min(SEGMENT_REPLICAS) {
         let (chosen, others) = ranking[..live_count].split_at_mut(index);
-        let count_shared = |&offset: &usize| {
-            chosen.iter().filter(|member| member.shares_zone(others[offset])).count()
-        };
+        let count_shared = |&offset: &usize| count_in_zone(others[offset], chosen.iter().copied());
         let offset = (0..others.len()).min_by_key(count_shared).unwrap_or(0);
         others[..=offset].rotate_right(1);
     }
+}
+
+/// Counts those of `others` that can fail together with `member`.
+pub fn count_in_zone<'a>(member: &Member, others: impl Iterator<Item = &'a Member>) -> usize {
+    others.filter(|other| other.shares_zone(member)).count()
 }
 
 /// Returns the numbers of the servers that hold `shard` while all are up.

@@ -37,6 +37,9 @@ pub enum StorageRequest {
     DeleteFiles(Vec<(FileKey, SessionId)>),
     /// Like `Verify`, for one segment. If `is_forged`, the server replaces it whatever it finds.
     ScrubSegment { segment: SegmentId, is_forged: bool },
+    /// Makes the server hold a replica of these segments for the next minute, because the gateway
+    /// does not reach their other holders.
+    KeepReplicas(Vec<SegmentId>),
 }
 
 /// The successful response to a [`StorageRequest`].

@@ -1,6 +1,6 @@
 //! Starts a server from its bundle, the directory with its configuration and credentials.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -69,9 +69,11 @@ fn format_at_first_start(
         return Ok(());
     }
     let directory = &config.data_directory;
-    let is_empty = fs::read_dir(directory)?
-        .all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
-    if is_empty {
+    if ["log/identity", "files", "heads"].iter().any(|name| directory.join(name).exists()) {
+        crate::log::check_owner(config)?;
+    } else {
+        // An interrupted start can have written the snapshot.
+        remove_file_if_present(&directory.join("log/snapshot"))?;
         let state = ClusterState::with_zones(&config.seeds, &zones.into_iter().collect());
         crate::format_data_directory(directory, config.cluster_id, config.number, state)
             .with_context(|| format!("cannot format {}", directory.display()))?;

@@ -48,13 +48,18 @@ pub fn plan_replica(membership: &Membership, run: &Run, server: ServerId) -> Opt
     let rank = ranking.iter().position(|member| member.id == server && !member.is_down)?;
     let is_target = ranking[rank].state.is_target();
     let required_count = SEGMENT_REPLICAS.min(ranking.len() - usize::from(!is_target)).max(1);
+    let mut kept = Vec::from_iter(ranking.iter().filter(is_replica).copied());
+    placement::spread_over_zones(&mut kept);
+    kept.truncate(required_count);
     if run.segment.replicas.contains(&server) {
-        let is_surplus = ranking[..rank].iter().filter(is_replica).count() >= required_count;
+        let is_surplus = kept.iter().all(|member| member.id != server);
         return is_surplus.then_some(ReplicaAction::Drop { min_remaining: required_count });
     }
     let fallback_rank = (rank + 1).saturating_sub(required_count);
-    let is_needed =
-        fallback_rank == 0 || ranking.iter().filter(is_replica).count() < required_count;
+    let count_in_zone = |member: &Member| placement::count_in_zone(member, kept.iter().copied());
+    let adds_zone =
+        count_in_zone(ranking[rank]) == 0 && kept.iter().any(|member| count_in_zone(member) > 1);
+    let is_needed = fallback_rank == 0 || kept.len() < required_count || adds_zone;
     (is_target && is_needed).then_some(ReplicaAction::Copy { fallback_rank })
 }
 
@@ -95,6 +100,18 @@ impl<'a> ObjectPlanner<'a> {
         let is_last = index + 1 == self.live_servers.len();
         let end = if is_last { Bound::Unbounded } else { Bound::Excluded(get_start(index + 1)) };
         Some((Bound::Included(get_start(index)), end))
+    }
+
+    /// Returns the IDs of another server. Consecutive values of `turn` select each of them, and
+    /// different servers select different ones in the same turn.
+    pub fn get_other_range(
+        &self,
+        server: ServerId,
+        turn: usize,
+    ) -> Option<(Bound<ObjectId>, Bound<ObjectId>)> {
+        let index = self.live_servers.iter().position(|member| member.id == server)?;
+        let offset = 1 + turn.checked_rem(self.live_servers.len() - 1)?;
+        self.get_object_range(self.live_servers[(index + offset) % self.live_servers.len()].id)
     }
 
     /// Returns the defect of `layout` that the servers that are up can remove.

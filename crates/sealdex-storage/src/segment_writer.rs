@@ -43,9 +43,12 @@ pub async fn write_segment(
     let chunks = vec![Chunk::default(); length.div_ceil(CHUNK_BYTES) as usize];
     let stripes = Vec::from_iter((0..replica_count).map(|_| CancellationToken::new()));
     let writer = &SegmentWriter { connections, session, segment, data, chunks, stripes };
-    let mut ranking = placement::rank_servers(membership, shard);
-    ranking.sort_by_cached_key(|member| !health::is_writable(connections, member));
-    let mut candidates = ranking.into_iter().enumerate();
+    let mut candidates = Vec::from_iter(
+        placement::rank_servers(membership, shard)
+            .into_iter()
+            .map(|member| (member, health::is_writable(connections, member))),
+    );
+    let mut stripe_indexes = 0..;
 
     // A replica that waits for a stalled peer is not stalled itself.
     let peer_delay = if length > CHUNK_BYTES { PEER_TIMEOUT * 3 / 2 } else { Duration::ZERO };
@@ -61,7 +64,9 @@ pub async fn write_segment(
     let (mut replicas, mut cause) = (Vec::new(), Failures::default());
     while replicas.len() < replica_count {
         while replicas.len() + awaited.len() < replica_count
-            && let Some((stripe, member)) = candidates.next()
+            && let Some(member) =
+                take_candidate(&mut candidates, replicas.iter().chain(awaited.values()).copied())
+            && let Some(stripe) = stripe_indexes.next()
         {
             awaited.insert(member.id, member);
             uploads.push(async move { (member, writer.upload_replica(member, stripe).await) });
@@ -80,14 +85,28 @@ pub async fn write_segment(
         };
         awaited.remove(&member.id);
         match result {
-            Ok(()) => replicas.push(member.id),
+            Ok(()) => replicas.push(member),
             Err(error) => {
                 cause.record_error(&member.address, &error);
                 health::record_write_failure(&member.address);
             }
         }
     }
-    Ok(replicas)
+    Ok(replicas.iter().map(|member| member.id).collect())
+}
+
+/// Removes the best of the ranked `candidates`, each with whether it is writable. Of those that are
+/// equally healthy, it is the first in a zone with the fewest `chosen` servers.
+fn take_candidate<'a>(
+    candidates: &mut Vec<(&'a Member, bool)>,
+    chosen: impl Iterator<Item = &'a Member> + Clone,
+) -> Option<&'a Member> {
+    let index = (0..candidates.len()).min_by_key(|&index| {
+        let (member, is_writable) = candidates[index];
+        let shared_count = placement::count_in_zone(member, chosen.clone());
+        (!is_writable, member.is_down, !member.state.is_target(), shared_count)
+    })?;
+    Some(candidates.remove(index).0)
 }
 
 struct SegmentWriter<'a> {

@@ -90,10 +90,10 @@ impl BarrierState {
     /// calls for a new sync instead, until the barrier `is_overdue`.
     pub fn needs_witness(&self, number: u16, is_overdue: bool) -> bool {
         let Some(witness) = self.witnesses.get_witness(number) else { return true };
-        self.sync.as_ref().is_some_and(|sync| {
-            !supports_leader(witness, &sync.leader)
-                && (is_overdue || witness.head.index <= sync.leader.head.index)
-        })
+        // A follower is not caught up for a moment after each commit.
+        let Some(sync) = &self.sync else { return !witness.is_caught_up };
+        !supports_leader(witness, &sync.leader)
+            && (is_overdue || witness.head.index <= sync.leader.head.index)
     }
 
     pub fn has_confirmation(&self, number: u16) -> bool {

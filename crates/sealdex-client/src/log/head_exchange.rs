@@ -24,7 +24,7 @@ use super::heads::GatewayHead;
 use super::peers::{HeadTransport, LinkProgress, PeerLink};
 use crate::Result;
 use crate::cluster::Cluster;
-use crate::keyring::{DataKeys, InstalledKey};
+use crate::keyring::{DataKeys, InstalledKey, Keyring};
 
 /// How long a writer waits for another gateway before it acknowledges.
 const WRITER_TIMEOUT: Duration = Duration::from_millis(50);
@@ -233,6 +233,23 @@ pub(super) fn decrypt_deposits<'a>(
     deposits.flat_map(move |deposit| {
         let mut keys = keys.iter_keys();
         keys.find_map(|keys| Some(decrypt_head(keys, DEPOSIT_CONTEXT, &deposit.ciphertext).ok()?.1))
+    })
+}
+
+/// Returns the heads in those `deposits` that are authentic in an epoch after `epoch`, under any
+/// installed key.
+pub(super) fn decrypt_later_deposits<'a>(
+    keys: &Keyring,
+    epoch: u32,
+    deposits: impl Iterator<Item = &'a HeadDeposit>,
+) -> impl Iterator<Item = GatewayHead> {
+    deposits.flat_map(move |HeadDeposit { ciphertext, .. }| {
+        let has_version = |&later: &u32| ciphertext.first() == Some(&get_message_version(later));
+        let later_epoch = (epoch + 1..).take(u8::MAX.into()).find(has_version)?;
+        keys.installed.iter().find_map(|key| {
+            let later_keys = key.base_keys.derive_epoch_keys(later_epoch, keys);
+            Some(decrypt_head(&later_keys, DEPOSIT_CONTEXT, ciphertext).ok()?.1)
+        })
     })
 }
 

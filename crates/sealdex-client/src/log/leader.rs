@@ -1,6 +1,7 @@
 //! Finds the leader and sends requests to it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -14,6 +15,8 @@ use crate::cluster::Cluster;
 /// While a request waits for the leader, other servers are asked for a newer one this often.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(25);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A leader that leaves a request unanswered for this long counts as silent.
+const SILENCE_DELAY: Duration = Duration::from_secs(1);
 
 impl Cluster {
     /// Makes one attempt, which ends early when another server becomes the leader. Also returns
@@ -32,6 +35,9 @@ impl Cluster {
         let wait_for_change = async {
             let start_time = Instant::now();
             while timeout(DISCOVERY_INTERVAL, changes.changed()).await.is_err() {
+                if start_time.elapsed() >= SILENCE_DELAY {
+                    self.log.leader.is_silent.store(true, Ordering::Relaxed);
+                }
                 self.log.leader.request_discovery();
                 // The reports make the followers check whether their leader has failed.
                 if matches!(request, Request::Sync { .. })
@@ -49,6 +55,12 @@ impl Cluster {
             result = self.connections.call(&address, lane, request, remaining) => result,
             () = wait_for_change => Err(CallError::Timeout),
         };
+        match result {
+            Ok(_) => self.log.leader.is_silent.store(false, Ordering::Relaxed),
+            Err(CallError::Timeout) => {}
+            Err(CallError::Server(ServerError::Rejected(_) | ServerError::Overloaded)) => {}
+            Err(_) => self.log.leader.is_silent.store(true, Ordering::Relaxed),
+        }
         if let Err(CallError::Server(ServerError::NotLeader { .. })) = result {
             let current = &self.log.leader.current;
             current.send_if_modified(|leader| leader.take_if(|leader| leader.0 == term).is_some());
@@ -83,9 +95,11 @@ impl Cluster {
             match call.await {
                 Ok(Response::Synced(reply)) if !self.log.leader.is_avoided(address.number) => {
                     self.log.leader.current.send_if_modified(|leader| {
-                        let is_newer = leader.as_ref().is_none_or(|old| {
-                            old.0 < reply.leader.term && !self.is_quarantined(address.number)
-                        });
+                        let is_eligible = !self.is_quarantined(address.number)
+                            || self.log.leader.is_silent.load(Ordering::Relaxed);
+                        let is_newer = leader
+                            .as_ref()
+                            .is_none_or(|old| old.0 < reply.leader.term && is_eligible);
                         if is_newer {
                             *leader = Some((reply.leader.term, Arc::new(address)));
                         }

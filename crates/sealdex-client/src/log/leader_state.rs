@@ -1,6 +1,7 @@
 //! Which server the client takes for the leader, and what it has found wrong with leaders.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,6 +15,8 @@ pub(super) struct LeaderLocator {
     /// The term and address of the last server that answered as the leader.
     pub current: watch::Sender<Option<(u64, Arc<ServerAddress>)>>,
     pub discovery_requested: Notify,
+    /// Whether `current` has stopped answering, so that even a quarantined server may replace it.
+    pub is_silent: AtomicBool,
     /// The servers whose claims of leadership are ignored, and until when.
     avoided: Mutex<foldhash::HashMap<u16, Instant>>,
 }

@@ -14,7 +14,7 @@ use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::{Request, Response, StateDescription};
 use sealdex_transport::Lane;
 
-use super::head_exchange::decrypt_deposits;
+use super::head_exchange::{decrypt_deposits, decrypt_later_deposits};
 use crate::cluster::Cluster;
 use crate::keyring::Keyring;
 
@@ -74,7 +74,9 @@ impl Survey {
         let deposits = self.0.values().flat_map(|description| &description.deposits);
         let data_keys = keys.open_state(state);
         let deposited = data_keys.iter().flat_map(|keys| decrypt_deposits(keys, deposits.clone()));
-        let missing = deposited.filter(|head| head.is_missing_from(state)).map(|head| head.seen);
+        let later = decrypt_later_deposits(keys, state.get_key_epoch(), deposits.clone());
+        let missing =
+            deposited.chain(later).filter(|head| head.is_missing_from(state)).map(|head| head.seen);
         superseding
             .into_iter()
             .map(|(_, description)| description.head)

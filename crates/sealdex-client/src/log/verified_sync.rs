@@ -72,6 +72,8 @@ pub(crate) struct VerifiedSync {
     /// For each of `proposals`, the ID of a key under which it is authentic.
     signers: Vec<Digest>,
     forgery: Option<Violation>,
+    /// The indexes before the end whose states need a key that is not installed.
+    keyless_indexes: Vec<u64>,
 }
 
 impl VerifiedSync {
@@ -118,8 +120,12 @@ impl VerifiedSync {
         if head != leader.head {
             return Err(Violation::BrokenChain { index: leader.head.index });
         }
-        check_keys(keys, base.as_deref(), &proposals)?;
-        Ok(Self { leader, voter_sets, start, base, proposals, signers, forgery })
+        let keyless_indexes = list_keyless_indexes(keys, start.index, base.as_deref(), &proposals);
+        // The commands after such a rotation would otherwise pass for forgeries, and be removed.
+        if keyless_indexes.last() == Some(&(start.index + proposals.len() as u64)) {
+            return Err(Violation::MissingKey);
+        }
+        Ok(Self { leader, voter_sets, start, base, proposals, signers, forgery, keyless_indexes })
     }
 
     pub fn get_forgery(&self) -> Option<&Violation> {
@@ -170,6 +176,15 @@ impl VerifiedSync {
         // Whoever has a replaced key could vouch for any such state.
         if base.as_ref().is_some_and(|base| base.get_key_epoch() < replica.read().get_key_epoch()) {
             return Err(Refusal::Diverged);
+        }
+        if !self.keyless_indexes.is_empty() {
+            // An invalid command must not leave the replica in a state that it cannot decrypt.
+            let mut copy = base.clone().unwrap_or_else(|| Box::new(replica.read().clone()));
+            if let Err(violation) = self.apply_commands(&mut copy)
+                && self.keyless_indexes.contains(&copy.index)
+            {
+                return Err(Refusal::Violation(violation));
+            }
         }
         // Declared before the lock, so that the previous state is freed after its release.
         let mut replacement = base.map(|mut base| (self.apply_commands(&mut base), base));
@@ -253,28 +268,33 @@ fn may_replace(replica: &LogState, own_head: GatewayHead, newer: &LogState) -> b
         && replica.settings.iter().all(|(name, old)| newer.get_setting_version(name) >= old.version)
 }
 
-/// Fails if the state after `base` and the authentic `proposals` needs a key that `keys` lack. The
-/// commands after such a rotation would otherwise pass for forgeries, and be removed from the log.
-fn check_keys(
+/// Returns the indexes of those states that need a key which `keys` lack, from the one at
+/// `start_index`, which is `base` if that is given, to the one after the authentic `proposals`.
+fn list_keyless_indexes(
     keys: &Keyring,
+    start_index: u64,
     base: Option<&LogState>,
     proposals: &[HashedProposal],
-) -> Result<(), Violation> {
+) -> Vec<u64> {
     let mut rotation = base.and_then(|base| base.get_key_rotation());
-    for hashed in proposals {
-        match (&*hashed.get_proposal().command, &mut rotation) {
+    let mut is_keyless = rotation.as_ref().is_some_and(|rotation| !keys.has_keys_for(rotation));
+    let mut indexes = Vec::from_iter(is_keyless.then_some(start_index));
+    for (index, hashed) in (start_index + 1..).zip(proposals) {
+        let changed = match (&*hashed.get_proposal().command, &mut rotation) {
             (Command::RotateKey(epoch), rotation) => {
                 let epoch = epoch.clone();
-                *rotation = Some(KeyRotation { epoch, start_index: 0, is_finished: false });
+                Some(rotation.insert(KeyRotation { epoch, start_index: 0, is_finished: false }))
             }
-            (Command::FinishKeyRotation(_), Some(rotation)) => rotation.is_finished = true,
-            _ => {}
-        }
+            (Command::FinishKeyRotation(_), Some(rotation)) => {
+                rotation.is_finished = true;
+                Some(rotation)
+            }
+            _ => None,
+        };
+        is_keyless = changed.map_or(is_keyless, |rotation| !keys.has_keys_for(rotation));
+        indexes.extend(is_keyless.then_some(index));
     }
-    match rotation.is_none_or(|rotation| keys.has_keys_for(&rotation)) {
-        true => Ok(()),
-        false => Err(Violation::MissingKey),
-    }
+    indexes
 }
 
 fn check_checkpoint(

@@ -9,6 +9,7 @@ mod health;
 mod object_audit;
 mod objects;
 mod quarantine;
+mod reachable_replicas;
 mod removal_check;
 mod replicas;
 

@@ -23,7 +23,7 @@ use crate::{Error, Result};
 
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(5);
-pub(super) const MAX_CONCURRENT_AUDITS: usize = 16;
+const MAX_CONCURRENT_AUDITS: usize = 16;
 
 /// An authentic object, and the fragments of one layout that equal its encoding.
 pub(super) struct CheckedLayout {

@@ -81,7 +81,7 @@ async fn check_client(client: &Client, model: &Model, search: &SearchRequest, id
     });
     let expected = BTreeSet::from_iter(matches.map(|document| document.id.clone()));
     assert_eq!(collect_matches(client, search.clone()).await, expected);
-    assert_eq!(client.get_status().await.unwrap().document_count, model.len() as u64);
+    assert_eq!(client.get_status().await.unwrap().document_count, Some(model.len() as u64));
 
     let stored = client.get_document(id).await.unwrap();
     assert_eq!(

@@ -46,9 +46,26 @@ async fn received_head_outlives_a_restart_of_the_gateway() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_gateway_refuses_a_log_that_lacks_a_deposited_head() {
+    check_deposited_head(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_gateway_refuses_a_log_that_lacks_a_head_of_a_later_key_epoch() {
+    check_deposited_head(true).await;
+}
+
+async fn check_deposited_head(rotates_key: bool) {
     let gateways = Gateways::new();
     let mut servers = start_and_copy_disk(&gateways).await;
-    let writer = gateways.start_gateway(&servers, "first").await.unwrap();
+    let create_config = |servers: &InProcessCluster| {
+        let config = create_config(servers);
+        let master_key = config.master_key.clone().with_next(MasterKey::from_bytes([2; 32]));
+        ClientConfig { master_key, ..config }
+    };
+    let writer = gateways.start_with_config(create_config(&servers), "first").await.unwrap();
+    if rotates_key {
+        writer.start_key_rotation().await.unwrap();
+    }
     writer.delete_document("deleted").await.unwrap();
     let heads_path = servers.data_directory(0).join("heads");
     _ = std::fs::remove_file(&heads_path);
@@ -61,7 +78,7 @@ async fn new_gateway_refuses_a_log_that_lacks_a_deposited_head() {
     copy_directory(&old_log, &servers.data_directory(0).join("log"));
     servers.start_server(0).await;
     servers.wait_for_leader(0).await;
-    let started = gateways.start_gateway(&servers, "new").await;
+    let started = gateways.start_with_config(create_config(&servers), "new").await;
     assert!(matches!(started, Err(Error::LogDiverged { .. })));
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Command, MembershipCommand};
@@ -123,12 +123,43 @@ async fn verify_fails_until_wrong_parity_fragments_are_repaired() {
         assert!(problems.iter().any(|problem| problem.starts_with(&prefix)), "{problems:?}");
     }
     wait_until(async || client.verify().await.unwrap().problems.is_empty()).await;
-    wait_for_tolerated_losses(&client, 2).await;
     for index in (0..5).filter(|index| !wrong.contains(index)).take(2) {
         servers.stop_server(index).await;
     }
     wait_until(async || client.synchronize().await.is_ok()).await;
     assert_file_is_readable(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_passes_only_when_the_damage_is_repaired() {
+    let (servers, client) = start_with_file(3).await;
+    fs::remove_file(list_content_fragments(&servers, 0).remove(0)).unwrap();
+    wait_until(async || client.verify().await.unwrap().problems.is_empty()).await;
+    let verified = client.0.cluster.read_state(|state| state.unverified_changes.is_empty());
+    assert!(verified && client.0.cluster.get_membership().is_durable(&get_content_layout(&client)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removal_stops_asking_a_remaining_server_whose_reads_fail() {
+    const FILE_COUNT: usize = 240;
+    let (mut servers, client) = start_cluster(5).await;
+    for index in 0..FILE_COUNT {
+        let file = create_file(&index.to_string(), create_bytes(100_000).into());
+        client.put_document(file).await.unwrap();
+    }
+    let read_count = Arc::new(AtomicUsize::new(0));
+    let counter = read_count.clone();
+    let fail_reads: sealdex_testkit::Interceptor = Arc::new(move |request| {
+        if !matches!(request, Request::Storage(StorageRequest::Read { .. })) {
+            return Box::new(|_| ());
+        }
+        counter.fetch_add(1, Ordering::Relaxed);
+        Box::new(|result| *result = Err(ServerError::Overloaded))
+    });
+    servers.set_interceptor(3, Some(fail_reads));
+    remove_servers(&mut servers, &client, &[4]).await;
+    let read_count = read_count.load(Ordering::Relaxed);
+    assert!(read_count < FILE_COUNT / 2, "read_count = {read_count}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -13,6 +13,8 @@ pub(crate) enum RequestClass {
     Transfer,
     Backup,
     Administration,
+    /// The status and the metrics, which must answer while reads wait for a majority.
+    Monitoring,
     /// The parsing of a file for the index.
     Extraction,
     /// The parsing of a file for a waiting reader.
@@ -24,13 +26,18 @@ pub(crate) enum RequestClass {
 }
 
 impl RequestClass {
+    /// Whether an endpoint of this class changes nothing, and runs its own barrier.
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Read | Self::Monitoring)
+    }
+
     /// Requests are shed, but not their later steps.
     pub(super) fn is_shed_under_overload(self) -> bool {
         matches!(self, Self::Read | Self::TextSearch | Self::Update)
     }
 }
 
-pub(super) const CLASS_COUNT: usize = 11;
+pub(super) const CLASS_COUNT: usize = 12;
 
 /// The limits of a lone user. All users together have at most twice as much.
 #[derive(Clone, Copy)]
@@ -69,6 +76,7 @@ pub(super) fn list_class_limits(core_count: usize, ocr_bytes: usize) -> [ClassLi
         create_unqueued("imports, exports and changes by query", limits::MAX_CONCURRENT_TRANSFERS),
         create_unqueued("backups and restores", limits::MAX_CONCURRENT_TRANSFERS),
         create_unqueued("administrative requests", limits::MAX_CONCURRENT_ADMINISTRATION),
+        create_unqueued("requests for the status", limits::MAX_CONCURRENT_ADMINISTRATION),
         create_step("extractions", 2 * core_count),
         create_step("text reads", 2 * core_count),
         create_step(

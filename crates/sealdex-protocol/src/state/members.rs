@@ -59,7 +59,13 @@ impl ClusterState {
             members.position(|member| member.id == id).ok_or(Rejection::Conflict)
         };
         match command {
-            MembershipCommand::AddServer(address) => {
+            MembershipCommand::AddNewServer(ServerAddress { number, .. })
+                if self.membership.is_removed(*number) =>
+            {
+                let (number, highest_number) = (*number, self.membership.highest_number);
+                return Err(MembershipError::NumberRemoved { number, highest_number }.into());
+            }
+            MembershipCommand::AddServer(address) | MembershipCommand::AddNewServer(address) => {
                 match self.membership.find_index(address.number) {
                     Err(index) => {
                         members.insert(index, Member::new(address.clone(), MemberState::Learner));

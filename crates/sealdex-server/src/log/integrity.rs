@@ -3,18 +3,21 @@
 use std::io;
 use std::sync::Arc;
 
-use super::disk::{CheckDepth, Identity, LogDirectory};
+use super::disk::{CheckDepth, Identity, LogDirectory, create_corruption_error};
 use super::replica::Replica;
 
 /// Fails if a restart would not restore `replica`. Blocks.
 pub(super) fn check_files(
     replica: &Replica,
     directory: &LogDirectory,
+    identity: Identity,
     depth: CheckDepth,
 ) -> io::Result<()> {
     let name_file =
         |name| move |error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
-    directory.read_identity().map_err(name_file("log/identity"))?;
+    if directory.read_identity().map_err(name_file("log/identity"))? != identity {
+        return Err(create_corruption_error("log/identity: the file is not this server's"));
+    }
     replica.machine.check_snapshot(depth).map_err(name_file("log/snapshot"))?;
     replica.store.check_chunks(depth).map_err(name_file("log/wal"))
 }

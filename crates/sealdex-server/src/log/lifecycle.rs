@@ -21,7 +21,9 @@ use tokio_util::task::TaskTracker;
 
 use super::announced_peers::AnnouncedPeers;
 use super::announcements::{ANNOUNCEMENT_INTERVAL, run_announcements};
-use super::disk::{CheckDepth, Identity, LogDirectory, is_corruption, is_disk_full};
+use super::disk::{
+    CheckDepth, Identity, LogDirectory, create_corruption_error, is_corruption, is_disk_full,
+};
 use super::gateway_heads::GatewayHeads;
 use super::handle::LogHandle;
 use super::leader::measure_latency;
@@ -29,7 +31,10 @@ use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
 use super::types::{list_addresses, to_entry_id, to_server_id};
 use super::verification::{Report, Reports, Verdict};
-use super::{admission, election, failure_detector, integrity, leader, truncation};
+use super::{
+    admission, election, entry_relay, failure_detector, integrity, leader, marker_updates,
+    truncation,
+};
 use crate::{Error, ServerConfig};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -286,6 +291,12 @@ impl Log {
                 }
                 codec::encode(&())
             }
+            Message::GetCommittedEntries { applied, accepts_snapshot } => {
+                self.require_member(peer)?;
+                let LogHandle(replica) = self.get_handle()?;
+                let reply = entry_relay::create_reply(&replica, applied, accepts_snapshot);
+                codec::encode(&Box::pin(reply).await)
+            }
             Message::Ping => codec::encode(&()),
             Message::MeasureLatency => {
                 self.require_member(peer)?;
@@ -327,17 +338,20 @@ impl Log {
     }
 
     async fn open_replica(&self) -> Result<Arc<Replica>, Error> {
-        let Identity { cluster_id, server, is_stale } =
+        let identity @ Identity { server, is_stale, .. } =
             self.access_directory(LogDirectory::read_identity).await?;
-        if (cluster_id, server.number) != (self.config.cluster_id, self.config.number) {
-            let path = self.config.data_directory.clone();
-            return Err(Error::WrongDataDirectory { path, cluster_id, number: server.number });
-        }
+        identity.check_owner(&self.config)?;
         if is_stale {
             let error = io::Error::new(io::ErrorKind::InvalidData, "it is marked as stale");
             return Err(self.directory.wrap_error(error));
         }
+        self.access_directory(LogDirectory::upgrade_identity).await?;
         let files = self.access_directory(ReplicaFiles::open).await?;
+        let pinned_key = files.get_pinned_key(server.number);
+        if pinned_key.is_some() && pinned_key != self.config.tls.compute_fingerprint().ok() {
+            let error = create_corruption_error("its snapshot has another key for this server");
+            return Err(self.directory.wrap_error(error));
+        }
         let replica = Replica::start(
             server,
             files,
@@ -373,6 +387,8 @@ impl Log {
                     replica.spawn_task(failure_detector::run_failure_detection(replica.clone()));
                     replica.spawn_task(truncation::run_truncation(replica.clone()));
                     replica.spawn_task(truncation::run_requested_purges(replica.clone()));
+                    replica.spawn_task(marker_updates::run_marker_updates(replica.clone()));
+                    replica.spawn_task(entry_relay::run_relayed_replication(replica.clone()));
                     leader::spawn_duties(replica);
                     return true;
                 }
@@ -389,8 +405,11 @@ impl Log {
 
     async fn check_files(&self, replica: Arc<Replica>, depth: CheckDepth) -> io::Result<()> {
         let directory = self.directory.clone();
+        let identity = self.create_identity(to_server_id(replica.node), false);
         replica
-            .run_blocking(move |replica| integrity::check_files(replica, &directory, depth))
+            .run_blocking(move |replica| {
+                integrity::check_files(replica, &directory, identity, depth)
+            })
             .await
     }
 

@@ -34,7 +34,9 @@ impl LogSummary {
             let EntryPayload::Normal(data) = &entry.payload else { return };
             for proposal in data.proposals.iter().take_while(|_| entry.log_id.index > applied_index)
             {
-                if let Command::Membership(MembershipCommand::AddServer(added)) = &*proposal.command
+                if let Command::Membership(
+                    MembershipCommand::AddServer(added) | MembershipCommand::AddNewServer(added),
+                ) = &*proposal.command
                 {
                     highest_number = highest_number.max(added.number);
                 }

@@ -10,17 +10,20 @@
 //! | `admission` | which certificates may call this server |
 //! | `replica` | one incarnation's Raft node with its background tasks |
 //! | `evidence`, `gateway_heads`, `verification` | detection of a disk that lost writes |
+//! | `applied_marker`, `marker_updates` | detection of a leader that lacks what this server has applied |
 //! | `announcements`, `announced_peers`, `log_summary` | detection of a log that lacks later members |
 //! | `integrity` | detection and repair of damage to the files of a running replica |
-//! | `election`, `failure_detector`, `truncation` | duties of every replica |
+//! | `election`, `failure_detector`, `entry_relay`, `truncation` | duties of every replica |
 //! | `leader` | group commit, timeouts, membership, leadership transfer |
 
 mod admission;
 mod announced_peers;
 mod announcements;
+mod applied_marker;
 mod disk;
 mod election;
 mod election_timer;
+mod entry_relay;
 mod evidence;
 mod failure_detector;
 mod gateway_heads;
@@ -30,6 +33,7 @@ mod leader;
 mod lifecycle;
 mod log_summary;
 mod machine;
+mod marker_updates;
 mod network;
 mod proposal_queue;
 mod removal_check;
@@ -42,6 +46,8 @@ mod types;
 mod verification;
 
 pub use disk::format_data_directory;
-pub(crate) use disk::{CheckDepth, is_corruption, read_file, write_file};
+pub(crate) use disk::{
+    CheckDepth, check_owner, is_corruption, is_media_error, read_file, write_file,
+};
 pub use handle::LogHandle;
 pub(crate) use lifecycle::Log;

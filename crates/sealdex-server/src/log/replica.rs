@@ -11,12 +11,13 @@ use openraft::{EntryPayload, SnapshotPolicy};
 use parking_lot::Mutex;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::{EntryId, ServerAddress, ServerId, codec};
+use sealdex_protocol::{EntryId, KeyFingerprint, ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::applied_marker::AppliedMarker;
 use super::disk::{LogDirectory, LogStore, create_corruption_error};
 use super::election_timer::ElectionTimer;
 use super::gateway_heads::GatewayHeads;
@@ -41,6 +42,7 @@ type Raft = openraft::Raft<Types, Arc<StateMachine>>;
 pub(super) struct ReplicaFiles {
     store: Arc<LogStore>,
     machine: Arc<StateMachine>,
+    marker: Arc<AppliedMarker>,
 }
 
 impl ReplicaFiles {
@@ -55,7 +57,16 @@ impl ReplicaFiles {
                 machine.evidence.record_counts(&data.write_counts);
             }
         });
-        Ok(Self { store, machine })
+        Ok(Self {
+            store,
+            machine,
+            marker: Arc::new(AppliedMarker::open(directory.get_marker_path())),
+        })
+    }
+
+    /// Returns the key that the snapshot records for server `number`.
+    pub fn get_pinned_key(&self, number: u16) -> Option<KeyFingerprint> {
+        self.machine.applied.read().state.membership.get_member_by_number(number)?.key
     }
 }
 
@@ -72,6 +83,7 @@ pub(super) struct Replica {
     pub raft: Raft,
     pub store: Arc<LogStore>,
     pub machine: Arc<StateMachine>,
+    pub marker: Arc<AppliedMarker>,
     pub network: Arc<Network>,
     pub proposals: ProposalQueue,
     pub removal_check: RemovalCheck,
@@ -83,7 +95,7 @@ pub(super) struct Replica {
     pub transfer_time: Mutex<Option<std::time::Instant>>,
     /// Set on a leader that cannot commit because the disks of too many voters are full.
     pub is_quorum_full: AtomicBool,
-    /// Set if no quorum answered the last request for reports.
+    /// Set if no quorum of servers that can vote answered the last request for reports.
     pub is_cut_off: AtomicBool,
     /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
     pub stop: CancellationToken,
@@ -118,7 +130,7 @@ impl Replica {
             reply_times: Default::default(),
             full_nodes: Default::default(),
         });
-        let initial_term = store.get_term();
+        let (initial_term, marker) = (store.get_term(), files.marker.clone());
         let config = Arc::new(create_raft_config(&options));
         // The stores return no I/O errors, so a failure means that log and snapshot do not match.
         let raft = Raft::new(node, config, network.clone(), store.clone(), machine.clone());
@@ -131,6 +143,7 @@ impl Replica {
             raft,
             store,
             machine,
+            marker,
             network,
             proposals: ProposalQueue::default(),
             removal_check: RemovalCheck::default(),
@@ -250,8 +263,11 @@ impl Replica {
         Ok(())
     }
 
-    /// Fails if the leader with `vote` was replaced in an election that this disk has lost.
+    /// Fails if the leader with `vote` is deposed, or was replaced in an election that this disk has lost.
     fn check_leader(&self, vote: &Vote) -> Result<(), ServerError> {
+        if self.is_deposed(to_server_id(vote.leader_id.voted_for).number) {
+            return Err(ServerError::Forbidden);
+        }
         let required = self.get_required_entry();
         // Raft itself refuses a term below the stored one, and thereby tells the sender to step down.
         if (self.store.get_term()..required.term).contains(&vote.leader_id.term) {
@@ -303,7 +319,7 @@ impl Replica {
 
     /// Passes `call` to Raft and returns the encoded reply.
     pub async fn answer_call(
-        &self,
+        self: &Arc<Self>,
         sender: Stamp,
         receiver: Stamp,
         call: RaftCall,
@@ -318,22 +334,40 @@ impl Replica {
             self.stop.cancel();
             return Err(ServerError::LostWrites { actual, expected: receiver.write_count });
         }
-        if let Some((number, end_time)) = *self.deposed_leader.lock()
-            && number == to_server_id(sender.node).number
-            && std::time::Instant::now() < end_time
-        {
+        if self.is_deposed(to_server_id(sender.node).number) {
             return Err(ServerError::Forbidden);
         }
+        self.run_call(call, true).await
+    }
+
+    /// Whether a gateway has asked to ignore server `number`.
+    pub fn is_deposed(&self, number: u16) -> bool {
+        self.deposed_leader.lock().is_some_and(|(deposed, end_time)| {
+            deposed == number && std::time::Instant::now() < end_time
+        })
+    }
+
+    /// A call that a follower has relayed, and so not `is_direct`, postpones no election.
+    pub async fn run_call(
+        self: &Arc<Self>,
+        call: RaftCall,
+        is_direct: bool,
+    ) -> Result<Vec<u8>, ServerError> {
         self.store.check_writable()?;
         match call {
             RaftCall::Append(request) => {
                 self.check_leader(&request.vote)?;
                 self.raise_expected_entry(request.leader_commit);
                 let is_current = request.vote.leader_id.term >= self.store.get_term();
-                is_current.then(|| self.timer.record_leader_contact());
+                if is_current {
+                    let log_ids = request.entries.iter().map(|entry| entry.log_id);
+                    self.marker.check_entries(&self.machine, log_ids.chain(request.prev_log_id))?;
+                }
+                let is_contact = is_current && is_direct;
+                is_contact.then(|| self.timer.record_leader_contact());
                 let result = self.raft.append_entries(request).await;
                 // The leader sends nothing while it waits for this server's fsync.
-                is_current.then(|| self.timer.restart());
+                is_contact.then(|| self.timer.restart());
                 self.encode_reply(result.map(|result| result.map_err(AppendRefusal::from)))
             }
             RaftCall::Probe => self.encode_reply(Ok::<_, ServerError>(())),
@@ -360,6 +394,15 @@ impl Replica {
             RaftCall::InstallSnapshot { vote, meta, snapshot } => {
                 self.check_leader(&vote)?;
                 let snapshot = RaftSnapshot { meta, snapshot };
+                if vote.leader_id.term >= self.store.get_term() {
+                    let RaftSnapshot { meta, snapshot } = snapshot.clone();
+                    let check = self.run_blocking(move |replica| {
+                        Ok(replica.marker.check_snapshot(&replica.machine, &meta, &snapshot))
+                    });
+                    check
+                        .await
+                        .map_err(|error| ServerError::Internal { reason: error.to_string() })??;
+                }
                 self.encode_reply(self.raft.install_full_snapshot(vote, snapshot).await)
             }
         }

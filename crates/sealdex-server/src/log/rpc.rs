@@ -35,6 +35,8 @@ pub(super) enum Message {
     MeasureLatency,
     /// Gives the sender's address to a member that does not answer its calls. The reply is `()`.
     Announce { address: ServerAddress, is_leader: bool },
+    /// The reply is a [`RelayReply`](super::entry_relay::RelayReply) with what follows `applied`.
+    GetCommittedEntries { applied: Option<LogId>, accepts_snapshot: bool },
 }
 
 /// A node, and the highest write count of that node which the sender knows.
@@ -105,8 +107,9 @@ impl Message {
         timeout: Duration,
     ) -> Result<T, CallError> {
         let bytes = codec::encode(&(VERSION, self));
-        let lane =
-            if bytes.len() > MAX_SMALL_MESSAGE_BYTES { Lane::Large } else { Lane::Consensus };
+        let is_large = bytes.len() > MAX_SMALL_MESSAGE_BYTES
+            || matches!(self, Self::GetCommittedEntries { .. });
+        let lane = if is_large { Lane::Large } else { Lane::Consensus };
         let timeout = timeout + Duration::from_secs_f64(bytes.len() as f64 / MIN_BYTES_PER_SECOND);
         let request = Request::Consensus(bytes.into());
         let reply = match connections.call(address, lane, &request, timeout).await? {

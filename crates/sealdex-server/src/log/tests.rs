@@ -18,6 +18,7 @@ use super::disk::{LogDirectory, format_data_directory};
 use super::replica::{Replica, ReplicaFiles};
 use super::truncation::purge_history;
 use super::types::{Entry, LogId, Vote, to_node_id};
+use super::verification::Report;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -103,4 +104,24 @@ async fn entries_that_conflict_with_the_snapshot_are_discarded_at_the_start() {
         assert_eq!(log_ids, [create_log_id(6, 21)], "term {term}, last_index {last_index}");
         follower.shut_down().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn server_with_a_hung_disk_reports_that_it_cannot_campaign() {
+    let directory = format_directory();
+    let follower = start_follower(&directory).await;
+    let can_campaign = || Report::new(&follower, ServerId::default()).can_campaign();
+    assert!(can_campaign());
+    {
+        let _wal = follower.store.block_writes();
+        follower.store.count_start();
+        let start_time = std::time::Instant::now();
+        while can_campaign() {
+            assert!(start_time.elapsed() < TIMEOUT, "the peers keep requiring its log");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+    follower.store.wait_for_writes().await.unwrap();
+    assert!(can_campaign());
+    follower.shut_down().await;
 }

@@ -31,8 +31,10 @@ pub(super) struct Report {
     leader_term: Option<u64>,
     /// The term that the reporter witnesses, or `None` if its own log is not verified.
     witness_term: Option<u64>,
-    /// Whether it can write its log, and reaches a quorum.
-    can_campaign: bool,
+    /// Whether it can store a vote.
+    is_writable: bool,
+    /// Whether it reaches no quorum of verified servers that can.
+    is_cut_off: bool,
     gateway_head: Option<EntryId>,
     /// The index of the reporter's state.
     pub index: u64,
@@ -55,8 +57,8 @@ impl Report {
             summary,
             leader_term,
             witness_term: replica.is_active().then(|| replica.get_followed_leader().0),
-            can_campaign: replica.store.check_writable().is_ok()
-                && !replica.is_cut_off.load(Ordering::Relaxed),
+            is_writable: replica.store.check_writable().is_ok() && !replica.store.is_stalled(),
+            is_cut_off: replica.is_cut_off.load(Ordering::Relaxed),
             gateway_head: replica.gateway_heads.get_head_for_relay(),
             index: state.index,
             member,
@@ -68,7 +70,11 @@ impl Report {
     /// A server that cannot counts as failed. If only such servers have a committed entry, then a
     /// majority has failed.
     pub fn can_campaign(&self) -> bool {
-        self.can_campaign
+        self.is_writable && !self.is_cut_off
+    }
+
+    fn can_vote(&self) -> bool {
+        self.is_writable && self.witness_term.is_some()
     }
 
     /// Whether the reporter's configuration gives `node` a vote.
@@ -158,7 +164,9 @@ impl Reports {
         if reports.proves_staleness(replica, &own_summary) {
             return (reports, Verdict::Stale);
         }
-        let is_cut_off = !has_quorum(&newest, |node| reports.has_answered(replica, node));
+        let is_cut_off = !has_quorum(&newest, |node| {
+            node == replica.node || reports.find_report(node).is_some_and(Report::can_vote)
+        });
         replica.is_cut_off.store(is_cut_off, Ordering::Relaxed);
         *replica.reported_configuration.lock() = newest;
         let verdict = match reports.find_confirmed_term() {

@@ -19,6 +19,8 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, NewFile};
 use sealdex_segment::Segment;
 
+use crate::log::is_media_error;
+
 /// Writes leave this much of the disk to the log, or a twentieth of a smaller disk.
 const RESERVE_BYTES: u64 = 1 << 30;
 /// Repair leaves this many times the reserve, so that it cannot make other writes fail.
@@ -68,10 +70,21 @@ impl Directory {
         let mut entries = BTreeMap::new();
         for item in fs::read_dir(&path)? {
             let item = item?;
-            if item.path().extension().is_some_and(|extension| extension == PARTIAL_EXTENSION) {
-                fs::remove_file(item.path())?;
-            } else if let Some((key, session)) = item.file_name().to_str().and_then(parse_name) {
-                entries.insert(key, create_entry(key, session, item.metadata()?.len(), false));
+            let mut index_file = || {
+                if item.path().extension().is_some_and(|extension| extension == PARTIAL_EXTENSION) {
+                    fs::remove_file(item.path())?;
+                } else if let Some((key, session)) = item.file_name().to_str().and_then(parse_name)
+                {
+                    entries.insert(key, create_entry(key, session, item.metadata()?.len(), false));
+                }
+                Ok(())
+            };
+            match index_file() {
+                // The file then counts as missing, and is repaired under another name.
+                Err(error) if is_media_error(&error) => {
+                    tracing::error!(path = %item.path().display(), %error, "skipping a damaged file")
+                }
+                result => result?,
             }
         }
         Ok(Self {
@@ -245,11 +258,10 @@ fn parse_name(name: &str) -> Option<(FileKey, SessionId)> {
 /// Classifies an I/O error. Only `NotFound` and `Corrupt` make a server give up a file.
 pub fn convert_io_error(error: io::Error) -> ServerError {
     use io::ErrorKind::{FileTooLarge, NotFound, QuotaExceeded, StorageFull, UnexpectedEof};
-    let is_media_error = error.raw_os_error() == Some(nix::errno::Errno::EIO as i32);
     match error.kind() {
         NotFound => ServerError::NotFound,
         StorageFull | QuotaExceeded | FileTooLarge => ServerError::DiskFull,
-        kind if kind == UnexpectedEof || is_media_error => {
+        kind if kind == UnexpectedEof || is_media_error(&error) => {
             ServerError::Corrupt { reason: error.to_string() }
         }
         _ => ServerError::Internal { reason: error.to_string() },

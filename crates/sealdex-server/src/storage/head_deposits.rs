@@ -9,7 +9,7 @@ use sealdex_protocol::limits::MAX_AUTHORS;
 use sealdex_protocol::storage_message::HeadDeposit;
 use tokio::sync::Notify;
 
-use crate::log::{is_corruption, read_file, write_file};
+use crate::log::{is_corruption, is_media_error, read_file, write_file};
 
 /// A file that fails this many reads counts as damaged.
 const READ_ATTEMPT_COUNT: usize = 3;
@@ -28,7 +28,7 @@ impl HeadDeposits {
         let path = file_directory.with_file_name("heads");
         let bytes = (0..READ_ATTEMPT_COUNT).find_map(|_| {
             let result = read_file(&path).inspect_err(|error| {
-                if !is_corruption(error) {
+                if !is_corruption(error) || is_media_error(error) {
                     tracing::error!(path = %path.display(), %error, "cannot read the gateways' heads");
                 }
             });

@@ -11,6 +11,7 @@ mod locked_memory;
 mod object_repair;
 mod pools;
 mod repair_session;
+mod requested_replicas;
 mod residency;
 mod scrub;
 mod segment_file;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 use directory::Directory;
 pub(crate) use head_deposits::HeadDeposits;
 use pools::{BlockingPool, EvaluationPools, MAX_QUEUED_READS};
+use requested_replicas::RequestedReplicas;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::message::ServerError;
@@ -59,6 +61,7 @@ pub struct Storage {
     head_deposits: HeadDeposits,
     /// The files that the catalog has not listed for a grace period.
     expired_files: parking_lot::Mutex<Vec<FileKey>>,
+    requested_replicas: RequestedReplicas,
     tasks: TaskTracker,
 }
 
@@ -81,6 +84,7 @@ impl Storage {
             evaluation: EvaluationPools::new(),
             suspect_files: SuspectFiles::default(),
             expired_files: Default::default(),
+            requested_replicas: RequestedReplicas::default(),
             tasks: TaskTracker::new(),
         });
         let maintained = storage.clone();
@@ -144,6 +148,9 @@ impl Storage {
             StorageRequest::DeleteFiles(files) => self.delete_files(files).await?,
             StorageRequest::ScrubSegment { segment, is_forged } => {
                 self.scrub_segment(segment, is_forged).await?
+            }
+            StorageRequest::KeepReplicas(segments) => {
+                self.requested_replicas.add_segments(segments)
             }
             StorageRequest::CheckSpace => {
                 self.access_files(|directory| directory.check_space(0, false)).await?;

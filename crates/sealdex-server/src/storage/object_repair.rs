@@ -1,4 +1,5 @@
-//! Encodes again those objects of this server's ID range that are not durable or waste space.
+//! Encodes again those objects of this server's ID range that are not durable or waste space, and takes
+//! over the range of a server that makes no progress.
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -31,6 +32,10 @@ const REPAIR_BYTES_PER_SECOND: f64 = 24e6;
 const REFUSAL_BACKOFF: Duration = Duration::from_secs(3);
 /// Degraded objects are encoded again when the membership has not changed for this long.
 const STABLE_PERIOD: Duration = Duration::from_secs(30);
+/// A server that repairs none of its next objects in this time has stalled, as with a full disk.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
+
+type ObjectRange = (Bound<ObjectId>, Bound<ObjectId>);
 
 #[derive(Debug, thiserror::Error)]
 enum RepairError {
@@ -49,35 +54,79 @@ struct Repair {
 
 impl Storage {
     pub(super) async fn run_object_repair(&self) {
+        tokio::join!(self.repair_own_range(), self.repair_stalled_ranges());
+    }
+
+    async fn repair_own_range(&self) {
         let (mut epoch, mut stable_since) = (0, Instant::now());
         loop {
             sleep(PASS_INTERVAL).await;
             let membership = self.log.read_state(|state| state.membership.clone());
             let has_changed = std::mem::replace(&mut epoch, membership.epoch) != membership.epoch;
             let is_stable = !has_changed && stable_since.elapsed() >= STABLE_PERIOD;
-            self.repair_objects(&membership, is_stable).await;
+            let planner = ObjectPlanner::new(&membership);
+            if let Some(range) = planner.get_object_range(self.log.server_id()) {
+                self.repair_objects(&membership, range, is_stable).await;
+            }
             if has_changed || is_stable {
                 stable_since = Instant::now();
             }
         }
     }
 
-    /// Makes one pass over this server's range, which ends early if `membership` changes.
-    async fn repair_objects(&self, membership: &Membership, mut includes_degraded: bool) {
-        let planner = ObjectPlanner::new(membership);
-        let Some(mut range) = planner.get_object_range(self.log.server_id()) else { return };
-        loop {
-            let page: Vec<_> = self.log.read_state(|state| {
-                let objects = state.objects.iter_range(range).take(PAGE_OBJECT_COUNT);
-                objects.map(|(object, layout)| (object, layout.clone())).collect()
-            });
-            let Some(&(last_object, _)) = page.last() else { return };
-            range.0 = Bound::Excluded(last_object);
-            let mut repairs = Vec::new();
-            for (object, layout) in page {
-                let defect = planner.find_defect(&layout);
-                repairs.extend(defect.map(|defect| Repair { object, layout, defect }));
+    /// Visits the ranges of the other servers in turn, starting with that of the next one.
+    async fn repair_stalled_ranges(&self) {
+        for turn in 0.. {
+            sleep(PASS_INTERVAL).await;
+            let membership = self.log.read_state(|state| state.membership.clone());
+            let planner = ObjectPlanner::new(&membership);
+            let Some(range) = planner.get_other_range(self.log.server_id(), turn) else { continue };
+            let (mut unvisited, mut observed) = (range, Vec::new());
+            while observed.is_empty()
+                && let Some(repairs) = self.list_next_repairs(&planner, &mut unvisited)
+            {
+                observed = repairs;
+                observed.retain(|repair| repair.defect == ObjectDefect::NotDurable);
+                sleep(PAGE_INTERVAL).await;
             }
+            sleep(TAKEOVER_DELAY).await;
+            let is_unchanged = |repair: &Repair| {
+                self.log.read_state(|state| {
+                    state.objects.get_layout(repair.object) == Some(&repair.layout)
+                })
+            };
+            if !observed.is_empty() && observed.iter().all(is_unchanged) {
+                self.repair_objects(&membership, range, false).await;
+            }
+        }
+    }
+
+    /// Returns the defects in the first page of `range`, and removes that page from it.
+    fn list_next_repairs(
+        &self,
+        planner: &ObjectPlanner<'_>,
+        range: &mut ObjectRange,
+    ) -> Option<Vec<Repair>> {
+        let page: Vec<_> = self.log.read_state(|state| {
+            let objects = state.objects.iter_range(*range).take(PAGE_OBJECT_COUNT);
+            objects.map(|(object, layout)| (object, layout.clone())).collect()
+        });
+        range.0 = Bound::Excluded(page.last()?.0);
+        let repairs = page.into_iter().filter_map(|(object, layout)| {
+            planner.find_defect(&layout).map(|defect| Repair { object, layout, defect })
+        });
+        Some(repairs.collect())
+    }
+
+    /// Makes one pass over `range`, which ends early if `membership` changes.
+    async fn repair_objects(
+        &self,
+        membership: &Membership,
+        mut range: ObjectRange,
+        mut includes_degraded: bool,
+    ) {
+        let planner = ObjectPlanner::new(membership);
+        while let Some(mut repairs) = self.list_next_repairs(&planner, &mut range) {
             loop {
                 repairs
                     .retain(|repair| includes_degraded || repair.defect != ObjectDefect::Degraded);

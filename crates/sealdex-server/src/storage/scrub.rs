@@ -166,11 +166,12 @@ impl Storage {
 
     /// Checks the whole file of `key`.
     pub(super) async fn verify_file(self: &Arc<Self>, key: FileKey) -> Result<(), ServerError> {
-        self.access_files(move |directory| match key.id {
-            FileId::Object(_) => fragment_file::verify(directory, key),
-            FileId::Segment(_) => segment_file::verify(directory, key),
-        })
-        .await
+        let FileId::Segment(segment) = key.id else {
+            return self.access_files(move |directory| fragment_file::verify(directory, key)).await;
+        };
+        let length =
+            self.log.read_state(|state| Some(state.catalog.find_segment(segment)?.segment.length));
+        self.access_files(move |directory| segment_file::verify(directory, key, length)).await
     }
 
     /// Returns `None` for a corrupt fragment whose intact blocks the object cannot be read without.

@@ -94,7 +94,7 @@ pub fn finish(directory: &Directory, file: &NewFile) -> Result<(), ServerError> 
         let reason = format!("{} has {actual} of {expected} chunks", file.key);
         return Err(ServerError::InvalidRequest { reason });
     }
-    verify(directory, file.key)?;
+    verify(directory, file.key, Some(file.length))?;
     directory.rename_file(file.key, file.session, file.session)?;
     directory.sync_file(&directory.open_file(file.key, false)?)?;
     if is_obsolete(directory, file.key) { Ok(()) } else { state.lock_mapping(directory, file.key) }
@@ -108,12 +108,21 @@ pub fn read(directory: &Directory, key: FileKey, range: Range<u64>) -> Result<By
     Ok(data.into())
 }
 
-/// Checks the whole file, unless it is obsolete.
-pub fn verify(directory: &Directory, key: FileKey) -> Result<(), ServerError> {
+/// Checks the length of the file, which shows a lost trailer, and its contents unless it is obsolete.
+pub fn verify(
+    directory: &Directory,
+    key: FileKey,
+    expected_length: Option<u64>,
+) -> Result<(), ServerError> {
+    let file = directory.open_file(key, false)?;
+    let length = file.metadata().map_err(convert_io_error)?.len();
+    if let Some(expected) = expected_length.filter(|&expected| expected != length) {
+        let reason = format!("the file has {length} bytes, expected {expected}");
+        return Err(ServerError::Corrupt { reason });
+    }
     if is_obsolete(directory, key) {
         return Ok(());
     }
-    let file = directory.open_file(key, false)?;
     let segment = map_segment(&file, key, Advice::Sequential)?;
     if read_trailer(&file)?.1.is_some_and(|trailer| !trailer.matches_segment(segment.get_ref())) {
         return Err(ServerError::Corrupt { reason: "the segment does not match its hash".into() });

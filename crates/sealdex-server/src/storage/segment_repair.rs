@@ -71,7 +71,14 @@ impl Storage {
         let mut due = Vec::new();
         for run in &catalog.runs {
             let segment = run.segment.id;
-            match plan_replica(&membership, run, server) {
+            let action = match self.requested_replicas.contains_segment(segment) {
+                true if run.segment.replicas.contains(&server) => None,
+                true if !list_replicas(&membership, &run.segment, false).is_empty() => {
+                    Some(ReplicaAction::Copy { fallback_rank: 0 })
+                }
+                _ => plan_replica(&membership, run, server),
+            };
+            match action {
                 Some(ReplicaAction::Copy { fallback_rank }) => {
                     let new_copy = PendingCopy { needed_since: now, next_attempt: now };
                     let copy = *previous.get(&segment).unwrap_or(&new_copy);

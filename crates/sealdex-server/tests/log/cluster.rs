@@ -50,6 +50,11 @@ impl Cluster {
         cluster
     }
 
+    /// Acts as a gateway that has lost its data directory.
+    pub fn forget_head(&self) {
+        *self.head.lock() = EntryId::default();
+    }
+
     pub async fn call_server(&self, index: usize, request: Request) -> Result<Response, CallError> {
         let address = &self.servers.seeds()[index];
         self.connections.call(address, Lane::Interactive, &request, TIMEOUT).await

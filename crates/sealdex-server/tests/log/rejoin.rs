@@ -4,11 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::CallError;
 
-use crate::cluster::{Cluster, read_files, wait_until};
+use crate::cluster::{Cluster, create_update, read_files, wait_until};
 
 pub fn replace_files(directory: &Path, files: &[(PathBuf, Vec<u8>)]) {
     fs::remove_dir_all(directory).unwrap();
@@ -71,6 +72,25 @@ async fn corrupt_files_rejoin() {
     for name_suffix in [".wal", "snapshot", "identity"] {
         check_rejoin(|directory, _| flip_byte(directory, name_suffix)).await;
     }
+}
+
+#[tokio::test]
+async fn server_with_the_snapshot_of_another_cluster_rejoins() {
+    let (mut cluster, mut other) = tokio::join!(Cluster::start(3), Cluster::start(3));
+    let get_key = |index| other.servers.server_identity(index).compute_fingerprint().unwrap();
+    let keys = MembershipCommand::PinServerKeys((1..).zip((0..3).map(get_key)).collect());
+    other.commit_command(Command::Membership(keys)).await;
+    other.write_updates(20).await;
+    other.call_server(0, Request::Purge { index: 20 }).await.unwrap();
+    cluster.servers.stop_server(0).await;
+    let [source, target] =
+        [&other, &cluster].map(|each| each.get_log_directory(0).join("snapshot"));
+    fs::copy(source, target).unwrap();
+    for index in 0..3 {
+        other.servers.stop_server(index).await;
+    }
+    cluster.servers.start_server(0).await;
+    assert_ne!(cluster.wait_for_catch_up(0).await.incarnation, 0);
 }
 
 /// In plain Raft, servers 1 and 2 would elect a leader that lacks the last updates.
@@ -218,6 +238,41 @@ async fn terms_that_an_old_disk_forgot_do_not_overwrite_later_updates() {
     cluster.write_updates(3).await;
     restart_servers(&mut cluster, [1, 2], [0, 2], || ()).await;
     cluster.check_updates().await;
+}
+
+/// Server 1 returns with an old disk, and elects a leader with the lagging server 2.
+#[tokio::test]
+async fn intact_server_keeps_the_updates_that_the_leader_lacks_until_the_operator_agrees() {
+    for is_purged in [false, true] {
+        let mut cluster = Cluster::start(3).await;
+        cluster.servers.stop_server(2).await;
+        let (mut old_files, old_directory) = (Vec::new(), cluster.get_log_directory(1));
+        restart_servers(&mut cluster, [0, 1], [0, 1], || old_files = read_files(&old_directory))
+            .await;
+        let lost_index = cluster.commit_command(create_update(b"acknowledged")).await;
+        cluster.wait_for_catch_up(0).await;
+        let marker_path = cluster.get_log_directory(0).join("applied");
+        let digest = cluster.get_witness(0).await.unwrap().head.digest.0;
+        let has_digest = |bytes: Vec<u8>| bytes.windows(digest.len()).any(|part| part == digest);
+        wait_until(async || fs::read(&marker_path).is_ok_and(has_digest)).await;
+        cluster.forget_head();
+        restart_servers(&mut cluster, [0, 1], [1, 2], || replace_files(&old_directory, &old_files))
+            .await;
+        // These writes raise the count of server 1 beyond the one that server 0 knows.
+        cluster.write_updates(30).await;
+        for index in (1..3).filter(|_| is_purged) {
+            cluster.call_server(index, Request::Purge { index: lost_index + 20 }).await.unwrap();
+        }
+
+        cluster.servers.start_server(0).await;
+        wait_until(async || cluster.get_witness(0).await.is_some()).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert!(cluster.get_witness(0).await.unwrap().head.index <= lost_index);
+        cluster.servers.stop_server(0).await;
+        fs::remove_file(marker_path).unwrap();
+        cluster.servers.start_server(0).await;
+        cluster.wait_for_catch_up(0).await;
+    }
 }
 
 /// Runs `action` while no server is running, and returns when the `started` ones have a leader.

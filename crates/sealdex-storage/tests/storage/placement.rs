@@ -181,6 +181,36 @@ fn change_membership(state: &mut ClusterState, command: MembershipCommand) {
 }
 
 #[test]
+fn repair_adds_a_zone_and_keeps_it() {
+    let membership = create_zoned_state("aaabbbccc").membership;
+    let servers = Vec::from_iter(membership.members.iter().map(|member| member.id));
+    for prefix in 0..16 {
+        let segment =
+            SegmentLayout { id: SegmentId([0; 16]), length: 1, replicas: servers[..3].into() };
+        let shard = Shard { depth: 4, prefix };
+        let mut run =
+            Run { id: RunId([0; 16]), shard, version: 1, descriptor: Envelope::default(), segment };
+        // The preferred servers have full disks.
+        let preferred = get_preferred_replicas(&membership, shard);
+        let mut action_counts = [0; 3];
+        for action_count in &mut action_counts {
+            for &server in servers.iter().filter(|server| !preferred.contains(server)) {
+                match plan_replica(&membership, &run, server) {
+                    Some(ReplicaAction::Copy { .. }) => run.segment.replicas.push(server),
+                    Some(ReplicaAction::Drop { .. }) => {
+                        run.segment.replicas.retain(|&replica| replica != server)
+                    }
+                    None => continue,
+                }
+                *action_count += 1;
+            }
+        }
+        let zones = run.segment.replicas.iter().map(|server| (server.number - 1) / 3);
+        assert_eq!((BTreeSet::from_iter(zones).len(), action_counts[2]), (3, 0), "{run:?}");
+    }
+}
+
+#[test]
 fn replicas_span_the_most_zones_after_any_changes() {
     let mut random = StdRng::seed_from_u64(1);
     for _ in 0..100 {

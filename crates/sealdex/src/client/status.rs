@@ -67,7 +67,10 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
         (
             "Documents",
             [
-                count(&status["document_count"], "document"),
+                match &status["document_count"] {
+                    Value::Null => "unknown".into(),
+                    document_count => count(document_count, "document"),
+                },
                 count(&status["pair_count"], "keyword pair"),
             ],
         ),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use sealdex_process::files::open_for_append;
+use sealdex_process::supervisor_lock::SUPERVISED_VARIABLE;
 use serde::Serialize;
 use tokio::net::TcpStream;
 use tokio::process::Command;
@@ -68,7 +69,7 @@ impl Child {
 
         let mut builder = Command::new(&command[0]);
         builder.args(&command[1..]).kill_on_drop(true).stdin(Stdio::null()).stdout(Stdio::null());
-        builder.stderr(open_for_append(&log_file)?);
+        builder.stderr(open_for_append(&log_file)?).env(SUPERVISED_VARIABLE, "1");
         match options.passphrase {
             Some(passphrase) => builder.env(PASSPHRASE_VARIABLE, passphrase.as_str()),
             None => builder.env_remove(PASSPHRASE_VARIABLE),

@@ -6,6 +6,7 @@
 
 mod chains;
 mod gateway;
+mod missing_keys;
 mod servers;
 
 use std::collections::BTreeSet;

@@ -172,6 +172,30 @@ async fn search_needs_no_leader_while_only_a_minority_has_applied_a_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_without_a_leader_asks_again_when_the_servers_were_catching_up() {
+    let Scenario { servers, writer, reader } = Scenario::start(3).await;
+    drop(writer);
+    assert!(try_search(&reader).await);
+    wait_for_all_servers(&reader).await;
+    let refusal = refuse_requests(|request| matches!(request, Request::Sync { .. }));
+    for index in 0..3 {
+        let (refusal, has_answered) = (refusal.clone(), AtomicBool::new(false));
+        let lag_once: Interceptor = Arc::new(move |request| match request {
+            Request::Evaluate(_) if !has_answered.swap(true, Ordering::Relaxed) => {
+                edit_response(|response| {
+                    if let Response::Evaluated { witness: Some(witness), .. } = response {
+                        witness.is_caught_up = false;
+                    }
+                })
+            }
+            _ => refusal(request),
+        });
+        servers.set_interceptor(index, Some(lag_once));
+    }
+    reader.0.cluster.run_read_barrier().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn operator_removes_a_leader_that_refuses_every_proposal() {
     let Scenario { servers, writer, reader } = Scenario::start(4).await;
     let liar = wait_for_leader_index(&writer).await;

@@ -212,11 +212,10 @@ fn retry_replaces_the_bytes_of_a_failed_write() {
     }
 }
 
-/// An open bug: journal/bug-damaged-record-passes-for-torn-write.md.
 #[test]
-#[should_panic(expected = "the damaged record passed for an interrupted write")]
 fn flipped_bit_in_a_last_record_with_a_sector_of_zeros_is_corruption() {
     let mut frame = encode_frame(&vec![0_u8; 2000]).unwrap();
+    assert_eq!(decode_frame(&frame, 0).unwrap(), Some((vec![0_u8; 2000], frame.len())));
     frame[100] ^= 1;
     let result = decode_frame::<Vec<u8>>(&frame, 0);
     assert!(result.is_err(), "the damaged record passed for an interrupted write");

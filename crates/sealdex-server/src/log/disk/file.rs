@@ -6,14 +6,15 @@ use std::path::Path;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
+use nix::errno::Errno;
 use sealdex_protocol::codec;
 use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8; 7] = b"SDEXLOG";
 /// Covers the write-ahead log too, which is opened only after the identity file.
-const VERSION: u8 = 6;
-/// The version that [`upgrade_file`] converts.
-const PREVIOUS_VERSION: u8 = 5;
+const VERSION: u8 = 7;
+/// The version that [`upgrade_file`] converts. The files of every later one have the same payloads.
+const OLDEST_VERSION: u8 = 5;
 const HEADER_BYTES: usize = MAGIC.len() + 1;
 
 /// How much of a file a check reads.
@@ -62,23 +63,32 @@ pub(crate) fn write_file(path: &Path, payload: &[u8]) -> io::Result<()> {
 
 /// Returns the payload of the file at `path`.
 pub(crate) fn read_file(path: &Path) -> io::Result<Bytes> {
-    match read_versioned_file(path)? {
-        (VERSION, payload) => Ok(payload),
-        (version, _) => Err(io::Error::new(
-            ErrorKind::Unsupported,
-            format!("{} has format version {version}, expected {VERSION}", path.display()),
-        )),
-    }
+    read_payload(path, OLDEST_VERSION + 1).map(|(payload, _)| payload)
 }
 
-/// If the file at `path` has the previous version, replaces its payload with the result of
+/// Like [`read_file`], for a payload that every version has in common. Also returns whether the
+/// file has the current version.
+pub(super) fn read_file_of_any_version(path: &Path) -> io::Result<(Bytes, bool)> {
+    read_payload(path, OLDEST_VERSION)
+}
+
+fn read_payload(path: &Path, min_version: u8) -> io::Result<(Bytes, bool)> {
+    let (version, payload) = read_versioned_file(path)?;
+    if !(min_version..=VERSION).contains(&version) {
+        let cause = format!("{} has format version {version}, expected {VERSION}", path.display());
+        return Err(io::Error::new(ErrorKind::Unsupported, cause));
+    }
+    Ok((payload, version == VERSION))
+}
+
+/// If the file at `path` has the oldest version, replaces its payload with the result of
 /// `convert`. A missing or damaged file is left to [`read_file`].
 pub(in crate::log) fn upgrade_file(
     path: &Path,
     convert: impl FnOnce(&[u8]) -> io::Result<Vec<u8>>,
 ) -> io::Result<()> {
     match read_versioned_file(path) {
-        Ok((PREVIOUS_VERSION, payload)) => write_file(path, &convert(&payload)?),
+        Ok((OLDEST_VERSION, payload)) => write_file(path, &convert(&payload)?),
         _ => Ok(()),
     }
 }
@@ -116,6 +126,17 @@ pub(in crate::log) fn create_corruption_error(cause: impl ToString) -> io::Error
 pub(crate) fn is_corruption(error: &io::Error) -> bool {
     use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
+        || is_media_error(error)
+}
+
+/// Whether `error` reports a bad sector, or damaged metadata of the file system.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    let errno = error.raw_os_error().map(Errno::from_raw);
+    #[cfg(target_os = "linux")]
+    if errno == Some(Errno::EUCLEAN) {
+        return true;
+    }
+    matches!(errno, Some(Errno::EIO | Errno::EBADMSG))
 }
 
 pub(in crate::log) fn is_disk_full(error: &io::Error) -> bool {
@@ -123,7 +144,7 @@ pub(in crate::log) fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), FileTooLarge | QuotaExceeded | StorageFull)
 }
 
-pub(super) fn compute_checksum(header: &[u8], payload: &[u8]) -> [u8; 8] {
+pub(in crate::log) fn compute_checksum(header: &[u8], payload: &[u8]) -> [u8; 8] {
     let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
     digest.update(header);
     digest.update(payload);

@@ -18,14 +18,15 @@ use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{ClusterId, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::file::ignore_missing;
-pub(crate) use self::file::{CheckDepth, is_corruption, read_file, write_file};
+pub(crate) use self::file::{CheckDepth, is_corruption, is_media_error, read_file, write_file};
 pub(super) use self::file::{
-    check_file, create_corruption_error, decode_payload, is_disk_full, upgrade_file,
+    check_file, compute_checksum, create_corruption_error, decode_payload, is_disk_full,
+    upgrade_file,
 };
+use self::file::{ignore_missing, read_file_of_any_version};
 pub(super) use self::store::LogStore;
 use super::machine::encode_initial_snapshot;
-use crate::Error;
+use crate::{Error, ServerConfig};
 
 /// Prepares `directory` for server `number`, which is a member of a new cluster's `initial_state`.
 ///
@@ -50,14 +51,31 @@ pub fn format_data_directory(
     write_files().map_err(|error| directory.wrap_error(error))
 }
 
+/// Fails if the data directory of `config` has the log of another server.
+pub(crate) fn check_owner(config: &ServerConfig) -> Result<(), Error> {
+    let identity = LogDirectory::lock(&config.data_directory)?.read_identity();
+    identity.map_or(Ok(()), |identity| identity.check_owner(config))
+}
+
 /// The owner of a log.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Identity {
     pub cluster_id: ClusterId,
     pub server: ServerId,
     /// The log has lost writes. This is stored because the peer that proved it may be unreachable
     /// after a restart.
     pub is_stale: bool,
+}
+
+impl Identity {
+    pub fn check_owner(&self, config: &ServerConfig) -> Result<(), Error> {
+        let (cluster_id, number) = (self.cluster_id, self.server.number);
+        if (cluster_id, number) != (config.cluster_id, config.number) {
+            let path = config.data_directory.clone();
+            return Err(Error::WrongDataDirectory { path, cluster_id, number });
+        }
+        Ok(())
+    }
 }
 
 /// Exclusive access to the files of a log.
@@ -95,13 +113,24 @@ impl LogDirectory {
         self.path.join("wal")
     }
 
+    pub fn get_marker_path(&self) -> PathBuf {
+        self.path.join("applied")
+    }
+
     fn get_identity_path(&self) -> PathBuf {
         self.path.join("identity")
     }
 
     pub fn read_identity(&self) -> io::Result<Identity> {
-        upgrade_file(&self.get_identity_path(), |payload| Ok(payload.to_vec()))?;
-        decode_payload(&read_file(&self.get_identity_path())?)
+        decode_payload(&read_file_of_any_version(&self.get_identity_path())?.0)
+    }
+
+    /// Makes earlier releases refuse the directory. This precedes every other change of it.
+    pub fn upgrade_identity(&self) -> io::Result<()> {
+        match read_file_of_any_version(&self.get_identity_path())? {
+            (_, true) => Ok(()),
+            (payload, false) => write_file(&self.get_identity_path(), &payload),
+        }
     }
 
     pub fn write_identity(&self, identity: &Identity) -> io::Result<()> {
@@ -113,6 +142,7 @@ impl LogDirectory {
     pub fn clear_log(&self) -> io::Result<()> {
         ignore_missing(fs::remove_file(self.get_identity_path()))?;
         file::sync_parent(&self.get_identity_path())?;
+        ignore_missing(fs::remove_file(self.get_marker_path()))?;
         ignore_missing(fs::remove_file(self.get_snapshot_path()))?;
         ignore_missing(fs::remove_dir_all(self.get_wal_path()))?;
         fs::create_dir(self.get_wal_path())

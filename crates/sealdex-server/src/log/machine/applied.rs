@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::history::History;
 use crate::log::types::{
-    Configuration, Entry, SnapshotMeta, WriteCounts, measure_bytes, to_server_id,
+    Configuration, Entry, LogId, SnapshotMeta, WriteCounts, measure_bytes, to_server_id,
 };
 
 /// Files beyond this count are left to the storage's periodic sweep.
@@ -43,6 +43,13 @@ impl Image {
     }
 }
 
+/// An applied entry, and a head of the state within it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(in crate::log) struct Position {
+    pub log_id: Option<LogId>,
+    pub head: ChainHead,
+}
+
 #[derive(Default)]
 pub(in crate::log) struct Applied {
     /// The last applied entry and configuration.
@@ -54,6 +61,8 @@ pub(in crate::log) struct Applied {
     pub renewal_times: BTreeMap<SessionId, Instant>,
     pub removed_files: Vec<FileId>,
     pub bytes_since_snapshot: u64,
+    /// The last command that this process has applied and that a caller may have been told of.
+    pub last_change: Position,
     history: History,
 }
 
@@ -90,6 +99,10 @@ impl Applied {
         }
     }
 
+    pub fn get_position(&self) -> Position {
+        Position { log_id: self.meta.last_log_id, head: self.state.get_head() }
+    }
+
     /// Returns what brings a copy of the state at `after_index` up to date.
     pub fn get_changes(&self, after_index: Option<u64>) -> Changes {
         let commands = after_index.and_then(|index| self.history.get_commands(&self.state, index));
@@ -122,6 +135,9 @@ impl Applied {
             self.removed_files.extend(removed_files);
         }
         self.record_renewal(&proposal.command);
+        if may_be_acknowledged(&proposal.command) {
+            self.last_change = self.get_position();
+        }
         self.history.record_command(&self.state, previous, hashed);
         Ok(self.state.index)
     }
@@ -133,6 +149,7 @@ impl Applied {
         let log =
             codec::decode(log).map_err(|error| Rejection::Invalid { reason: error.to_string() })?;
         (self.history, self.state) = History::replay_log(log)?;
+        self.last_change = self.get_position();
         tracing::warn!(index = invalid.index, "a gateway has removed an invalid command");
         Ok(self.state.index)
     }
@@ -147,6 +164,18 @@ impl Applied {
         if self.renewal_times.len() > 2 * self.state.sessions.len() {
             self.renewal_times.retain(|session, _| self.state.sessions.contains_key(session));
         }
+    }
+}
+
+fn may_be_acknowledged(command: &Command) -> bool {
+    match command {
+        Command::Update(_)
+        | Command::Publish(_)
+        | Command::PutSetting { .. }
+        | Command::PutLargeSetting { .. }
+        | Command::RotateKey(_) => true,
+        Command::Membership(command) => command.is_operator_request(),
+        _ => false,
     }
 }
 

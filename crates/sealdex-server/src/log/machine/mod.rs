@@ -15,14 +15,14 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
-use sealdex_protocol::chain::CheckpointedLog;
+use sealdex_protocol::chain::{CheckpointedLog, LogState};
 use sealdex_protocol::codec;
 use sealdex_protocol::state::ClusterState;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-pub(super) use self::applied::Applied;
 use self::applied::Image;
+pub(super) use self::applied::{Applied, Position};
 use super::disk::{CheckDepth, check_file, decode_payload, read_file, upgrade_file, write_file};
 use super::evidence::Evidence;
 use super::types::{Configuration, LogId, RaftSnapshot, SnapshotMeta, Types, to_node_id};
@@ -39,6 +39,11 @@ pub(super) fn encode_initial_snapshot(state: ClusterState) -> Vec<u8> {
     let meta = SnapshotMeta { last_log_id, last_membership };
     let log = CheckpointedLog { base: state.into(), proposals: Vec::new() };
     codec::encode(&Image { meta, log, ..Image::default() })
+}
+
+/// Returns the state in `snapshot`. Blocks.
+pub(super) fn decode_state(snapshot: &[u8]) -> io::Result<LogState> {
+    Ok(Applied::from_image(decode_payload(snapshot)?).map_err(io::Error::other)?.state)
 }
 
 #[derive(Default)]

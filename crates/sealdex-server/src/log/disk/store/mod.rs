@@ -27,6 +27,8 @@ use super::wal::{Metadata, Wal, WalRecord, count_entries_before};
 use crate::log::types::{Entry, LogId, Types, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A disk whose write takes this long counts as failed.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(in crate::log) struct LogStore {
@@ -120,6 +122,16 @@ impl LogStore {
 
     pub fn is_flushing(&self) -> bool {
         self.memory.lock().flush_start.is_some()
+    }
+
+    /// Blocks every write until the result is dropped.
+    #[cfg(test)]
+    pub fn block_writes(&self) -> impl Sized {
+        self.wal.lock()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.memory.lock().flush_start.is_some_and(|start| start.elapsed() >= STALL_TIMEOUT)
     }
 
     /// Returns the duration of the last fsync, or of the running one if that is longer.
