@@ -4,8 +4,9 @@ import contextlib
 import itertools
 import os
 import socket
+import subprocess
 
-from harness import check_behavior, known_bug
+from harness import BINARY, check_behavior, known_bug, write_file
 from proxies import open_connection, start_http_proxy
 
 from sealdex import Client, Put, SealdexError
@@ -97,8 +98,7 @@ def test_text_of_another_version_is_refused(cluster):
     check_behavior(status == 412, status)
 
 
-@known_bug("request-held-past-window-applies-again")
-def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(cluster):
+def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(cluster, directory):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         urls = f"http://127.0.0.1:{listener.getsockname()[1]},{cluster.url}"
         with Client(urls, cluster.api_key, timeout=5) as client:
@@ -120,5 +120,17 @@ def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(cluster):
                 while not (reply := connection.recv(4096)).endswith(b"}"):
                     assert reply
         connections[0].sendall(first_attempt)
-        assert connections[0].recv(4096)
-    check_behavior(cluster.get_labels("memo") is None, "the deleted document exists")
+        assert connections[0].recv(4096).startswith(b"HTTP/1.1 428")
+    assert cluster.get_labels("memo") is None
+
+    # A new client learns the index from the refusal of its first change, whatever its size.
+    path = write_file(directory / "large.bin", b"\0" + os.urandom(20 << 20))
+    with Client(cluster.url, cluster.api_key, retry_timeout=0) as client:
+        client.upload_file("large", path)
+    cluster.run_cli("export", directory / "all.jsonl")
+    cluster.run_cli("backup", directory / "backup")
+    for command, name in [("import", "all.jsonl"), ("restore", "backup")]:
+        cluster.run_cli("delete", "large")
+        content, variables = (directory / name).read_bytes(), cluster.build_variables()
+        subprocess.run([BINARY, command, "-"], input=content, env=variables, check=True)
+        assert cluster.get_labels("large") is not None

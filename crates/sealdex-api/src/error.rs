@@ -33,6 +33,7 @@ pub enum ErrorCode {
     OnHold,
     CountMismatch,
     PreconditionFailed,
+    StaleLogIndex,
     TooLarge,
     Overloaded,
     Internal,

@@ -32,6 +32,10 @@ pub use transfer::{
     BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer, encode_backup_trailer,
 };
 
+/// In a reply, the index that the log has reached. In a request, the last one that its client has
+/// received, or 0. It shows how long ago the request was sent.
+pub const LOG_INDEX_HEADER: &str = "sealdex-log-index";
+
 /// The IDs come first, since a streamed result knows its count only at the end.
 const REPLY_START: &[u8] = br#"{"ids":["#;
 

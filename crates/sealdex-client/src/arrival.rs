@@ -37,6 +37,13 @@ impl Arrival {
     pub fn with_reception_time(self, time: Instant) -> Self {
         Self { reception_time: Some(time), ..self }
     }
+
+    /// Records that the request was sent after the log had reached `index`. Returns `None` if that is
+    /// so long ago that the log may have forgotten a retry, or may do so while the request runs.
+    pub fn with_sending_index(self, index: u64) -> Option<Self> {
+        (self.index.saturating_sub(index) <= DEDUPLICATION_WINDOW / 2)
+            .then_some(Self { index: self.index.min(index), ..self })
+    }
 }
 
 pub(crate) struct ArrivalClock {

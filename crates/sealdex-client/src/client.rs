@@ -114,6 +114,11 @@ impl Client {
         Attempt::begin(&self.0.cluster, &self.0.clock, idempotency_key, arrival)
     }
 
+    /// Returns an index that the log has reached, for [`Arrival::with_sending_index`].
+    pub fn get_log_index(&self) -> u64 {
+        self.0.cluster.get_known_index()
+    }
+
     /// Returns a recent moment and its successors. A server reads one before it finds a socket
     /// empty, and passes it to [`Client::begin_attempt`] for the next request on that socket.
     pub fn subscribe_to_arrivals(&self) -> watch::Receiver<Arrival> {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use bytes::Bytes;
-use sealdex_client::{Attempt, Client, Importer, SearchRequest};
+use sealdex_api::LOG_INDEX_HEADER;
+use sealdex_client::{Arrival, Attempt, Client, Importer, SearchRequest};
 use sealdex_text::ExtractOptions;
 use sealdex_text::query::Query;
 use sealdex_transport::priority::get_core_count;
@@ -17,7 +18,7 @@ use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
 use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::key_files::KeyFiles;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
 use crate::metrics::Metrics;
@@ -64,6 +65,22 @@ impl GatewayState {
     }
 }
 
+/// Moves the `arrival` of a change back to its [`LOG_INDEX_HEADER`], because a proxy may have held it.
+fn check_log_index(request: &Request, arrival: Arrival) -> Result<Arrival, ApiError> {
+    let value = request.headers().get(LOG_INDEX_HEADER).filter(|_| !request.method().is_safe());
+    let Some(value) = value else { return Ok(arrival) };
+    let index = value.to_str().ok().and_then(|text| text.parse().ok());
+    let index = index
+        .ok_or_else(|| ApiError::invalid_input("Sealdex-Log-Index must be a decimal number"))?;
+    arrival.with_sending_index(index).ok_or_else(|| {
+        let message = format!(
+            "Sealdex-Log-Index {index} is too old to show that no retry of this request has \
+             applied; send it again with the index in this reply"
+        );
+        ApiError::new(ErrorCode::StaleLogIndex, message)
+    })
+}
+
 /// Returns whether the client of a request has closed its connection.
 #[derive(Clone)]
 pub(crate) struct ConnectionMonitor(pub Arc<dyn Fn() -> bool + Send + Sync>);
@@ -104,7 +121,11 @@ impl RequestContext {
     #[expect(clippy::disallowed_methods, reason = "this is the request's only attempt")]
     pub fn begin_attempt(&mut self, request: &Request) -> Result<(), ApiError> {
         let key = self.read_idempotency_key(request)?;
-        let arrival = request.extensions().get().copied();
+        let arrival = request
+            .extensions()
+            .get()
+            .map(|&arrival| check_log_index(request, arrival))
+            .transpose()?;
         let attempt = self.state.client.begin_attempt(key.as_deref(), arrival);
         if let Some(ConnectionMonitor(is_disconnected)) = request.extensions().get().cloned() {
             attempt.monitor_connection(move || is_disconnected());

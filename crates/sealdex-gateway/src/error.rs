@@ -26,6 +26,7 @@ impl ApiError {
             | ErrorCode::OnHold
             | ErrorCode::CountMismatch => StatusCode::CONFLICT,
             ErrorCode::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
+            ErrorCode::StaleLogIndex => StatusCode::PRECONDITION_REQUIRED,
             ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             ErrorCode::Internal | ErrorCode::Corrupt | ErrorCode::LogDiverged => {

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, get, on, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
+use sealdex_api::LOG_INDEX_HEADER;
 use sealdex_api::access::Permission;
 use sealdex_client::Arrival;
 use sealdex_transport::runtimes::get_bulk_runtime;
@@ -113,6 +114,8 @@ async fn serve_request(
     if let Err(error) = state.audit_log.check_capacity() {
         return error.into_response();
     }
+    let reports_log_index =
+        endpoint.class != RequestClass::Read && request.headers().contains_key(LOG_INDEX_HEADER);
     let (result, context) = match authenticate_request(&state, endpoint, request.headers()).await {
         Ok(mut context) => {
             let result = {
@@ -126,7 +129,10 @@ async fn serve_request(
         }
         Err(error) => (Err(error), None),
     };
-    let response = result.into_response();
+    let mut response = result.into_response();
+    if reports_log_index && context.is_some() {
+        response.headers_mut().insert(LOG_INDEX_HEADER, state.client.get_log_index().into());
+    }
     let status = response.status().as_u16();
     state.metrics.record_request(endpoint.operation, status, start_time.elapsed());
     state.audit_log.append_record(&AuditRecord {

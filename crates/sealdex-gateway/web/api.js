@@ -26,7 +26,10 @@ import { expireCredential, getCredential } from "./session.js";
 const RETRY_DELAYS_MS = [500, 1500, 3000];
 /** No reply, or a proxy's or the gateway's timeout: the update may have been applied. */
 const AMBIGUOUS_STATUSES = [0, 502, 504];
-const RETRIED_STATUSES = [...AMBIGUOUS_STATUSES, 429, 503];
+const RETRIED_STATUSES = [...AMBIGUOUS_STATUSES, 428, 429, 503];
+/** Lets a gateway refuse an attempt that a proxy has held for too long. */
+const LOG_INDEX_HEADER = "Sealdex-Log-Index";
+let logIndex = "0";
 
 /** @type {Record<number, string>} */
 const MESSAGES_BY_STATUS = {
@@ -74,16 +77,20 @@ export const buildDocumentPath = (id, suffix = "") =>
     ? `documents/-${suffix}?id=${encodeURIComponent(id)}`
     : `documents/${encodeURIComponent(id)}${suffix}`;
 
-/** @param {string} path @param {RequestInit & { headers?: Record<string, string> }} options */
-export async function sendRequest(path, options = {}) {
+/** @param {string} path @param {RequestInit & { headers?: Record<string, string> }} options
+ * @returns {Promise<Response>} */
+export async function sendRequest(path, options = {}, hasRefreshedIndex = false) {
   const headers = new Headers({ Authorization: `Bearer ${getCredential()}`, ...options.headers });
+  headers.set(LOG_INDEX_HEADER, logIndex);
   if (options.body) headers.set("Content-Type", "application/json");
   const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" }).catch(
     () => {
       throw new RequestError(0);
     },
   );
+  logIndex = response.headers.get(LOG_INDEX_HEADER) ?? logIndex;
   if (response.ok) return response;
+  if (response.status === 428 && !hasRefreshedIndex) return sendRequest(path, options, true);
   if (response.status === 401) expireCredential();
   throw new RequestError(response.status, await response.json().catch(() => null));
 }
@@ -124,9 +131,11 @@ export const putFile = (id, form, headers, onProgress) =>
     request.open("PUT", `v1/${buildDocumentPath(id)}`);
     request.responseType = "json";
     request.setRequestHeader("Authorization", `Bearer ${getCredential()}`);
+    request.setRequestHeader(LOG_INDEX_HEADER, logIndex);
     for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
     request.upload.onprogress = (event) => onProgress(event.loaded / event.total);
     request.onloadend = () => {
+      logIndex = request.getResponseHeader(LOG_INDEX_HEADER) ?? logIndex;
       if (request.status === 200) return resolve();
       if (request.status === 401) expireCredential();
       reject(new RequestError(request.status, request.response));

@@ -13,8 +13,10 @@ import httpx
 
 from sealdex._types import SealdexError
 
-RETRYABLE_STATUSES = {None, 408, 429, 502, 503, 504}
+RETRYABLE_STATUSES = {None, 408, 428, 429, 502, 503, 504}
 READING_POST_SUFFIXES = ("/search", "/multi-search", "/text", "/export-by-query", "/backup")
+# Lets a gateway refuse an attempt that a proxy has held for too long.
+LOG_INDEX_HEADER = "Sealdex-Log-Index"
 CONNECT_TIMEOUT_SECONDS = 5.0
 INITIAL_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
@@ -31,6 +33,7 @@ class Transport:
     ) -> None:
         self._urls = urls
         self._preferred_index = 0
+        self._log_index = "0"
         self._retry_timeout = retry_timeout
         self._create_http = functools.partial(
             httpx.Client,
@@ -77,10 +80,13 @@ class Transport:
         errors: list[SealdexError] = []
         deadline = None
         backoff = INITIAL_BACKOFF_SECONDS
+        has_refreshed_index = False
         while True:
             url = self._urls[index]
+            headers[LOG_INDEX_HEADER] = self._log_index
             try:
                 with http.stream(method, url + path, headers=headers, **body) as response:
+                    self._log_index = response.headers.get(LOG_INDEX_HEADER, self._log_index)
                     reply = read_body(response, output, is_json)
             except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as cause:
                 error = SealdexError("unavailable", f"cannot connect to {url}: {cause}")
@@ -95,6 +101,10 @@ class Transport:
                     self._preferred_index = index
                     return reply
                 error = parse_error(response)
+            # The first change of a client usually gets this, so it counts as no failure.
+            if error.code == "stale_log_index" and not has_refreshed_index:
+                has_refreshed_index = True
+                continue
             if error.status not in RETRYABLE_STATUSES:
                 if is_update(method, path) and any(map(is_outcome_unknown, errors)):
                     message = f"an attempt may have applied, and its retry was refused: {error}"

@@ -50,7 +50,7 @@ impl RequestError {
 
     pub(super) fn is_retryable(&self) -> bool {
         match self {
-            Self::Rejected { status, .. } => matches!(status.as_u16(), 408 | 429 | 502..=504),
+            Self::Rejected { status, .. } => matches!(status.as_u16(), 408 | 428 | 429 | 502..=504),
             Self::Unreachable { .. } | Self::Interrupted { .. } => true,
         }
     }

@@ -2,14 +2,14 @@
 
 use std::convert::identity;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Client, Method, RequestBuilder, Response};
-use sealdex_api::{DocumentResponse, ErrorCode, hash_text};
+use sealdex_api::{DocumentResponse, ErrorCode, LOG_INDEX_HEADER, hash_text};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -41,6 +41,8 @@ pub struct GatewayClient {
     routes: Vec<AtomicUsize>,
     api_key_hash: u64,
     has_connected: AtomicBool,
+    /// The last value of [`LOG_INDEX_HEADER`] in a reply.
+    log_index: AtomicU64,
     retry_timeout: Option<Duration>,
     /// Whether the retry timeout is suspended while the index is rebuilt after an upgrade.
     waits_for_upgrade: bool,
@@ -77,6 +79,7 @@ impl GatewayClient {
             routes: (0..settings.urls.len()).map(AtomicUsize::new).collect(),
             api_key_hash: hash_text(&format!("API key {}", settings.api_key)),
             has_connected: AtomicBool::new(false),
+            log_index: AtomicU64::new(0),
             retry_timeout: None,
             waits_for_upgrade: false,
             has_reported_upgrade: AtomicBool::new(false),
@@ -175,12 +178,15 @@ impl GatewayClient {
     ) -> Result<T, RequestError> {
         let route = &self.routes[partition % self.urls.len()];
         let mut retries = RetryState::default();
+        let mut has_refreshed_index = false;
         loop {
             let index = route.load(Relaxed);
             let url = &self.urls[index];
             let request = self.http.request(method.clone(), format!("{url}{path}"));
+            let request = request.header(LOG_INDEX_HEADER, self.log_index.load(Relaxed));
             let request = attach_body(request.header("Idempotency-Key", idempotency_key));
-            let result = match self.wait_for_reply(url, request.send()).await {
+            let reply = self.wait_for_reply(url, request.send()).await;
+            let result = match reply.inspect(|response| self.store_log_index(response)) {
                 Ok(response) if response.status().is_success() => {
                     self.wait_for_reply(url, read_reply(response)).await
                 }
@@ -194,6 +200,12 @@ impl GatewayClient {
                 self.has_connected.store(true, Relaxed);
             }
             match result {
+                // The first change of a command usually gets this, so it counts as no failure.
+                Err(RequestError::Rejected { code: Some(ErrorCode::StaleLogIndex), .. })
+                    if !has_refreshed_index =>
+                {
+                    has_refreshed_index = true
+                }
                 Err(error) if error.is_retryable() => {
                     // Concurrent requests that fail together advance the route only once.
                     let next_index = (index + 1) % self.urls.len();
@@ -208,6 +220,13 @@ impl GatewayClient {
                 }
                 result => return result,
             }
+        }
+    }
+
+    fn store_log_index(&self, response: &Response) {
+        let value = response.headers().get(LOG_INDEX_HEADER);
+        if let Some(index) = value.and_then(|value| value.to_str().ok()?.parse().ok()) {
+            self.log_index.store(index, Relaxed);
         }
     }
 

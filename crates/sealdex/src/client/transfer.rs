@@ -129,6 +129,10 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let manifests = paths.iter().map(|path| find_manifest(path.as_ref()?).ok());
     let manifests = manifests.collect::<Option<Vec<_>>>().filter(|all| all.len() > 1);
     let progress = start_progress(length);
+    if length.is_none() {
+        // The reply has the log index, without which the only attempt could be refused.
+        gateway.request_json(Method::GET, "/v1/identity", None).await?;
+    }
     let is_consumed = Arc::new(AtomicBool::new(false));
     let attach_body = |request: RequestBuilder| {
         if is_consumed.load(Relaxed) {
