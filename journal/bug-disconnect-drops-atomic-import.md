@@ -6,9 +6,14 @@
 
 **Fix.** That rule exists because `sealdex import` divides a large input by the number of gateways, so that a rerun is no equal request. It never divides an atomic import, whose rerun is therefore recognized by
 equality, like that of a batch. So the rule no longer applies to atomic imports. If the key of one is already in the log, it is also compared with a plain batch of its documents, as earlier releases logged it.
+So is the first batch of a restricted import, whose retry then skips or applies the later batches under their earlier keys.
 
 **What was rejected.** Refusing only if one of its documents was written since it arrived: the tail cannot show that after an unrelated bulk import or a seal, so the refusals would remain.
 
-**Cost.** Like a batch, an abandoned atomic import may follow a different import of the same ID. The retry of a restricted import, or of files that the gateway extracts, may still get 409 across the upgrade, and applies nothing. No test shows that, since no fixture has such a request.
+**Cost.** Like a batch, an abandoned atomic import may follow a different import of the same ID.
 
-**Tests.** `atomic_import_whose_client_has_closed_applies_unless_its_retry_has` and `retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_a_replay`.
+**This part is still open.** The retry of files that the gateway extracts gets 409 across the upgrade, and applies nothing. The earlier release hashed its own
+extracted text into the fingerprint, and this one cannot compute that text. Accepting any fingerprint from before the upgrade would acknowledge a different import under a reused key without storing it.
+
+**Tests.** `atomic_import_whose_client_has_closed_applies_unless_its_retry_has` and `retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_a_replay`; `retry_resumes_the_batches_that_an_earlier_release_logged`;
+and `retry_of_a_file_that_an_earlier_release_extracted_is_a_replay`, marked `should_panic`.

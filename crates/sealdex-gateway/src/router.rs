@@ -115,7 +115,7 @@ async fn serve_request(
         return error.into_response();
     }
     let reports_log_index =
-        endpoint.class != RequestClass::Read && request.headers().contains_key(LOG_INDEX_HEADER);
+        !endpoint.class.is_read() && request.headers().contains_key(LOG_INDEX_HEADER);
     let (result, context) = match authenticate_request(&state, endpoint, request.headers()).await {
         Ok(mut context) => {
             let result = {

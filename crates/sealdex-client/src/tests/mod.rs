@@ -12,6 +12,7 @@ mod false_files;
 mod gateways;
 mod grown_clusters;
 mod heavy_documents;
+mod import_recovery;
 mod imported_words;
 mod imports;
 mod kept_holds;

@@ -18,6 +18,8 @@ pub struct BatchImporter {
     attempt: Attempt,
     /// The attempt of the last batch.
     part: Attempt,
+    /// Replaces `part` if an earlier release has logged the first batch, under the request's own key.
+    earlier_release_part: Option<Attempt>,
     document_count: u64,
     applied_count: u64,
 }
@@ -37,6 +39,7 @@ impl Client {
             restriction,
             attempt,
             part,
+            earlier_release_part: None,
             document_count: 0,
             applied_count: 0,
         })
@@ -68,7 +71,9 @@ impl BatchImporter {
         let fingerprint =
             *self.fence.fingerprint.get_or_init(|| self.fence.input.lock().end_input());
         self.apply_operations(operations).await?;
-        self.fence.record_completion(fingerprint).await?;
+        if self.earlier_release_part.is_none() {
+            self.fence.record_completion(fingerprint).await?;
+        }
         Ok(self.document_count)
     }
 
@@ -76,14 +81,6 @@ impl BatchImporter {
     pub async fn finish_atomically(&mut self, documents: Vec<Document>) -> Result<u64> {
         assert_eq!(self.document_count, 0, "an atomic import has one batch");
         self.fence.is_atomic.store(true, Relaxed);
-        // Earlier releases logged an atomic import under its key as a plain batch.
-        if self.attempt.is_applied().await? {
-            let operations = documents.iter().cloned().map(Operation::Put).collect();
-            match self.client.apply_attempt(operations, &self.attempt, &self.restriction).await {
-                Err(Error::IdempotencyKeyReused) => {}
-                result => return result.map(|()| documents.len() as u64),
-            }
-        }
         self.finish(documents).await
     }
 
@@ -97,8 +94,28 @@ impl BatchImporter {
         Ok(operations)
     }
 
+    /// Applies or skips `operations` as the release that began this import would. Returns `false`
+    /// unless that was an earlier one.
+    async fn resume_earlier_release(&mut self, operations: &[Operation]) -> Result<bool> {
+        let part = match &self.earlier_release_part {
+            Some(previous) => previous.begin_next_part(),
+            None if self.document_count == 0 && self.attempt.is_applied().await? => {
+                self.attempt.clone()
+            }
+            None => return Ok(false),
+        };
+        match self.client.apply_attempt(operations.to_vec(), &part, &self.restriction).await {
+            Err(Error::IdempotencyKeyReused) if self.document_count == 0 => return Ok(false),
+            result => result?,
+        }
+        self.earlier_release_part = Some(part);
+        self.document_count += operations.len() as u64;
+        self.applied_count = self.document_count;
+        Ok(true)
+    }
+
     async fn apply_operations(&mut self, operations: Vec<Operation>) -> Result<()> {
-        if operations.is_empty() {
+        if operations.is_empty() || self.resume_earlier_release(&operations).await? {
             return Ok(());
         }
         if self.document_count == 0 {

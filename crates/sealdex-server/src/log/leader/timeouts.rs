@@ -54,6 +54,7 @@ fn expire_sessions(replica: &Replica, start_time: Instant) -> Vec<Command> {
         };
         let renewal_time = applied.renewal_times.get(id).unwrap_or(&start_time);
         now.duration_since(start_time.max(*renewal_time)) > timeout
+            || (timeout == BLOCKING_SESSION_TIMEOUT && applied.has_missed_renewals(**id))
     });
     expired.map(|(&id, _)| Command::CloseSession(id)).collect()
 }

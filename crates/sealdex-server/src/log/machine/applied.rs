@@ -50,6 +50,9 @@ pub(in crate::log) struct Position {
     pub head: ChainHead,
 }
 
+/// The first and the last of so many renewals are more than the timeout of a blocking session apart.
+const RECORDED_RENEWALS: usize = 5;
+
 #[derive(Default)]
 pub(in crate::log) struct Applied {
     /// The last applied entry and configuration.
@@ -59,6 +62,8 @@ pub(in crate::log) struct Applied {
     pub voter_sets: Arc<Vec<Vec<ServerId>>>,
     /// When this process applied each session's opening or last renewal.
     pub renewal_times: BTreeMap<SessionId, Instant>,
+    /// The indexes of each session's opening and last renewals, latest first, or 0.
+    renewal_indexes: BTreeMap<SessionId, [u64; RECORDED_RENEWALS]>,
     pub removed_files: Vec<FileId>,
     pub bytes_since_snapshot: u64,
     /// The last command that this process has applied and that a caller may have been told of.
@@ -161,9 +166,20 @@ impl Applied {
             _ => return,
         };
         self.renewal_times.insert(session, Instant::now());
+        let indexes = self.renewal_indexes.entry(session).or_default();
+        indexes.rotate_right(1);
+        indexes[0] = self.state.index;
         if self.renewal_times.len() > 2 * self.state.sessions.len() {
             self.renewal_times.retain(|session, _| self.state.sessions.contains_key(session));
+            self.renewal_indexes.retain(|session, _| self.state.sessions.contains_key(session));
         }
+    }
+
+    /// Whether another session was renewed [`RECORDED_RENEWALS`] times since `session` was. Unlike
+    /// a leader's timer, that count continues across elections.
+    pub fn has_missed_renewals(&self, session: SessionId) -> bool {
+        let last_index = self.renewal_indexes.get(&session).map_or(session.0, |indexes| indexes[0]);
+        self.renewal_indexes.values().any(|indexes| indexes[RECORDED_RENEWALS - 1] > last_index)
     }
 }
 
