@@ -69,8 +69,10 @@ impl LineBlockReader {
             && self.fill_unread().await?
         {
             let buffered_bytes = bytes.len() + self.spooler.count_buffered_bytes();
-            let memory_bytes = reservation.get_bytes().max(buffered_bytes + self.unread.len());
-            resize_reservation(&mut reservation, memory_bytes).await?;
+            let memory_bytes = buffered_bytes + self.unread.len();
+            if memory_bytes > reservation.get_bytes() {
+                resize_reservation(&mut reservation, memory_bytes).await?;
+            }
             let line_end = memchr::memchr(b'\n', &self.unread);
             let part = &self.unread[..line_end.map_or(self.unread.len(), |offset| offset + 1)];
             let result = self.spooler.filter_input(part, &mut bytes);

@@ -28,9 +28,11 @@ pub(super) struct Contradiction {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct PendingStep {
     step_index: usize,
-    /// For an import, set when it is ordered: the documents that no later update has overwritten.
+    /// For an import, set when it begins: the documents that no later update has deleted, or
+    /// overwritten once it `is_ordered`.
     /// For [`Access::Omitted`]: the documents that have matched in every state so far.
     remaining: Option<DocumentSet>,
+    is_ordered: bool,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -69,13 +71,15 @@ impl State {
 
     /// Returns the state after the next transition of `self.pending[index]`, if it is an update.
     fn advance_update(&self, index: usize, steps: &[Step]) -> Option<Self> {
-        let PendingStep { step_index, remaining } = self.pending[index];
+        let PendingStep { step_index, remaining, is_ordered } = self.pending[index];
         let access = *steps[step_index].access;
         let (Access::Write(update) | Access::Import(update)) = access else { return None };
         let mut next = self.clone();
         match (access, remaining) {
-            // An import is first ordered, and becomes visible later. Updates in between win.
+            // An import begins, is ordered, and becomes visible. Deletes win after the first of
+            // these, and puts after the second.
             (Access::Import(_), None) => next.pending[index].remaining = Some(update.puts),
+            (Access::Import(_), Some(_)) if !is_ordered => next.pending[index].is_ordered = true,
             (Access::Import(_), Some(puts)) => next.apply_update(index, Update { puts, ..update }),
             _ => {
                 next.apply_update(index, update);
@@ -83,7 +87,8 @@ impl State {
                     if let (Access::Import(_), Some(puts)) =
                         (steps[pending.step_index].access, &mut pending.remaining)
                     {
-                        *puts &= !(update.puts | update.deletes);
+                        *puts &=
+                            !(update.deletes | if pending.is_ordered { update.puts } else { 0 });
                     }
                 }
             }
@@ -116,7 +121,7 @@ pub(super) fn find_contradiction(steps: &[Step]) -> Option<Contradiction> {
     for (_, is_end, step_index) in events {
         if !is_end {
             for state in &mut states {
-                state.pending.push(PendingStep { step_index, remaining: None });
+                state.pending.push(PendingStep { step_index, remaining: None, is_ordered: false });
                 state.complete_reads(steps);
             }
         } else if states.iter().any(|state| state.is_pending(step_index)) {

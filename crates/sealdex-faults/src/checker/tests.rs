@@ -178,6 +178,20 @@ fn delete_wins_over_import_only_if_it_ends_after_the_import_starts() {
 }
 
 #[test]
+fn delete_during_an_import_wins_although_a_later_put_loses_but_not_conversely() {
+    let is_valid = |[first, second]: [Access; 2], documents, version| {
+        let import = Access::Import(Update { version: Version(5), puts: 0b11, deletes: 0 });
+        let reads = [observe_matches(documents), observe_version(version)];
+        let mut history = build_sequence(&[first, second, import, reads[0], reads[1]]);
+        history[2].start_micros = 0;
+        list_violations(&history).is_empty()
+    };
+    let (delete, put) = (delete_documents(0b10), put_documents(0b01, 6));
+    assert!(is_valid([delete, put], 0b01, 5));
+    assert!(!is_valid([put, delete], 0b11, 6));
+}
+
+#[test]
 fn rejects_content_with_a_flipped_byte() {
     let mut content = Version(7).generate_content(3);
     assert_eq!(Version::identify_content(&content, 3), Some(Version(7)));
