@@ -23,6 +23,9 @@ is stored, and a delete with a condition, a query or a restricted caller logs th
 | Let seals list their deletes in a setting | It grows with the import's duration, and every write to a setting fails optimistic updates |
 | Let puts win as well | A change of labels would then discard the imported content |
 
+The fault harness then reported violations, for two reasons. Its checker gave an import one point after which all updates win, and now has an
+earlier one for deletes. And the first version took a batch that deletes and puts one document for a delete; only the last operation counts now.
+
 **Cost.** A logged delete has a third form with 16 more bytes; the first two encode as before. An importing gateway decrypts each update
 twice and keeps about 50 bytes for each delete. If it must fetch a whole state past a seal, the import fails. During an import, a restricted
 caller's delete reads the record. A retry begins anew, and an atomic import is one batch, which follows the delete.

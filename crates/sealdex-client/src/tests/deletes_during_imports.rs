@@ -42,6 +42,8 @@ async fn deleted_documents_stay_deleted_although_one_sync_applies_their_seal() {
             other.delete_document(id).await.unwrap();
         }
         other.put_document(create_document("rewritten", "final")).await.unwrap();
+        let put = Operation::Put(create_document("added", "old"));
+        other.apply_batch(vec![Operation::Delete("added".into()), put], None).await.unwrap();
         other.seal().await.unwrap();
 
         import.finish(create_documents("stored rewritten absent earlier added", "new")).await;

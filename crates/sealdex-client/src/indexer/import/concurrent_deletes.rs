@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_transport::Lane;
 use tokio::sync::Mutex;
@@ -54,7 +55,12 @@ impl ConcurrentDeletes {
         let cluster = &self.snapshots.cluster;
         let updates = load_updates(cluster, &entries, &OwnUpdates::default(), Lane::Bulk).await?;
         for (index, mut update) in updates {
-            update.operations.retain(|operation| operation.record.is_none());
+            // A batch that puts a document after its delete has only replaced it.
+            let mut hashes = HashSet::default();
+            update.operations.reverse();
+            update
+                .operations
+                .retain(|last| hashes.insert(last.get_hash()) && last.record.is_none());
             if update.guard.is_some()
                 && !update.operations.is_empty()
                 && self.snapshots.lock_snapshot().await?.is_update_refused(cluster, index)?
