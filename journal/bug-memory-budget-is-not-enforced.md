@@ -3,7 +3,7 @@
 Found by a model tester. **This is still open.** The part about walls is fixed: see `bug-ranges-of-walls-exhaust-memory.md`.
 
 **How it shows.** With a budget of 128 MiB, the put and the index build of one text of 458,752 distinct words peak at 490 MiB. A request's charge
-falls short by up to 190 MiB, a hostile file can take 4 GiB in a parser, a rebuilt run is never split, and the lists of a prefix of a million words are not charged.
+falls short by up to 190 MiB, a hostile file can take 4 GiB in a parser, a rebuilt run is never split, and neither the lists of a prefix of a million words nor request heads, of up to 400 KB for each connection, are charged.
 
 **Cause.** Charges are estimates, nothing limits the allocations themselves, and one document is the smallest unit of a build.
 

@@ -3,12 +3,16 @@
 use bytes::Bytes;
 use sealdex_text::query::Query;
 use sealdex_text::term::HAS_WARNING;
-use sealdex_text::{ExtractedText, Member, PART_SEPARATOR, restore_text};
+use sealdex_text::{ExtractedText, FileFields, Member, PART_SEPARATOR, restore_text};
 
 use super::encode::has_unknown_members;
 use super::layout::Record;
 use super::unindexed_text::exclude_unindexed_text;
 use crate::document::{Body, BodyKind, Document};
+
+/// The text, fields and labels of all members of one file. Those of a parser share no text and stay
+/// far below this, but each member of an imported file can name all of the text.
+const MAX_MEMBER_INPUT_BYTES: usize = 1 << 30;
 
 impl Record {
     /// Returns `None` if only the words of the content are known.
@@ -29,6 +33,7 @@ impl Record {
 
     /// Whether the document matches `query` whatever its unindexed content is, and so does each
     /// member if it is a mailbox or archive. A member has the labels and the file name of the whole.
+    /// Members that exceed [`MAX_MEMBER_INPUT_BYTES`] are not tested, and do not match.
     pub fn matches_in_all_members(&self, query: &Query) -> bool {
         let warning = Query::from_term(HAS_WARNING);
         let certain = self.matches(&warning).then(|| exclude_unindexed_text(query));
@@ -52,6 +57,12 @@ impl Record {
         let file = self.restore_extracted_text().unwrap_or_default();
         let parts = Vec::from_iter(file.text.split_inclusive(PART_SEPARATOR));
         let keywords = Vec::from_iter(self.list_labels().into_iter().map(str::to_owned));
+        let shared_values = keywords.iter().chain([&name]).chain(&file.warning);
+        let shared_bytes: usize = shared_values.map(|value| value.len() + 1).sum();
+        let own_bytes = count_member_bytes(&members, &parts, &file.fields);
+        if own_bytes + members.len() * shared_bytes > MAX_MEMBER_INPUT_BYTES {
+            return false;
+        }
         let matches_member = |member: &Member| {
             let own_parts = parts.iter().skip(member.parts.start as usize).take(member.parts.len());
             let body = Body::File {
@@ -72,4 +83,20 @@ impl Record {
         };
         self.matches(query) && members.iter().all(matches_member)
     }
+}
+
+/// Returns the total size of the `parts` and `fields` that `members` name, with repeats.
+fn count_member_bytes(members: &[Member], parts: &[&str], fields: &FileFields) -> usize {
+    let mut offsets = vec![0];
+    parts.iter().for_each(|part| offsets.push(offsets[offsets.len() - 1] + part.len()));
+    let get_offset = |part_index: u32| offsets[parts.len().min(part_index as usize)];
+    let count_value_bytes = |values: &[String], indexes: &[u32]| -> usize {
+        indexes.iter().filter_map(|&index| values.get(index as usize)).map(String::len).sum()
+    };
+    let count_bytes = |member: &Member| {
+        get_offset(member.parts.end).saturating_sub(get_offset(member.parts.start))
+            + count_value_bytes(&fields.from, &member.from)
+            + count_value_bytes(&fields.to, &member.to)
+    };
+    members.iter().map(count_bytes).sum()
 }

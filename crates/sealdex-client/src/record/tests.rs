@@ -408,3 +408,16 @@ fn variants_that_format_2_indexed_as_labels_remain_only_for_walls() {
     let labeled = encode_format_2("public", &["public", "M:text"]);
     assert!(Restriction::new(&["public".into()], &[]).unwrap().allows_record(&labeled));
 }
+
+#[test]
+fn members_that_repeat_too_much_text_do_not_match() {
+    let query = sealdex_text::query::parse_query("lease").unwrap();
+    for (member_count, expected) in [(3, true), (2000, false)] {
+        let extracted = ExtractedText {
+            text: "Lease, ".repeat(200_000),
+            members: vec![Member { parts: 0..1, ..Member::default() }; member_count],
+            ..ExtractedText::default()
+        };
+        assert_eq!(encode_file(&[], extracted).matches_in_all_members(&query), expected);
+    }
+}
