@@ -32,7 +32,7 @@ which large vectors fragment. These are the peaks in MiB of one run each, under 
 | **Objects above 4 MiB outside the arenas** | 2,881 | 1,400 |
 
 Without arenas, each page of small objects would be a mapping, so the last row was chosen. It applies only under `ulimit -v` or `ulimit -d`.
-Twice the resident size is still mapped, so the default budget now starts from half of such a limit. That halves the largest request of those gateways. With both changes the script sealed and merged all 12 files without a restart, at 2,223 MiB mapped.
+Twice the resident size is still mapped, so the default budget now starts from half of such a limit. That halves the largest request of those gateways. With both changes the script sealed and merged all acknowledged files without a restart, at 2,223 MiB mapped.
 
 **What remains.** One document is never split, and a rebuild keeps its run whole (`bug-memory-budget-is-not-enforced.md`).
 
