@@ -223,6 +223,8 @@ async fn hold_that_was_placed_again_is_not_reported_as_released() {
         let warnings = restore_backup(&standby, &create_backup(&source).await).await;
         assert!(!warnings.contains("release"), "{warnings}");
         delete_entry(&source, "holds/h").await;
+        // The ID of a hold includes its creation time in seconds.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
     let warnings = restore_backup(&standby, &create_backup(&source).await).await;
     assert!(warnings.contains("records the release"), "{warnings}");
