@@ -75,6 +75,28 @@ fn moved_file_stays_deleted_but_equal_files_are_stored() {
 }
 
 #[test]
+fn copy_and_returning_original_of_a_deleted_file_are_stored() {
+    let cluster = start_with_files(&["d/fixed"]);
+    let write_copy = |path| {
+        cluster.write_file(path, "terms");
+        set_modification_time(&cluster, path, 1);
+    };
+    ["d/acme/form", "d/beta/form"].into_iter().for_each(write_copy);
+    run_commands(&cluster, &["add d", "delete d/beta/form"]);
+    move_path(&cluster, "d/beta/form", "trash/form");
+    write_copy("d/gamma/form");
+    run_commands(&cluster, &["add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("terms"), ["d/acme/form", "d/gamma/form"]);
+
+    move_path(&cluster, "d/acme/form", "outside/first");
+    move_path(&cluster, "d/gamma/form", "outside/second");
+    run_commands(&cluster, &["add d --sync --delete --expected-count 2"]);
+    move_path(&cluster, "outside/first", "d/acme/form");
+    run_commands(&cluster, &["add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("terms"), ["d/acme/form"]);
+}
+
+#[test]
 fn earlier_version_that_nobody_deleted_is_stored_at_another_path() {
     let cluster = start_with_files(&["d/fixed", "d/edited", "d/vanished"]);
     run_commands(&cluster, &["add d"]);

@@ -19,6 +19,9 @@ fn build_time_value(time_hash: u32, source: &str) -> u64 {
     u64::from(time_hash) << 32 | u64::from(hash_source(source))
 }
 
+/// Stands for the sources whose documents `add` has replaced or deleted.
+const RETIRED_SOURCE: &str = "";
+
 fn build_inode_key(source: &str) -> u64 {
     hash_text(&format!("inode of {source}"))
 }
@@ -78,6 +81,12 @@ impl FileStates {
     /// They stay after a user's delete, but not after `add` has replaced or deleted the document.
     pub fn get_times(&self, sha256: &str, source_hash: u32) -> &[u32] {
         self.times.get(&(build_time_key(sha256), source_hash)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether more than one source has had the bytes and the modification time of `file`.
+    pub fn has_copies(&self, file: &InputFile) -> bool {
+        let values = self.history.iter_values(build_time_key(&file.sha256));
+        values.filter(|value| (value >> 32) as u32 == file.time_hash).nth(1).is_some()
     }
 
     pub fn get_document_times(&self, document: &DocumentResponse) -> &[u32] {
@@ -153,7 +162,9 @@ impl FileStates {
             return;
         };
         for &time_hash in self.get_document_times(document) {
-            changes.removed.add_value(build_time_key(sha256), build_time_value(time_hash, source));
+            let key = build_time_key(sha256);
+            changes.removed.add_value(key, build_time_value(time_hash, source));
+            changes.inserted.add_value(key, build_time_value(time_hash, RETIRED_SOURCE));
         }
         for inode_hash in self.iter_other_inodes(source, current_inode) {
             changes.inserted.add_labels(&build_inode_identity(inode_hash), &document.keywords);

@@ -1,12 +1,13 @@
 //! Finds the files that have moved since a user deleted their documents.
 //!
 //! A move keeps a file's bytes and its modification time. Equal bytes alone may be a new file, such
-//! as the same form in a later matter, which must be stored.
+//! as the same form in a later matter, which must be stored. A copy keeps the time too, so where
+//! copies have existed, the file must also have kept its inode.
 
 use std::collections::{HashMap, HashSet};
 
 use super::added_files::{FileHistory, hash_source};
-use super::file_states::FileStates;
+use super::file_states::{FileStates, build_inode_identity};
 use super::input::{Input, InputFile};
 use super::moves::{Moves, count_common_suffix};
 use super::stored::{StoredFile, StoredFiles};
@@ -21,7 +22,15 @@ pub(super) fn find_moved_deletions<'a>(
 ) -> HashSet<&'a str> {
     let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
     let deleted_versions = list_deleted_versions(input, stored_files, states, history);
-    let is_deleted = |file: &&InputFile| deleted_versions.contains(&(&file.sha256, file.time_hash));
+    let is_deleted = |file: &&InputFile| {
+        let Some(sources) = deleted_versions.get(&(&file.sha256, file.time_hash)) else {
+            return false;
+        };
+        file.inode_hash.filter(|_| states.has_copies(file)).is_none_or(|inode_hash| {
+            let identity = build_inode_identity(inode_hash);
+            history.iter_origins(&identity).any(|origin| sources.contains(&origin.source))
+        })
+    };
 
     // An equal file with a document can move at the same time. It is the one with the most similar path.
     let count_similarity = |file: &InputFile, former: &StoredFile| {
@@ -30,7 +39,9 @@ pub(super) fn find_moved_deletions<'a>(
         has_same_time.then(|| count_common_suffix(&former.input_source, &file.source))
     };
     let mut max_similarities = HashMap::<&str, _>::new();
-    for file in input.files.iter().filter(is_deleted) {
+    let has_version =
+        |file: &&InputFile| deleted_versions.contains_key(&(&file.sha256, file.time_hash));
+    for file in input.files.iter().filter(has_version) {
         for former in moves.get_former_documents(file) {
             let maximum = max_similarities.entry(&former.document.id).or_default();
             *maximum = count_similarity(file, former).max(*maximum);
@@ -45,14 +56,14 @@ pub(super) fn find_moved_deletions<'a>(
     new_files.filter(is_deleted).filter(|file| !is_successor(file)).map(|file| &*file.id).collect()
 }
 
-/// Returns the SHA-256 and the modification time of each recorded file of the given directories
-/// that has neither its path nor its document any more, if a new file has its bytes.
+/// Returns, by SHA-256 and modification time, the [`hash_source`] of each recorded file of the given
+/// directories that has neither its path nor its document any more, if a new file has its bytes.
 fn list_deleted_versions<'a>(
     input: &'a Input,
     stored_files: &StoredFiles<'_>,
     states: &FileStates,
     history: &FileHistory,
-) -> HashSet<(&'a String, u32)> {
+) -> HashMap<(&'a String, u32), Vec<u32>> {
     let mut existing = HashSet::new();
     for file in &input.files {
         existing.extend(file.iter_sources().map(|source| (&file.sha256, hash_source(source))));
@@ -63,12 +74,13 @@ fn list_deleted_versions<'a>(
     }
     let scanned: HashSet<_> = input.list_scanned_tree().into_iter().map(hash_source).collect();
     let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
-    let mut versions = HashSet::new();
+    let mut versions = HashMap::<_, Vec<_>>::new();
     for sha256 in HashSet::<_>::from_iter(new_files.map(|file| &file.sha256)) {
         for origin in history.iter_origins(sha256) {
             if scanned.contains(&origin.directory) && !existing.contains(&(sha256, origin.source)) {
-                let times = states.get_times(sha256, origin.source);
-                versions.extend(times.iter().map(|&time_hash| (sha256, time_hash)));
+                for &time_hash in states.get_times(sha256, origin.source) {
+                    versions.entry((sha256, time_hash)).or_default().push(origin.source);
+                }
             }
         }
     }
