@@ -18,6 +18,7 @@ mod date;
 mod extract;
 mod extracted;
 mod fold;
+mod folded_text;
 mod joined_words;
 mod label;
 mod label_selection;

@@ -12,6 +12,7 @@ use crate::PART_SEPARATOR;
 use crate::amount::is_amount_symbol;
 use crate::compound::is_word_or_compound;
 use crate::fold::{Rules, fold_words};
+use crate::folded_text::FoldedText;
 use crate::joined_words::list_joined_words;
 use crate::stream::Symbol;
 use crate::term::{Field, Term, WORD_BREAK, is_internal};
@@ -25,13 +26,15 @@ pub fn find_matches(query: &Query, text: &str) -> Vec<Range<usize>> {
     if patterns.is_empty() {
         return Vec::new();
     }
-    let tokens = LocatedTokens::from_text(text);
+    let folded = FoldedText::new(text);
+    let tokens = LocatedTokens::from_text(&folded.text);
     let words = Vec::from_iter(tokens.words.iter().map(|word| word.as_bytes()));
     let document =
         DocumentText { words: &words, stream: &tokens.stream, dates: &[], file_dates: &[] };
     let mut matches: Vec<Range<usize>> = Vec::new();
     for span in find_token_ranges(&Pattern::Any(patterns), document) {
         let range = tokens.ranges[span.start].start..tokens.ranges[span.end - 1].end;
+        let range = folded.get_original_range(range);
         match matches.last_mut() {
             _ if text[range.clone()].contains(PART_SEPARATOR) => {}
             Some(last) if last.end >= range.start => last.end = last.end.max(range.end),
@@ -85,8 +88,7 @@ fn collect_terms<'a>(pattern: &'a Pattern, terms: &mut HashSet<&'a Term>) {
     pattern.get_parts().iter().for_each(|part| collect_terms(part, terms));
 }
 
-/// A token stream with the byte range of each token. Unlike the analyzer, this folds each token
-/// after splitting, because folding the whole text would lose the offsets.
+/// The token stream of a [`FoldedText`], with the byte range of each token.
 #[derive(Default)]
 struct LocatedTokens {
     words: IndexSet<Term, foldhash::fast::RandomState>,
@@ -126,6 +128,24 @@ impl LocatedTokens {
 mod tests {
     use super::*;
     use crate::query::parse_query;
+
+    #[test]
+    fn marks_text_whose_folding_changes_its_tokens() {
+        let decomposed_korean = "\u{1100}\u{1168}\u{110b}\u{1163}\u{11a8}";
+        for (query, before, expected, after) in [
+            ("ชำระ", "ผู้ซื้อต้อง", "ชำระ", "เงิน"),
+            ("acme", "ﬁled by ", "ＡＣＭＥ", " Ltd"),
+            ("ガス", "都市", "ｶﾞｽ", "料金"),
+            ("계약", "비밀 ", decomposed_korean, "서"),
+            ("tel", "Acme", "℡", " 5"),
+            ("\"cafe strasse\"", "½ ", "Cafe\u{301} Straße", "."),
+            ("indemnity", "É ", "indem\u{ad}nity", " é"),
+        ] {
+            let text = [before, expected, after].concat();
+            let matches = find_matches(&parse_query(query).unwrap(), &text);
+            assert_eq!(Vec::from_iter(matches.into_iter().map(|range| &text[range])), [expected]);
+        }
+    }
 
     #[test]
     fn marks_what_the_query_matches() {
