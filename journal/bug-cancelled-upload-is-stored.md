@@ -1,12 +1,19 @@
-# "Sign out, and cancel the upload?" does not cancel
+# "Sign out, and cancel the upload?" did not cancel
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** A file that the gateway has already received is stored, and no report says so.
+**How it showed.** A file that the gateway had already received was stored, and no report said so. A sign-out in another tab
+stopped a batch without a question or a report.
 
-**Cause.** Closing the connection does not undo a received request.
+**Cause.** Closing the connection does not undo a received request, and the sign-out erased the report.
 
-**Fix to try.** Say that the current file may be stored, and report it after the sign-out.
+**Fix.** The question says how many files are saved, and which one may be saved too. It is also asked if another tab is uploading.
+The sign-in form then repeats the counts. It names the file only in the tab that signed out, and only for 30 seconds, because the
+next person must not see it.
 
-**Test.** `test_upload_that_a_sign_out_cancels_is_absent_or_reported` in `tests/known_bugs/test_page.py`, marked as expected to
-fail.
+**Other options.** Waiting for the reply would leave the person signed in during a long OCR, after she has walked away. Deleting
+the file afterwards needs the token that the sign-out revokes, and cannot undo a replacement.
+
+**Cost.** A tab that crashes during an upload causes one needless question.
+
+**Test.** `test_sign_out_reports_the_upload_that_it_stops` in `crates/sealdex-gateway/web/tests/test_page.py`.

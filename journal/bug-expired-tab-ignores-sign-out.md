@@ -1,11 +1,14 @@
-# A tab whose sign-in has expired ignores a sign-out
+# A tab whose sign-in had expired ignored a sign-out
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** After a sign-out in another tab, it still shows the person's name, file names and labels.
+**How it showed.** After a sign-out in another tab, it still showed the person's file names and labels, and kept her query.
 
-**Cause.** `isSignOutPending` in `session.js` needs a credential.
+**Cause.** `isSignOutPending` in `session.js` needed a credential.
 
-**Fix to try.** Clear every tab that has shown that person's data.
+**Fix.** Every tab records the time of the last sign-out when it opens, and clears its page and its storage when that time
+changes. A tab without a token does not repeat a confirmed sign-out, which could only revoke the tokens of the next person.
 
-**Test.** `test_sign_out_clears_a_tab_whose_sign_in_has_expired` in `tests/known_bugs/test_page.py`, marked as expected to fail.
+**Cost.** None.
+
+**Test.** `test_sign_out_clears_a_tab_whose_sign_in_has_expired` in `crates/sealdex-gateway/web/tests/test_page.py`.

@@ -1,11 +1,14 @@
-# Download returns another version than the page shows
+# Download returned another version than the page showed
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** A colleague replaces the open document, and Download gives the new bytes without a notice.
+**How it showed.** A colleague replaced the open document, and Download gave the new bytes without a notice.
 
-**Cause.** `reader.js` sends no `If-Match`.
+**Cause.** `reader.js` sent no `If-Match`, neither for the content nor for the text.
 
-**Fix to try.** Send it.
+**Fix.** Both requests send the ETag of the displayed metadata. On 412 the dialog loads the new version, and a download says that
+nothing was downloaded.
 
-**Test.** `test_download_has_the_displayed_version` in `tests/known_bugs/test_page.py`, marked as expected to fail.
+**Cost.** A change of labels also needs a second click.
+
+**Test.** `test_download_has_the_displayed_version` in `crates/sealdex-gateway/web/tests/test_page.py`.

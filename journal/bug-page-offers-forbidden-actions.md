@@ -1,11 +1,15 @@
-# The page offers actions that get 403
+# The page offered actions that got 403
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** A person who reads everything and writes one matter is offered Delete and Replace for other matters.
+**How it showed.** A person who read everything and wrote one matter was offered Delete and Replace for other matters. Upload and
+Delete stayed after her write scope was removed.
 
-**Cause.** The page knows only the widest scope.
+**Cause.** The page knew only the widest scope, and only from the time when it loaded.
 
-**Fix to try.** Return with each document whether the caller may change it.
+**Fix.** `GET /v1/documents/{id}` has an `Allow` header, from the caller's rule for writing. The page offers Delete and Replace
+only if it lists `DELETE`, and [follows changes of rights](bug-page-keeps-walled-text.md).
 
-**Test.** `test_delete_is_not_offered_without_permission` in `tests/known_bugs/test_page.py`, marked as expected to fail.
+**Cost.** Each such read also evaluates the caller's rule for writing. This was not measured.
+
+**Test.** `test_only_permitted_actions_are_offered` in `crates/sealdex-gateway/web/tests/test_page.py`.

@@ -1,12 +1,15 @@
-# The upload form stores other labels than those typed
+# The upload form stored other labels than those typed
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** `client:„Müller, Schmidt“` becomes two labels, and `client:orion、year:2024` one, so a hold or a wall can miss
-the file. Replace also changes a kept label's line ends.
+**How it showed.** `client:„Müller, Schmidt“` became two labels, and `client:orion、year:2024` one, so a hold or a wall could miss
+the file. Replace also changed a kept label's line ends.
 
-**Cause.** `upload.js` knows neither those quotes nor that comma, and `FormData` normalizes line ends.
+**Cause.** `upload.js` knew neither those quotes nor that comma, and `FormData` normalizes the line ends of strings.
 
-**Fix to try.** Add them to `readLabels`, and append each label as a `Blob`.
+**Fix.** `readLabels` knows the quotation marks of queries, and the Chinese, Japanese and Arabic commas. Each label is sent as a
+`Blob`.
 
-**Test.** `test_upload_stores_the_typed_labels` in `tests/known_bugs/test_page.py`, marked as expected to fail.
+**Cost.** A label that contains one of those commas needs quotes, as with `,`. The form shows the labels before the upload.
+
+**Test.** `test_upload_stores_the_typed_and_the_kept_labels` in `crates/sealdex-gateway/web/tests/test_page.py`.

@@ -170,6 +170,9 @@ pub struct Identity {
     pub permissions: Vec<Permission>,
     /// Whether some documents are hidden, which also hides the cluster's status.
     pub restricted: bool,
+    /// An opaque value that changes with the caller's walls, grants and permissions.
+    #[serde(default)]
+    pub rights_digest: String,
     /// When the key or the sign-in stops working, in RFC 3339.
     pub expires: Option<String>,
 }

@@ -32,6 +32,9 @@ pub struct DocumentResponse {
     /// The date by which it is sorted.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub date: Option<String>,
+    /// The day of that instant in UTC, if it is not `date`, which is in the writer's time zone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub utc_date: Option<String>,
     /// The senders of its messages.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub from: Vec<String>,

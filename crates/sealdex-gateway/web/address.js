@@ -1,5 +1,8 @@
-// The search, the page and the open document are in the address. They are in its fragment, which
-// browsers send to no server, so that no proxy logs them.
+// The search, the page and the open document. They are in the tab's storage, and a history entry
+// has only their key, because a sign-out cannot erase the history. A link has them in its fragment,
+// which browsers send to no server, so that no proxy logs them.
+
+import { generateId } from "./dom.js";
 
 /**
  * @typedef {object} View
@@ -7,20 +10,41 @@
  * @property {string} sort Empty, or "date".
  * @property {string[]} cursors The cursor of each page after the first, up to the current one.
  * @property {string} documentId
+ * @property {number} [count] The number of matches when the first page was left, or -1 for a link.
+ *
+ * @typedef {{ key: string, owner: string, view: View }} ViewRecord
  */
 
-/** @returns {View} */
-export function readView() {
-  const parameters = new URLSearchParams(location.hash.slice(1));
+const VIEWS_ITEM = "sealdex-views";
+/** Twice the length of a tab's history in Chromium and Firefox. */
+const MAX_STORED_VIEWS = 100;
+export const NAVIGATION_EVENT = "sealdex-navigation";
+
+/** Who is signed in. Empty until that is known. */
+let owner = "";
+
+/** @returns {ViewRecord[]} */
+const loadViews = () => JSON.parse(sessionStorage.getItem(VIEWS_ITEM) ?? "[]");
+/** @param {ViewRecord[]} records */
+const storeViews = (records) =>
+  sessionStorage.setItem(VIEWS_ITEM, JSON.stringify(records.slice(-MAX_STORED_VIEWS)));
+
+/** @param {string} fragment @returns {View} */
+function parseFragment(fragment) {
+  const parameters = new URLSearchParams(fragment.slice(1));
   return {
     query: parameters.get("q") ?? "",
     sort: parameters.get("sort") === "date" ? "date" : "",
     cursors: parameters.getAll("after"),
     documentId: parameters.get("document") ?? "",
+    count: -1,
   };
 }
 
-/** Returns the address of the current view with `changes`.
+export const readView = () =>
+  loadViews().find(({ key }) => key === history.state)?.view ?? parseFragment("");
+
+/** Returns a link to the current view with `changes`.
  * @param {Partial<View>} changes */
 export function buildAddress(changes) {
   const { query, sort, cursors, documentId } = { ...readView(), ...changes };
@@ -33,7 +57,39 @@ export function buildAddress(changes) {
   return `#${new URLSearchParams(entries.filter(([, value]) => value))}`;
 }
 
-/** @param {Partial<View>} changes */
-export function navigateTo(changes) {
-  location.hash = buildAddress(changes);
+/** @param {View} view @param {"pushState" | "replaceState"} method */
+function recordView(view, method) {
+  const key = generateId();
+  storeViews([...loadViews(), { key, owner, view }]);
+  history[method](key, "", location.pathname);
+}
+
+/** Moves the view of a link from the address to the tab's storage. */
+export function storeLinkedView() {
+  if (location.hash) recordView(parseFragment(location.hash), "replaceState");
+}
+
+/** Discards the views of anyone but `name`, who has signed in. @param {string} name */
+export function setViewOwner(name) {
+  owner = name;
+  const records = loadViews().filter((record) => !record.owner || record.owner === owner);
+  storeViews(records.map((record) => ({ ...record, owner })));
+}
+
+/** @param {Partial<View>} changes @param {"pushState" | "replaceState"} method */
+export function navigateTo(changes, method = "pushState") {
+  if (buildAddress(changes) === buildAddress({})) return;
+  recordView({ ...readView(), ...changes }, method);
+  dispatchEvent(new Event(NAVIGATION_EVENT));
+}
+
+/** Makes `link` lead to the current view with `changes`. A plain click keeps its address out of
+ * the history. @param {HTMLAnchorElement} link @param {Partial<View>} changes */
+export function setLinkTarget(link, changes) {
+  link.href = buildAddress(changes);
+  link.onclick = (event) => {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    navigateTo(changes);
+  };
 }

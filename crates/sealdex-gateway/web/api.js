@@ -1,7 +1,8 @@
 // Requests to the gateway, and their errors in words for a reader who does not operate it.
 
-import { sleep } from "./dom.js";
+import { generateId, sleep } from "./dom.js";
 import { expireCredential, getCredential } from "./session.js";
+import { startWatchdog } from "./watchdog.js";
 
 /**
  * @typedef {object} StoredDocument
@@ -12,6 +13,7 @@ import { expireCredential, getCredential } from "./session.js";
  * @property {string} etag
  * @property {string | null} [file_name]
  * @property {string | null} [date]
+ * @property {string} [utc_date]
  * @property {string | null} [warning]
  * @property {string[]} [from]
  * @property {string[]} [to]
@@ -24,9 +26,10 @@ import { expireCredential, getCredential } from "./session.js";
  */
 
 const RETRY_DELAYS_MS = [500, 1500, 3000];
-/** No reply, or a proxy's or the gateway's timeout: the update may have been applied. */
-const AMBIGUOUS_STATUSES = [0, 502, 504];
-const RETRIED_STATUSES = [...AMBIGUOUS_STATUSES, 428, 429, 503];
+/** No reply, an internal error or a timeout: the update may have been applied. */
+const AMBIGUOUS_STATUSES = [0, 500, 502, 504];
+/** Temporary refusals, which are retried like ambiguous errors. */
+const RETRIED_STATUSES = [428, 429, 503];
 /** Lets a gateway refuse an attempt that a proxy has held for too long. */
 const LOG_INDEX_HEADER = "Sealdex-Log-Index";
 let logIndex = "0";
@@ -55,6 +58,8 @@ export class RequestError extends Error {
             `Sealdex could not complete this (status ${status}). Tell your administrator.`),
     );
     this.status = status;
+    // A proxy's own 5xx says nothing about what the gateway did.
+    this.isAmbiguous = AMBIGUOUS_STATUSES.includes(status) || (status >= 500 && !body?.error?.code);
   }
 }
 
@@ -83,11 +88,12 @@ export async function sendRequest(path, options = {}, hasRefreshedIndex = false)
   const headers = new Headers({ Authorization: `Bearer ${getCredential()}`, ...options.headers });
   headers.set(LOG_INDEX_HEADER, logIndex);
   if (options.body) headers.set("Content-Type", "application/json");
-  const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" }).catch(
-    () => {
-      throw new RequestError(0);
-    },
-  );
+  const timeout = new AbortController();
+  const signal = AbortSignal.any([timeout.signal, ...(options.signal ? [options.signal] : [])]);
+  const stopWatchdog = startWatchdog(() => timeout.abort());
+  const response = await fetch(`v1/${path}`, { ...options, headers, signal, cache: "no-store" })
+    .catch(() => Promise.reject(new RequestError(0)))
+    .finally(stopWatchdog);
   logIndex = response.headers.get(LOG_INDEX_HEADER) ?? logIndex;
   if (response.ok) return response;
   if (response.status === 428 && !hasRefreshedIndex) return sendRequest(path, options, true);
@@ -102,20 +108,30 @@ export async function requestJson(path, signal, body) {
   return (await sendRequest(path, options)).json();
 }
 
+/** Returns the metadata of `id`, and whether the caller may replace or delete it.
+ * @param {string} id @param {AbortSignal} [signal]
+ * @returns {Promise<StoredDocument & { isWritable: boolean }>} */
+export async function fetchDocument(id, signal) {
+  const response = await sendRequest(buildDocumentPath(id), { signal });
+  // Without the header, the gateway still refuses what is forbidden.
+  const isWritable = response.headers.get("Allow")?.includes("DELETE") ?? true;
+  return { ...(await response.json()), isWritable };
+}
+
 /** Calls `sendAttempt` with one `Idempotency-Key` until it succeeds or is refused. An error says
  * nothing about an earlier attempt, so after an ambiguous one it throws `UnknownOutcomeError`.
  * @param {(headers: Record<string, string>) => Promise<unknown>} sendAttempt */
 export async function retryUpdate(sendAttempt) {
-  // `crypto.randomUUID` exists only in a secure context.
-  const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const headers = { "Idempotency-Key": generateId() };
   let mayHaveApplied = false;
   for (let retryCount = 0; ; await sleep(RETRY_DELAYS_MS[retryCount++])) {
     try {
       return await sendAttempt(headers);
     } catch (error) {
       if (!(error instanceof RequestError)) throw error;
-      mayHaveApplied ||= AMBIGUOUS_STATUSES.includes(error.status);
-      if (!RETRIED_STATUSES.includes(error.status) || retryCount === RETRY_DELAYS_MS.length)
+      mayHaveApplied ||= error.isAmbiguous;
+      const isRetried = error.isAmbiguous || RETRIED_STATUSES.includes(error.status);
+      if (!isRetried || retryCount === RETRY_DELAYS_MS.length)
         throw mayHaveApplied ? new UnknownOutcomeError() : error;
     }
   }
@@ -133,8 +149,15 @@ export const putFile = (id, form, headers, onProgress) =>
     request.setRequestHeader("Authorization", `Bearer ${getCredential()}`);
     request.setRequestHeader(LOG_INDEX_HEADER, logIndex);
     for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
-    request.upload.onprogress = (event) => onProgress(event.loaded / event.total);
+    let stopWatchdog = startWatchdog(() => request.abort());
+    request.upload.onprogress = (event) => {
+      // A large upload can delay the probe on a slow connection.
+      stopWatchdog();
+      stopWatchdog = startWatchdog(() => request.abort());
+      onProgress(event.loaded / event.total);
+    };
     request.onloadend = () => {
+      stopWatchdog();
       logIndex = request.getResponseHeader(LOG_INDEX_HEADER) ?? logIndex;
       if (request.status === 200) return resolve();
       if (request.status === 401) expireCredential();

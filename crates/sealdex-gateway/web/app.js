@@ -1,6 +1,13 @@
-// Signs in, and shows what the address names.
+// Signs in, and shows the current view.
 
-import { buildAddress, navigateTo, readView } from "./address.js";
+import {
+  buildAddress,
+  navigateTo,
+  NAVIGATION_EVENT,
+  readView,
+  setViewOwner,
+  storeLinkedView,
+} from "./address.js";
 import { hasStatus, requestJson, sendRequest } from "./api.js";
 import { pollStatus } from "./cluster.js";
 import {
@@ -12,23 +19,33 @@ import {
   setText,
   sleep,
 } from "./dom.js";
+import { showNotice } from "./notices.js";
 import { showDocument } from "./reader.js";
 import { searchDocuments } from "./results.js";
 import {
+  clearSession,
   clearUnconfirmedSignOut,
   getCredential,
+  hasProviderSession,
   isSignOutPending,
   isSignOutUnconfirmed,
+  recordProviderSession,
   recordSignOut,
-  removeCredential,
   SIGN_IN_ERROR_ITEM,
   storeCredential,
 } from "./session.js";
-import { isUploading } from "./upload.js";
+import { confirmSignOut, describeStoppedUpload } from "./upload.js";
 
-/** @typedef {{ api_key: string | null, person: string | null, permissions: string[], restricted: boolean }} Identity */
+/** @typedef {{ api_key: string | null, person: string | null, permissions: string[], restricted: boolean, rights_digest: string }} Identity */
 
-const RETURN_ADDRESS_ITEM = "sealdex-return-address";
+/** The key of the view to show after a sign-in at the identity provider. */
+const RETURN_VIEW_ITEM = "sealdex-return-view";
+const STOPPED_UPLOAD_ITEM = "sealdex-stopped-upload";
+/** The same report with the ID of the file that was being sent. */
+const DETAILED_STOPPED_UPLOAD_ITEM = "sealdex-detailed-stopped-upload";
+/** The next person at this computer must not see that ID. */
+const DETAILED_REPORT_DURATION_MS = 30_000;
+const IDENTITY_INTERVAL_MS = 3000;
 const RETRY_INTERVAL_MS = 3000;
 const NO_ACCESS_MESSAGE =
   "You are signed in, but have no access to documents. Ask your administrator to add you to a group.";
@@ -50,7 +67,10 @@ function storeLinkedCredential() {
   const credential = parameters.get("key") ?? parameters.get("token");
   if (!credential) return false;
   storeCredential(credential);
-  history.replaceState(null, "", takeStoredItem(RETURN_ADDRESS_ITEM) || buildAddress({}));
+  if (parameters.has("token")) recordProviderSession();
+  const returnKey = takeStoredItem(RETURN_VIEW_ITEM);
+  if (returnKey) history.replaceState(returnKey, "", location.pathname);
+  else storeLinkedView();
   return true;
 }
 
@@ -61,7 +81,19 @@ function takeStoredItem(name) {
   return value;
 }
 
+function showStoppedUpload() {
+  const [report, details] = [STOPPED_UPLOAD_ITEM, DETAILED_STOPPED_UPLOAD_ITEM].map(takeStoredItem);
+  if (!report) return;
+  const prefix = "The sign-out stopped an upload. ";
+  const message = /** @type {Node} */ (
+    showNotice(prefix + (details || report), "warning").firstChild
+  );
+  setTimeout(() => (message.textContent = prefix + report), DETAILED_REPORT_DURATION_MS);
+}
+
 async function showSignIn() {
+  showStoppedUpload();
+  getElement("sign-out").hidden = !hasProviderSession();
   setText("sign-in-error", takeStoredItem(SIGN_IN_ERROR_ITEM));
   getElement("sign-in").hidden = false;
   getElement("api-key").focus();
@@ -71,30 +103,47 @@ async function showSignIn() {
   getElement("sign-on").hidden = !availability?.enabled;
 }
 
-/** @returns {Promise<Identity>} */
-async function waitForIdentity() {
-  for (; ; await sleep(RETRY_INTERVAL_MS)) {
-    try {
-      return await requestJson("identity");
-    } catch (error) {
-      setText("start-error", hasStatus(error, 403) ? NO_ACCESS_MESSAGE : describeError(error));
-    }
+/** Shows the current view with the rights of `identity`, which is null if it has none.
+ * @param {Identity | null} identity */
+function applyIdentity(identity) {
+  const canWrite = identity?.permissions.includes("write");
+  const name = identity?.person ?? identity?.api_key ?? "";
+  setText("start-error", identity ? "" : NO_ACCESS_MESSAGE);
+  setText("identity", `${name}${identity && !canWrite ? " (read only)" : ""}`);
+  for (const element of document.querySelectorAll("[data-signed-in]"))
+    element.toggleAttribute("hidden", !identity);
+  getElement("show-upload").hidden = !canWrite;
+  getElement("sidebar").hidden = identity?.restricted ?? true;
+  if (shownSearch) {
+    // What the page shows may now be behind a wall.
+    searchDocuments();
+    showDocument();
+  } else if (identity) {
+    setViewOwner(name);
+    pollStatus();
+    if (!readView().query) getElement("query").focus();
+    showView();
   }
 }
 
+/** Shows the page once the caller is known, and again whenever their rights change. */
 async function showSearchPage() {
   getElement("sign-out").hidden = false;
-  const { person, api_key, permissions, restricted } = await waitForIdentity();
-  const canWrite = permissions.includes("write");
-  setText("start-error", "");
-  setText("identity", `${person ?? api_key}${canWrite ? "" : " (read only)"}`);
-  for (const element of document.querySelectorAll("[data-signed-in]"))
-    element.removeAttribute("hidden");
-  for (const id of ["show-upload", "delete"]) getElement(id).hidden = !canWrite;
-  getElement("sidebar").hidden = restricted;
-  if (!restricted) pollStatus();
-  if (!readView().query) getElement("query").focus();
-  showView();
+  for (let shownRights; getCredential(); await sleep(IDENTITY_INTERVAL_MS)) {
+    if (document.hidden && shownSearch) continue;
+    try {
+      /** @type {Identity | null} */
+      const identity = await requestJson("identity").catch((error) => {
+        if (!hasStatus(error, 403)) throw error;
+        return null;
+      });
+      const rights = identity?.rights_digest ?? null;
+      if (getCredential() && rights !== shownRights) applyIdentity(identity);
+      shownRights = rights;
+    } catch (error) {
+      if (shownRights === undefined) setText("start-error", describeError(error));
+    }
+  }
 }
 
 /** Revokes `credential` and the tokens that this browser's cookie names. Returns null on a failure.
@@ -108,12 +157,15 @@ async function sendSignOut(credential = "") {
   return reply;
 }
 
-/** Revokes the token of this tab, if any tab has signed out since this one signed in.
+/** Clears this tab and revokes its token, if any tab has signed out since this one signed in.
  * With `endsProviderSession`, it then opens the identity provider's sign-out page. */
 async function applySignOut(endsProviderSession = false) {
   if (!isSignOutPending()) return;
+  const startTime = performance.now();
   const credential = getCredential();
-  removeCredential();
+  const detailedReport = describeStoppedUpload(endsProviderSession);
+  clearSession();
+  sessionStorage.setItem(STOPPED_UPLOAD_ITEM, describeStoppedUpload(false));
   history.replaceState(null, "", location.pathname);
   // Without a connection, a reload would show the browser's error page instead of the warning.
   const notice = createElement("p", { className: "card", role: "alert" }, "Signing out…");
@@ -122,13 +174,16 @@ async function applySignOut(endsProviderSession = false) {
     notice.textContent = UNCONFIRMED_SIGN_OUT_MESSAGE;
     notice.classList.add("error");
   }, RETRY_INTERVAL_MS);
-  let reply = await sendSignOut(credential);
+  // Without a token of its own to revoke, a repeat could only sign out the next person.
+  let reply = credential || isSignOutUnconfirmed() ? await sendSignOut(credential) : {};
   while (!reply) {
     await sleep(RETRY_INTERVAL_MS);
     reply = isSignOutUnconfirmed() ? await sendSignOut(credential) : {};
   }
-  if (endsProviderSession && reply.end_session_url) location.assign(reply.end_session_url);
-  else location.reload();
+  if (endsProviderSession && reply.end_session_url) return location.assign(reply.end_session_url);
+  if (performance.now() - startTime < DETAILED_REPORT_DURATION_MS)
+    sessionStorage.setItem(DETAILED_STOPPED_UPLOAD_ITEM, detailedReport);
+  location.reload();
 }
 
 handleSubmit("sign-in", () => {
@@ -145,23 +200,26 @@ handleSubmit("search-form", () => {
 getElement("sort").onchange = () =>
   navigateTo({ query: getInput("query").value, sort: getInput("sort").value, cursors: [] });
 getElement("sign-on").onclick = () => {
-  sessionStorage.setItem(RETURN_ADDRESS_ITEM, buildAddress({}));
+  sessionStorage.setItem(RETURN_VIEW_ITEM, history.state ?? "");
   location.assign("v1/sign-on/start");
 };
 getElement("sign-out").onclick = () => {
-  if (isUploading && !confirm("Sign out, and cancel the upload?")) return;
+  if (!confirmSignOut()) return;
   recordSignOut();
   applySignOut(true);
 };
 window.onstorage = () => applySignOut();
 // The back-forward cache can hold a page from before a sign-out.
 window.onpageshow = (event) => event.persisted && location.reload();
-window.onhashchange = () => {
-  if (storeLinkedCredential()) location.reload();
-  else if (shownSearch) showView();
+// Following a link within the page also fires this event.
+window.onpopstate = () => {
+  if (storeLinkedCredential()) return location.reload();
+  storeLinkedView();
+  if (shownSearch) showView();
 };
+window.addEventListener(NAVIGATION_EVENT, showView);
 
-storeLinkedCredential();
+if (!storeLinkedCredential()) storeLinkedView();
 if (isSignOutPending()) applySignOut();
 else if (getCredential()) showSearchPage();
 else showSignIn();

@@ -22,7 +22,7 @@ import {
  * @property {number | null} leader
  * @property {Server[]} servers
  * @property {{ segments: number, objects: number }} repairs
- * @property {number} document_count
+ * @property {number | null} document_count
  * @property {number | null} outdated_document_count
  * @property {number} pair_count
  * @property {number} tolerated_server_losses
@@ -100,7 +100,8 @@ export function hideSidebarIfForbidden(error) {
 }
 
 export async function pollStatus() {
-  for (; !getElement("sidebar").hidden; await sleep(STATUS_INTERVAL_MS)) {
+  for (; ; await sleep(STATUS_INTERVAL_MS)) {
+    if (getElement("sidebar").hidden) continue;
     const timer = setTimeout(
       () => clusterHealth.severity || setClusterHealth("Checking…", "warning"),
       STATUS_INTERVAL_MS,
@@ -117,8 +118,8 @@ export async function pollStatus() {
   }
 }
 
-/** @param {TraceMessage[] | null} messages */
-export function renderTrace(messages) {
+/** @param {TraceMessage[] | null} messages @param {string} omission What `messages` lack. */
+export function renderTrace(messages, omission = "") {
   if (!messages) {
     setText("trace", "");
     return setText("trace-summary", "The messages of a search appear here.");
@@ -136,7 +137,7 @@ export function renderTrace(messages) {
     : "No server received a search token: the gateway holds common keywords, a small collection and the newest updates in its own memory.";
   setText(
     "trace-summary",
-    `${summary} Excerpts and opened documents are separate reads of encrypted bytes.`,
+    `${summary} ${omission} Excerpts and opened documents are separate reads of encrypted bytes.`,
   );
   /** @param {string} arrow @param {number} bytes @param {string} preview */
   const createLine = (arrow, bytes, preview) =>

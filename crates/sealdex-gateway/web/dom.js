@@ -39,6 +39,9 @@ export const formatDate = (date) =>
       })
     : "";
 
+/** `crypto.randomUUID` exists only in a secure context. */
+export const generateId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 /** @param {number} milliseconds */
 export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 

@@ -1,7 +1,15 @@
 // The dialog that shows one document as text.
 
 import { navigateTo, readView } from "./address.js";
-import { buildDocumentPath, requestJson, retryUpdate, sendRequest } from "./api.js";
+import {
+  buildDocumentPath,
+  fetchDocument,
+  hasStatus,
+  RequestError,
+  retryUpdate,
+  sendRequest,
+  UnknownOutcomeError,
+} from "./api.js";
 import {
   createChips,
   createElement,
@@ -16,12 +24,15 @@ import {
   runAction,
   setText,
 } from "./dom.js";
+import { showNotice } from "./notices.js";
 import { revealFocusedHit, searchDocuments } from "./results.js";
 
 const MAX_LISTED_MAILBOXES = 5;
 let matchIndex = 0;
+/** The IDs whose delete has no outcome yet. @type {Set<string>} */
+const deletingIds = new Set();
 
-/** Opens the document in the address, or closes the dialog if there is none. */
+/** Opens the document of the current view, or closes the dialog if there is none. */
 export function showDocument() {
   const { documentId, query } = readView();
   const dialog = getDialog("document");
@@ -37,10 +48,9 @@ export function showDocument() {
   );
 }
 
-/** @param {string} id @param {string} query @param {AbortSignal} signal */
+/** @param {string} id @param {string} query @param {AbortSignal} signal @returns {Promise<void>} */
 async function loadDocument(id, query, signal) {
-  /** @type {import("./api.js").StoredDocument} */
-  const stored = await requestJson(buildDocumentPath(id), signal);
+  const stored = await fetchDocument(id, signal);
   const details = [
     formatDate(stored.date),
     listMailboxes("From", stored.from),
@@ -56,14 +66,21 @@ async function loadDocument(id, query, signal) {
   setText("document-warning", stored.warning ? `Not fully searchable: ${stored.warning}` : "");
   getElement("download").hidden = stored.kind === "empty";
   getElement("download").onclick = () =>
-    downloadDocument(id, stored.file_name || id).catch(showError);
-  getElement("delete").onclick = () => deleteDocument(id, stored.etag).catch(showError);
+    downloadDocument(id, stored.etag, stored.file_name || id).catch((error) =>
+      showError(id, "Download", error),
+    );
+  getElement("delete").hidden = !stored.isWritable;
+  getElement("delete").onclick = () => deleteDocument(id, stored.etag);
+  renderDeleteButton();
   getElement("document-actions").hidden = false;
   if (stored.kind === "empty") return;
   setText("document-note", "Reading the document…");
   try {
-    renderText(await requestJson(buildDocumentPath(id, "/text"), signal, { query }));
+    const headers = { "If-Match": stored.etag };
+    const options = { method: "POST", body: JSON.stringify({ query }), headers, signal };
+    renderText(await (await sendRequest(buildDocumentPath(id, "/text"), options)).json());
   } catch (error) {
+    if (!signal.aborted && hasStatus(error, 412)) return showDocument();
     if (!signal.aborted) setText("document-note", "");
     throw error;
   }
@@ -107,31 +124,66 @@ function selectMatch(index) {
   setText("match-position", `Match ${matchIndex + 1} of ${marks.length}`);
 }
 
-/** @param {unknown} error */
-const showError = (error) => setText("document-error", describeError(error));
+/** Shows the failure of `action` in the dialog of `id`, or on the page if that has been closed.
+ * @param {string} id @param {string} action @param {unknown} error */
+function showError(id, action, error) {
+  const isOpen = readView().documentId === id;
+  if (isOpen) setText("document-error", describeError(error));
+  // An unknown outcome can leave the list out of date, so its message must outlast the dialog.
+  if (!isOpen || error instanceof UnknownOutcomeError)
+    showNotice(`${action} of ${id}: ${describeError(error)}`, "error");
+}
 
-/** @param {string} id @param {string} fileName */
-async function downloadDocument(id, fileName) {
-  const response = await sendRequest(buildDocumentPath(id, "/content"));
+/** @param {string} id @param {string} etag The version that the dialog shows.
+ * @param {string} fileName */
+async function downloadDocument(id, etag, fileName) {
+  setText("document-error", "");
+  const options = { headers: { "If-Match": etag } };
+  const response = await sendRequest(buildDocumentPath(id, "/content"), options).catch(
+    async (error) => {
+      if (!hasStatus(error, 412)) throw error;
+      if (readView().documentId === id) await showDocument();
+      throw new Error(
+        "Someone has changed this document since you opened it, so nothing was downloaded. Check the new version, and download again.",
+      );
+    },
+  );
+  const content = await response.blob().catch(() => Promise.reject(new RequestError(0)));
   // With its own media type, an HTML document could run in this page's origin.
-  const blob = new Blob([await response.blob()], { type: "application/octet-stream" });
+  const blob = new Blob([content], { type: "application/octet-stream" });
   const href = URL.createObjectURL(blob);
   createElement("a", { href, download: fileName }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
+function renderDeleteButton() {
+  const isDeleting = deletingIds.has(readView().documentId);
+  getInput("delete").disabled = isDeleting;
+  setText("delete", isDeleting ? "Deleting…" : "Delete");
 }
 
 /** @param {string} id @param {string} etag The version that the dialog shows. */
 async function deleteDocument(id, etag) {
   if (!confirm(`Delete ${id}? This cannot be undone.`)) return;
   setText("document-error", "");
-  getInput("delete").disabled = true;
-  await retryUpdate((headers) =>
-    sendRequest(buildDocumentPath(id), {
-      method: "DELETE",
-      headers: { ...headers, "If-Match": etag },
-    }),
-  ).finally(() => (getInput("delete").disabled = false));
-  if (readView().documentId === id) getDialog("document").close();
+  deletingIds.add(id);
+  renderDeleteButton();
+  const progress = showNotice(`Deleting ${id}…`, "warning");
+  try {
+    await retryUpdate((headers) =>
+      sendRequest(buildDocumentPath(id), {
+        method: "DELETE",
+        headers: { ...headers, "If-Match": etag },
+      }),
+    );
+    if (readView().documentId === id) getDialog("document").close();
+    else showNotice(`Deleted ${id}.`, "");
+  } catch (error) {
+    showError(id, "Delete", error);
+  }
+  progress.remove();
+  deletingIds.delete(id);
+  renderDeleteButton();
   searchDocuments();
 }
 

@@ -1,6 +1,6 @@
 // The search and its list of hits.
 
-import { buildAddress, navigateTo, readView } from "./address.js";
+import { navigateTo, readView, setLinkTarget } from "./address.js";
 import { buildDocumentPath, hasStatus, requestJson } from "./api.js";
 import { hideSidebarIfForbidden, renderTrace, setSearchProblem } from "./cluster.js";
 import {
@@ -20,6 +20,7 @@ import {
 /**
  * @typedef {object} SearchReply
  * @property {string[]} ids
+ * @property {number} count Absent if the request had `count: false`.
  * @property {string | null} cursor
  * @property {string[]} [unmatched_terms]
  * @property {string[]} [hints]
@@ -30,7 +31,10 @@ const PAGE_SIZE = 12;
 const CONCURRENT_HIT_LOADS = 3;
 const SLOW_SEARCH_MS = 2000;
 
-/** Shows the search in the address. */
+/** The number of matches of the displayed search, once it is known. @type {number | undefined} */
+let matchCount;
+
+/** Shows the search of the current view. */
 export function searchDocuments() {
   const view = readView();
   const hadFocus =
@@ -40,6 +44,10 @@ export function searchDocuments() {
   getInput("sort").value = view.sort;
   for (const id of ["search-time", "results"]) setText(id, "");
   getElement("paging").hidden = true;
+  matchCount = undefined;
+  const link = /** @type {HTMLAnchorElement} */ (getElement("search-link"));
+  link.hidden = !view.query;
+  setLinkTarget(link, { documentId: "" });
   setText("result-count", view.query ? "Searching…" : "Results");
   setText(
     "result-hint",
@@ -52,7 +60,8 @@ export function searchDocuments() {
 }
 
 /** @param {import("./address.js").View} view @param {AbortSignal} signal */
-async function runSearch({ query, sort, cursors }, signal) {
+async function runSearch(view, signal) {
+  const { query, sort, cursors } = view;
   const timer = setTimeout(() => {
     setText(
       "result-hint",
@@ -62,17 +71,14 @@ async function runSearch({ query, sort, cursors }, signal) {
   }, SLOW_SEARCH_MS);
   const startTime = performance.now();
   try {
-    const reply = await fetchPage(
-      { query, sort: sort || undefined, cursor: cursors.at(-1) },
-      signal,
-    );
+    const page = { query, sort: sort || undefined, cursor: cursors.at(-1), limit: PAGE_SIZE };
+    const reply = await sendSearch({ ...page, count: false, explain: true }, signal);
     if (!reply.ids.length && cursors.length)
-      return location.replace(buildAddress({ cursors: cursors.slice(0, -1) }));
+      return navigateTo({ cursors: cursors.slice(0, -1) }, "replaceState");
     setSearchProblem("");
     setText("search-time", `${(performance.now() - startTime).toFixed(1)} ms`);
-    renderSummary(reply, cursors);
-    renderTrace(reply.trace ?? []);
-    showCount(reply, query, cursors.length, signal);
+    renderSummary(reply, view);
+    showCount(reply, view, signal);
     renderHits(reply.ids, query, signal);
   } catch (error) {
     if (signal.aborted) return;
@@ -85,11 +91,9 @@ async function runSearch({ query, sort, cursors }, signal) {
   }
 }
 
-/** Fetches one page of hits without a count.
- * @param {{ query: string, sort?: string, cursor?: string }} search @param {AbortSignal} signal
- * @returns {Promise<SearchReply>} */
-async function fetchPage(search, signal) {
-  const request = { ...search, limit: PAGE_SIZE, count: false, explain: true };
+/** Sends `request`, with a trace if the sidebar is shown.
+ * @param {object} request @param {AbortSignal} signal @returns {Promise<SearchReply>} */
+async function sendSearch(request, signal) {
   const trace = !getElement("sidebar").hidden;
   return requestJson("search", signal, { ...request, trace }).catch((error) => {
     if (!trace || !hideSidebarIfForbidden(error)) throw error;
@@ -97,22 +101,41 @@ async function fetchPage(search, signal) {
   });
 }
 
-/** Shows the total, which takes a second request unless `reply` is the only page.
- * @param {SearchReply} reply @param {string} query @param {number} pageIndex
+/** Returns the position of the page `reply` among `count` matches. The number of earlier pages
+ * gives its offset only while the matches are those that were paged through.
+ * @param {SearchReply} reply @param {import("./address.js").View} view @param {number} count */
+function formatPageRange({ ids, cursor }, view, count) {
+  const pageIndex = view.cursors.length;
+  const offset = pageIndex && !cursor ? count - ids.length : pageIndex * PAGE_SIZE;
+  const end = offset + ids.length;
+  // The count is a later search than the page.
+  if (offset < 0 || end > count || (cursor && end === count)) return `${ids.length} shown`;
+  const isOffsetKnown = !pageIndex || !cursor || (view.count ?? count) === count;
+  const range = isOffsetKnown
+    ? `${formatNumber(offset + 1)}–${formatNumber(end)}`
+    : `${ids.length} shown`;
+  return `${range} of ${formatNumber(count)}`;
+}
+
+/** Shows the total and the trace. The total takes a second request unless `reply` is the only page.
+ * @param {SearchReply} reply @param {import("./address.js").View} view
  * @param {AbortSignal} signal */
-async function showCount({ ids, cursor }, query, pageIndex, signal) {
-  const offset = pageIndex * PAGE_SIZE;
-  const range = `${formatNumber(offset + 1)}–${formatNumber(offset + ids.length)}`;
+async function showCount(reply, view, signal) {
+  const pageTrace = reply.trace ?? [];
+  renderTrace(pageTrace, "This omits the search that counts the matches.");
   setText("result-count", "Counting…");
-  setText("page-range", range);
+  setText("page-range", `${reply.ids.length} shown`);
   try {
-    /** @type {number} */
-    const count =
-      cursor || pageIndex
-        ? (await requestJson("search", signal, { query, limit: 0 })).count
-        : ids.length;
+    const { count, trace = [] } =
+      reply.cursor || view.cursors.length
+        ? await sendSearch({ query: view.query, limit: 0 }, signal)
+        : { count: reply.ids.length };
+    const lastRound = pageTrace.at(-1)?.round ?? 0;
+    const countTrace = trace.map((message) => ({ ...message, round: message.round + lastRound }));
+    renderTrace([...pageTrace, ...countTrace]);
+    matchCount = count;
     setText("result-count", formatCount(count, "document"));
-    setText("page-range", `${range} of ${formatNumber(count)}`);
+    setText("page-range", formatPageRange(reply, view, count));
   } catch (error) {
     if (signal.aborted) return;
     setText(
@@ -122,8 +145,8 @@ async function showCount({ ids, cursor }, query, pageIndex, signal) {
   }
 }
 
-/** @param {SearchReply} reply @param {string[]} cursors */
-function renderSummary({ ids, cursor, unmatched_terms = [], hints = [] }, cursors) {
+/** @param {SearchReply} reply @param {import("./address.js").View} view */
+function renderSummary({ ids, cursor, unmatched_terms = [], hints = [] }, { cursors, count }) {
   const explanation = unmatched_terms.length
     ? `Nothing that you can read matches ${unmatched_terms.join(", ")}.`
     : "No document matches the whole search.";
@@ -137,7 +160,11 @@ function renderSummary({ ids, cursor, unmatched_terms = [], hints = [] }, cursor
   });
   Object.assign(getElement("next-page"), {
     disabled: !cursor,
-    onclick: () => navigateTo({ cursors: [...cursors, cursor ?? ""] }),
+    onclick: () =>
+      navigateTo({
+        cursors: [...cursors, cursor ?? ""],
+        count: cursors.length ? (count ?? matchCount) : matchCount,
+      }),
   });
 }
 
@@ -162,11 +189,8 @@ export function revealFocusedHit() {
 /** Returns the function that loads the hit's details.
  * @param {string} id @param {string} query @param {AbortSignal} signal */
 function appendHit(id, query, signal) {
-  const link = createElement(
-    "a",
-    { href: buildAddress({ documentId: id }), className: "grow" },
-    id,
-  );
+  const link = createElement("a", { className: "grow" }, id);
+  setLinkTarget(link, { documentId: id });
   const date = createElement("time", { className: "muted" });
   const origin = createElement("p", { className: "muted" });
   const excerpt = createElement("div", { className: "excerpt", dir: "auto" });
@@ -187,6 +211,11 @@ function appendHit(id, query, signal) {
       const stored = await requestJson(buildDocumentPath(id), signal);
       link.textContent = stored.file_name || id;
       date.textContent = formatDate(stored.date);
+      // The order is by instant, so days in the writers' time zones can seem out of order.
+      if (stored.utc_date && readView().sort)
+        date.after(
+          createElement("span", { className: "muted" }, `(${formatDate(stored.utc_date)} UTC)`),
+        );
       origin.textContent = [link.textContent !== id && id, stored.from?.[0]]
         .filter(Boolean)
         .join(" · ");

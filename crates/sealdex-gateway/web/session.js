@@ -3,10 +3,12 @@
 
 const CREDENTIAL_ITEM = "sealdex-api-key";
 /** In `localStorage`, the time of the last sign-out in any tab. In `sessionStorage`, its value when
- * this tab signed in. Unlike a broadcast, it also reaches a tab that is restored later. */
+ * this tab was opened or signed in. Unlike a broadcast, it also reaches a tab that is restored later. */
 const SIGN_OUT_TIME_ITEM = "sealdex-sign-out-time";
 /** In `localStorage`, from a sign-out until the gateway confirms it or someone signs in. */
 const UNCONFIRMED_SIGN_OUT_ITEM = "sealdex-unconfirmed-sign-out";
+/** In `localStorage`, from a sign-in until a sign-out. The provider's session outlasts a token. */
+const PROVIDER_SESSION_ITEM = "sealdex-provider-session";
 /** Makes the next sign-in ask for a login. The gateway sets it too, and removes it after one. */
 const SIGNED_OUT_COOKIE = "sealdex-signed-out=1; Path=/; Max-Age=31536000; SameSite=Lax";
 export const SIGN_IN_ERROR_ITEM = "sealdex-sign-in-error";
@@ -14,12 +16,22 @@ export const SIGN_IN_ERROR_ITEM = "sealdex-sign-in-error";
 export const EXPIRY_EVENT = "sealdex-expiry";
 
 export const getCredential = () => sessionStorage.getItem(CREDENTIAL_ITEM) ?? "";
-export const removeCredential = () => sessionStorage.removeItem(CREDENTIAL_ITEM);
+export const hasProviderSession = () => Boolean(localStorage.getItem(PROVIDER_SESSION_ITEM));
+export const recordProviderSession = () => localStorage.setItem(PROVIDER_SESSION_ITEM, "1");
 
 /** @param {Storage} storage */
 const getSignOutTime = (storage) => storage.getItem(SIGN_OUT_TIME_ITEM) ?? "";
+const copySignOutTime = () =>
+  sessionStorage.setItem(SIGN_OUT_TIME_ITEM, getSignOutTime(localStorage));
+/** Also without a credential, because a tab keeps its views and an upload's report after an expiry. */
 export const isSignOutPending = () =>
-  Boolean(getCredential()) && getSignOutTime(localStorage) !== getSignOutTime(sessionStorage);
+  getSignOutTime(localStorage) !== getSignOutTime(sessionStorage);
+
+/** Removes the credential and the views of this tab. */
+export function clearSession() {
+  sessionStorage.clear();
+  copySignOutTime();
+}
 
 export const isSignOutUnconfirmed = () => Boolean(localStorage.getItem(UNCONFIRMED_SIGN_OUT_ITEM));
 export const clearUnconfirmedSignOut = () => localStorage.removeItem(UNCONFIRMED_SIGN_OUT_ITEM);
@@ -28,6 +40,7 @@ export const clearUnconfirmedSignOut = () => localStorage.removeItem(UNCONFIRMED
 export function recordSignOut() {
   document.cookie =
     location.protocol === "http:" ? SIGNED_OUT_COOKIE : `__Host-${SIGNED_OUT_COOKIE}; Secure`;
+  localStorage.removeItem(PROVIDER_SESSION_ITEM);
   localStorage.setItem(UNCONFIRMED_SIGN_OUT_ITEM, "1");
   localStorage.setItem(SIGN_OUT_TIME_ITEM, String(Date.now()));
 }
@@ -37,16 +50,18 @@ export function storeCredential(credential) {
   // A repeat of the sign-out would now revoke this credential.
   clearUnconfirmedSignOut();
   sessionStorage.setItem(CREDENTIAL_ITEM, credential.trim());
-  sessionStorage.setItem(SIGN_OUT_TIME_ITEM, getSignOutTime(localStorage));
+  copySignOutTime();
 }
 
 /** Discards a credential that got status 401. */
 export function expireCredential() {
   if (!getCredential()) return;
-  removeCredential();
+  sessionStorage.removeItem(CREDENTIAL_ITEM);
   sessionStorage.setItem(
     SIGN_IN_ERROR_ITEM,
     "Your sign-in has expired, or the API key is not valid.",
   );
   if (dispatchEvent(new Event(EXPIRY_EVENT, { cancelable: true }))) location.reload();
 }
+
+if (sessionStorage.getItem(SIGN_OUT_TIME_ITEM) === null) copySignOutTime();

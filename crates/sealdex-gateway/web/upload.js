@@ -2,6 +2,7 @@
 
 import {
   buildDocumentPath,
+  fetchDocument,
   hasStatus,
   putFile,
   requestJson,
@@ -14,6 +15,7 @@ import {
   createListItems,
   describeError,
   formatCount,
+  generateId,
   getDialog,
   getElement,
   getInput,
@@ -29,24 +31,56 @@ import { EXPIRY_EVENT, getCredential } from "./session.js";
  * @property {string} id
  * @property {File} file
  * @property {boolean} isDuplicate Whether another of the selected files has its name.
- * @property {import("./api.js").StoredDocument} [existing]
+ * @property {Awaited<ReturnType<typeof fetchDocument>>} [existing]
  * @property {boolean} [hasConflictingLabels]
  */
 
-export let isUploading = false;
+/** A tab has an item with this prefix in `localStorage` while it uploads. */
+const UPLOADING_ITEM_PREFIX = "sealdex-uploading-";
+const uploadingItem = UPLOADING_ITEM_PREFIX + generateId();
 
-/** Splits at commas outside quotation marks: `client:"Acme, Inc.", year:2024`. */
+let isUploading = false;
+const batch = { fileCount: 0, savedCount: 0, sendingId: "" };
+
+const listUploadingItems = () =>
+  Object.keys(localStorage).filter((name) => name.startsWith(UPLOADING_ITEM_PREFIX));
+
+/** Says what a sign-out leaves of this tab's upload, if there is one. The gateway stores a file
+ * that it has received even if the connection closes. @param {boolean} includesId */
+export function describeStoppedUpload(includesId) {
+  if (!isUploading) return "";
+  const summary = `Saved ${batch.savedCount} of ${formatCount(batch.fileCount, "file")}.`;
+  const name = includesId ? batch.sendingId : "One more";
+  return batch.sendingId ? `${summary} ${name} was being sent, and may be saved too.` : summary;
+}
+
+/** Returns whether to sign out, and asks first if any tab is uploading. */
+export function confirmSignOut() {
+  const items = listUploadingItems();
+  const question = isUploading
+    ? `Sign out, and stop the upload? ${describeStoppedUpload(true)}`
+    : "Sign out, and stop the upload in another tab? A file that is being sent may still be saved.";
+  if ((isUploading || items.length) && !confirm(question)) return false;
+  // A tab that has crashed leaves its item behind.
+  for (const name of items) localStorage.removeItem(name);
+  return true;
+}
+
+/** Splits at commas outside quotation marks: `client:"Acme, Inc.", year:2024`. It knows the
+ * quotation marks of queries, and the commas of Chinese, Japanese and Arabic keyboards. */
 function readLabels() {
   const items =
     getInput("upload-keywords")
-      .value.replace(/[“”]/g, '"')
-      .match(/(?:"[^"]*"?|[^,"])+/g) ?? [];
+      .value.replace(/[“”„＂]/g, '"')
+      .match(/(?:"[^"]*"?|[^,，、､،"])+/g) ?? [];
   return items.map((item) => item.replaceAll('"', "").trim()).filter(Boolean);
 }
 
 /** @param {boolean} value */
 function setUploading(value) {
   isUploading = value;
+  if (value) localStorage.setItem(uploadingItem, "1");
+  else localStorage.removeItem(uploadingItem);
   getInput("upload-fields").disabled = value;
   setText("show-upload", value ? "Uploading…" : "Upload files");
 }
@@ -91,13 +125,13 @@ async function uploadFiles() {
   setText("upload-report", "");
   setText("upload-progress", "Checking for existing documents…");
   getElement("close-upload").focus();
+  Object.assign(batch, { fileCount: uploads.length, savedCount: 0, sendingId: "" });
   setUploading(true);
   try {
     const choice = await resolveConflicts(uploads, labels).finally(() =>
       setText("upload-progress", ""),
     );
     if (choice === "cancel") return;
-    let savedCount = 0;
     const failedFiles = new DataTransfer();
     for (const [index, upload] of uploads.entries()) {
       setText(
@@ -105,12 +139,14 @@ async function uploadFiles() {
         `Uploading file ${index + 1} of ${uploads.length}. Keep this tab open.`,
       );
       const row = getElement("upload-report").appendChild(createElement("li", {}));
-      if (upload.existing && choice === "skip" && !upload.hasConflictingLabels)
+      if (isReplaceable(upload) && choice === "skip")
         showOutcome(row, "warning", `${upload.id}: skipped`);
-      else if (await uploadFile(upload, labels, row)) savedCount++;
-      else failedFiles.items.add(upload.file);
+      else if (!(await uploadFile(upload, labels, row))) failedFiles.items.add(upload.file);
     }
-    setText("upload-progress", `Saved ${savedCount} of ${formatCount(uploads.length, "file")}.`);
+    setText(
+      "upload-progress",
+      `Saved ${batch.savedCount} of ${formatCount(uploads.length, "file")}.`,
+    );
     // The form keeps its labels only for a retry, because the next files may be another client's.
     if (failedFiles.files.length) getInput("upload-files").files = failedFiles.files;
     else resetForm();
@@ -121,16 +157,21 @@ async function uploadFiles() {
   }
 }
 
+/** @param {Upload} upload */
+const isReplaceable = ({ existing, hasConflictingLabels }) =>
+  existing?.isWritable && !hasConflictingLabels;
+
 /** Asks once about all replaceable documents. Returns "replace", "skip" or "cancel".
  * @param {Upload[]} uploads @param {string[]} labels @returns {Promise<string>} */
 async function resolveConflicts(uploads, labels) {
   for (const upload of uploads.filter(({ isDuplicate }) => !isDuplicate)) {
-    upload.existing = await requestJson(buildDocumentPath(upload.id)).catch((error) => {
+    upload.existing = await fetchDocument(upload.id).catch((error) => {
       if (!hasStatus(error, 404)) throw error;
+      return undefined;
     });
     upload.hasConflictingLabels = await checkLabelConflict(upload.existing?.keywords ?? [], labels);
   }
-  const conflicts = uploads.filter((upload) => upload.existing && !upload.hasConflictingLabels);
+  const conflicts = uploads.filter(isReplaceable);
   if (!conflicts.length) return "skip";
   setText("upload-progress", "");
   setText(
@@ -174,17 +215,18 @@ async function uploadFile(upload, labels, row) {
     );
     return false;
   }
-  if (existing && upload.hasConflictingLabels) {
-    showOutcome(
-      row,
-      "error",
-      `${id}: not saved, because a document with other labels has this ID. Enter an ID prefix to keep both, or clear the labels to replace it.`,
-    );
+  if (existing && !isReplaceable(upload)) {
+    const reason = existing.isWritable
+      ? "with other labels has this ID. Enter an ID prefix to keep both, or clear the labels to replace it"
+      : "that you may not replace has this ID. Enter an ID prefix to keep both";
+    showOutcome(row, "error", `${id}: not saved, because a document ${reason}.`);
     row.append(createLabelList(existing.keywords));
     return false;
   }
   const form = new FormData();
-  for (const label of [...(existing?.keywords ?? []), ...labels]) form.append("keyword", label);
+  // `FormData` would change the line ends of a string.
+  for (const label of [...(existing?.keywords ?? []), ...labels])
+    form.append("keyword", new Blob([label]));
   form.append("file", file);
   const stage = createElement("span", {}, `${id}: sending…`);
   const progress = createElement("progress", { value: 0, ariaLabel: id });
@@ -196,14 +238,18 @@ async function uploadFile(upload, labels, row) {
     stage.textContent = `${id}: ${fraction === 1 ? "reading its text" : "sending"}…`;
   };
   const condition = { [existing ? "If-Match" : "If-None-Match"]: existing?.etag ?? "*" };
+  batch.sendingId = id;
   try {
     await retryUpdate((headers) => putFile(id, form, { ...headers, ...condition }, showProgress));
+    batch.savedCount++;
   } catch (error) {
     const hint = hasStatus(error, 403) ? " Check its labels and its ID prefix." : "";
     if (error instanceof UnknownOutcomeError)
       showOutcome(row, "warning", `${id}: ${error.message}`);
     else showOutcome(row, "error", `${id}: not saved. ${describeError(error)}${hint}`);
     return false;
+  } finally {
+    batch.sendingId = "";
   }
   /** @type {import("./api.js").StoredDocument | null} */
   const stored = await requestJson(buildDocumentPath(id)).catch(() => null);
@@ -226,12 +272,14 @@ getElement("close-upload").onclick = () => getDialog("upload").close();
 window.addEventListener("beforeunload", (event) => {
   if (isUploading && getCredential()) event.preventDefault();
 });
+window.addEventListener("pagehide", () => localStorage.removeItem(uploadingItem));
 // A reload would erase the only record of which files were saved, so it waits for the dialog.
 window.addEventListener(EXPIRY_EVENT, (event) => {
   const dialog = getDialog("upload");
   if (!getElement("upload-report").firstChild || !(isUploading || dialog.open)) return;
   event.preventDefault();
   getDialog("document").close();
+  setText("notices", "");
   for (const element of document.querySelectorAll("[data-signed-in]"))
     element.setAttribute("hidden", "");
   setText("upload-error", "Your sign-in has expired. Close this report to sign in again.");

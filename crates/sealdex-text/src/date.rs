@@ -40,6 +40,11 @@ impl DocumentDate {
         Self(bits)
     }
 
+    /// Returns the same instant with the day that it has in UTC.
+    pub fn to_utc(self) -> Self {
+        Self::new(self.0 >> 2, 0)
+    }
+
     /// Returns the day as written.
     pub fn get_day(self) -> i32 {
         ((self.0 >> 2).div_euclid(SECONDS_PER_DAY) + (self.0 & 3) - 1) as i32

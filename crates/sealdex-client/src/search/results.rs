@@ -116,6 +116,11 @@ impl SearchResults {
         &self.trace
     }
 
+    /// Appends the trace of a `later` search that belongs to the same request.
+    pub fn append_trace(&mut self, later: Self) {
+        super::trace::append_later_rounds(&mut self.trace, later.trace);
+    }
+
     pub(super) fn from_page(
         matches: Matches,
         page: &[Candidate],

@@ -1,11 +1,12 @@
 //! Turns a bearer token into a caller, and notices when the caller's rights have changed.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
 use sealdex_api::access::Permission;
-use sealdex_client::Client;
+use sealdex_client::{Client, Restriction};
 
 use super::api_key::{SecretHash, hash_secret};
 use super::built_in_key::BuiltInKey;
@@ -86,10 +87,29 @@ impl CallerAuthenticator {
     pub fn list_permissions(&self, caller: &Caller) -> Vec<Permission> {
         let mut permissions =
             vec![Permission::Read, Permission::Export, Permission::Write, Permission::Admin];
-        permissions.retain(|&permission| {
-            self.find_caller(&caller.token, permission).is_ok_and(|caller| caller.refusal.is_none())
-        });
+        permissions.retain(|&permission| self.find_restriction(caller, permission).is_some());
         permissions
+    }
+
+    /// Returns the documents for which `caller` has `permission`, or `None` if it lacks that.
+    pub fn find_restriction(&self, caller: &Caller, permission: Permission) -> Option<Restriction> {
+        let caller = self.find_caller(&caller.token, permission).ok()?;
+        caller.refusal.is_none().then(|| caller.restriction.clone())
+    }
+
+    /// Returns a hash of the rules by which `caller` reads and writes. It is keyed and includes the
+    /// caller's name, so that nobody can test guesses of a wall's labels, or compare two callers.
+    pub fn compute_rights_digest(&self, caller: &Caller) -> String {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let rules = [Permission::Read, Permission::Write].map(|permission| {
+            self.find_restriction(caller, permission).map(|rule| {
+                // A sum is independent of the order in which a gateway has loaded the walls.
+                let denied = rule.iter_denied().map(|query| hasher.hash_one(query));
+                (Vec::from_iter(rule.iter_required()), denied.fold(0, u64::wrapping_add))
+            })
+        });
+        let input = format!("rights {} {}", hasher.hash_one(rules), caller.name);
+        format!("{:016x}", self.client.hash_setting_key(input.as_bytes()))
     }
 
     fn find_caller(&self, token: &[u8], permission: Permission) -> Result<Arc<Caller>, ApiError> {

@@ -41,6 +41,7 @@ pub(crate) async fn get_identity(context: &mut RequestContext, _: Request) -> Ha
         groups: context.state.access.directory.read_index(|index| caller.list_groups(index))?,
         permissions: context.state.access.list_permissions(caller),
         restricted: !caller.restriction.is_empty(),
+        rights_digest: context.state.access.compute_rights_digest(caller),
         expires: caller.expiry.map(|time| humantime::format_rfc3339_seconds(time).to_string()),
     }))
 }

@@ -4,6 +4,7 @@ use axum::extract::Request;
 use axum::http::{HeaderValue, header};
 use futures::TryStreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use sealdex_api::access::Permission;
 use sealdex_api::{DocumentKind, DocumentResponse};
 use sealdex_client::{BodyKind, StoredDocument};
 
@@ -29,12 +30,17 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
         return Ok(not_modified);
     }
     let version = document.get_version();
+    let write_rule = context.state.access.find_restriction(&context.caller, Permission::Write);
+    let is_writable =
+        write_rule.is_some_and(|rule| rule.allows_document(&document).unwrap_or(false));
+    let day = document.date.map(|date| date.get_day());
+    let utc_date = document.date.map(|date| date.to_utc()).filter(|utc| Some(utc.get_day()) != day);
     let (kind, file_name, media_type) = match document.kind {
         BodyKind::Empty => (DocumentKind::Empty, None, None),
         BodyKind::Text => (DocumentKind::Text, None, None),
         BodyKind::File { name, media_type } => (DocumentKind::File, Some(name), Some(media_type)),
     };
-    let response = respond_with_json(&DocumentResponse {
+    let mut response = respond_with_json(&DocumentResponse {
         id: document.id,
         keywords: document.keywords,
         kind,
@@ -47,9 +53,12 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
         source: document.source,
         warning: document.warning,
         date: document.date.map(|date| date.to_string()),
+        utc_date: utc_date.map(|date| date.to_string()),
         from: document.fields.from,
         to: document.fields.to,
     });
+    let methods = if is_writable { "GET, HEAD, PUT, PATCH, DELETE" } else { "GET, HEAD" };
+    response.headers_mut().insert(header::ALLOW, HeaderValue::from_static(methods));
     Ok(attach_etag(response, Some(&version)))
 }
 

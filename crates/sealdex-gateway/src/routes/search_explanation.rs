@@ -1,8 +1,9 @@
 //! Finds the terms that make a search's result empty.
 
 use futures::StreamExt;
+use rand::seq::SliceRandom;
 use sealdex_api::SearchBody;
-use sealdex_client::{Client, SearchRequest};
+use sealdex_client::{Client, SearchRequest, SearchResults};
 use sealdex_text::query::{Query, list_required_operands};
 
 use crate::error::ApiError;
@@ -26,11 +27,13 @@ impl RequiredTerms {
     }
 
     /// Returns the terms that match nothing by themselves, given that `search` has no match. They
-    /// are searched under its restriction, so the answer reveals nothing behind a wall.
+    /// are searched under its restriction, so the answer reveals nothing behind a wall. Their
+    /// messages are added to the trace of `explained`, the results of `search`.
     pub async fn find_unmatched(
         self,
         client: &Client,
         search: SearchRequest,
+        explained: &mut SearchResults,
     ) -> Result<Vec<String>, ApiError> {
         let (texts, queries): (Vec<_>, Vec<_>) = self.0.into_iter().unzip();
         if search.exclude.is_empty() && queries == search.query.as_slice() {
@@ -38,29 +41,34 @@ impl RequiredTerms {
         }
         // A scan of a term by itself would link its token to the probes of the search before it.
         let mut open_terms = Vec::new();
-        for (text, query) in texts.into_iter().zip(queries) {
+        for (index, query) in queries.into_iter().enumerate() {
             if !client.has_sampled_match(&query, &search.restriction).await {
-                open_terms.push((text, query));
+                open_terms.push((index, query));
             }
         }
-        let (texts, queries): (Vec<_>, Vec<_>) = open_terms.into_iter().unzip();
+        // Traced searches run in turn, without the shuffle of a batch, and servers see their order.
+        open_terms.shuffle(&mut rand::rng());
+        let (indexes, queries): (Vec<_>, Vec<_>) = open_terms.into_iter().unzip();
         let mut results = client.search_many(queries.into_iter().map(|query| SearchRequest {
             query: Some(query),
             restriction: search.restriction.clone(),
             limit: Some(1),
             skip_count: true,
             allow_outdated: search.allow_outdated,
+            trace: search.trace,
             caller_permits: search.caller_permits.clone(),
             ..SearchRequest::default()
         }))?;
         let mut unmatched = Vec::new();
-        for text in texts {
+        for index in indexes {
             // By itself a term can be too expensive or outdated, which must not fail the search.
-            let Some(Ok(term_results)) = results.next().await else { break };
+            let Some(Ok(term_results)) = results.next().await else { continue };
             if term_results.count() == 0 {
-                unmatched.push(text);
+                unmatched.push(index);
             }
+            explained.append_trace(term_results);
         }
-        Ok(unmatched)
+        unmatched.sort_unstable();
+        Ok(unmatched.into_iter().map(|index| texts[index].clone()).collect())
     }
 }

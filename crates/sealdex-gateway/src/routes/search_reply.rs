@@ -67,7 +67,7 @@ fn parse_search(
 impl SearchReply {
     pub async fn new(
         client: &Client,
-        results: SearchResults,
+        mut results: SearchResults,
         mut options: ReplyOptions,
     ) -> Result<Self, ApiError> {
         let mut unmatched_terms = None;
@@ -76,7 +76,8 @@ impl SearchReply {
             && results.count() == 0
         {
             let (terms, search) = *explained;
-            unmatched_terms = Some(Box::pin(terms.find_unmatched(client, search)).await?);
+            unmatched_terms =
+                Some(Box::pin(terms.find_unmatched(client, search, &mut results)).await?);
         }
         Ok(Self { results, options, unmatched_terms })
     }

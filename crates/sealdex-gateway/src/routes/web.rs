@@ -19,17 +19,19 @@ macro_rules! script {
 }
 
 /// The path, media type and content of each file.
-const ASSETS: [(&str, &str, &str); 11] = [
+const ASSETS: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
     script!("address.js"),
     script!("api.js"),
     script!("app.js"),
     script!("cluster.js"),
     script!("dom.js"),
+    script!("notices.js"),
     script!("reader.js"),
     script!("results.js"),
     script!("session.js"),
     script!("upload.js"),
+    script!("watchdog.js"),
     ("/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
 ];
 

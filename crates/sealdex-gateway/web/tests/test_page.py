@@ -1,11 +1,13 @@
 """The web page in headless Chromium and Firefox, with the fixtures of the Python client's tests."""
 
+import json
 import os
 import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 import pytest
 from identity_provider import enable_sign_on
@@ -81,6 +83,13 @@ def page(browser, cluster):
 
 def list_finished_downloads(directory):
     return [path for path in directory.iterdir() if path.suffix not in (".part", ".crdownload")]
+
+
+def wait_for_download(page, directory, content):
+    deadline = time.monotonic() + 30
+    while content not in map(Path.read_bytes, list_finished_downloads(directory)):
+        assert time.monotonic() < deadline, "the file was not downloaded"
+        page.wait_for_timeout(100)
 
 
 def submit_search(page, query):
@@ -173,10 +182,7 @@ def test_upload_open_download_and_delete(page, client, download_directory):
     open_hit(page, "memo #1.txt")
     expect(page.locator("#document-content")).to_have_text("Zoë's sublease")
     page.click("#download")
-    deadline = time.monotonic() + 30
-    while content not in map(Path.read_bytes, list_finished_downloads(download_directory)):
-        assert time.monotonic() < deadline, "the file was not downloaded"
-        page.wait_for_timeout(100)
+    wait_for_download(page, download_directory, content)
     page.once("dialog", lambda dialog: dialog.accept())
     page.click("#delete")
     expect(page.locator("#result-count")).to_have_text("0 documents")
@@ -246,7 +252,7 @@ def test_scan_has_an_excerpt_and_opens_as_text(page, client):
     expect(page.locator("#document-content")).to_contain_text("Notice of default")
 
 
-def test_address_restores_search_page_and_document(page):
+def test_history_restores_search_page_and_document(page):
     submit_search(page, "litigation")
     page.click("#next-page")
     expect(page.locator("#page-range")).to_contain_text("24 of 30")
@@ -255,10 +261,11 @@ def test_address_restores_search_page_and_document(page):
     case_id = link.text_content()
     link.press("Enter")
     expect(page.locator("#document-content")).to_have_text("Litigation notes")
+    document_key = page.evaluate("history.state")
     page.keyboard.press("Escape")
     expect(link).to_be_focused()
     expect(link).to_be_in_viewport()
-    page.wait_for_function("() => !location.hash.includes('document=')")
+    page.wait_for_function("(key) => history.state !== key", arg=document_key)
     page.evaluate("history.back()")
     expect(page.locator("#document-id")).to_have_text(case_id)
     page.reload()
@@ -489,17 +496,359 @@ def test_sign_out_reaches_open_and_restored_tabs(page, cluster):
     page.bring_to_front()
     page.click("#sign-out")
     expect(open_tab.locator("#sign-in")).to_be_visible()
-    assert "litigation" not in open_tab.url
+    assert "litigation" not in open_tab.url + open_tab.evaluate("JSON.stringify(sessionStorage)")
     restored_tab.goto(cluster["url"])
     expect(restored_tab.locator("#sign-in")).to_be_visible()
 
 
-def sign_in_at_provider(page, login):
+def test_wall_removes_displayed_documents(page, cluster, client):
+    client.put_document("plan", ["client:orion"], "takeover price")
+    client.put_document("bid", ["client:vega"], "takeover bid")
+    sign_in_with_new_key(page, cluster, "associate")
+    submit_search(page, "takeover")
+    # At the second wall, the caller is restricted already.
+    for label, document_id, remaining_ids in [("orion", "plan", ["bid"]), ("vega", "bid", [])]:
+        open_hit(page, document_id)
+        expect(page.locator("#document-content")).to_contain_text("takeover")
+        with Client(cluster["gateways"][1]["url"], cluster["api_key"]) as other_gateway:
+            other_gateway.access.put_wall(label, [f"client:{label}"], people=["associate"])
+        expect(page.locator("#document-error")).to_contain_text("do not have access")
+        expect(page.locator("#results a")).to_have_text(remaining_ids)
+        expect(page.locator("body")).not_to_contain_text(f"client:{label}")
+        expect(page.locator("#document-content")).to_be_empty()
+        page.click("#close-document")
+
+
+def test_rights_digest_depends_only_on_the_callers_rules(cluster, client):
+    keys = [run_command(cluster, "api-key", "create", name) for name in ["first", "second"]]
+
+    def get_digest(api_key, gateway_index=0):
+        with Client(cluster["gateways"][gateway_index]["url"], api_key) as caller:
+            # A search waits until the gateway has the latest walls.
+            caller.search_documents(query="litigation")
+            return caller.access.get_identity()["rights_digest"]
+
+    client.access.put_wall("both", ["deal:a", "deal:b"], people=["first", "second"])
+    digests = [get_digest(key) for key in keys]
+    assert digests[0] != digests[1]
+    client.access.put_wall("only-second", ["deal:c"], people=["second"])
+    assert get_digest(keys[0], 1) == digests[0]
+    assert get_digest(keys[1], 1) != digests[1]
+
+
+def test_history_has_no_query_after_a_sign_out(page, cluster):
+    submit_search(page, "litigation year:2004")
+    open_hit(page, "case-04")
+    page.click("#close-document")
+    expect(page.locator("#document")).to_be_hidden()
+    sign_in_with_new_key(page, cluster, "successor")
+    expect(page.locator("#identity")).to_contain_text("successor")
+    for _ in range(2):
+        key = page.evaluate("history.state")
+        page.evaluate("history.back()")
+        page.wait_for_function("(key) => history.state !== key", arg=key)
+        expect(page.locator("#identity")).to_contain_text("successor")
+        assert page.evaluate("location.href") == f"{cluster['url']}/"
+        expect(page.locator("#query")).to_have_value("")
+        expect(page.locator("body")).not_to_contain_text("case-04")
+
+
+def test_view_outlasts_an_expiry_only_for_the_same_caller(page, cluster):
+    person = ["--person", "returning@example.com"]
+    sign_in_with_new_key(page, cluster, "expiring-1", *person)
+    submit_search(page, "litigation")
+    for index, arguments, expected_query in [(1, person, "litigation"), (2, [], "")]:
+        expect(page.locator("#result-count")).to_have_text("30 documents")
+        api_key = run_command(cluster, "api-key", "create", f"expiring-{index + 1}", *arguments)
+        run_command(cluster, "api-key", "revoke", f"expiring-{index}")
+        submit_api_key(page, api_key)
+        expect(page.locator("#identity")).to_contain_text("read only")
+        expect(page.locator("#query")).to_have_value(expected_query)
+
+
+def test_links_open_a_search_and_a_document(page, cluster):
+    submit_search(page, "litigation year:2004")
+    links = [page.get_attribute(selector, "href") for selector in ["#results a", "#search-link"]]
+    tab = page.context.new_page()
+    tab.goto(f"{cluster['url']}/{links[0]}")
+    submit_api_key(tab, cluster["api_key"])
+    expect(tab.locator("#document-id")).to_have_text("case-04")
+    tab.evaluate("(link) => void (location.hash = link)", links[1])
+    expect(tab.locator("#document")).to_be_hidden()
+    expect(tab.locator("#results a")).to_have_text(["case-04"])
+    assert tab.evaluate("location.hash") == ""
+
+
+def test_sign_out_clears_a_tab_whose_sign_in_has_expired(page, cluster):
+    sign_in_with_new_key(page, cluster, "expired", "--scope", "write")
+    page.click("#show-upload")
+    upload_files(page, {"hostile offer.txt": b"offer"})
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
+    run_command(cluster, "api-key", "revoke", "expired")
+    expect(page.locator("#upload-error")).to_contain_text("expired")
+    tab = page.context.new_page()
+    tab.goto(f"{cluster['url']}/#key={cluster['api_key']}")
+    tab.click("#sign-out")
+    expect(page.locator("#sign-in")).to_be_visible()
+    expect(page.locator("body")).not_to_contain_text("hostile offer")
+
+
+@pytest.mark.parametrize(("tab_name", "reported_name"), [("same", "same/2.txt"), ("other", "more")])
+def test_sign_out_reports_the_upload_that_it_stops(page, cluster, client, tab_name, reported_name):
+    tab = page
+    if tab_name == "other":
+        tab = page.context.new_page()
+        tab.goto(f"{cluster['url']}/#key={cluster['api_key']}")
+        page.bring_to_front()
+    # The gateway stores the second file, and the page gets no reply.
+    page.evaluate(
+        """() => {
+            window.XMLHttpRequest = class extends XMLHttpRequest {
+                send(form) {
+                    if (form.get("file").name === "2.txt")
+                        this.onloadend = () => (window.isStored = true);
+                    super.send(form);
+                }
+            };
+        }"""
+    )
+    page.click("#show-upload")
+    page.fill("#upload-prefix", f"{tab_name}/")
+    upload_files(page, {"1.txt": b"one", "2.txt": b"two", "3.txt": b"three"})
+    page.wait_for_function("() => window.isStored")
+    page.click("#close-upload")
+    questions = []
+    tab.on("dialog", lambda dialog: (questions.append(dialog.message), dialog.accept()))
+    tab.bring_to_front()
+    tab.click("#sign-out")
+    expect(page.locator("#sign-in")).to_be_visible()
+    expect(page.locator("#notices")).to_contain_text("Saved 1 of 3 files.")
+    expect(page.locator("#notices")).to_contain_text(f"{reported_name} was being sent")
+    assert len(questions) == 1
+    assert "be saved" in questions[0]
+    assert client.get_document(f"{tab_name}/3.txt") is None
+
+
+def hold_deletes(page):
+    """Delay each delete until `releaseDelete(status)`. A status but 0 replaces its reply."""
+    page.evaluate(
+        """() => {
+            const send = window.fetch;
+            window.fetch = async (url, options) => {
+                const status = options.method === "DELETE" &&
+                    await new Promise((resolve) => (window.releaseDelete = resolve));
+                const error = { code: "on_hold", message: "held for Vega" };
+                return status ? Response.json({ error }, { status }) : send(url, options);
+            };
+        }"""
+    )
+
+
+def test_outcome_of_a_delete_is_shown_after_its_dialog_is_closed(page, client):
+    client.apply_batch(Put(name, [], "obsolete") for name in ["old-1", "old-2"])
+    submit_search(page, "obsolete")
+    hold_deletes(page)
+    page.on("dialog", lambda dialog: dialog.accept())
+    for status, outcome in [(409, "Delete of old-1: held for Vega"), (0, "Deleted old-1.")]:
+        open_hit(page, "old-1")
+        page.click("#delete")
+        expect(page.locator("#delete")).to_have_text("Deleting…")
+        page.click("#close-document")
+        open_hit(page, "old-2")
+        expect(page.locator("#delete")).to_have_text("Delete")
+        page.evaluate("(status) => releaseDelete(status)", status)
+        expect(page.locator("#notices")).to_contain_text(outcome)
+        expect(page.locator("#document-error")).to_be_empty()
+        page.click("#close-document")
+    expect(page.locator("#results a")).to_have_text(["old-2"])
+
+
+def test_page_range_is_true_after_earlier_hits_are_deleted(page, client):
+    client.apply_batch(Put(f"ledger-{index}", ["type:ledger"]) for index in range(30))
+    submit_search(page, "type:ledger")
+    expect(page.locator("#page-range")).to_have_text("1\u201312 of 30")
+    first_ids = page.locator("#results a").all_text_contents()
+    page.click("#next-page")
+    expect(page.locator("#page-range")).to_have_text("13\u201324 of 30")
+    for document_id in first_ids[:2]:
+        client.delete_document(document_id)
+    page.reload()
+    expect(page.locator("#page-range")).to_have_text("12 shown of 28")
+    page.click("#next-page")
+    expect(page.locator("#page-range")).to_have_text("23\u201328 of 28")
+
+
+def test_match_that_folding_splits_is_marked(page, client):
+    client.put_document("terms", [], "ผู้ซื้อต้องชำระเงิน")
+    submit_search(page, "ชำระ")
+    open_hit(page, "terms")
+    expect(page.locator("#document-content mark")).to_have_text("ชำระ")
+    expect(page.locator("#document-note")).to_be_empty()
+
+
+def test_download_has_the_displayed_version(page, client, download_directory):
+    client.put_document("contract", [], "revision one")
+    submit_search(page, "revision")
+    open_hit(page, "contract")
+    expect(page.locator("#document-content")).to_have_text("revision one")
+    client.put_document("contract", [], "revision two")
+    page.click("#download")
+    expect(page.locator("#document-error")).to_contain_text("nothing was downloaded")
+    expect(page.locator("#document-content")).to_have_text("revision two")
+    page.click("#download")
+    wait_for_download(page, download_directory, b"revision two")
+    expect(page.locator("#document-error")).to_be_empty()
+
+
+def test_repeated_download_clears_the_error_of_an_interrupted_one(page):
+    submit_search(page, "litigation year:2004")
+    open_hit(page, "case-04")
+    page.evaluate(
+        """() => {
+            const { blob } = Response.prototype;
+            Response.prototype.blob = () => {
+                Response.prototype.blob = blob;
+                return Promise.reject(new TypeError("Failed to fetch"));
+            };
+        }"""
+    )
+    page.click("#download")
+    expect(page.locator("#document-error")).to_contain_text("cannot be reached")
+    page.click("#download")
+    expect(page.locator("#document-error")).to_be_empty()
+
+
+def test_upload_stores_the_typed_and_the_kept_labels(page, client):
+    kept_label = "address:1 main st\nboston"
+    client.put_document("kept.txt", [kept_label], "old")
+    page.click("#show-upload")
+    page.fill("#upload-keywords", "client:„Müller, Schmidt“、year:1924\uff0ctype:deed")
+    upload_files(page, {"typed.txt": b"new"})
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
+    expected_labels = {"client:müller, schmidt", "year:1924", "type:deed"}
+    assert set(client.get_document("typed.txt").keywords) == expected_labels
+    upload_files(page, {"kept.txt": b"new"})
+    page.click("#replace-existing")
+    expect(page.locator("#upload-report")).to_contain_text("kept.txt: saved")
+    assert client.get_document("kept.txt").keywords == [kept_label]
+
+
+def test_trace_covers_the_count(page):
+    page.evaluate(
+        """() => {
+            const send = window.fetch;
+            window.traces = [];
+            window.fetch = async (url, options) => {
+                const response = await send(url, options);
+                if (url === "v1/search") traces.push((await response.clone().json()).trace);
+                return response;
+            };
+        }"""
+    )
+    submit_search(page, "year:2000..2020")
+    expect(page.locator("#result-count")).to_have_text("21 documents")
+    page_trace, count_trace = page.evaluate("traces")
+    assert count_trace
+    expect(page.locator("#trace li")).to_have_count(len(page_trace) + len(count_trace))
+
+
+def test_explanation_is_traced(cluster, browser):
+    def count_messages(explain):
+        body = {"query": "year:2003 year:1800", "trace": True, "explain": explain}
+        headers = {
+            "Authorization": f"Bearer {cluster['api_key']}",
+            "Content-Type": "application/json",
+        }
+        request = Request(f"{cluster['url']}/v1/search", json.dumps(body).encode(), headers)
+        with urlopen(request) as response:
+            return len(json.load(response)["trace"])
+
+    assert count_messages(True) > count_messages(False)
+
+
+def shorten_timers(page):
+    page.evaluate(
+        """() => {
+            const schedule = window.setTimeout;
+            window.setTimeout = (callback, delay) => schedule(callback, delay / 20);
+        }"""
+    )
+
+
+@pytest.mark.parametrize("status", [500, 503, 524])
+def test_upload_that_a_proxy_fails_is_not_called_unsaved(page, client, status):
+    page.click("#show-upload")
+    page.evaluate(
+        """(status) => {
+            window.XMLHttpRequest = class extends XMLHttpRequest {
+                static isFirst = true;
+                #isReplaced = false;
+                send(form) {
+                    this.#isReplaced = XMLHttpRequest.isFirst;
+                    XMLHttpRequest.isFirst = false;
+                    super.send(form);
+                }
+                get status() { return this.#isReplaced ? status : 403; }
+                get response() { return null; }
+            };
+        }""",
+        status,
+    )
+    upload_files(page, {f"proxy-{status}.txt": b"stored"})
+    expect(page.locator("#upload-report .warning")).to_contain_text("could not confirm")
+    assert client.get_document(f"proxy-{status}.txt") is not None
+
+
+def test_requests_to_a_paused_gateway_time_out(page, cluster, client):
+    client.put_document("paused", [], "unanswered")
+    submit_search(page, "unanswered")
+    open_hit(page, "paused")
+    expect(page.locator("#document-content")).to_have_text("unanswered")
+    page.on("dialog", lambda dialog: dialog.accept())
+    os.kill(cluster["gateways"][0]["pid"], signal.SIGSTOP)
+    try:
+        shorten_timers(page)
+        page.click("#delete")
+        expect(page.locator("#document-error")).to_contain_text("could not confirm")
+        page.click("#close-document")
+        expect(page.locator("#notices")).to_contain_text("Delete of paused")
+        # The check for an existing document succeeds, so that the file is sent.
+        page.evaluate(
+            """() => {
+                const send = window.fetch;
+                const notFound = new Response(null, { status: 404 });
+                window.fetch = async (url, options) =>
+                    url.endsWith("paused.txt") ? notFound : send(url, options);
+            }"""
+        )
+        page.click("#show-upload")
+        upload_files(page, {"paused.txt": b"text"})
+        expect(page.locator("#upload-report .warning")).to_contain_text("could not confirm")
+    finally:
+        os.kill(cluster["gateways"][0]["pid"], signal.SIGCONT)
+
+
+def test_newest_first_shows_the_utc_day_where_it_differs(page, client, tmp_path):
+    for name, date in [("west", "2 Aug 2002 23:00 -0800"), ("east", "3 Aug 2002 12:00 +0900")]:
+        path = tmp_path / f"{name}.eml"
+        path.write_text(f"From: ada@firm.example\nDate: {date}\n\nText")
+        client.upload_file(name, path, ["matter:zones"])
+    submit_search(page, "matter:zones")
+    page.select_option("#sort", "date")
+    expected_rows = ["west.emlAug 2, 2002(Aug 3, 2002 UTC)", "east.emlAug 3, 2002"]
+    expect(page.locator("#results .row")).to_have_text(expected_rows)
+
+
+def submit_login(page, login):
     page.click("#sign-on")
     page.fill("[name=login]", login)
     page.fill("[name=password]", "any")
     page.get_by_role("button", name="Sign-in").click()
     page.get_by_role("button", name="Continue").click()
+
+
+def sign_in_at_provider(page, login):
+    submit_login(page, login)
     expect(page.locator("#start-error")).to_contain_text("add you to a group")
     return page.evaluate("sessionStorage.getItem('sealdex-api-key')")
 
@@ -542,6 +891,44 @@ def test_sign_out_revokes_the_token_of_a_person_without_a_group(browser, cluster
         assert error.value.status == 401
         page.get_by_role("link", name="Cancel").click()
         expect(page.get_by_role("link", name="Sign in again")).to_be_visible()
+
+
+def test_only_permitted_actions_are_offered(browser, cluster, client):
+    client.put_document("own.txt", ["matter:own"], "merger")
+    client.put_document("foreign.txt", ["matter:foreign"], "merger")
+    with enable_sign_on(client, cluster["url"]), browser.new_page() as page:
+        run_command(cluster, "group", "set", "readers", "--all-documents")
+        run_command(cluster, "group", "set", "team", "--scope=write", "--grant=matter:own")
+        page.goto(f"{cluster['url']}/#q=merger")
+        submit_login(page, "cat readers team")
+        page.click("#show-upload")
+        upload_files(page, {"foreign.txt": b"replacement"})
+        expect(page.locator("#upload-report .error")).to_contain_text("you may not replace")
+        page.click("#close-upload")
+        open_hit(page, "foreign.txt")
+        expect(page.locator("#download")).to_be_visible()
+        expect(page.locator("#delete")).to_be_hidden()
+        page.click("#close-document")
+        open_hit(page, "own.txt")
+        expect(page.locator("#delete")).to_be_visible()
+        run_command(cluster, "group", "set", "team", "--scope=read", "--grant=matter:own")
+        expect(page.locator("#show-upload")).to_be_hidden()
+        expect(page.locator("#download")).to_be_visible()
+        expect(page.locator("#delete")).to_be_hidden()
+
+
+def test_expired_sign_in_offers_a_sign_out(browser, cluster, client):
+    with enable_sign_on(client, cluster["url"]), browser.new_page() as page:
+        page.goto(cluster["url"])
+        expect(page.locator("#sign-on")).to_be_visible()
+        expect(page.locator("#sign-out")).to_be_hidden()
+        sign_in_at_provider(page, "dora")
+        page.evaluate("sessionStorage.setItem('sealdex-api-key', 'expired')")
+        expect(page.locator("#sign-in-error")).to_contain_text("expired")
+        with page.expect_navigation():
+            page.click("#sign-out")
+        page.click("#sign-on")
+        expect(page.locator("[name=login]")).to_be_visible()
 
 
 def test_killed_server_is_shown(page, cluster):

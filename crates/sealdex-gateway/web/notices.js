@@ -1,0 +1,11 @@
+// Outcomes that arrive when the dialog of their document is closed. They stay until dismissed.
+
+import { createElement, getElement } from "./dom.js";
+
+/** Returns the new element. @param {string} text @param {string} className */
+export function showNotice(text, className) {
+  const button = createElement("button", { onclick: () => notice.remove() }, "Dismiss");
+  const message = createElement("span", { className: "grow" }, text);
+  const notice = createElement("li", { className: `row ${className}` }, message, button);
+  return getElement("notices").appendChild(notice);
+}
