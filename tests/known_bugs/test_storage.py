@@ -78,7 +78,7 @@ def test_server_is_added_while_another_has_a_full_disk(start_cluster):
     cluster.limit_file_size(cluster.servers[2], 0)
     assert wait_until(lambda: cluster.get_status_code("PUT", "/v1/documents/a", {}) == 200)
     for index in range(30):
-        cluster.upload_file(f"{index}.bin", b"\0" + os.urandom(MIB))
+        cluster.upload_file(f"{index}.bin", b"\0\0" + os.urandom(MIB))
     try:
         for _ in range(2):
             arguments = ["node", "add", "--cluster-dir", cluster.directory]
@@ -190,14 +190,11 @@ def test_replica_without_its_trailer_is_reported_or_repaired(start_cluster):
     os.truncate(path, truncated_size)
     cluster.restart_process(server)
     cluster.wait_until_ready()
-    cluster.try_cli("verify")
-
-    def is_replaced():
-        with contextlib.suppress(FileNotFoundError):
-            return path.stat().st_size != truncated_size
-        return True
-
-    check_behavior(wait_until(is_replaced), "the truncated file stays")
+    assert wait_until(lambda: not cluster.request_json("POST", "/v1/verify")["problems"])
+    sizes = []
+    with contextlib.suppress(FileNotFoundError):
+        sizes = [copy.stat().st_size for copy in path.parent.glob(f"{path.name[:32]}*")]
+    check_behavior(sizes == [truncated_size + 64], f"verify passes with the sizes {sizes}")
 
 
 def test_identity_of_another_server_is_reported_or_repaired(cluster):
@@ -281,7 +278,7 @@ def test_replicas_span_zones_while_two_disks_are_full(start_cluster):
 def test_leader_is_elected_beside_two_quarantined_servers(start_cluster, directory):
     cluster = start_cluster(5)
     for index in range(24):
-        cluster.upload_file(f"scan-{index}.bin", b"\0" + os.urandom(100_000))
+        cluster.upload_file(f"scan-{index}.bin", b"\0\0" + os.urandom(100_000))
     cluster.run_cli("compact")
     leader = cluster.servers[cluster.get_status()["leader"] - 1]
     lost_follower, *swapped, _ = (server for server in cluster.servers if server is not leader)

@@ -6,8 +6,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use sealdex_protocol::ObjectId;
+use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response};
+use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::Lane;
 use serde::Serialize;
@@ -104,7 +106,7 @@ impl Client {
             report.problems.push(format!("server {number}: {problem}"));
         }
         if report.problems.is_empty() {
-            report.problems.extend(self.wait_for_object_repairs().await?);
+            report.problems.extend(self.wait_for_repairs().await?);
         }
         Ok(report)
     }
@@ -124,7 +126,7 @@ impl Client {
 
     /// The damage that an earlier check has found is no longer in the catalog, but may still wait for
     /// its repair. Describes what is left after [`REPAIR_TIMEOUT`].
-    async fn wait_for_object_repairs(&self) -> Result<Option<String>> {
+    async fn wait_for_repairs(&self) -> Result<Option<String>> {
         let cluster = &self.0.cluster;
         let deadline = Instant::now() + REPAIR_TIMEOUT;
         loop {
@@ -137,12 +139,14 @@ impl Client {
                 });
                 weak_objects.extend(objects.map(|(object, _)| object));
                 weak_objects.extend(state.unverified_changes.keys());
-                weak_objects.len()
+                weak_objects.len() + count_weak_segments(&state)
             };
             match run_blocking(usize::MAX, count_weak).await? {
                 0 => return Ok(None),
                 count if Instant::now() >= deadline => {
-                    return Ok(Some(format!("objects that wait for their repair: {count}")));
+                    return Ok(Some(format!(
+                        "objects and segments that wait for their repair: {count}"
+                    )));
                 }
                 _ => sleep(REPAIR_POLL_INTERVAL).await,
             }
@@ -178,4 +182,16 @@ impl Client {
         });
         Ok(join_all(checks).await.concat())
     }
+}
+
+/// Counts the segments with too few replicas. One that only waits to move to another server is not weak.
+fn count_weak_segments(state: &ClusterState) -> usize {
+    let membership = &state.membership;
+    let active = membership.members.iter().filter(|member| member.state == MemberState::Active);
+    let required_count = active.count().min(SEGMENT_REPLICAS);
+    let weak_runs = state.catalog.iter_segment_runs().filter(|run| {
+        let replicas = run.segment.replicas.iter().filter_map(|&id| membership.get_member(id));
+        replicas.count() < required_count
+    });
+    weak_runs.count()
 }
