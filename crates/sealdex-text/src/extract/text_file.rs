@@ -17,6 +17,8 @@ use crate::PART_SEPARATOR;
 
 /// The end of a chunk that is repeated before the next, for the readings that span both.
 const CARRIED_BYTES: usize = 2048;
+/// Fewer undecodable characters can be stray ones in a short text.
+const MIN_BINARY_REPLACEMENTS: usize = 32;
 
 /// The control sequences of ECMA-48. Those that end in `m` or `K` do not move the cursor.
 static TERMINAL_CODE: LazyLock<Regex> = LazyLock::new(|| {
@@ -36,8 +38,10 @@ static UTF16_RUN: LazyLock<bytes::Regex> = LazyLock::new(|| {
 pub(super) fn extract_text(input: impl Read, output: &mut Output) -> Result {
     let mut context = String::new();
     let mut is_truncated = false;
+    let mut is_undecodable = false;
     decode_stream(input, |written, bytes| {
         is_truncated = is_truncated_utf8(bytes);
+        is_undecodable |= has_many_replacements(written);
         let displayed = remove_terminal_codes(written);
         let decodings = decode_alternative(bytes, written).unwrap_or_default();
         let [text, decodings] = [&*displayed, &decodings].map(separate_fields);
@@ -60,7 +64,16 @@ pub(super) fn extract_text(input: impl Read, output: &mut Output) -> Result {
     if is_truncated {
         output.add_warning("the text ends inside a UTF-8 character, and may be truncated");
     }
+    if is_undecodable {
+        output.add_warning("over 2% of the characters cannot be decoded; the file may be binary");
+    }
     Ok(())
+}
+
+/// Compressed data that starts like UTF-16 decodes to about 3% U+FFFD, and has no control characters.
+fn has_many_replacements(text: &str) -> bool {
+    let replacement_count = text.matches(char::REPLACEMENT_CHARACTER).count();
+    replacement_count >= MIN_BINARY_REPLACEMENTS && replacement_count * 50 > text.chars().count()
 }
 
 /// Adds the other readings of `text`, a mail body or attachment that is already indexed.

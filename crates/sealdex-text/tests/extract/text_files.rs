@@ -5,6 +5,8 @@ use std::io::Write;
 use encoding_rs::{MACINTOSH, WINDOWS_1251, WINDOWS_1254, WINDOWS_1257};
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use sealdex_text::ExtractOptions;
 
 use crate::helpers::{
@@ -31,6 +33,16 @@ fn appended_utf16_is_read() {
     let mut bytes = "An earlier line of the log.\n".repeat(400).into_bytes();
     bytes.extend("Zoë подписала договор\r\n".encode_utf16().flat_map(u16::to_le_bytes));
     assert_phrases(&extract_bytes("a.log", bytes), &["zoë подписала договор"], &[]);
+}
+
+#[test]
+fn binary_file_that_starts_like_utf16_gets_a_warning() {
+    let mut bytes = vec![0; 20_000];
+    StdRng::seed_from_u64(1).fill_bytes(&mut bytes);
+    for start in [b"\0h\0i", b"h\0i\0"] {
+        bytes[..4].copy_from_slice(start);
+        assert_warns(&extract_bytes("a.bin", &bytes), "may be binary");
+    }
 }
 
 #[test]
