@@ -34,7 +34,7 @@ def test_export_of_earlier_release_imports_over_its_held_documents(cluster, dire
 
 def test_export_of_large_file_is_imported(start_cluster, directory):
     cluster = start_cluster(settings={"memory_budget_bytes": 1024 * MIB})
-    content = b"\0" + os.urandom(48 * MIB)
+    content = b"\0\0" + os.urandom(48 * MIB)
     cluster.upload_file("video.bin", content)
     cluster.run_cli("export", directory / "all.jsonl")
     restricted_key = cluster.create_api_key("loader", "--scope=write", "--deny=client:orion")
@@ -47,7 +47,7 @@ def test_export_of_large_file_is_imported(start_cluster, directory):
 def test_backup_with_damaged_frame_length_gets_400(start_cluster):
     cluster = start_cluster(settings={"memory_budget_bytes": 256 * MIB})
     for index in range(30):
-        cluster.upload_file(f"{index}.bin", b"\0" + os.urandom(2 * MIB))
+        cluster.upload_file(f"{index}.bin", b"\0\0" + os.urandom(2 * MIB))
     backup, header_size = bytearray(cluster.send_request("GET", "/v1/backup").content), 25
     first_frame_size = int.from_bytes(backup[header_size : header_size + 4], "little")
     backup[header_size + 4 + first_frame_size + 3] ^= 0x10
@@ -66,6 +66,7 @@ def test_terminated_export_leaves_no_file(cluster, directory, number):
     process.send_signal(number)
     process.wait()
     assert os.listdir(output_directory) in ([], ["all.jsonl"])
+    assert all(path.read_bytes().count(b"\n") == 400 for path in output_directory.iterdir())
 
 
 def test_export_under_nohup_survives_a_hangup(cluster, directory):

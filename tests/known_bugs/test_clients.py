@@ -6,7 +6,7 @@ import os
 import socket
 import subprocess
 
-from harness import BINARY, check_behavior, known_bug, write_file
+from harness import BINARY, check_behavior, write_file
 from proxies import open_connection, start_http_proxy
 
 from sealdex import Client, Put, SealdexError
@@ -124,7 +124,7 @@ def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(cluster, di
     assert cluster.get_labels("memo") is None
 
     # A new client learns the index from the refusal of its first change, whatever its size.
-    path = write_file(directory / "large.bin", b"\0" + os.urandom(20 << 20))
+    path = write_file(directory / "large.bin", b"\0\0" + os.urandom(20 << 20))
     with Client(cluster.url, cluster.api_key, retry_timeout=0) as client:
         client.upload_file("large", path)
     cluster.run_cli("export", directory / "all.jsonl")

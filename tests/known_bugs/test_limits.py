@@ -36,7 +36,7 @@ def test_concurrent_uploads_succeed_under_an_address_space_limit(cluster):
 
 def test_upload_gets_a_reply_while_another_user_does_not_read_a_download(start_cluster):
     cluster = start_cluster(settings={"memory_budget_bytes": 1024 * MIB})
-    files = {"file": ("video.bin", b"\0" + os.urandom(64 * MIB))}
+    files = {"file": ("video.bin", b"\0\0" + os.urandom(64 * MIB))}
     cluster.request_json("PUT", "/v1/documents/video", files=files)
     with start_download(cluster, "/v1/documents/video/content", cluster.create_api_key("reader")):
         status = cluster.get_status_code("PUT", "/v1/documents/copy", files=files, timeout=45)
@@ -47,7 +47,7 @@ def test_unread_backups_release_their_slots_after_300_seconds(cluster, directory
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     clock_path = write_file(directory / "clock", "+0")
     variables = f"LD_PRELOAD={library} FAKETIME_TIMESTAMP_FILE={clock_path} FAKETIME_NO_CACHE=1"
-    cluster.upload_file("video", b"\0" + os.urandom(64 * MIB))
+    cluster.upload_file("video", b"\0\0" + os.urandom(64 * MIB))
     cluster.restart_process(cluster.gateway, f"export {variables} FAKETIME_DONT_FAKE_MONOTONIC=0")
     cluster.wait_until_ready()
     with contextlib.ExitStack() as stack:

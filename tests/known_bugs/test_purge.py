@@ -15,7 +15,7 @@ SHORT_DEADLINE = {"indexer": {"purge_deadline_seconds": DEADLINE_SECONDS}}
 
 def store_large_file(cluster):
     """Return the fragments that hold the document `large`."""
-    cluster.upload_file("large", b"\0" + os.urandom(6 * MIB))
+    cluster.upload_file("large", b"\0\0" + os.urandom(6 * MIB))
     cluster.run_cli("compact")
     fragments = cluster.list_files("fragment", 2 * MIB)
     assert fragments
@@ -40,7 +40,7 @@ def open_export(cluster):
 
 
 def test_compact_purges_while_labels_of_another_document_change(cluster):
-    cluster.upload_file("kept", b"\0" + os.urandom(200_000))
+    cluster.upload_file("kept", b"\0\0" + os.urandom(200_000))
     fragments = store_large_file(cluster)
     with change_labels_in_background(cluster, "kept"):
         cluster.run_cli("delete", "large")
@@ -60,7 +60,7 @@ def test_rotation_finishes_while_labels_change(cluster):
 
 def test_rotation_finishes_while_exports_overlap(cluster):
     cluster.install_next_key()
-    cluster.upload_file("large", b"\0" + os.urandom(16 * MIB))
+    cluster.upload_file("large", b"\0\0" + os.urandom(16 * MIB))
     with contextlib.ExitStack() as stack:
         read_export = stack.enter_context(open_export(cluster))
         cluster.request_json("POST", "/v1/key-rotation")

@@ -17,6 +17,7 @@ KMS_OPTIONS = [
 @pytest.fixture
 def vault(monkeypatch):
     if not shutil.which("vault"):
+        assert "SEALDEX_FORBID_SKIPS" not in os.environ, "install vault or micromamba"
         pytest.skip("vault is not installed")
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"

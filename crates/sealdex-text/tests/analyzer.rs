@@ -52,6 +52,7 @@ fn oversized_words_have_distinct_terms_within_the_limit() {
     let words = extract_words(&format!("{longest} {longest}b {longest}d-c"));
     assert_eq!(Vec::from_iter(words.iter().map(String::len)), [256, 256, 256, 1]);
     assert_eq!([&words[0], &words[3]], [&longest, "c"]);
+    assert_eq!(std::collections::BTreeSet::from_iter(&words).len(), 4);
     assert_eq!(extract_words(&"a's".repeat(100_000)), ["a", "sa", "s"]);
 }
 

@@ -8,8 +8,9 @@ use futures::future::BoxFuture;
 use sealdex_protocol::chain::{CheckpointedLog, HashedProposal, LogState};
 use sealdex_protocol::command::{Command, Rejection, Task};
 use sealdex_protocol::limits::OBJECT_BYTES;
-use sealdex_protocol::message::{Changes, Request, Response, SyncReply};
+use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply};
 use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::storage_message::StorageResponse;
 use sealdex_scheme::keys::Purpose;
 use sealdex_testkit::Interceptor;
 use sealdex_transport::Lane;
@@ -221,6 +222,61 @@ async fn rotation_does_not_finish_while_an_envelope_or_a_scan_needs_the_previous
     assert!(status.is_rotating && status.remaining_run_count == 0, "{status:?}");
     drop(scan);
     finish_rotation(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_resumes_after_a_restart_between_its_purge_and_its_last_command() {
+    let (mut servers, client) = start_with_both_keys(1).await;
+    client.put_document(create_text("before", 200_000)).await.unwrap();
+    client.start_key_rotation().await.unwrap();
+    let is_reached = Arc::new(AtomicBool::new(false));
+    let reached_flag = is_reached.clone();
+    let refuse_last_command: Interceptor = Arc::new(move |request| {
+        if !matches!(request, Request::Propose(proposal)
+            if matches!(*proposal.command, Command::FinishKeyRotation(_)))
+        {
+            return Box::new(|_| ());
+        }
+        reached_flag.store(true, Relaxed);
+        *request = Request::Evaluate(Vec::new());
+        Box::new(|result| *result = Err(ServerError::Overloaded))
+    });
+    servers.set_interceptor(0, Some(refuse_last_command));
+    let mut outdated = None;
+    wait_until(async || client.0.indexer.advance_rotation(&mut outdated).await.is_err()).await;
+    assert!(is_reached.load(Relaxed));
+    client.put_document(create_text("between", 200_000)).await.unwrap();
+    drop(client);
+    servers.stop_server(0).await;
+    servers.set_interceptor(0, None);
+    servers.start_server(0).await;
+    servers.wait_for_leader(0).await;
+
+    let client = connect_with_keys(&servers, &[1, 2]).await.unwrap();
+    assert!(client.get_key_status().is_rotating);
+    finish_rotation(&client).await;
+    let client = connect_with_keys(&servers, &[2]).await.unwrap();
+    check_texts(&client, &[("before", 200_000), ("between", 200_000)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_copies_no_false_bytes_of_a_lying_server() {
+    for liar in 0..3 {
+        let (servers, client) = start_with_both_keys(3).await;
+        let texts = [("first", OBJECT_BYTES / 4), ("second", OBJECT_BYTES / 4)];
+        import_documents(&client, texts.map(|(id, length)| create_text(id, length)).into()).await;
+        let falsify_data: Interceptor = Arc::new(|_| {
+            Box::new(|result| {
+                if let Ok(Response::Storage(StorageResponse::Data(data))) = result {
+                    *data = vec![1; data.len()].into();
+                }
+            })
+        });
+        servers.set_interceptor(liar, Some(falsify_data));
+        client.start_key_rotation().await.unwrap();
+        finish_rotation(&client).await;
+        check_texts(&connect_with_keys(&servers, &[2]).await.unwrap(), &texts).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -332,12 +332,13 @@ impl Scenario {
         for call in &self.undo {
             let request = build_request(api, call).header("idempotency-key", rand::random::<u64>());
             let response = request.send().await.unwrap();
-            assert!(
-                may_fail || response.status() == 200,
-                "{}: {:?}",
-                call.0,
-                response.text().await
-            );
+            let (status, text) = (response.status(), response.text().await.unwrap());
+            let is_expected = match self.operation {
+                // The number of a removed server is never admitted again.
+                "remove_node" => status == 400 && text.contains("counts as removed"),
+                _ => status == 200,
+            };
+            assert!(may_fail || is_expected, "{}: {text}", call.0);
         }
         if self.sign_on.is_some() { sign_in(api).await } else { api.clone() }
     }

@@ -1,6 +1,7 @@
 //! Limits hold for concurrent input, and refuse nothing that a cluster has stored.
 
 use std::io::Write;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use flate2::Compression;
@@ -9,8 +10,18 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::harness::{
-    Api, ExpectResponse, TestSystem, start_single_server, start_with_memory_budget, wait_until,
+    Api, ExpectResponse, TestSystem, start_single_server, start_with_memory_budget,
 };
+
+/// The timeout only detects a reindexing that never ends. One takes up to 30 CPU seconds, at a low priority.
+async fn wait_for_reindexing(api: &Api) {
+    let poll = async {
+        while api.request("GET /v1/status").expect_json().await["outdated_document_count"] != 0 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(600), poll).await.unwrap();
+}
 
 /// Returns strings whose JSON has about 1 MB.
 fn build_megabyte_list(prefix: &str) -> Vec<String> {
@@ -84,8 +95,7 @@ async fn small_files_whose_records_exceed_one_update_are_indexed_again() {
         "content_base64": BASE64_STANDARD.encode(compressed.finish().unwrap())});
     let lines = (0..12).map(|index| json!({"id": index.to_string(), "file": file}));
     api.import_lines(lines).expect_json().await;
-    let get_status = async || api.request("GET /v1/status").expect_json().await;
-    wait_until(async || get_status().await["outdated_document_count"] == 0).await;
+    wait_for_reindexing(&api).await;
     assert_eq!(api.search_ids(&format!("w{:0250}", 46_999)).await.len(), 12);
 }
 
@@ -97,7 +107,6 @@ async fn record_above_the_limit_of_a_batch_is_indexed_again() {
     let file = json!({"name": "a.txt", "media_type": "text/plain", "words": ["a"],
         "extracted": {"text": ""}, "content_base64": BASE64_STANDARD.encode("lease")});
     api.import_lines([json!({"id": "a", "keywords": keywords, "file": file})]).expect_json().await;
-    let get_status = async || api.request("GET /v1/status").expect_json().await;
-    wait_until(async || get_status().await["outdated_document_count"] == 0).await;
+    wait_for_reindexing(&api).await;
     assert_eq!(api.search_ids("lease").await, ["a"]);
 }

@@ -35,8 +35,8 @@ struct File {
     /// Since the last complete synchronization. A file that is both is a new file to `add`.
     is_edited: bool,
     is_moved: bool,
-    /// At any time.
-    has_moved: bool,
+    /// Whether a deletion left it without a document at the last complete synchronization, or since.
+    may_lack_document: bool,
     /// Whether a user has deleted its document, so that it must not get another while it is unedited.
     is_deleted: bool,
 }
@@ -134,7 +134,7 @@ impl Model {
         });
         // At the path of a document, it is an edit of that document.
         file.is_deleted &= labels.is_none();
-        self.files.insert(path, File { is_moved: true, has_moved: true, ..file });
+        self.files.insert(path, File { is_moved: true, ..file });
     }
 
     fn change_files(&mut self) {
@@ -150,7 +150,8 @@ impl Model {
                     file.expected_labels.clear();
                 }
                 let content = self.generate_word("body");
-                self.write_file(path, File { content, is_edited: true, is_deleted: false, ..file });
+                (file.is_deleted, file.may_lack_document) = (false, false);
+                self.write_file(path, File { content, is_edited: true, ..file });
             }
             4 => self.remove_file(&path),
             _ if path == other_path => {}
@@ -201,7 +202,7 @@ impl Model {
         let command =
             match (self.generator.random_range(0..8), old_label.choose(&mut self.generator)) {
                 (0, _) if !file.is_moved => {
-                    file.is_deleted = true;
+                    (file.is_deleted, file.may_lack_document) = (true, true);
                     file.expected_labels.clear();
                     self.deleted_documents.insert((id.clone(), file.content.clone()));
                     format!("delete {id}")
@@ -298,14 +299,13 @@ impl Model {
             (file.is_edited, file.is_moved) = (false, false);
             let Some(document) = self.documents.get(path) else {
                 let version = (path.clone(), file.content.clone());
-                let was_deleted = self.deleted_documents.contains(&version)
-                    || file.has_moved
-                        && self.deleted_documents.iter().any(|(_, old)| *old == file.content);
-                assert!(was_deleted, "{path} has no document");
+                file.may_lack_document |= self.deleted_documents.contains(&version);
+                assert!(file.may_lack_document, "{path} has no document");
                 file.expected_labels.clear();
                 continue;
             };
             assert!(!file.is_deleted, "the deleted document of {path} has returned");
+            file.may_lack_document = false;
             assert_eq!(document.content, file.content, "{path}");
             for (label, &is_present) in &file.expected_labels {
                 assert_eq!(document.labels.contains(label), is_present, "{label} of {path}");

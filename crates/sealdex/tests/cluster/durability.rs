@@ -201,6 +201,8 @@ async fn short_fault_campaign_breaks_no_promise() -> Result<()> {
         )?;
     }
     assert!(report.violations.is_empty(), "{report}");
+    let may_skip_faults = std::env::var_os("SEALDEX_FORBID_SKIPS").is_none();
+    assert!(may_skip_faults || report.skipped_faults.is_empty(), "{report}");
     Ok(())
 }
 

@@ -48,14 +48,35 @@ async fn servers_never_store_log_or_receive_plaintext() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn recorded_tokens_find_nothing_in_later_data() -> Result<()> {
+    check_recorded_tokens(0, 500).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recorded_tokens_find_nothing_beside_the_default_resident_keywords() -> Result<()> {
+    check_recorded_tokens(BuildOptions::default().resident_keyword_count, 10).await
+}
+
+/// Each import has `match_count` documents with [`KEYWORDS`].
+async fn check_recorded_tokens(resident_keyword_count: usize, match_count: usize) -> Result<()> {
     let mut options = ClusterOptions { is_recording: true, ..build_options(3) };
-    options.gateway_settings.push(Setting::new("indexer.resident_keyword_count", 0));
+    options
+        .gateway_settings
+        .push(Setting::new("indexer.resident_keyword_count", resident_keyword_count));
     let mut cluster = Cluster::start(options).await?;
     let gateway = &cluster.gateways[0].clone();
-    let build_document = |index: u32| json!({"id": index.to_string(), "keywords": KEYWORDS});
-    import_documents(gateway, (0..500).map(build_document)).await?;
+    // Only a keyword that is not resident has a token, so these are in twice as many documents.
+    let common = Vec::from_iter((0..2 * resident_keyword_count).map(|index| format!("c{index}")));
+    let build_documents = |first_index: usize| {
+        let matches = (first_index..first_index + match_count)
+            .map(|index| json!({"id": index.to_string(), "keywords": KEYWORDS}));
+        let other_count = if common.is_empty() { 0 } else { 2 * match_count };
+        matches.chain(
+            (0..other_count).map(|index| json!({"id": format!("c{index}"), "keywords": common})),
+        )
+    };
+    import_documents(gateway, build_documents(0)).await?;
     for keywords in [&KEYWORDS[..1], &KEYWORDS[1..], &KEYWORDS] {
-        assert_eq!(search_ids(gateway, keywords).await?.len(), 500);
+        assert_eq!(search_ids(gateway, keywords).await?.len(), match_count);
     }
     let scans = list_recorded_scans(&cluster)?;
     let catalog = fetch_state(&mut cluster).await?.catalog;
@@ -64,7 +85,7 @@ async fn recorded_tokens_find_nothing_in_later_data() -> Result<()> {
     assert!(count_hits(&scans, &earlier_segments[&scans[0].segment])? > 0);
 
     // An import, a seal and a merge each write the same keywords again.
-    import_documents(gateway, (400..900).map(build_document)).await?;
+    import_documents(gateway, build_documents(match_count * 4 / 5)).await?;
     let mut later_segments = read_segment_files(&cluster)?;
     gateway
         .post_json(

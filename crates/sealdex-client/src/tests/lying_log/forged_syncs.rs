@@ -92,7 +92,9 @@ fn forge_reply(honest: &SyncReply, history: &[Proposal], random: &mut StdRng) ->
     (codec::encode(&reply) != codec::encode(honest)).then_some(reply)
 }
 
-fn check_forged_replies(reply_count: usize) {
+#[test]
+fn million_forged_replies_leave_the_contents_of_a_prefix_of_the_log() {
+    let reply_count = 1_000_000;
     let keys = Keyring::new(&MasterKey::from_bytes([1; 32]), ClusterId([1; 16]), 1);
     let key = keys.installed[0].log_key.clone();
     let (states, history) = create_log(&key);
@@ -129,17 +131,6 @@ fn check_forged_replies(reply_count: usize) {
         changed_count += usize::from(state.index > base.index);
     }
     assert!(changed_count > reply_count / 4, "only {changed_count} replies had a valid prefix");
-}
-
-#[test]
-fn forged_reply_leaves_the_contents_of_a_prefix_of_the_log() {
-    check_forged_replies(20_000);
-}
-
-#[test]
-#[ignore = "takes half a minute"]
-fn million_forged_replies_leave_the_contents_of_a_prefix_of_the_log() {
-    check_forged_replies(1_000_000);
 }
 
 #[test]

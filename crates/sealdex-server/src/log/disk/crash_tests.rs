@@ -212,6 +212,17 @@ fn retry_replaces_the_bytes_of_a_failed_write() {
     }
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn write_fails_if_only_its_fsync_fails() {
+    let directory = TempDir::new().unwrap();
+    let (mut wal, _) = open_wal(&directory).unwrap();
+    // This device accepts every write and no fsync.
+    wal.replace_file(fs::File::options().write(true).open("/dev/null").unwrap());
+    let error = wal.write_record(&create_record(1, 0..1, None), false).unwrap_err();
+    assert_eq!((error.kind(), wal.get_write_count()), (io::ErrorKind::InvalidInput, 0));
+}
+
 #[test]
 fn flipped_bit_in_a_last_record_with_a_sector_of_zeros_is_corruption() {
     let mut frame = encode_frame(&vec![0_u8; 2000]).unwrap();

@@ -1,0 +1,52 @@
+# Tests that were changed after a failure
+
+A model that had written none of these changes checked whether each old test was wrong, and whether its replacement is as strict.
+
+## Changes since the third release
+
+Many expected-failure tests were deleted in favor of Rust tests. So 148 of them, as of `83b5096`, ran unchanged against the fixed binary, and 142 passed.
+Four show bugs that are still open, one is that of `add` below, and one had [random input](bug-binary-file-passes-for-utf16.md).
+
+| Test | Verdict |
+|---|---|
+| Four tests of walls that expect `skipped` | As strict. They required a refusal of a deleted file that `--sync` must now skip; each still requires it without `--sync`, and that nothing is stored |
+| The model of `add` | Stricter on documents that return, but **weaker:** any moved file with the bytes of a deleted one could lack its document. Now only the deleted file may. Seeds 1 to 6 pass |
+| Long words | The old test required the bug. The new one did not compare the terms, and now does |
+| A range after a quoted name; `401k:2019` in `keywords` | As strict: each compares the exact query, and the old value was the bug |
+| A denied word on an outdated text; word searches during reindexing | The old tests were wrong: a stored text can gain `mis-statement`, and a file any word, so their answers could pass a wall or miss a document. The new ones require 503, and exact answers afterwards. That costs availability until reindexing ends |
+| A replica without its trailer | **Weaker:** it ignored the result of `verify`. With that assertion back it failed now and then, and [`verify` was fixed](bug-verify-passes-before-repair.md#segments) |
+| Two tests of reused server numbers | The test of the refusal is stricter: both passed at once if the number was refused |
+| A terminated export | **Weaker:** it accepted a partial file under the final name. It now counts the lines |
+| The history checker: a delete wins from an import's start | It accepts one more order, which the guarantees allow: the delete wins, and a later put of another document loses. Its new test rejects the converse |
+| `add` waits for the index rebuild | The old test was wrong. `add` needs a search for the documents of its directories, or moved files lose their walls. Only a scan of all records could replace that search, and the rebuild is such a scan, spread over all gateways |
+
+## Earlier changes and gaps
+
+| Test | Verdict or change |
+|---|---|
+| A million forged replies was ignored | It runs, in 45 CPU seconds, instead of its first 20,000 |
+| A missing `vault`, and a fault that cannot be injected, were skipped | They fail under `SEALDEX_FORBID_SKIPS` |
+| Only CI limited the test threads | `.cargo/config.toml` does so for every `cargo test` |
+| `lying_log` waits for all servers | Right for its subject. The schedule that it excludes has [its own test](bug-stale-read-without-head-exchange.md) |
+| The slow leader; the wait for a known leader; the refusal of `GetCommands`; the waits before a replica is destroyed | By reading, as strict: they establish preconditions, and change no assertion |
+| All servers lie | As strict: a cached answer must be exact, and a client without a cache must fail |
+| The text mix of 1,500 documents | Right: 200 searches a second without a segment need 2.4 cores, and 429 is the promised reply |
+| Segment sizes are not compared | Weaker, as the product is. [An expected-failure test](bug-segment-size-reveals-keyword-count.md) has the stronger claim |
+| Token replay ran only without resident keywords | It also runs with the default count |
+| No server holds the whole index, at some time | Right: a substitute's copy is surplus until repair drops it |
+| Churn with a snapshot every 1 MiB | As strict for garbage collection. No test bounds the disk use with the default interval |
+| No test between a rotation's purge and its last command, or of a liar during a rotation | Two tests in `key_rotation.rs`. Both passed at once |
+| No test noticed a missing fsync | `write_fails_if_only_its_fsync_fails` does for the log's records, but none for objects and snapshots |
+| `qualify_error` | `imports.rs` in the client's tests covers it by now |
+
+Still without a test: the two fixes of the log's purge, a power loss during a rotation, and real identity providers. The campaigns still miss an
+object that counts as durable without spare fragments; only a client test has that count.
+
+## Failures on an overloaded machine
+
+| Test | Cause |
+|---|---|
+| `small_files_whose_records_exceed_one_update_are_indexed_again` | It asserted speed: 60 s for a test of 29 CPU seconds, whose indexing runs at nice 10. At a load of 180 on 32 cores it took 59 s. Its bug is a reindexing that never ends, so it and its neighbor now wait for 600 s |
+| `object_written_before_the_cluster_grew_cannot_commit` | Starvation. 32 copies on two shared cores, with 224 servers, failed 40 of 96 runs, all because no leader answered within 5 s. Two copies there failed 0 of 30. Unchanged |
+| `no_route_applies_after_its_retry`, once with "the import's session expired" at a load of 220 | Not established: its log was lost, and it did not recur. By reading, that needs about 9 s without a durable renewal, as on a stalled disk, and 503 is then the promised reply. **A wrong guess:** that the breakpoint caught a late `CloseSession` of the setup and blocked the retry's connection. It caught none, even when those were delayed |
+| The same test, always, since removed numbers are refused | It undid a removal by adding the number again. It now requires that refusal |
