@@ -100,9 +100,11 @@ pub(super) async fn create_reply(
     }
     let mut store = replica.store.clone();
     let entries = store.limited_get_log_entries(start, end).await.unwrap_or_default();
-    if entries.first().is_some_and(|entry| entry.log_id.index == start) {
+    // The receiver compares this with its own entry, which is on another branch if updates were lost.
+    let prev_log_id = applied.and_then(|applied| store.find_log_id(applied.index));
+    if prev_log_id.is_some() && entries.first().is_some_and(|entry| entry.log_id.index == start) {
         let leader_commit = entries.last().map(|entry| entry.log_id);
-        let request = AppendEntriesRequest { vote, prev_log_id: applied, entries, leader_commit };
+        let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
         return RelayReply::Call(RaftCall::Append(request));
     }
     match replica.machine.clone().get_current_snapshot().await {

@@ -15,7 +15,9 @@ use tempfile::TempDir;
 use tokio::time::timeout;
 
 use super::disk::{LogDirectory, format_data_directory};
+use super::entry_relay::{RelayReply, create_reply};
 use super::replica::{Replica, ReplicaFiles};
+use super::rpc::RaftCall;
 use super::truncation::purge_history;
 use super::types::{Entry, LogId, Vote, to_node_id};
 use super::verification::Report;
@@ -124,4 +126,21 @@ async fn server_with_a_hung_disk_reports_that_it_cannot_campaign() {
     follower.store.wait_for_writes().await.unwrap();
     assert!(can_campaign());
     follower.shut_down().await;
+}
+
+#[tokio::test]
+async fn relayed_entries_do_not_continue_a_forked_log() {
+    let directories = [format_directory(), format_directory()];
+    let (forked, peer) =
+        tokio::join!(start_follower(&directories[0]), start_follower(&directories[1]));
+    for (follower, term, last_index) in [(&forked, 1, 3), (&peer, 2, 6)] {
+        append_entries(follower, 0, term, 1..=last_index, Some(last_index)).await;
+        follower.raft.wait(Some(TIMEOUT)).applied_index(Some(last_index), "").await.unwrap();
+    }
+    peer.timer.record_leader_contact();
+    let reply = create_reply(&peer, Some(create_log_id(1, 3)), false).await;
+    let RelayReply::Call(call @ RaftCall::Append(_)) = reply else { panic!("expected entries") };
+    assert!(forked.run_call(call, false).await.is_err());
+    assert_eq!(forked.store.get_last_log_id(), Some(create_log_id(1, 3)));
+    tokio::join!(forked.shut_down(), peer.shut_down());
 }

@@ -106,6 +106,13 @@ impl LogStore {
         self.memory.lock().get_last_log_id()
     }
 
+    /// Returns the ID of the stored entry, or of the last purged one, that has `index`.
+    pub fn find_log_id(&self, index: u64) -> Option<LogId> {
+        let memory = self.memory.lock();
+        let stored = memory.iter_entries(index..=index).next().map(|entry| entry.log_id);
+        stored.or(memory.purged.filter(|purged| purged.index == index))
+    }
+
     /// Returns the durable write count. See [`evidence`](crate::log::evidence).
     pub fn get_write_count(&self) -> u64 {
         self.write_count.load(Ordering::SeqCst)
