@@ -6,10 +6,30 @@ Found by a model review. Partly open.
 Test: `restore_keeps_a_label_that_only_an_api_key_denies`.
 
 **A document that was labelled and then deleted** returns with the backup's labels, outside the wall. This is open, and
-`deleted_document_returns_with_a_walled_label_that_followed_the_backup` is expected to fail. A deletion leaves no record of the labels. These options were compared by reasoning, and none was built:
+`deleted_document_returns_with_a_walled_label_that_followed_the_backup` is expected to fail.
+
+## Why every fix breaks another guarantee
+
+Take a wall on `a:b`, a backup that has the document `brief` without that label, and two histories that follow it:
+
+1. `brief` gains `a:b`, is deleted, and `compact` returns.
+2. `brief` gains `a:c`, which no wall denies, is deleted, and `compact` returns.
+
+A restore must hide `brief` from the walled people after the first. After the second it must show it to them, or their searches miss a document.
+Its inputs are the backup, which is the same file in both, and the cluster. The label was only ever in a version that was deleted, and the purge guarantees that
+such a version has left the servers' files. A gateway may lose its disk at any time, so it cannot keep the label either. So the restore cannot tell the histories apart, and
+one of three things must happen: it discloses the document in the first, it hides or refuses it in the second, or the cluster keeps the matter of a deleted document past its purge.
+
+Even the third is no whole fix. If the wall is created after the deletion, the cluster needs every label of every document that it ever deleted.
+And a restore into a new cluster, after the loss of the old one, has nothing but the backup.
+
+These options were compared by reasoning, and none was built:
 
 | Option | Flaw |
 |---|---|
-| Write a tombstone of the ID and each protected label before a deletion | it is not atomic with the deletion, so a refused one leaves a stale label; servers learn which deletions concern walled documents; the settings grow with each |
-| Refuse to bring back documents while a wall exists, or hide them from all walled callers | undoing a deletion, and every restore into a standby, would fail or hide documents in each firm that has a wall |
-| Log the protected labels in the deletion itself, and keep that record through seals and merges | the best one, but it changes the log, the runs and the purge, and every deletion must read its record |
+| Write a tombstone of the ID and each protected label before a deletion | It outlives the purge, so the master key confirms that a guessed document was in a walled matter. Servers learn which deletions concern walled documents, and the settings grow with each |
+| Log the protected labels in the deletion itself, and keep that record through seals and merges | It outlives the purge too, and every deletion must read its record, which shows servers the deleted document |
+| Copy the labels of a deleted version that no merge has dropped yet | The result depends on the time of a merge. A version that is labelled and deleted between two seals is in no run, as in the test. And the version in a run may have a label that an admin removed before the deletion |
+| Refuse to bring back documents while a wall exists, or hide them from all walled callers | Undoing a deletion, and every restore into a standby, would fail or hide documents in each firm that has a wall. The admin who must then decide has no more information than the restore |
+
+A backup that is taken after the labelling has the label, so that is the remedy in the README.
