@@ -25,9 +25,13 @@ is stored, and a delete with a condition, a query or a restricted caller logs th
 
 The fault harness then reported violations, for two reasons. Its checker gave an import one point after which all updates win, and now has an
 earlier one for deletes. And the first version took a batch that deletes and puts one document for a delete; only the last operation counts now.
+A model tester judged that the changed checker still rejects every history that is not linearizable. It does not require that a document stays
+deleted, since a client of the harness does not learn when its import began, and it has no holds or conditions. Only the tests below cover those.
+
+This fix caused three bugs: `bug-import-omits-last-line-of-an-id.md`, `bug-released-hold-drops-imported-document.md` and `bug-pause-fails-running-import.md`.
 
 **Cost.** A logged delete has a third form with 16 more bytes; the first two encode as before. An importing gateway decrypts each update
-twice and keeps about 50 bytes for each delete. If it must fetch a whole state past a seal, the import fails. During an import, a restricted
+twice and keeps about 100 bytes for each delete. If it must fetch a whole state past a seal, the import fails. During an import, a restricted
 caller's delete reads the record. A retry begins anew, and an atomic import is one batch, which follows the delete.
 
 **Tests.** `tests/deletes_during_imports.rs` of `sealdex-client`, and `test_document_that_is_deleted_during_its_import_stays_deleted` in `tests/known_bugs/test_imports.py`.

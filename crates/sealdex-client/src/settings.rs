@@ -61,7 +61,11 @@ pub(crate) fn decode_setting<T: Default + serde::de::DeserializeOwned>(
     Ok((setting.version, codec::decode(&setting.value)?))
 }
 
-fn decrypt_setting(cluster: &Cluster, name: &str, stored: &StoredSetting) -> Result<Setting> {
+pub(crate) fn decrypt_setting(
+    cluster: &Cluster,
+    name: &str,
+    stored: &StoredSetting,
+) -> Result<Setting> {
     let associated = codec::encode(&(name, stored.version));
     let value = cluster.decrypt_envelope(Purpose::Setting, &associated, &stored.value)?;
     Ok(Setting { version: stored.version, value })

@@ -17,6 +17,8 @@ use crate::{Error, Result};
 
 /// Lists the indexes of the sealed updates that readers refused.
 pub(crate) const REFUSALS_SETTING: &str = "refused-updates";
+/// The setting that lists the legal holds.
+pub(crate) const HOLDS_SETTING: &str = "holds";
 /// Holds the Unix time in seconds at which the last periodic purge began.
 pub(crate) const PURGE_TIME_SETTING: &str = "purge-time";
 

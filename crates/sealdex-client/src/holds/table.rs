@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use sealdex_protocol::codec;
 use sealdex_protocol::proposal::SettingVersion;
+use sealdex_protocol::state::StoredSetting;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::search::Formula;
 use sealdex_text::list_covering_terms;
@@ -13,14 +14,14 @@ use sealdex_text::term::{HAS_WARNING, is_label_only};
 use serde::{Deserialize, Serialize};
 
 use super::kept::KeptHolds;
+pub(super) use crate::attempt::proposal::HOLDS_SETTING;
 use crate::cluster::Cluster;
 use crate::error::{Error, Result};
 use crate::formula::{Condition, convert_query};
 use crate::record::{Record, assume_further_content};
-use crate::settings::{Setting, get_setting};
+use crate::settings::{Setting, decrypt_setting, get_setting};
 use crate::tombstones::Tombstone;
 
-pub(super) const HOLDS_SETTING: &str = "holds";
 /// Ends the name of a restored hold or wall, if another one had its name.
 pub const RESTORED_SUFFIX: &str = " (restored)";
 const FORMAT_VERSION: u8 = 3;
@@ -79,6 +80,20 @@ impl HoldCache {
                 .insert(Arc::new(HoldTable::parse(get_setting(cluster, HOLDS_SETTING)?)?))
                 .clone()),
         }
+    }
+
+    /// Returns the table in `stored`, which is the setting of an earlier state.
+    pub fn load_earlier_table(
+        &self,
+        cluster: &Cluster,
+        stored: &StoredSetting,
+    ) -> Result<Arc<HoldTable>> {
+        let mut cached = self.0.lock();
+        if let Some(table) = cached.as_ref().filter(|table| table.version == stored.version) {
+            return Ok(table.clone());
+        }
+        let table = HoldTable::parse(Some(decrypt_setting(cluster, HOLDS_SETTING, stored)?))?;
+        Ok(cached.insert(Arc::new(table)).clone())
     }
 }
 

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sealdex_protocol::codec;
+use sealdex_protocol::command::Task;
+use sealdex_protocol::limits::SESSION_TIMEOUT;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::Request;
+use sealdex_protocol::state::ClusterState;
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +21,8 @@ use crate::{Error, Result};
 const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a server may refuse a purge that it can also run later.
 const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest pause that an import survives, and the time that it then needs to read the log.
+const IMPORT_READ_TIMEOUT: Duration = SESSION_TIMEOUT.saturating_add(Duration::from_secs(2));
 
 /// What one server did.
 enum PurgeOutcome {
@@ -73,10 +78,12 @@ impl Indexer {
         let cluster = &self.cluster;
         // Servers keep the state of the last checkpoint and every later command.
         cluster.commit_checkpoint().await?;
+        let earlier = self.wait_for_import_reads().await;
         let request = &Request::Purge { index: cluster.get_index() };
         let (membership, deadline) = (cluster.get_membership(), Instant::now() + timeout);
+        let members = membership.members.iter();
         let purges =
-            membership.members.iter().map(|member| self.purge_server(member, request, deadline));
+            members.map(|member| self.purge_server(member, request, earlier.as_ref(), deadline));
         let outcomes: Vec<_> = join_all(purges).await.into_iter().collect::<Result<_>>()?;
         if outcomes.iter().any(|outcome| !matches!(outcome, PurgeOutcome::Purged)) {
             cluster.propose_command(Maintenance::RequestPurge).await??;
@@ -88,10 +95,29 @@ impl Indexer {
         Ok(errors.collect())
     }
 
+    /// Gives running imports time to read the deletes in the objects of sealed updates. If there are
+    /// any, returns the state whose garbage they no longer need.
+    async fn wait_for_import_reads(&self) -> Option<ClusterState> {
+        let cluster = &self.cluster;
+        let sealed_index = cluster.read_state(|state| state.catalog.sealed_index);
+        let has_reader = |state: &ClusterState| {
+            let mut sessions = state.sessions.iter();
+            sessions.any(|(id, session)| id.0 < sealed_index && session.task == Task::Import)
+        };
+        let earlier =
+            cluster.read_state(|state| has_reader(state).then(|| ClusterState::clone(state)))?;
+        let deadline = Instant::now() + IMPORT_READ_TIMEOUT;
+        while Instant::now() < deadline && cluster.read_state(|state| has_reader(state)) {
+            sleep(POLL_INTERVAL).await;
+        }
+        Some(earlier)
+    }
+
     async fn purge_server(
         &self,
         member: &Member,
         request: &Request,
+        earlier: Option<&ClusterState>,
         deadline: Instant,
     ) -> Result<PurgeOutcome> {
         let (cluster, number) = (&self.cluster, member.id.number);
@@ -101,7 +127,7 @@ impl Indexer {
                 cluster.connections.call(&member.address, Lane::Bulk, request, PURGE_TIMEOUT / 2);
             match call.await {
                 Ok(_) => {
-                    cluster.collect_garbage(&member.address, true).await?;
+                    cluster.collect_garbage_as_of(&member.address, true, earlier).await?;
                     return Ok(PurgeOutcome::Purged);
                 }
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,

@@ -32,8 +32,14 @@ impl Indexer {
                 state.tail.iter().take_while(|entry| entry.index < session.id.0).cloned(),
             )
         });
-        let mut updates =
-            load_updates(&self.cluster, &entries, &OwnUpdates::default(), Lane::Bulk).await?;
+        let mut updates = load_updates(
+            &self.cluster,
+            &entries,
+            &OwnUpdates::default(),
+            &Default::default(),
+            Lane::Bulk,
+        )
+        .await?;
         clear_refused_updates(&LatestVersions::default(), &mut updates);
         record_refusals(&self.cluster, &updates).await?;
         let (hashes, records) = run_blocking(usize::MAX, move || {

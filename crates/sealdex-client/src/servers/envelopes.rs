@@ -26,6 +26,26 @@ pub(crate) enum Payload {
     Stored(Extents),
 }
 
+impl Payload {
+    /// Reads and decodes the value, using `earlier` for objects that have left the catalog.
+    pub async fn load_value<T: DeserializeOwned + Send + 'static>(
+        self,
+        cluster: &Cluster,
+        earlier: &Layouts,
+        lane: Lane,
+    ) -> Result<T> {
+        let bytes = self.read_bytes(cluster, earlier, lane).await?;
+        Ok(run_blocking(bytes.len(), move || codec::decode(&bytes)).await??)
+    }
+
+    async fn read_bytes(self, cluster: &Cluster, earlier: &Layouts, lane: Lane) -> Result<Bytes> {
+        match self {
+            Self::Inline(bytes) => Ok(bytes),
+            Self::Stored(extents) => cluster.read_extents_with(&extents, earlier, lane).await,
+        }
+    }
+}
+
 impl Cluster {
     pub fn encrypt_envelope(
         &self,
@@ -103,8 +123,8 @@ impl Cluster {
         envelope: &Envelope,
         lane: Lane,
     ) -> Result<T> {
-        let bytes = self.read_payload(purpose, associated, envelope, lane).await?;
-        Ok(run_blocking(bytes.len(), move || codec::decode(&bytes)).await??)
+        let payload: Payload = self.decrypt_envelope(purpose, associated, envelope)?;
+        payload.load_value(self, &Layouts::default(), lane).await
     }
 
     /// Like [`Self::load_payload`], but does not decode the value.
@@ -115,11 +135,7 @@ impl Cluster {
         envelope: &Envelope,
         lane: Lane,
     ) -> Result<Bytes> {
-        match self.decrypt_envelope(purpose, associated, envelope)? {
-            Payload::Inline(bytes) => Ok(bytes),
-            Payload::Stored(extents) => {
-                self.read_extents_with(&extents, &Layouts::default(), lane).await
-            }
-        }
+        let payload: Payload = self.decrypt_envelope(purpose, associated, envelope)?;
+        payload.read_bytes(self, &Layouts::default(), lane).await
     }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use sealdex_protocol::ServerAddress;
+use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::{Request, Response};
+use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
@@ -23,6 +25,16 @@ impl Cluster {
         &self,
         server: &ServerAddress,
         includes_recent: bool,
+    ) -> Result<()> {
+        self.collect_garbage_as_of(server, includes_recent, None).await
+    }
+
+    /// Like [`Self::collect_garbage`], but keeps the objects that were not garbage in `earlier`.
+    pub async fn collect_garbage_as_of(
+        &self,
+        server: &ServerAddress,
+        includes_recent: bool,
+        earlier: Option<&ClusterState>,
     ) -> Result<()> {
         let deadline = Instant::now() + COLLECTION_TIMEOUT;
         let describe_failure = |cause: &dyn std::fmt::Display| Error::Unavailable {
@@ -58,7 +70,10 @@ impl Cluster {
                 }
             }
             files.retain(|&(key, session)| {
-                self.read_state(|state| state.is_garbage(server.number, key, session))
+                let is_garbage =
+                    |state: &ClusterState| state.is_garbage(server.number, key, session);
+                self.read_state(|state| is_garbage(state))
+                    && (!matches!(key.id, FileId::Object(_)) || earlier.is_none_or(is_garbage))
             });
             if files.is_empty() {
                 return Ok(());

@@ -227,8 +227,14 @@ impl Snapshots {
             changes = read_changes(&catalog, false);
         }
         let Some((index, entries)) = changes else { return Ok(()) };
-        let mut updates =
-            load_updates(&self.cluster, &entries, &self.own_updates, Lane::Large).await?;
+        let mut updates = load_updates(
+            &self.cluster,
+            &entries,
+            &self.own_updates,
+            &Default::default(),
+            Lane::Large,
+        )
+        .await?;
         // Such an update names its superseded versions in runs that `catalog` lacks.
         let version = catalog.source.version;
         if updates.iter().any(|(_, update)| update.resolved_version > version)

@@ -15,7 +15,7 @@ use sealdex_transport::Lane;
 
 use super::LoggedUpdate;
 use crate::Result;
-use crate::cluster::{Cluster, run_concurrently};
+use crate::cluster::{Cluster, Layouts, Payload, run_concurrently};
 
 /// An update that no snapshot has taken by then was probably rejected.
 const RETENTION: Duration = Duration::from_secs(1);
@@ -52,18 +52,24 @@ impl OwnUpdates {
     }
 }
 
-/// Returns the update of each of `entries` with its index. It takes those that are in `own_updates`.
+/// Returns the update of each of `entries` with its index. It takes those that are in `own_updates`,
+/// and uses `earlier` for objects that have left the catalog.
 pub(crate) async fn load_updates(
     cluster: &Cluster,
     entries: &[Arc<TailEntry>],
     own_updates: &OwnUpdates,
+    earlier: &Layouts,
     lane: Lane,
 ) -> Result<Vec<(u64, LoggedUpdate)>> {
     let loads = entries.iter().map(|entry| async {
         tokio::task::coop::consume_budget().await;
         let update = match own_updates.take_update(&entry.records) {
             Some(update) => update,
-            None => cluster.load_payload(Purpose::Update, &[], &entry.records, lane).await?,
+            None => {
+                let payload: Payload =
+                    cluster.decrypt_envelope(Purpose::Update, &[], &entry.records)?;
+                payload.load_value(cluster, earlier, lane).await?
+            }
         };
         Ok((entry.index, update))
     });

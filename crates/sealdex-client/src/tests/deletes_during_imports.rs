@@ -17,12 +17,30 @@ impl RunningImport {
         Self::Batches(client.begin_batch_import(attempt, Restriction::default()).await.unwrap())
     }
 
+    async fn add_documents(&mut self, documents: Vec<Document>) {
+        match self {
+            Self::Bulk(importer) => {
+                let mut encoded = EncodedDocuments::default();
+                documents.into_iter().for_each(|document| encoded.push(document).unwrap());
+                importer.add_documents(encoded).await.unwrap();
+            }
+            Self::Batches(importer) => importer.apply_batch(documents).await.unwrap(),
+        }
+    }
+
     async fn finish(self, documents: Vec<Document>) {
         match self {
             Self::Bulk(importer) => finish_import(importer, documents).await,
             Self::Batches(mut importer) => _ = importer.finish(documents).await.unwrap(),
         }
     }
+}
+
+async fn delete_stored_version(client: &Client, id: &str) {
+    let condition = Condition { if_match: Some(VersionSet::Any), if_none_match: None };
+    let (attempt, restriction) = (client.begin_attempt(None, None), Restriction::default());
+    let delete = Operation::Delete(id.into());
+    client.apply_conditionally(delete, condition, &attempt, &restriction).await.unwrap();
 }
 
 fn create_documents(ids: &str, keywords: &str) -> Vec<Document> {
@@ -71,10 +89,7 @@ async fn delete_removes_no_imported_version_that_it_was_not_allowed_to() {
             client.delete_document(id).await.unwrap();
         }
         for id in ["matched", "edited"] {
-            let condition = Condition { if_match: Some(VersionSet::Any), if_none_match: None };
-            let (attempt, restriction) = (client.begin_attempt(None, None), Restriction::default());
-            let delete = Operation::Delete(id.into());
-            client.apply_conditionally(delete, condition, &attempt, &restriction).await.unwrap();
+            delete_stored_version(&client, id).await;
         }
         let restriction = Restriction::new(&[], &["secret".into()]).unwrap();
         let deletes = Vec::from(["visible", "walled"].map(|id| Operation::Delete(id.into())));
@@ -88,5 +103,96 @@ async fn delete_removes_no_imported_version_that_it_was_not_allowed_to() {
         ];
         import.finish(documents.concat()).await;
         assert_eq!(search_ids(&client, "all").await, ["edited", "held", "walled"]);
+    }
+}
+
+/// Stores "a" with the `stored` keyword, deletes that version during an import of `lines`, and
+/// returns the keywords that "a" has afterwards. Each element of `lines` is a batch or a chunk.
+async fn import_repeated_id(is_bulk: bool, stored: &str, lines: &[&[&str]]) -> Vec<String> {
+    let servers = InProcessCluster::start(1).await;
+    let mut config = create_config(&servers);
+    config.indexer.import_chunk_bytes = 1;
+    let client = Client::connect(config).await.unwrap();
+    client.put_document(create_document("a", stored)).await.unwrap();
+    let mut import = RunningImport::begin(&client, is_bulk).await;
+    delete_stored_version(&client, "a").await;
+    for keywords in lines {
+        import
+            .add_documents(keywords.iter().map(|next| create_document("a", next)).collect())
+            .await;
+    }
+    import.finish(Vec::new()).await;
+    let mut found = Vec::new();
+    for keyword in ["draft", "final"] {
+        found.extend(search_ids(&client, keyword).await.iter().map(|_| keyword.to_owned()));
+    }
+    found
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_is_compared_with_the_last_line_of_an_id() {
+    for is_bulk in [true, false] {
+        assert_eq!(import_repeated_id(is_bulk, "draft", &[&["draft", "final"]]).await, ["final"]);
+        assert!(import_repeated_id(is_bulk, "final", &[&["draft", "final"]]).await.is_empty());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn line_replaces_an_earlier_one_that_was_stored_after_the_delete() {
+    for (is_bulk, stored) in [(true, "draft"), (true, "final"), (false, "draft"), (false, "final")]
+    {
+        assert_eq!(import_repeated_id(is_bulk, stored, &[&["draft"], &["final"]]).await, ["final"]);
+    }
+}
+
+/// Deletes "a" in a batch whose operations are stored in an object.
+async fn delete_in_large_batch(client: &Client) {
+    let ids = (0..6000).map(|number| number.to_string()).chain(["a".to_owned()]);
+    client.apply_batch(ids.map(Operation::Delete).collect(), None).await.unwrap();
+    client.synchronize().await.unwrap();
+    let has_object = |state: &sealdex_protocol::state::ClusterState| {
+        state.tail.iter().any(|entry| !entry.records.objects.is_empty())
+    };
+    assert!(client.0.cluster.read_state(has_object));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_reads_a_large_update_after_its_seal_and_during_a_compaction() {
+    for is_compacted in [false, true] {
+        let (servers, other) = start_cluster(1).await;
+        let client = create_passive_client(&servers);
+        client.synchronize().await.unwrap();
+        let import = RunningImport::begin(&client, true).await;
+        delete_in_large_batch(&other).await;
+        other.seal().await.unwrap();
+        let mut compaction = std::pin::pin!(async {
+            if is_compacted {
+                other.compact().await.unwrap();
+            }
+        });
+        // A purge that does not wait for the import ends within this time.
+        let has_ended = tokio::time::timeout(Duration::from_secs(2), &mut compaction).await.is_ok();
+        import.finish(create_documents("a b", "new")).await;
+        if !has_ended {
+            compaction.await;
+        }
+        assert_eq!(search_ids(&other, "new").await, ["b"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_is_judged_by_the_holds_at_its_index() {
+    for is_bulk in [true, false] {
+        let (servers, other) = start_cluster(1).await;
+        let hold = Hold { name: "hold".into(), query: "frozen".into(), ..Hold::default() };
+        other.add_hold(hold, &other.begin_attempt(None, None)).await.unwrap();
+        let client = create_passive_client(&servers);
+        client.synchronize().await.unwrap();
+        let import = RunningImport::begin(&client, is_bulk).await;
+        other.delete_document("before").await.unwrap();
+        other.remove_hold("hold", &other.begin_attempt(None, None)).await.unwrap();
+        other.delete_document("after").await.unwrap();
+        import.finish(create_documents("before after", "frozen")).await;
+        assert_eq!(search_ids(&other, "frozen").await, ["before"]);
     }
 }
