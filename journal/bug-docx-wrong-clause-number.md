@@ -9,7 +9,7 @@ Found by a model tester.
 
 **Fix.** The versions after and before the changes each have their counters (`office/paragraphs.rs`), also in a DOC. The
 earlier one uses the properties in `pPrChange`. `lvlRestart` is read. In OpenDocument, a deleted heading no longer advances
-the current numbers; the earlier numbers are not computed there.
+the current numbers.
 
 **A wrong guess.** Skipping paragraphs by their marks is not enough: for a clause that is typed at the end of another, the
 inserted mark belongs to the old text. A number is therefore written before the first run that its version has. The expected

@@ -9,10 +9,7 @@ Found by a model tester.
 any final colon for the start of one.
 
 **Fix.** Each message of a series supplies its fields, also without a banner, unless the line before it introduces a
-quotation: it ends with a colon and has a word such as "this", "wrote" or a pronoun. Before a series, not even that counts,
+quotation: see bug-forwarded-message-supplies-fields.md. Before a series, not even that counts,
 since it is more often an export.
-
-**Cost.** The words are English. After an introduction in another language, a quoted message supplies fields: an extra
-match, where the other error would be a missed hold.
 
 **Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.

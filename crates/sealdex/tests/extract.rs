@@ -241,3 +241,47 @@ fn a_phrase_spans_the_footer_of_a_scan() {
     let (text, warnings) = extract_bytes(scan, &[]);
     assert!(text.contains("the quiet enjoyment of"), "{text} {warnings}");
 }
+
+#[test]
+fn icons_and_borders_add_no_words() {
+    let icons = "0 0 m 20 40 l 40 0 l 20 12 l f 50 0 m 50 40 l 70 20 l 90 40 l 90 0 l f \
+        100 20 m 116 24 l 120 40 l 124 24 l 140 20 l 124 16 l 120 0 l 116 16 l f";
+    let draw_border = |x: u32, width: u32| {
+        let right = x + width;
+        format!(
+            "{x} 90 {width} 60 re {0} 91 m {1} 91 l {1} 140 {1} 149 {2} 149 c {0} 149 l h f* ",
+            x + 1,
+            right - 1,
+            right - 9
+        )
+    };
+    for content in [icons.to_owned(), draw_border(0, 60) + &draw_border(70, 80)] {
+        let (text, warnings) = extract_page(&format!("1 0 0 1 200 200 cm {content}"), "");
+        assert_eq!((text.trim(), warnings.as_str()), ("Exhibit", ""));
+    }
+}
+
+#[test]
+fn phrases_span_only_consecutive_scanned_and_text_pages() {
+    let scan = draw_picture(&load_first_line());
+    let text = "BT /F 12 Tf 72 600 Td (under the lease that the tenant signed after a) Tj ET \
+        BT /F 9 Tf 300 30 Td (Page 2 of 3) Tj ET BT /F 9 Tf 72 770 Td (Master Lease) Tj ET";
+    let mut pdf = "%PDF-1.4\n1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj
+        2 0 obj <</Type/Pages/Kids[3 0 R 5 0 R 7 0 R]/Count 3/MediaBox[0 0 900 792]
+        /Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>> endobj\n"
+        .to_owned();
+    for (number, content) in [(3, scan.as_str()), (5, text), (7, &scan)] {
+        pdf += &format!(
+            "{number} 0 obj <</Type/Page/Parent 2 0 R/Contents {0} 0 R>> endobj
+            {0} 0 obj <</Length {1}>> stream\n{content}\nendstream endobj\n",
+            number + 1,
+            content.len()
+        );
+    }
+    let (text, warnings) = extract_bytes((pdf + "trailer <</Root 1 0 R>>\n%%EOF").as_bytes(), &[]);
+    for (phrase, is_expected) in
+        [("default under the", true), ("after a Notice", true), ("default Notice", false)]
+    {
+        assert_eq!(text.contains(phrase), is_expected, "{phrase}: {text} {warnings}");
+    }
+}

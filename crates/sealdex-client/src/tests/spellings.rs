@@ -61,6 +61,8 @@ fn keywords_match_the_spellings_of_compounds_and_abbreviations() {
         ["28 USC 1", "U.S.C.;u.s.c", ""],
         ["28 U. S. C. 1, the U. S. court", "U.S.C.;USC;U.S.", "U.K."],
         ["tell us", "", "U.S."],
+        ["she led them to bed", "", "L.Ed.;B.Ed.;l.ed"],
+        ["20 L.Ed. 1, 40 Fed. Reg. 2", "L.Ed.;l.ed;Fed.Reg.", ""],
         ["Acme Inc. and", "Inc.;Acme™;Acme®", "and++"],
         ["401k 2019, 3fa 17, 2A:14-1, 151B:4", "2A:14-1;151B:4", "401k:2019;3fa:17"],
     ] {

@@ -43,6 +43,7 @@ impl From<Extraction> for ExtractedText {
 pub(super) struct Collector {
     max_text_bytes: usize,
     text: String,
+    is_text_truncated: bool,
     alternatives: String,
     /// The distinct words that followed `max_text_bytes`, each as a part.
     overflow: String,
@@ -63,14 +64,12 @@ impl Collector {
 
     pub(super) fn add_event(&mut self, event: Event) {
         match event {
-            Event::Text(text) => {
-                let text = self.limit_text(&text);
-                append_text(&mut self.text, text);
-            }
+            Event::Text(text) => self.add_text(&text),
             Event::Alternative(text) => {
-                let text = self.limit_text(&text);
                 append_text(&mut self.alternatives, &format!("{PART_SEPARATOR}{text}"));
+                self.limit_alternatives();
             }
+            Event::TextPage(_) => {}
             Event::Field(field) => self.add_field(field, false),
             Event::OwnDate(date) => self.add_field(Field::Date(date), true),
             Event::Member { depth } => {
@@ -102,18 +101,36 @@ impl Collector {
         }
     }
 
-    /// Returns the prefix of `text` that is within the limit, and keeps the new words of the rest.
-    fn limit_text<'a>(&mut self, text: &'a str) -> &'a str {
-        let available =
-            self.max_text_bytes.saturating_sub(self.text.len() + self.alternatives.len());
-        if text.len() <= available && self.overflow.is_empty() {
+    /// Adds readable text. At the limit, it displaces the alternative readings.
+    fn add_text(&mut self, text: &str) {
+        let available = if self.is_text_truncated {
+            0
+        } else {
+            self.max_text_bytes.saturating_sub(self.text.len())
+        };
+        let kept = self.limit_text(text, available);
+        self.is_text_truncated |= kept.len() < text.len();
+        append_text(&mut self.text, kept);
+        self.limit_alternatives();
+    }
+
+    fn limit_alternatives(&mut self) {
+        let mut alternatives = std::mem::take(&mut self.alternatives);
+        let available = self.max_text_bytes.saturating_sub(self.text.len());
+        let kept_bytes = self.limit_text(&alternatives, available).len();
+        alternatives.truncate(kept_bytes);
+        self.alternatives = alternatives;
+    }
+
+    /// Returns the words in the first `available` bytes of `text`, and keeps the new words of the rest.
+    fn limit_text<'a>(&mut self, text: &'a str, available: usize) -> &'a str {
+        if text.len() <= available {
             return text;
         }
         let is_separator =
             |character: char| character.is_whitespace() || character == PART_SEPARATOR;
         let end = text[..text.floor_char_boundary(available)].rfind(is_separator);
-        let (kept, remainder) =
-            text.split_at(end.filter(|_| self.overflow.is_empty()).unwrap_or(0));
+        let (kept, remainder) = text.split_at(end.unwrap_or(0));
         for word in remainder.split(is_separator).filter(|word| !word.is_empty()) {
             if self.overflow.len() + word.len() > MAX_OVERFLOW_BYTES {
                 self.add_warning(

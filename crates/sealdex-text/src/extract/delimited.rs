@@ -2,16 +2,28 @@
 //! space follows each that separates two fields, as in `Acme,$40,250`.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
+
+use regex::Regex;
 
 /// A line of prose may lack the space after one comma.
 const MIN_SEPARATOR_COUNT: usize = 2;
 
+/// A number that is grouped by thousands, after a currency symbol or a space.
+static AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"[\p{Sc} ][0-9]{1,3}(?:,[0-9]{3})+(?-u:\b)";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
 /// Returns `text` with a space between the adjacent numbers of each record. A record has as many
 /// fields as an earlier line of its table, such as the header, in which no comma can be in a number.
-pub(super) fn separate_fields(text: &str) -> Cow<'_, str> {
+/// Also returns the records that may instead have an amount and fewer fields, as `Total,$48,750`.
+pub(super) fn separate_fields(text: &str) -> (Cow<'_, str>, Vec<&str>) {
     let mut output = String::new();
     let [mut copied_bytes, mut line_start] = [0; 2];
     let mut expected_count = None;
+    let mut previous_record = None;
+    let mut ambiguous_lines = Vec::new();
     for line in text.split_inclusive(['\n', '\r']) {
         let mut is_quoted = false;
         let commas = Vec::from_iter(line.bytes().enumerate().filter_map(|(index, byte)| {
@@ -26,18 +38,35 @@ pub(super) fn separate_fields(text: &str) -> Cow<'_, str> {
         if has_prose || commas.is_empty() && !line.trim().is_empty() {
             expected_count = None;
         } else if expected_count == Some(commas.len()) {
-            for index in commas.iter().filter(is_in_number) {
+            let amounts = Vec::from_iter(AMOUNT.find_iter(line));
+            let amount_comma_count: usize =
+                amounts.iter().map(|amount| amount.as_str().matches(',').count()).sum();
+            // All commas are in amounts, as in `We will settle for $1,250,000`.
+            let is_sentence = amount_comma_count >= commas.len() && line.contains(' ');
+            // The previous record has no number in the column in which the amount begins.
+            let is_misplaced = |amount: &regex::Match| {
+                let column = commas.partition_point(|&index| index < amount.start());
+                let field = previous_record.and_then(|record: &str| record.split(',').nth(column));
+                field.is_some_and(|field| !field.contains(is_digit))
+            };
+            if amounts.iter().any(is_misplaced) {
+                ambiguous_lines.push(line);
+            }
+            previous_record = Some(line);
+            for index in commas.iter().filter(|index| !is_sentence && is_in_number(index)) {
                 output.extend([&text[copied_bytes..=line_start + index], " "]);
                 copied_bytes = line_start + index + 1;
             }
         } else if commas.len() >= MIN_SEPARATOR_COUNT
             && !commas.iter().any(|index| is_in_number(&index))
         {
-            expected_count = Some(commas.len());
+            (expected_count, previous_record) = (Some(commas.len()), None);
         }
         line_start += line.len();
     }
-    if copied_bytes == 0 { text.into() } else { (output + &text[copied_bytes..]).into() }
+    let separated =
+        if copied_bytes == 0 { text.into() } else { (output + &text[copied_bytes..]).into() };
+    (separated, ambiguous_lines)
 }
 
 #[cfg(test)]
@@ -49,14 +78,14 @@ mod tests {
         let table =
             "Loans\r\n\r\nloan,months,rate,fee\r\n\r\nAcme,36,5%,\"$1,500\"\r\nBo,$40,250,x";
         let expected = table.replace("36,5", "36, 5").replace("40,250", "40, 250");
-        assert_eq!(separate_fields(table), expected);
+        assert_eq!(separate_fields(table).0, expected);
         for text in [
             "payee,amount,date\nAcme,$1,500,2031-03-04\n",
             "payee;rate;fee\nAcme;36,5%;1,50\n",
             "a,b,c\nWe paid\n$1,500,000\n",
             "a,b,c\nIn all, we paid $1,500\n",
         ] {
-            assert_eq!(separate_fields(text), text);
+            assert_eq!(separate_fields(text).0, text);
         }
     }
 }

@@ -21,6 +21,9 @@ static JSON_ESCAPES: LazyLock<Regex> =
 static JSON_TOKEN: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(&format!(r#""[\[{{](?:[^"\\]|\\.)*"|{}"#, JSON_ESCAPES.as_str()))
 });
+/// A string, or what lenient parsers ignore: a comment, or a comma before a closing bracket.
+static JSON_EXTENSION: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r#"("(?:[^"\\]|\\.)*"?)|//.*|/\*(?s:.*?)\*/|,\s*([\]}])"#));
 static ENTITY: LazyLock<Regex> = LazyLock::new(|| compile_pattern("&#?[0-9a-zA-Z]{1,32};"));
 static TAG: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"<!\[CDATA\[|\]\]>|<[^<>]*>"));
 static CELL_ESCAPE: LazyLock<Regex> = LazyLock::new(|| compile_pattern("_x([0-9a-fA-F]{4})_"));
@@ -31,7 +34,7 @@ fn compile_pattern(pattern: &str) -> Regex {
 
 /// Adds all of a JSON file, which need not be valid. Chat exports also use entities in its strings.
 pub(super) fn extract_json(bytes: &[u8], output: &mut Output) -> Result {
-    let is_json = is_json_prefix(&decode_file(bytes)?);
+    let is_json = check_lenient_json(&decode_file(bytes)?, output);
     Ok(decode_stream(bytes, |text, bytes| {
         let alternative = decode_alternative(bytes, text).unwrap_or_default();
         let [decoded, decoded_alternative] = [text, &alternative]
@@ -43,6 +46,26 @@ pub(super) fn extract_json(bytes: &[u8], output: &mut Output) -> Result {
                 .add_text_with_alternatives(text, &[&decoded, &alternative, &decoded_alternative]),
         }
     })?)
+}
+
+/// Whether `text` is JSON apart from comments and trailing commas. If so, adds each comment with a
+/// backslash as it is written, since it has no escapes.
+fn check_lenient_json(text: &str, output: &mut Output) -> bool {
+    if is_json_prefix(text) {
+        return true;
+    }
+    let mut comments = Vec::new();
+    let uncommented = JSON_EXTENSION.replace_all(text, |token: &Captures| {
+        let written = &text[token.get_match().range()];
+        if written.starts_with('/') {
+            comments.extend(Some(written).filter(|comment| comment.contains('\\')));
+            return " ";
+        }
+        written
+    });
+    let is_json = is_json_prefix(&JSON_EXTENSION.replace_all(&uncommented, "$1$2"));
+    comments.iter().filter(|_| is_json).for_each(|comment| output.add_alternative(comment));
+    is_json
 }
 
 fn decode_json_escapes(text: &str) -> Cow<'_, str> {

@@ -25,6 +25,8 @@ pub(super) enum Event {
     /// The format that the outermost container turned out to hold.
     Format(OfficeFormat),
     Image(Image),
+    /// The body of a PDF page that is no scan, for the phrases that span it and a scanned page.
+    TextPage(String),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,8 +58,11 @@ pub(super) enum ImageRole {
     PageWithText,
     /// A logo or a banner. Its OCR is an alternative reading, and uncertain words merit no warning.
     SmallPicture,
-    /// A larger picture or outlined text on a page with text. Its OCR is an alternative reading.
+    /// A larger picture on a page with text. Its OCR is an alternative reading.
     Stamp,
+    /// Paths that may be letters, or else icons or a chart. Like a stamp if `is_long`, and otherwise
+    /// like a small picture, but what resembles no word is discarded.
+    Outlines { is_long: bool },
     /// What may be light text on the dark areas of the previous image. Like a small picture, but upright.
     LightText,
 }
@@ -65,7 +70,15 @@ pub(super) enum ImageRole {
 impl ImageRole {
     /// Whether the image may be rotated, and has too few words for the detection of its layout.
     pub(super) fn is_single_block(self) -> bool {
-        matches!(self, Self::SmallPicture | Self::Stamp)
+        matches!(self, Self::SmallPicture | Self::Stamp | Self::Outlines { .. })
+    }
+
+    /// Returns the role of a stamp or of outlines whose uncertain words merit no warning.
+    pub(super) fn omit_warning(self) -> Self {
+        match self {
+            Self::Outlines { .. } => Self::Outlines { is_long: false },
+            _ => Self::SmallPicture,
+        }
     }
 }
 

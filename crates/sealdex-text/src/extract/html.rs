@@ -106,8 +106,11 @@ struct RenderedPage {
 fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
     let mut tokenizer = Tokenizer::new_with_emitter(html, DefaultEmitter::default());
     // A title that is not closed would turn the markup of the page into words.
-    let count_tags = |tags: [&str; 2]| tags.iter().flat_map(|tag| html.matches(tag)).count();
-    let has_closed_titles = count_tags(["<title", "<TITLE"]) == count_tags(["</title", "</TITLE"]);
+    let count_titles = |opener: &str| {
+        let names = html.split(opener).skip(1).filter_map(|rest| rest.get(.."title".len()));
+        names.filter(|name| name.eq_ignore_ascii_case("title")).count()
+    };
+    let has_closed_titles = count_titles("<") == count_titles("</");
     let mut has_changes = false;
     let mut text = TextBuilder::default();
     let mut style = RunStyle::default();

@@ -76,13 +76,24 @@ pub(super) fn find_headers(bytes: &[u8], min_count: usize) -> Option<usize> {
     None
 }
 
-/// Whether `line` is a sentence that ends with a colon, unlike a heading such as `Message 1 of 20:`.
+/// Whether `line` is the banner of a forwarded message, or a sentence in any language that ends with
+/// a colon, unlike a heading such as `Message 1 of 20:` or `Exported mail:`.
 pub(super) fn introduces_quotation(line: &[u8]) -> bool {
-    static INTRODUCTION: LazyLock<Regex> = LazyLock::new(|| {
-        let words = "this|these|following|follows|here|wrote|writes|said|says|reads|quoted?|had|got|i|we|he|she|they";
-        Regex::new(&format!(r"(?i-u)\b(?:{words})\b.*:\s*$")).expect("the pattern is valid")
+    static PATTERNS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
+        let words = "this|these|following|follows|here|wrote|writes|said|says|reads|quoted?|had|got|i|we|he|she|they|below|see|schrieb|schreef|skrev";
+        let forwarded = "forwarded|origin|weitergeleitet|urspr|transf|reenvi|inoltrat|encaminhad|doorgestuurd|oorspronk|пересл|перенаправ|исходное|転送|元のメ|转发|原始邮件";
+        [
+            format!(r"(?i)(?-u:\b)(?:{words})(?-u:\b)(?-u:.*):\s*$|^\s*--(?-u:.*)(?:{forwarded})(?-u:.*)--\s*$"),
+            format!(r"(?i)(?:{forwarded})(?-u:.*):\s*$|(?-u:\S\s+\S+\s+[^\s:].*):\s*$|：\s*$"),
+            r"(?i-u)export|archiv|mailbox|inbox|folder|postfach|source".to_owned(),
+            // A counter, as in `Message 1 of 20:` and `Next message (3):`.
+            r"(?-u)^\D*\d+(?:\D{1,8}\d+)?[\s)\]=*-]*(?::|\xef\xbc\x9a)\s*$".to_owned(),
+        ]
+        .map(|pattern| Regex::new(&pattern).expect("the pattern is valid"))
     });
-    INTRODUCTION.is_match(line)
+    let [introduction, sentence, export, counter] = &*PATTERNS;
+    introduction.is_match(line)
+        || sentence.is_match(line) && !export.is_match(line) && !counter.is_match(line)
 }
 
 /// Whether the `leading` lines before some headers quote them, unlike the banner of an export: they

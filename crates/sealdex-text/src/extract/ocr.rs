@@ -90,8 +90,9 @@ pub(super) struct OcrQueue<'a> {
     running_count: usize,
     /// The warning for the current scan, while no pass has found a word in it.
     empty_scan_warning: Option<String>,
-    /// The last scanned page of the current part, without line numbers.
+    /// The last page of the current part, without line numbers.
     previous_lines: String,
+    is_previous_scan: bool,
     /// That page as it is displayed, unless other text follows it.
     adjacent_text: String,
 }
@@ -115,6 +116,7 @@ impl<'a> OcrQueue<'a> {
             running_count: 0,
             empty_scan_warning: None,
             previous_lines: String::new(),
+            is_previous_scan: false,
             adjacent_text: String::new(),
         }
     }
@@ -143,6 +145,7 @@ impl<'a> OcrQueue<'a> {
             || matches!(self.entries.front(), Some(Entry::Ready(_)))
         {
             match self.entries.pop_front().expect("a running image has an entry") {
+                Entry::Ready(Event::TextPage(lines)) => self.add_text_page(lines),
                 Entry::Ready(event) => {
                     match &event {
                         Event::Text(text) if text.starts_with(PART_SEPARATOR) => {
@@ -161,6 +164,16 @@ impl<'a> OcrQueue<'a> {
         }
     }
 
+    /// The parser joins two text pages itself.
+    fn add_text_page(&mut self, lines: String) {
+        if mem::take(&mut self.is_previous_scan) {
+            for passage in join_pages(&self.previous_lines, &lines) {
+                self.collector.add_event(Event::Alternative(passage));
+            }
+        }
+        self.previous_lines = lines;
+    }
+
     fn add_pass(&mut self, mut pass: PassResult) {
         self.collector.interruption = pass.interruption.or(self.collector.interruption.take());
         if let Some((text, lines)) = pass.page_text.filter(|_| pass.has_words) {
@@ -169,6 +182,7 @@ impl<'a> OcrQueue<'a> {
             let passages = find_new_passages(&[&known], &joins.join(&PART_SEPARATOR.to_string()));
             pass.events.extend(passages.into_iter().map(Event::Alternative));
             (self.adjacent_text, self.previous_lines) = (text, lines);
+            self.is_previous_scan = true;
         }
         if pass.role == ImageRole::Scan {
             self.empty_scan_warning = pass.scan_warning;
@@ -201,6 +215,11 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
     }
     let mut result = run_tesseract(&image.bytes, &arguments, &mut recognition);
     let mut other_texts = Vec::new();
+    let discard_noise = |recognition: &mut Recognition| {
+        if matches!(image.role, ImageRole::Outlines { .. }) {
+            recognition.discard_noise();
+        }
+    };
     // tesseract cannot detect the orientation of a few words, so each is tried.
     for bytes in list_rotations(&image.bytes).take(3 * usize::from(image.role.is_single_block())) {
         if result.is_err() || !recognition.may_be_rotated() {
@@ -209,6 +228,7 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
         let mut rotated = Recognition::default();
         result = run_tesseract(&bytes, &arguments, &mut rotated).and(result);
         if rotated.is_clearly_better(&recognition) {
+            discard_noise(&mut recognition);
             other_texts.push(mem::replace(&mut recognition, rotated).text);
         }
     }
@@ -220,6 +240,7 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
         result = run_tesseract(&image.bytes, arguments.as_flattened(), &mut second).and(result);
         other_texts.push(recognition.merge_skipped_areas(second));
     }
+    discard_noise(&mut recognition);
     let is_uncertain_text = recognition.is_uncertain_text();
     let Recognition { text, has_page, word_count, uncertain_count, .. } = recognition;
     let interruption = result.as_ref().err().and_then(ExtractError::describe_interruption);
@@ -240,8 +261,12 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
     let (warning, scan_warning) = match image.role {
         _ if failure.is_some() => (failure, None),
         ImageRole::Scan if word_count == 0 => (None, Some("OCR found no text".to_owned())),
-        ImageRole::SmallPicture if is_uncertain_text => (uncertainty, None),
-        ImageRole::SmallPicture | ImageRole::LightText => (None, uncertainty),
+        ImageRole::SmallPicture | ImageRole::Outlines { .. } if is_uncertain_text => {
+            (uncertainty, None)
+        }
+        ImageRole::SmallPicture | ImageRole::Outlines { is_long: false } | ImageRole::LightText => {
+            (None, uncertainty)
+        }
         _ => (uncertainty, None),
     };
     let unnumbered = remove_line_numbers(&text);

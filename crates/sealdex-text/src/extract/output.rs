@@ -32,6 +32,10 @@ pub(super) struct Output<'a> {
     decompressed_bytes: u64,
     /// A logo recurs on every page and in every message, and is recognized once.
     small_picture_hashes: HashSet<u64>,
+    /// The named MIME parts of the current mail file, which a second reading skips.
+    attachment_hashes: HashSet<u64>,
+    /// Whether [`Self::read_quoted`] is in progress.
+    is_second_reading: bool,
     /// Whether a separator precedes the next text. Sending it later saves most of the events.
     is_part_ended: bool,
     /// While set, text is indexed but not displayed.
@@ -58,6 +62,8 @@ impl<'a> Output<'a> {
             labels: Vec::new(),
             decompressed_bytes: 0,
             small_picture_hashes: HashSet::default(),
+            attachment_hashes: HashSet::default(),
+            is_second_reading: false,
             is_part_ended: false,
             is_alternative: false,
             is_attachment: false,
@@ -249,7 +255,9 @@ impl<'a> Output<'a> {
             _ => {}
         }
         let hashes = &mut self.small_picture_hashes;
-        if role == ImageRole::SmallPicture && !hashes.insert(hashes.hasher().hash_one(&bytes)) {
+        let is_small =
+            matches!(role, ImageRole::SmallPicture | ImageRole::Outlines { is_long: false });
+        if is_small && !hashes.insert(hashes.hasher().hash_one(&bytes)) {
             return Ok(());
         }
         if !self.has_ocr {
@@ -266,6 +274,14 @@ impl<'a> Output<'a> {
             (self.sink)(Event::Image(image));
         }
         Ok(())
+    }
+
+    /// Passes on the `lines` of a page with a text layer, which a scanned page may continue.
+    pub(super) fn add_text_page(&mut self, lines: String) {
+        if self.has_ocr {
+            let lines = Some(lines).filter(|lines| lines.len() <= MAX_EVENT_TEXT_BYTES);
+            (self.sink)(Event::TextPage(lines.unwrap_or_default()));
+        }
     }
 
     /// Reads an illustration in a document or a message body.
@@ -337,10 +353,25 @@ impl<'a> Output<'a> {
 
     /// Like [`Self::read_guessed`], for content that `known` only quotes.
     pub(super) fn read_quoted(&mut self, known: &str, read: impl FnOnce(&mut Self) -> Result) {
+        let was_second_reading = std::mem::replace(&mut self.is_second_reading, true);
         self.read_guessed(known, |output| {
             (output.is_quotation, output.is_attachment) = (true, true);
             read(output)
         });
+        self.is_second_reading = was_second_reading;
+    }
+
+    /// Forgets the attachments of earlier files, unless the file that begins is a part of one.
+    pub(super) fn begin_mail_file(&mut self) {
+        if !self.is_quotation && !self.is_alternative {
+            self.attachment_hashes.clear();
+        }
+    }
+
+    /// Records the MIME part `bytes`, and returns whether an earlier reading of the file has it.
+    pub(super) fn is_repeated_attachment(&mut self, bytes: &[u8]) -> bool {
+        let hash = self.attachment_hashes.hasher().hash_one(bytes.trim_ascii());
+        !self.attachment_hashes.insert(hash) && self.is_second_reading
     }
 
     /// Calls `read` one level deeper, and turns its error or panic into a warning.

@@ -15,6 +15,10 @@ const CONTEXT_LINES: usize = 4;
 const CONTEXT_WORDS: usize = 25;
 /// A line that is longer than this percentage of the longest nearby line is body text.
 const MAX_HEADER_WIDTH_PERCENT: usize = 75;
+/// The same in characters, for a text in which each paragraph is one line.
+const MAX_HEADER_CHARACTERS: usize = 80;
+/// A line with more words in lower case is prose, unless it recurs.
+const MAX_HEADER_LOWERCASE_WORDS: usize = 3;
 
 static PAGE_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"(?i)^(?:[-–—\[(\s]*(?:page\s*)?[0-9]{1,4}(?:\s*(?:of|/)\s*[0-9]{1,4})?[-–—\])\s]*|<page>\s*[0-9]*)$";
@@ -36,6 +40,15 @@ pub(super) fn continues_sentence(line: &str) -> bool {
 
 fn is_page_number(line: &str) -> bool {
     line.len() < 30 && PAGE_NUMBER.is_match(line)
+}
+
+/// Whether `line` is part of a sentence, unlike a title such as `Amsel Reporting, Inc.`.
+fn is_prose(line: &str) -> bool {
+    let lowercase_count = line.split_whitespace().filter(|word| continues_sentence(word)).count();
+    line.chars().count() > MAX_HEADER_CHARACTERS
+        || continues_sentence(line)
+        || line.ends_with([';', ':', ','])
+        || lowercase_count > if ends_sentence(line) { 0 } else { MAX_HEADER_LOWERCASE_WORDS }
 }
 
 /// Returns `text` as one line, with and without the hyphens at the ends of its lines.
@@ -126,7 +139,7 @@ fn list_body_starts<'a>(lines: &'a [&'a str], others: &[&str]) -> Vec<&'a [&'a s
         }
         starts.push(&lines[index..]);
         let is_short = 100 * line.len() <= MAX_HEADER_WIDTH_PERCENT * max_width.unwrap_or(0);
-        if !is_short || continues_sentence(line) || starts.len() > MAX_MARGIN_LINES / 2 {
+        if !is_short || is_prose(line) || starts.len() > MAX_MARGIN_LINES / 2 {
             break;
         }
     }

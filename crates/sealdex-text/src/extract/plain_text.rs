@@ -127,8 +127,10 @@ fn is_split_character(text: &str, bytes: &[u8]) -> bool {
 pub(super) fn is_truncated_utf8(bytes: &[u8]) -> bool {
     decode_truncated_utf8(bytes).is_some_and(|text| {
         let is_legacy_word = text.is_ascii()
-            && text.ends_with(|character: char| character.is_ascii_alphabetic())
-            && matches!(bytes[text.len()..], [0xdf..=0xff]);
+            && matches!(
+                bytes[text.len().saturating_sub(1)..],
+                [b'a'..=b'z', 0xdf..=0xff] | [b'A'..=b'Z', 0xc4..=0xff]
+            );
         !is_legacy_word
     })
 }

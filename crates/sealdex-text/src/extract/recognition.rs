@@ -24,6 +24,8 @@ pub(super) struct Recognition {
     pub uncertain_count: usize,
     /// The letters and digits of the words that are hardly noise.
     reliable_letter_count: usize,
+    /// Whether a certain word has [`MIN_RELIABLE_LETTERS`].
+    has_long_certain_word: bool,
     /// Whether an uncertain word is too long to be an icon or a trade mark sign.
     has_long_uncertain_word: bool,
     /// The blocks that tesseract took for photographs, and did not read.
@@ -50,6 +52,8 @@ impl Recognition {
                 if confidence >= MIN_RELIABLE_CONFIDENCE && letter_count >= MIN_RELIABLE_LETTERS {
                     self.reliable_letter_count += letter_count;
                 }
+                self.has_long_certain_word |=
+                    confidence >= MIN_CONFIDENCE && letter_count >= MIN_RELIABLE_LETTERS;
                 self.has_long_uncertain_word |=
                     confidence < MIN_CONFIDENCE && letter_count > MIN_RELIABLE_LETTERS;
                 self.add_word(word, area, confidence < MIN_CONFIDENCE);
@@ -89,6 +93,14 @@ impl Recognition {
     /// Whether the image has more text than a logo, and a word of it is uncertain.
     pub(super) fn is_uncertain_text(&self) -> bool {
         self.reliable_letter_count > MAX_LOGO_LETTERS && self.has_long_uncertain_word
+    }
+
+    /// Discards the text unless it has a certain word, and the warning unless it may have any word.
+    pub(super) fn discard_noise(&mut self) {
+        if !self.has_long_certain_word {
+            self.text.clear();
+            self.uncertain_count *= usize::from(self.has_long_uncertain_word);
+        }
     }
 
     pub(super) fn is_clearly_better(&self, other: &Self) -> bool {

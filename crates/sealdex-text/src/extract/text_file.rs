@@ -44,7 +44,8 @@ pub(super) fn extract_text(input: impl Read, output: &mut Output) -> Result {
         is_undecodable |= has_many_replacements(written);
         let displayed = remove_terminal_codes(written);
         let decodings = decode_alternative(bytes, written).unwrap_or_default();
-        let [text, decodings] = [&*displayed, &decodings].map(separate_fields);
+        let [(text, ambiguous_lines), (decodings, _)] =
+            [&*displayed, &decodings].map(separate_fields);
         output.add_text(&text);
         context.drain(..context.ceil_char_boundary(context.len().saturating_sub(CARRIED_BYTES)));
         context.drain(..context.find(char::is_whitespace).unwrap_or(context.len()));
@@ -52,6 +53,7 @@ pub(super) fn extract_text(input: impl Read, output: &mut Output) -> Result {
         let mut readings = list_readings(&context);
         readings.extend(decodings.split(PART_SEPARATOR).flat_map(list_readings));
         readings.push(remove_terminal_codes(&decodings).into_owned());
+        readings.push(ambiguous_lines.join(&PART_SEPARATOR.to_string()));
         if let Cow::Owned(_) = displayed {
             readings.push(TERMINAL_CODE.replace_all(written, " ").into_owned());
         }

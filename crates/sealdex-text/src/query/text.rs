@@ -12,6 +12,7 @@ use crate::normalize::normalize_keyword;
 use crate::term::{
     Field, HAS_TEXT, Term, build_label_only_term, build_labeled_term, can_be_word, is_internal,
 };
+use crate::tokenizer::is_single_letter;
 
 /// A longer phrase selects its candidates by this many of its words, the longest ones.
 const MAX_SELECTING_WORDS: usize = 24;
@@ -75,11 +76,15 @@ impl Query {
         // `Inc.` and `Acme®` are words.
         let word = folded.trim_end_matches([' ', '®']);
         let word = word.strip_suffix('.').filter(|word| word.ends_with(is_letter)).unwrap_or(word);
-        if is_abbreviation(word) && is_word_or_compound(word) {
+        let is_dotted = is_abbreviation(word) && is_word_or_compound(word);
+        // The analyzer joins only initials. `L.Ed.` is a phrase, and not `led`.
+        if is_dotted && word.split('.').all(is_single_letter) {
             return Self::any([label, lower_abbreviation(word)]);
-        } else if is_word_or_compound(&folded) {
+        } else if is_word_or_compound(&folded) && !folded.ends_with('.') {
             return label;
-        } else if is_word_or_compound(word) && !word.contains(is_unspaced) {
+        } else if is_word_or_compound(word)
+            && !word.contains(|next: char| is_unspaced(next) || next.is_ascii_punctuation())
+        {
             return Self::any([label, lower_pattern(&Pattern::Word(Field::Text.build_term(word)))]);
         }
         // A single word with punctuation, such as `c++` or `-5`, is only a label.

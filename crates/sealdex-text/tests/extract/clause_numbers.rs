@@ -188,3 +188,30 @@ fn only_a_drop_cap_of_a_doc_joins_the_next_paragraph() {
         &["atypical"],
     );
 }
+
+#[test]
+fn each_version_of_an_open_document_has_its_own_numbers() {
+    let build_list = |items: &[&str]| {
+        let items = items.iter().map(|item| format!("<list-item><p>{item}</p></list-item>"));
+        format!("<list style-name='L'>{}</list>", String::from_iter(items))
+    };
+    let extract_changed = |change: &str, items: &[&str]| {
+        let xml = format!(
+            "<office:document><list-style name='L'><list-level-style-number num-format='1'/>\
+             </list-style><tracked-changes><changed-region id='a'>{change}</changed-region>\
+             </tracked-changes>{}</office:document>",
+            build_list(items)
+        );
+        extract_bytes("a.fodt", xml)
+    };
+    let expected = ["1 Term 2 Notices", "1 Term 2 Rent 3 Notices"];
+    for (deleted, items) in [
+        (["Rent", ""], ["Term", "<change change-id='a'/>Notices"]),
+        (["", "Rent"], ["Term<change change-id='a'/>", "Notices"]),
+    ] {
+        let deletion = format!("<text:deletion>{}</text:deletion>", build_list(&deleted));
+        assert_phrases(&extract_changed(&deletion, &items), &expected, &["4"]);
+    }
+    let items = ["Term", "<change-start change-id='a'/>Rent", "<change-end change-id='a'/>Notices"];
+    assert_phrases(&extract_changed("<insertion/>", &items), &expected, &["4"]);
+}

@@ -10,6 +10,7 @@ mod files;
 mod guessed_formats;
 mod helpers;
 mod interruptions;
+mod lookalikes;
 mod mail;
 mod mail_syntax;
 mod markup_readings;

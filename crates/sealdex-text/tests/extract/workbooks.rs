@@ -19,7 +19,7 @@ fn extract_xlsx(cells: &str, other_parts: &[(&str, &str)]) -> Extraction {
          </sheets><calcPr fullCalcOnLoad=\"1\"/></workbook>"
     );
     let styles = "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='[h]:mm'/>\
-        <numFmt numFmtId='165' formatCode='&quot;Exhibit &quot;@'/></numFmts><cellXfs><xf numFmtId='0'/>\
+        <numFmt numFmtId='165' formatCode='&quot;Exhibit &quot;@&quot;:&quot;'/></numFmts><cellXfs><xf numFmtId='0'/>\
         <xf numFmtId='164'/><xf numFmtId='20'/><xf numFmtId='165'/></cellXfs></styleSheet>";
     let sheet = format!("<worksheet><sheetData><row r='1'>{cells}</row></sheetData></worksheet>");
     let package_links = build_relationships(&[("officeDocument", "xl/workbook.xml")]);
@@ -46,7 +46,7 @@ fn an_empty_line_in_a_cell_ends_no_phrase() {
 fn times_and_texts_are_in_their_formats() {
     let cells = "<c r='A1' s='1'><v>2.5</v></c><c r='B1' s='2'><v>0.75</v></c>\
         <c r='C1' s='3' t='inlineStr'><is><t>K</t></is></c>";
-    assert_phrases(&extract_xlsx(cells, &[]), &["60:00 18:00 Exhibit K"], &["1900", "1899"]);
+    assert_phrases(&extract_xlsx(cells, &[]), &["60:00 18:00 Exhibit K"], &["1900", "1899", "K K"]);
 }
 
 #[test]

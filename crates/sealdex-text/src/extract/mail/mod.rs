@@ -47,6 +47,7 @@ pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
 
 /// Reads a file that is declared to be one message. Messages after an envelope line are quotations.
 pub(super) fn extract_message_file(bytes: &[u8], output: &mut Output) -> Result {
+    output.begin_mail_file();
     let bytes = &*normalize_lines(bytes)?;
     if let Some((offset, _)) = find_second_message(bytes)? {
         let mut known = output.record_text(|output| extract_message(bytes, output));
@@ -65,6 +66,7 @@ pub(super) fn extract_message_file(bytes: &[u8], output: &mut Output) -> Result 
 
 /// Reads a file that begins with a message. It may be a mailbox without its first envelope line.
 pub(super) fn extract_mail_file(bytes: &[u8], output: &mut Output) -> Result {
+    output.begin_mail_file();
     let bytes = &*normalize_lines(bytes)?;
     let Some((_, is_first_multipart)) = find_second_message(bytes)? else {
         return extract_message(bytes, output);
@@ -213,6 +215,9 @@ fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Resu
             get_parameter(&message, "boundary"),
             output,
         );
+    }
+    if !name.is_empty() && output.is_repeated_attachment(bytes) {
+        return Ok(());
     }
     output.add_part(name);
     let label = match name {

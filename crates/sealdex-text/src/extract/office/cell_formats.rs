@@ -63,7 +63,11 @@ impl<'a> CellFormats<'a> {
         }));
         // A value that the format joins to a word is also a word of its own.
         (text.trim() != value.trim()).then(|| {
-            match text.split_whitespace().any(|word| value.starts_with(word)) {
+            let is_separate = text.split_once(value).is_some_and(|(prefix, suffix)| {
+                !prefix.ends_with(char::is_alphanumeric)
+                    && !suffix.starts_with(char::is_alphanumeric)
+            });
+            match is_separate {
                 true => text,
                 false => format!("{text} {value}"),
             }

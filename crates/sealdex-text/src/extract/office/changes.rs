@@ -5,7 +5,11 @@ use indexmap::IndexMap;
 use quick_xml::events::BytesStart;
 
 use super::element::get_attribute;
+use super::numbering::ListItem;
 use crate::extract::readings::{Readings, RunStyle, TextBuilder};
+
+/// The paragraphs of a deletion. The first continues the text before it, and the last that after it.
+pub(super) type DeletedParagraphs = Vec<(Option<ListItem>, Readings)>;
 
 #[derive(Default)]
 pub(super) struct TrackedChanges {
@@ -14,7 +18,7 @@ pub(super) struct TrackedChanges {
     insertion_ids: HashSet<String>,
     deletion_ids: HashSet<String>,
     /// The deleted text that no `change` element has placed yet.
-    deletions: IndexMap<String, Readings>,
+    deletions: IndexMap<String, DeletedParagraphs>,
     /// The numbers of ranges between a `change-start` and its `change-end`.
     open_insertion_count: usize,
     open_deletion_count: usize,
@@ -23,7 +27,11 @@ pub(super) struct TrackedChanges {
 }
 
 impl TrackedChanges {
-    pub(super) fn read_element(&mut self, element: &BytesStart, text: &mut TextBuilder) {
+    /// Returns the deleted text that `element` refers to, and whether it was an insertion.
+    pub(super) fn read_element(
+        &mut self,
+        element: &BytesStart,
+    ) -> Option<(DeletedParagraphs, bool)> {
         let get_id = |name| get_attribute(element, name).unwrap_or_default();
         match element.local_name().into_inner() {
             "changed-region" => self.region_id = get_id("id"),
@@ -31,11 +39,7 @@ impl TrackedChanges {
             "deletion" => _ = self.deletion_ids.insert(self.region_id.clone()),
             name @ ("change" | "change-start" | "change-end") => {
                 let id = get_id("change-id");
-                if let Some(deletion) = self.deletions.swap_remove(&id) {
-                    let is_inserted =
-                        self.open_insertion_count > 0 || self.insertion_ids.contains(&id);
-                    text.push_deletion(&deletion, is_inserted);
-                }
+                let is_inserted = self.open_insertion_count > 0 || self.insertion_ids.contains(&id);
                 self.boundary_count += 1;
                 let step = isize::from(name == "change-start") - isize::from(name == "change-end");
                 for (ids, count) in [
@@ -44,16 +48,17 @@ impl TrackedChanges {
                 ] {
                     *count = count.saturating_add_signed(if ids.contains(&id) { step } else { 0 });
                 }
+                return Some((self.deletions.swap_remove(&id)?, is_inserted));
             }
             _ => {}
         }
+        None
     }
 
-    /// Keeps the content of a `text:deletion`. Its last paragraph continues the text after it.
-    pub(super) fn store_deletion(&mut self, deletion: &Readings) {
-        let [primary, alternative] = [&deletion.primary, &deletion.alternative]
-            .map(|text| text.strip_suffix('\n').unwrap_or(text));
-        self.deletions.entry(self.region_id.clone()).or_default().push_choice(primary, alternative);
+    /// Keeps a paragraph of the `text:deletion` that is being read.
+    pub(super) fn store_paragraph(&mut self, item: Option<ListItem>, text: Readings) {
+        let item = item.map(|item| ListItem { counter_index: None, ..item });
+        self.deletions.entry(self.region_id.clone()).or_default().push((item, text));
     }
 
     pub(super) fn apply_style(&self, style: RunStyle) -> RunStyle {
@@ -69,7 +74,10 @@ impl TrackedChanges {
     pub(super) fn flush_deletions(self, text: &mut TextBuilder) {
         for deletion in self.deletions.values() {
             text.begin_aside();
-            text.push_deletion(deletion, false);
+            for (_, paragraph) in deletion {
+                text.push_deletion(paragraph, false);
+                text.current.push_text("\n");
+            }
             text.end_aside();
         }
     }

@@ -5,8 +5,11 @@ use std::collections::HashMap;
 use quick_xml::events::BytesStart;
 
 use super::element::{get_attribute, get_number};
-use super::numbering::{Counters, LEVEL_COUNT, Label, Level, MAX_PATTERN_BYTES, count_item};
+use super::numbering::{
+    Counters, LEVEL_COUNT, Label, Level, ListItem, MAX_PATTERN_BYTES, Version, count_item,
+};
 use super::numerals::convert_open_document_format;
+use super::paragraphs::{Paragraph, ParagraphCounter};
 
 /// The key of the headings' style and counters. No list has an empty style name.
 const OUTLINE_KEY: &str = "";
@@ -18,7 +21,8 @@ pub(super) struct OpenDocumentLists {
     defined_style: String,
     /// By list identifier, and by style name for the latest list of a style.
     counter_indexes: HashMap<String, usize>,
-    counters: Vec<Counters>,
+    /// After and before the tracked changes.
+    counters: Vec<[Counters; 2]>,
     /// The style name and the index in `counters` of the current list at each depth.
     open_lists: Vec<(String, usize)>,
     /// The `start-value` of the list item that awaits its first paragraph. It is empty by default.
@@ -53,8 +57,8 @@ impl OpenDocumentLists {
         }
     }
 
-    /// Reads an `element` inside `depth` lists. Returns the label if it is a numbered paragraph.
-    pub(super) fn read_element(&mut self, element: &BytesStart, depth: usize) -> Option<Label> {
+    /// Reads an `element` inside `depth` lists. Returns the item if it is a numbered paragraph.
+    pub(super) fn read_element(&mut self, element: &BytesStart, depth: usize) -> Option<ListItem> {
         let is_set = |name| get_attribute(element, name).is_some_and(|value| value == "true");
         match element.local_name().into_inner() {
             "list" => {
@@ -81,24 +85,15 @@ impl OpenDocumentLists {
                 let index = self.select_counters(Some(OUTLINE_KEY), OUTLINE_KEY);
                 let level = get_level_index(element, "outline-level");
                 let restart = get_number(element, "start-value");
-                return Some(count_item(
-                    self.styles.get(OUTLINE_KEY)?,
-                    &mut self.counters[index],
-                    level,
-                    restart,
-                ));
+                let style = OUTLINE_KEY.to_owned();
+                return Some(ListItem { style, counter_index: Some(index), level, restart });
             }
             // An item that holds only a nested list has no number of its own.
             "p" | "h" => {
                 let restart = self.pending_item.take()?.parse().ok();
                 let level = depth.checked_sub(1).filter(|&level| level < LEVEL_COUNT)?;
-                let (style, index) = self.open_lists.get(level)?;
-                return Some(count_item(
-                    self.styles.get(style)?,
-                    &mut self.counters[*index],
-                    level,
-                    restart,
-                ));
+                let (style, index) = self.open_lists.get(level)?.clone();
+                return Some(ListItem { style, counter_index: Some(index), level, restart });
             }
             _ => self.read_definition(element),
         }
@@ -109,11 +104,20 @@ impl OpenDocumentLists {
     fn select_counters(&mut self, continued: Option<&str>, style: &str) -> usize {
         let index = continued.and_then(|key| self.counter_indexes.get(key).copied());
         let index = index.unwrap_or_else(|| {
-            self.counters.push(Counters::default());
+            self.counters.push(Default::default());
             self.counters.len() - 1
         });
         self.counter_indexes.insert(style.to_owned(), index);
         index
+    }
+}
+
+impl ParagraphCounter for OpenDocumentLists {
+    fn count_in_version(&mut self, paragraph: &Paragraph, version: Version) -> Option<Label> {
+        let ListItem { style, counter_index, level, restart } = paragraph.list_item.as_ref()?;
+        let index = counter_index.unwrap_or_else(|| self.select_counters(Some(style), style));
+        let counters = &mut self.counters[index][usize::from(matches!(version, Version::Earlier))];
+        Some(count_item(self.styles.get(style)?, counters, *level, *restart))
     }
 }
 

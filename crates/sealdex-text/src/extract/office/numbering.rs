@@ -82,6 +82,16 @@ pub(super) enum Version {
     Earlier,
 }
 
+/// A numbered paragraph of OpenDocument.
+#[derive(Clone)]
+pub(super) struct ListItem {
+    pub style: String,
+    /// Of its list's counters. A deleted paragraph has none, and continues the latest list of `style`.
+    pub counter_index: Option<usize>,
+    pub level: usize,
+    pub restart: Option<u32>,
+}
+
 /// Such as `4.2` or `(iii)`.
 #[derive(Default, PartialEq, Eq)]
 pub(super) struct Label {

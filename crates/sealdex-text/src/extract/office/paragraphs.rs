@@ -1,11 +1,25 @@
-//! Writes the number of each paragraph of a DOC or DOCX, before and after its tracked changes.
+//! Writes the number of each paragraph of a DOC, DOCX or ODT, before and after its tracked changes.
 
-use super::numbering::{Label, ListReference, Numbering, Version};
+use super::numbering::{Label, ListItem, ListReference, Numbering, Version};
 use crate::extract::readings::{RunStyle, TextBuilder};
 
 pub(super) const APPROXIMATE_NUMBERS_WARNING: &str = "some automatic list numbers are in an unsupported format or language, and are not indexed as displayed";
 
 const VERSIONS: [Version; 2] = [Version::Current, Version::Earlier];
+
+/// The list counters of a document.
+pub(super) trait ParagraphCounter {
+    /// Advances the counters of `version`, and returns the label that `paragraph` has in it.
+    fn count_in_version(&mut self, paragraph: &Paragraph, version: Version) -> Option<Label>;
+}
+
+impl ParagraphCounter for Numbering {
+    fn count_in_version(&mut self, paragraph: &Paragraph, version: Version) -> Option<Label> {
+        let earlier =
+            paragraph.earlier_reference.as_ref().filter(|_| matches!(version, Version::Earlier));
+        self.count_paragraph(earlier.unwrap_or(&paragraph.reference), version)
+    }
+}
 
 /// The current paragraph. In a version that lacks its mark, it continues in the next one.
 #[derive(Default)]
@@ -13,6 +27,8 @@ pub(super) struct Paragraph {
     pub reference: ListReference,
     /// The properties before a tracked change of them.
     pub earlier_reference: Option<ListReference>,
+    /// What numbers the paragraph in OpenDocument.
+    pub list_item: Option<ListItem>,
     pub mark_style: RunStyle,
     /// For each of [`VERSIONS`].
     is_counted: [bool; 2],
@@ -23,16 +39,14 @@ impl Paragraph {
     pub(super) fn push_label(
         &mut self,
         style: RunStyle,
-        numbering: &mut Numbering,
+        numbering: &mut (impl ParagraphCounter + ?Sized),
         text: &mut TextBuilder,
     ) -> bool {
         let is_present = [!style.is_deleted, !style.is_inserted];
-        let references =
-            [&self.reference, self.earlier_reference.as_ref().unwrap_or(&self.reference)];
         let [current, earlier] = [0, 1].map(|index| {
             let is_first =
                 is_present[index] && !std::mem::replace(&mut self.is_counted[index], true);
-            is_first.then(|| numbering.count_paragraph(references[index], VERSIONS[index]))?
+            is_first.then(|| numbering.count_in_version(self, VERSIONS[index]))?
         });
         let is_changed = current != earlier;
         let mut push_version = |label: Option<Label>, style| {
@@ -50,7 +64,7 @@ impl Paragraph {
     /// Counts the paragraph if it had no text, and begins the next. Returns like [`Self::push_label`].
     pub(super) fn end_paragraph(
         &mut self,
-        numbering: &mut Numbering,
+        numbering: &mut (impl ParagraphCounter + ?Sized),
         text: &mut TextBuilder,
     ) -> bool {
         let RunStyle { is_deleted, is_inserted, .. } = self.mark_style;

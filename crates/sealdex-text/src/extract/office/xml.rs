@@ -8,14 +8,14 @@ use mail_parser::decoders::base64::base64_decode;
 use quick_xml::events::{BytesStart, Event};
 
 use super::bindings::BoundValues;
-use super::changes::TrackedChanges;
+use super::changes::{DeletedParagraphs, TrackedChanges};
 use super::element::{get_attribute, get_number, resolve_reference};
 use super::fields::{
     decode_private_symbols, decode_symbol, decode_symbols, get_displayed_text, is_symbol_font,
 };
 use super::lists::{OpenDocumentLists, SlideList};
-use super::numbering::{Label, Numbering};
-use super::paragraphs::{APPROXIMATE_NUMBERS_WARNING, Paragraph};
+use super::numbering::{Label, ListItem, Numbering};
+use super::paragraphs::{APPROXIMATE_NUMBERS_WARNING, Paragraph, ParagraphCounter};
 use super::records::decode_header_codes;
 use super::spreadsheet::UNCALCULATED_FORMULA_WARNING;
 use crate::extract::error::{ExtractError, Result};
@@ -60,7 +60,9 @@ struct Scope {
     /// The properties of a paragraph, and those before a tracked change of them.
     is_in_properties: bool,
     is_in_earlier_properties: bool,
-    /// Whether the aside is the text of a tracked deletion in OpenDocument.
+    /// Whether this is in a tracked deletion of OpenDocument, but not in one of its paragraphs.
+    is_in_deletion: bool,
+    /// Whether the aside is such a paragraph.
     is_deletion: bool,
     list_depth: usize,
     /// What the end tag adds to the primary and the alternative reading.
@@ -75,8 +77,12 @@ pub(in crate::extract) struct XmlText {
     encoded_files: Vec<String>,
     numbering: Numbering,
     open_document_lists: OpenDocumentLists,
+    /// The lists in tracked deletions, which are stored before the body.
+    deleted_lists: OpenDocumentLists,
     slide_list: SlideList,
     changes: TrackedChanges,
+    /// What numbers the deleted paragraph that is being read.
+    deleted_item: Option<ListItem>,
     /// The properties of the current paragraph, run and drop-down field of a DOCX.
     paragraph: Paragraph,
     is_script: bool,
@@ -123,6 +129,7 @@ impl XmlText {
 
     /// Appends the text of `xml` as a part. The text that precedes an error is kept.
     pub(in crate::extract) fn read_part(&mut self, xml: &[u8]) -> Result {
+        self.has_symbol_font = false;
         let result = self.read_events(&decode_file(xml)?);
         std::mem::take(&mut self.changes).flush_deletions(&mut self.text);
         self.text.current.push_text(&crate::PART_SEPARATOR.to_string());
@@ -180,7 +187,8 @@ impl XmlText {
                     }
                     self.text.current.push_choice(scope.suffix.0, scope.suffix.1);
                     if scope.is_deletion {
-                        self.changes.store_deletion(&self.text.take_aside().unwrap_or_default());
+                        let text = self.text.take_aside().unwrap_or_default();
+                        self.changes.store_paragraph(self.deleted_item.take(), text);
                     } else if scope.is_aside {
                         self.text.end_aside();
                     }
@@ -206,6 +214,10 @@ impl XmlText {
                 self.has_approximate_numbers |=
                     self.paragraph.end_paragraph(&mut self.numbering, &mut self.text)
             }
+            "p" | "h" if self.dialect == Dialect::OpenDocument => {
+                self.end_odf_paragraph(self.changes.apply_style(scope.style))
+            }
+            "r" => self.has_symbol_font = false,
             "fldSimple" => self.end_field(scope.style),
             "table-cell" => {
                 self.has_uncalculated_formula |= std::mem::take(&mut self.is_result_missing)
@@ -220,10 +232,44 @@ impl XmlText {
 
     fn push_run(&mut self, content: &str, style: RunStyle) {
         self.field_text.take_if(|_| !content.trim().is_empty());
+        let style = self.changes.apply_style(style);
+        self.push_paragraph_label(style);
+        self.text.push_run(content, RunStyle { is_script: self.is_script, ..style });
+    }
+
+    fn push_paragraph_label(&mut self, style: RunStyle) {
+        let counter: &mut dyn ParagraphCounter = match self.dialect {
+            Dialect::OpenDocument => &mut self.open_document_lists,
+            _ => &mut self.numbering,
+        };
+        self.has_approximate_numbers |= self.paragraph.push_label(style, counter, &mut self.text);
+    }
+
+    fn end_odf_paragraph(&mut self, mark_style: RunStyle) {
+        self.paragraph.mark_style = mark_style;
         self.has_approximate_numbers |=
-            self.paragraph.push_label(style, &mut self.numbering, &mut self.text);
-        let style = RunStyle { is_script: self.is_script, ..style };
-        self.text.push_run(content, self.changes.apply_style(style));
+            self.paragraph.end_paragraph(&mut self.open_document_lists, &mut self.text);
+    }
+
+    /// Inserts deleted `paragraphs` with the numbers that they had.
+    fn push_deletion(&mut self, paragraphs: DeletedParagraphs, is_inserted: bool) {
+        let style = RunStyle { is_deleted: true, is_inserted, ..RunStyle::default() };
+        let current_item = self.paragraph.list_item.clone();
+        let last_index = paragraphs.len() - 1;
+        for (index, (item, mut text)) in paragraphs.into_iter().enumerate() {
+            if last_index > 0 {
+                self.paragraph.list_item = item;
+            }
+            if index < last_index || !text.primary.is_empty() {
+                self.push_paragraph_label(style);
+            }
+            if index < last_index {
+                text.push_text("\n");
+                self.end_odf_paragraph(style);
+            }
+            self.text.push_deletion(&text, is_inserted);
+        }
+        self.paragraph.list_item = current_item;
     }
 
     fn push_content(&mut self, content: &str, scope: Scope) {
@@ -409,13 +455,21 @@ impl XmlText {
     fn open_odf_element(&mut self, element: &BytesStart, scope: &mut Scope) {
         // Deleted text is stored before the body, whose numbers it does not advance.
         scope.is_in_changes |= element.local_name().into_inner() == "tracked-changes";
-        if !scope.is_in_changes {
-            let label = self.open_document_lists.read_element(element, scope.list_depth);
-            self.push_label(label);
+        let lists = match scope.is_in_changes {
+            true => &mut self.deleted_lists,
+            false => &mut self.open_document_lists,
+        };
+        let item = lists.read_element(element, scope.list_depth);
+        if let Some((paragraphs, is_inserted)) = self.changes.read_element(element) {
+            self.push_deletion(paragraphs, is_inserted);
         }
-        self.changes.read_element(element, &mut self.text);
         match element.local_name().into_inner() {
+            "p" | "h" if std::mem::take(&mut scope.is_in_deletion) => {
+                (scope.content, scope.is_aside, scope.is_deletion) = (Content::Text, true, true);
+                self.deleted_item = item;
+            }
             "p" | "h" => {
+                self.paragraph.list_item = item.filter(|_| !scope.is_in_changes);
                 (scope.content, scope.suffix) = (Content::Text, ("\n", "\n"));
                 self.is_result_missing = false;
             }
@@ -463,7 +517,7 @@ impl XmlText {
             "note-citation" | "change-info" | "sheet-name" => scope.content = Content::Skipped,
             "ruby-text" => scope.is_aside = true,
             "deletion" if element.name().into_inner() == "text:deletion" => {
-                (scope.content, scope.is_aside, scope.is_deletion) = (Content::Markup, true, true);
+                (scope.content, scope.is_in_deletion) = (Content::Markup, true);
             }
             "note" | "annotation" | "frame" | "custom-shape" | "deletion" | "page" | "header"
             | "footer" => {

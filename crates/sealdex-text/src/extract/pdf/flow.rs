@@ -14,6 +14,7 @@ use super::lines::{Line, is_unspaced};
 use super::margins::{list_footer_cuts, list_header_cuts, remove_margin_lines};
 use crate::PART_SEPARATOR;
 use crate::extract::output::Output;
+use crate::extract::pagination::ends_sentence;
 use crate::extract::readings::Readings;
 
 const HYPHENS: [char; 4] = ['-', '‐', '‑', '\u{ad}'];
@@ -21,6 +22,8 @@ const HYPHENS: [char; 4] = ['-', '‐', '‑', '\u{ad}'];
 const CARRIED_LINES: usize = 3;
 /// Lines after a hyphen among which the rest of the word is sought.
 const MAX_INTERVENING_LINES: usize = 6;
+/// Lines whose sizes differ by less are in one font size.
+const SIZE_TOLERANCE_POINTS: f64 = 0.2;
 
 const MIN_DROP_CAPITAL_POINTS: f64 = 20.0;
 
@@ -35,6 +38,8 @@ pub(super) struct TextFlow {
     /// The previous page's body, without and with the lines that may be headers, footers or notes.
     previous_bodies: [Vec<Line>; 4],
     previous_footnotes: Vec<Line>,
+    /// See [`TextSizes::has_unmarked_footnotes`].
+    has_unmarked_footnotes: bool,
 }
 
 impl TextFlow {
@@ -65,7 +70,7 @@ impl TextFlow {
         let bodies = [inner_large, large, inner, all].map(order_by_column);
         // A line that recurs at the same height on a nearby page is a running header or footer.
         let nearby_signatures = [&signatures, &self.previous_signatures[1]];
-        let tails =
+        let mut tails =
             self.previous_bodies.each_ref().map(|body| remove_footer(body, &nearby_signatures));
         let heads = bodies.each_ref().map(|body| {
             let is_header = |line: &&Line| {
@@ -79,6 +84,30 @@ impl TextFlow {
             let join = self.join_lines(&lines);
             other_joins.extend([join.primary.replace('\n', " "), join.alternative]);
         };
+        // Smaller text that continues in the body of this page was no footnote.
+        let small_tail = remove_footer(&self.previous_footnotes, &nearby_signatures);
+        let small_heads = list_header_cuts(heads[2], small_tail, page_height).into_iter();
+        let is_continuation = |head: &&[Line]| {
+            self.has_unmarked_footnotes && have_same_size(small_tail.first(), head.first())
+        };
+        let is_complete =
+            |tail: &[Line]| tail.last().is_some_and(|line| ends_sentence(&line.text.primary));
+        for head in small_heads.filter(is_continuation) {
+            add_join(&self.previous_bodies[2], small_tail);
+            add_join(&remove_margin_lines(small_tail, page_height), head);
+            for tail in list_footer_cuts(small_tail, page_height) {
+                add_join(tail, head);
+            }
+            if is_complete(tails[2]) {
+                tails = [&[]; 4];
+            }
+        }
+        if have_same_size(tails[2].last(), heads[2].first())
+            && !have_same_size(tails[2].last(), tails[0].last())
+            && is_complete(tails[0])
+        {
+            tails[..2].fill(&[]);
+        }
         for tail in tails.iter().flat_map(|tail| list_footer_cuts(tail, page_height)) {
             for head in heads.iter().flat_map(|head| list_header_cuts(head, tail, page_height)) {
                 add_join(tail, head);
@@ -86,7 +115,7 @@ impl TextFlow {
         }
         if !self.previous_footnotes.is_empty() && !footnotes.is_empty() {
             add_join(&self.previous_footnotes, &footnotes);
-            add_join(remove_footer(&self.previous_footnotes, &nearby_signatures), &footnotes);
+            add_join(small_tail, &footnotes);
         }
         // Line numbers can interrupt these too.
         for lines in [&footnotes[..], heads[2]] {
@@ -113,6 +142,13 @@ impl TextFlow {
         self.previous_signatures = [signatures, mem::take(&mut self.previous_signatures[0])];
         self.previous_bodies = bodies;
         self.previous_footnotes = footnotes;
+        self.has_unmarked_footnotes = sizes.has_unmarked_footnotes;
+    }
+
+    /// Returns the lines of the last page, without its footnotes and those in its margins.
+    pub(super) fn format_last_body(&self) -> String {
+        let lines = self.previous_bodies[2].iter().map(|line| line.text.primary.as_str());
+        Vec::from_iter(lines).join("\n")
     }
 
     /// Like [`Self::join_lines`], with the footnotes as a part of their own.
@@ -204,6 +240,11 @@ fn attach_drop_capitals(lines: &mut Vec<Line>) {
             lines.remove(index);
         }
     }
+}
+
+fn have_same_size(left: Option<&Line>, right: Option<&Line>) -> bool {
+    let difference = left.zip(right).map(|(left, right)| left.bounds.size - right.bounds.size);
+    difference.is_some_and(|points| points.abs() < SIZE_TOLERANCE_POINTS)
 }
 
 fn normalize_word(word: &str) -> String {

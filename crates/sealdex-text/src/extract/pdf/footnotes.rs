@@ -8,6 +8,8 @@ use super::margins::WIDE_MARGIN_FRACTION;
 
 /// Text that is smaller than this fraction of the usual size may be a footnote.
 const MIN_BODY_SIZE_FRACTION: f64 = 0.93;
+/// The same, if only a gap separates it from the body. 11 points below 12 are no footnote.
+const MAX_UNMARKED_SIZE_FRACTION: f64 = 0.87;
 /// Shorter lines are often headings, cells or numbers, and do not decide the usual size.
 const MIN_PROSE_BYTES: usize = 21;
 /// The lines of body text on a page that is mostly footnotes.
@@ -30,6 +32,8 @@ pub(super) struct TextSizes {
     min_body_size: f64,
     /// The height on the page at which the footnotes begin.
     footnote_top: Option<f64>,
+    /// Whether the footnotes have neither a rule nor a note mark, and so may be body text.
+    pub(super) has_unmarked_footnotes: bool,
 }
 
 impl TextSizes {
@@ -64,17 +68,22 @@ impl FootnoteFinder {
         let min_body_size = body_size as f64 / 10.0 * MIN_BODY_SIZE_FRACTION;
         let find_top =
             |min_size, is_strict| find_footnote_top(lines, rules, height, min_size, is_strict);
-        if let footnote_top @ Some(_) = find_top(min_body_size, false) {
-            return TextSizes { min_body_size, footnote_top };
+        let build_sizes = |min_body_size, found: Option<(f64, bool)>| TextSizes {
+            min_body_size,
+            footnote_top: found.map(|(top, _)| top),
+            has_unmarked_footnotes: found.is_some_and(|(_, is_unmarked)| is_unmarked),
+        };
+        if let found @ Some(_) = find_top(min_body_size, false) {
+            return build_sizes(min_body_size, found);
         }
         // Most of the page may be footnotes, or a quotation that is hardly larger than they are.
         let frequent_sizes = sizes.chunk_by(i64::eq).filter(|run| run.len() >= MIN_BODY_LINES);
         let find_sizes = |run: &[i64]| {
             let min_body_size = (run[0] as f64 - 2.0) / 10.0;
-            Some(TextSizes { min_body_size, footnote_top: Some(find_top(min_body_size, true)?) })
+            Some(build_sizes(min_body_size, Some(find_top(min_body_size, true)?)))
         };
         (frequent_sizes.take(MAX_TRIED_SIZES).find_map(find_sizes))
-            .unwrap_or(TextSizes { min_body_size, footnote_top: None })
+            .unwrap_or(build_sizes(min_body_size, None))
     }
 }
 
@@ -83,14 +92,14 @@ fn is_prose(line: &Line) -> bool {
 }
 
 /// Footnotes are smaller lines below the body that follow a rule, a note mark or a wide gap.
-/// With `is_strict`, only a short rule or a note mark counts.
+/// With `is_strict`, only a short rule or a note mark counts. Also returns whether only a gap does.
 fn find_footnote_top(
     lines: &[Line],
     rules: &[Rect],
     height: f64,
     min_size: f64,
     is_strict: bool,
-) -> Option<f64> {
+) -> Option<(f64, bool)> {
     let mut rows = Vec::from_iter(lines.iter().filter(|line| line.bounds.direction == 0));
     rows.sort_by(|left, right| left.bounds.baseline.total_cmp(&right.bounds.baseline));
     let is_small = |line: &&Line| line.bounds.size < min_size;
@@ -118,10 +127,11 @@ fn find_footnote_top(
             // The first line of a footnote may be indented, and all lines of a quotation are.
             let mut notes = rows[index..].iter().take(2).take_while(|line| is_small(line));
             let has_gap = line.bounds.baseline - previous.baseline > MIN_FOOTNOTE_GAP * body_size
+                && line.bounds.size < MAX_UNMARKED_SIZE_FRACTION * body_size
                 && notes.any(|line| line.bounds.start < left_edge + body_size);
             let is_first = is_small(&line) && top > previous.baseline;
             (is_first && (has_rule || has_gap && accepts_gap || starts_with_mark(line)))
-                .then_some(top)
+                .then_some((top, accepts_gap))
         })
     };
     find_top(false).or_else(|| find_top(!is_strict))

@@ -95,8 +95,12 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
             };
             unreadable_count += usize::from(is_unreadable);
             textless_count += usize::from(content.glyphs.is_empty() && !needs_ocr);
+            let has_glyphs = !content.glyphs.is_empty();
             let lines = lines::build_lines(mem::take(&mut content.glyphs));
             flow.add_page(lines, &content.rules, page.render_dimensions().1.into(), output);
+            if !(is_scan && needs_ocr) && has_glyphs {
+                output.add_text_page(flow.format_last_body());
+            }
             for line in content.pattern_lines {
                 output.add_alternative(&line);
             }
@@ -116,7 +120,7 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
                 .map(|(areas, role)| (crop_pictures(&rendering.0, rendering.1, &areas), role));
             for (image, role) in crops.chain(passages) {
                 // The page's own OCR already reports uncertain words.
-                let role = if needs_ocr { ImageRole::SmallPicture } else { role };
+                let role = if needs_ocr { role.omit_warning() } else { role };
                 output.request_ocr(encode_page(&image, true), role)?;
             }
             match has_invalid_image.load(Relaxed) {

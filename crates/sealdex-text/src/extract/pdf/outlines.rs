@@ -19,6 +19,8 @@ const MIN_WORD_SHAPES: usize = 2;
 const MAX_RECTANGLE_ELEMENTS: usize = 6;
 const MIN_LETTER_POINTS: f64 = 2.0;
 const MAX_LETTER_ASPECT_RATIO: f64 = 6.0;
+/// A hole that fills more of the bounding box is that of a border, and not of a letter.
+const MAX_HOLE_FRACTION: f64 = 0.8;
 /// The turns of a convex contour add up to 2π.
 const MIN_CONCAVE_RADIANS: f64 = 2.5 * std::f64::consts::PI;
 /// The ratio of the variances along and across a single line of text.
@@ -190,7 +192,9 @@ fn find_letter_contours(path: &BezPath) -> Vec<Contour> {
         }
         let bounds = elements.bounding_box();
         let other = std::mem::replace(&mut previous, bounds);
-        let is_nested = other != bounds && other.area() > 0.0 && {
+        let is_border =
+            other.area().min(bounds.area()) > MAX_HOLE_FRACTION * other.area().max(bounds.area());
+        let is_nested = !is_border && other.area() > 0.0 && {
             other.contains_rect(bounds) || bounds.contains_rect(other)
         };
         let is_curved = elements.iter().any(|element| matches!(element, PathEl::CurveTo(..)));

@@ -74,8 +74,7 @@ pub(super) fn select_new_passages(
     seen: &mut HashSet<u64>,
 ) -> Vec<(GrayImage, ImageRole)> {
     let select_passage = |Passage { image, shape_count }| {
-        let is_text = shape_count >= MIN_TEXT_SHAPES;
-        let role = if is_text { ImageRole::Stamp } else { ImageRole::SmallPicture };
+        let role = ImageRole::Outlines { is_long: shape_count >= MIN_TEXT_SHAPES };
         seen.insert(seen.hasher().hash_one(image.as_raw())).then_some((image, role))
     };
     passages.into_iter().filter_map(select_passage).collect()

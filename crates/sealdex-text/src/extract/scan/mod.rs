@@ -62,6 +62,10 @@ fn list_passes(mut page: GrayImage, bytes: Vec<u8>, role: ImageRole) -> Vec<(Vec
         original = encode_page(&page);
         normalized = cleanup::rotate_page(&normalized, angle);
     }
+    // These are black on white, so a second pass would read only noise.
+    if matches!(role, ImageRole::Outlines { .. }) {
+        return vec![(original, role)];
+    }
     let second_role =
         if role.is_single_block() { ImageRole::SmallPicture } else { ImageRole::PageWithText };
     let second_pass = has_hidden_ink.then(|| (encode_page(&normalized), second_role));
