@@ -25,6 +25,7 @@ mod memory_runs;
 mod model;
 mod optimistic;
 mod overlapping_imports;
+mod oversized_records;
 mod preconditions;
 mod purges;
 mod queries;

@@ -35,7 +35,7 @@ pub(super) struct Commit<'a> {
     /// For a conditional update, the index at which its documents were read, and where they were.
     pub read: Option<(u64, Resolution)>,
     /// Whether the limit of a batch applies. An import can store a record above it, which
-    /// reindexing must replace.
+    /// reindexing and label changes must replace.
     pub is_input: bool,
 }
 

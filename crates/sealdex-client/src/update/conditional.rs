@@ -143,7 +143,7 @@ impl Client {
         decide: Arc<impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static>,
     ) -> Result<Round<T>> {
         let &UpdateRequest { digest, streamed, dependency, .. } = update;
-        let commit = |operations, holds: Arc<HoldTable>, read| async move {
+        let commit = |operations, holds: Arc<HoldTable>, read, is_input| async move {
             self.commit_update(Commit {
                 operations,
                 streamed,
@@ -151,7 +151,7 @@ impl Client {
                 digest,
                 holds: Some(&holds),
                 read,
-                is_input: !matches!(dependency, Dependency::Analysis),
+                is_input,
             })
             .await
         };
@@ -162,7 +162,7 @@ impl Client {
             && !round.needs_guard()
         {
             let (operations, output) = decide(&Records::default())?;
-            commit(operations, holds, None).await?;
+            commit(operations, holds, None, true).await?;
             return Ok(Round { guarded_index: None, output: Some(output) });
         }
         if !round.is_optimistic() {
@@ -179,6 +179,13 @@ impl Client {
         let Versions { index, records, resolution, holds } =
             self.0.snapshots.retry_read(read_versions).await?;
         let byte_count: usize = records.values().map(|record| record.0.len()).sum();
+        let is_input = match dependency {
+            Dependency::Request(_) => true,
+            Dependency::Records => {
+                records.values().all(|record| record.0.len() <= MAX_BATCH_RECORD_BYTES)
+            }
+            Dependency::Analysis => false,
+        };
         let (operations, output) = run_blocking(8 * byte_count + 256 * update.hashes.len(), {
             let restriction = update.restriction.clone();
             let holds = (!matches!(dependency, Dependency::Analysis)).then(|| holds.clone());
@@ -205,7 +212,7 @@ impl Client {
             return Ok(Round { guarded_index: None, output: Some(output) });
         }
         self.check_stalled_update(update, round).await?;
-        let guarded_index = commit(operations, holds, Some((index, resolution))).await?;
+        let guarded_index = commit(operations, holds, Some((index, resolution)), is_input).await?;
         // With a key, that may be the index of another attempt's command.
         let is_output_valid = round.is_step()
             || !round.has_key()
