@@ -15,8 +15,19 @@ proximities, whose spans differ. Of those it keeps only the outermost spans, as 
 A proximity inside another lists all its matches. So a new query or hold may have one word in at most 100 of those, and gets 400 otherwise
 (`query/repetition.rs`). The test reads only the query, so it reveals nothing behind a wall. Stored holds are not tested.
 
-**Limit.** The time is now at most 100 passes over the occurrences, which is not short for a common word: 100 proximities of a word with 750,000 occurrences took 48 s
-of CPU time in a debug build. Proximities that are not nested have no such limit, because real lists of search terms repeat a name in hundreds of them. Each costs what a search of its own does.
-A read ends with 503 after 150 s.
+That left one pair of common words with many distances. These are CPU seconds of a release build on a busy machine, for 15,000 texts of 1,000 words with Zipf frequencies:
+
+| Query | Seconds | Now |
+|---|--:|---|
+| 999 of `the w/N the` | 21 | refused |
+| 99 of those inside a proximity | 35 | refused |
+| `the` near each of the next 999 words | 9 | allowed |
+| 100 of those inside a proximity | 4 | allowed |
+| Each of 32 common words near each of 32 others | 5 | allowed |
+
+A plain limit for each word would refuse real lists of search terms, which repeat a name in hundreds of proximities. A limit on the sizes of the lists would reveal the frequency of a word behind a wall.
+So each distinct proximity is charged to the operand that the query repeats least, a nested one four times, and a word may be charged 64 times. A name near 2,000 different words is charged nothing.
+
+**Limit.** The time of an allowed query still grows with the collection, and a read ends with 503 after 150 s. A [backtracking search](bug-undecided-proximity-is-refused-late.md) can take that long on little text.
 
 **Tests.** `tests/resource_limits.rs` in `sealdex-text`, under limits of 256 MiB and 60 CPU seconds, and `nested_proximities_of_one_word_are_limited` in `sealdex-gateway`.

@@ -100,18 +100,31 @@ async fn nested_proximities_of_one_word_are_limited() {
     };
     let nest = |count, build| format!("({}) w/5 contract", join_alternatives(count, build));
     for query in [
-        nest(100, |index| format!("(the w/{index} a1)")),
+        nest(100, |index| format!("(the w/5 a{index})")),
+        nest(16, |index| format!("(the w/{index} a1)")),
+        join_alternatives(64, |index| format!("(the w/{index} a1)")),
+        join_alternatives(100, |index| format!("(the w/3 a1 w/9 b{index})")),
+        join_alternatives(1600, |index| format!("(a{} w/5 b{})", index / 40, index % 40)),
         nest(500, |index| format!("(a{index} w/5 b{index})")),
         join_alternatives(500, |index| format!("(the w/5 a{index})")),
     ] {
         assert_eq!(api.search_ids(&query).await, ["a"]);
     }
-    let query = nest(101, |index| format!("(the w/5 a{index})"));
-    for (route, body) in [
-        ("POST /v1/search", json!({"query": query})),
-        ("POST /v1/documents/a/text", json!({"query": query})),
-        ("POST /v1/holds", json!({"name": "h", "query": query})),
+    for (query, limit) in [
+        (nest(101, |index| format!("(the w/5 a{index})")), 100),
+        (nest(17, |index| format!("(the w/{index} a1)")), 64),
+        (join_alternatives(65, |index| format!("(the w/{index} the)")), 64),
+        (join_alternatives(65, |index| format!("(the w/9 (the|a{index}))")), 64),
     ] {
-        api.request(route).json(&body).expect_error(400, "more than 100 proximities").await;
+        for (route, body) in [
+            ("POST /v1/search", json!({"query": query})),
+            ("POST /v1/documents/a/text", json!({"query": query})),
+            ("POST /v1/holds", json!({"name": "h", "query": query})),
+        ] {
+            api.request(route)
+                .json(&body)
+                .expect_error(400, &format!("more than {limit} proximities"))
+                .await;
+        }
     }
 }

@@ -8,37 +8,98 @@ use foldhash::{HashMap, HashSet};
 use super::check::Condition;
 use super::pattern::Pattern;
 use super::tree::Query;
-use crate::limits::MAX_NESTED_PROXIMITIES_PER_WORD;
+use crate::limits::{
+    MAX_NESTED_PROXIMITIES_PER_WORD, MAX_REPEATED_PROXIMITIES_PER_WORD, NESTED_PROXIMITY_WEIGHT,
+};
 use crate::term::Term;
 
-/// A query has `word` in more than [`MAX_NESTED_PROXIMITIES_PER_WORD`] nested proximities.
+/// A query has a word in too many proximities.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "has {word:?} in more than {MAX_NESTED_PROXIMITIES_PER_WORD} proximities that are inside \
-     another; write `a w/5 (b OR c)` for `(a w/5 b) OR (a w/5 c)`, or divide the query"
-)]
-pub struct RepetitionError {
-    word: Term,
+pub enum RepetitionError {
+    /// It exceeds [`MAX_NESTED_PROXIMITIES_PER_WORD`].
+    #[error(
+        "has {0:?} in more than {MAX_NESTED_PROXIMITIES_PER_WORD} proximities that are inside \
+         another; write `a w/5 (b OR c)` for `(a w/5 b) OR (a w/5 c)`, or divide the query"
+    )]
+    Nested(Term),
+    /// It exceeds [`MAX_REPEATED_PROXIMITIES_PER_WORD`].
+    #[error(
+        "has {0:?} in more than {MAX_REPEATED_PROXIMITIES_PER_WORD} proximities with words that it \
+         repeats as often, where a nested one counts {NESTED_PROXIMITY_WEIGHT} times; keep only \
+         the largest distance of each pair, or divide the query"
+    )]
+    Repeated(Term),
 }
+
+type WordCounts<'a> = HashMap<&'a Term, usize>;
 
 impl Query {
     /// Refuses a new query that repeats a word too often. This depends on no stored word, so it
     /// reveals none behind a wall. Stored holds are not checked.
     pub fn check_repetitions(&self) -> Result<(), RepetitionError> {
-        let mut counts = HashMap::default();
+        let mut nested_counts = HashMap::default();
+        let mut proximities = HashSet::default();
         self.visit_leaves(&mut |leaf| {
             if let Self::Check(check) = leaf
                 && let Condition::Pattern(pattern) = &check.0
             {
-                count_nested_proximities(pattern, false, &mut counts);
+                count_nested_proximities(pattern, false, &mut nested_counts);
+                collect_proximities(pattern, false, &mut proximities);
             }
         });
-        let excessive =
-            counts.into_iter().filter(|&(_, count)| count > MAX_NESTED_PROXIMITIES_PER_WORD);
-        match excessive.map(|(word, _)| word).min() {
-            Some(word) => Err(RepetitionError { word: word.clone() }),
-            None => Ok(()),
+        check_counts(nested_counts, MAX_NESTED_PROXIMITIES_PER_WORD, RepetitionError::Nested)?;
+        let charges = charge_proximities(&proximities);
+        check_counts(charges, MAX_REPEATED_PROXIMITIES_PER_WORD, RepetitionError::Repeated)
+    }
+}
+
+fn check_counts(
+    counts: WordCounts,
+    max_count: usize,
+    create_error: fn(Term) -> RepetitionError,
+) -> Result<(), RepetitionError> {
+    let excessive = counts.into_iter().filter(|&(_, count)| count > max_count);
+    excessive.map(|(word, _)| word).min().map_or(Ok(()), |word| Err(create_error(word.clone())))
+}
+
+/// Adds each proximity in `pattern` to `proximities`, with whether it is inside another.
+fn collect_proximities<'a>(
+    pattern: &'a Pattern,
+    is_nested: bool,
+    proximities: &mut HashSet<(&'a Pattern, bool)>,
+) {
+    let is_proximity = matches!(pattern, Pattern::Near { .. });
+    proximities.extend(is_proximity.then_some((pattern, is_nested)));
+    for part in pattern.get_parts() {
+        collect_proximities(part, is_nested || is_proximity, proximities);
+    }
+}
+
+/// Charges each proximity to its least repeated operand. A proximity is joined only near its rarer
+/// operand, so a name may be near any number of other words.
+fn charge_proximities<'a>(proximities: &HashSet<(&'a Pattern, bool)>) -> WordCounts<'a> {
+    let [mut counts, mut charges] = <[WordCounts; 2]>::default();
+    for (proximity, _) in proximities {
+        let mut words = HashSet::default();
+        collect_words(proximity, &mut words);
+        words.into_iter().for_each(|word| *counts.entry(word).or_default() += 1);
+    }
+    for &(proximity, is_nested) in proximities {
+        if let Some((_, word)) = select_charged_word(proximity, &counts) {
+            *charges.entry(word).or_default() +=
+                if is_nested { NESTED_PROXIMITY_WEIGHT } else { 1 };
         }
+    }
+    charges
+}
+
+/// Returns the least repeated word of the most repeated alternative of `pattern`, with its count.
+fn select_charged_word<'a>(pattern: &'a Pattern, counts: &WordCounts) -> Option<(usize, &'a Term)> {
+    let words = pattern.get_parts().iter().filter_map(|part| select_charged_word(part, counts));
+    match pattern {
+        Pattern::Any(_) => words.max(),
+        Pattern::Sequence(_) | Pattern::Near { .. } => words.min(),
+        leaf => leaf.get_term().map(|word| (counts[word], word)),
     }
 }
 
