@@ -16,6 +16,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 
+use crate::data_directory::recreate_directory;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_AUDIT_BUFFER_BYTES;
 use crate::response::append_json;
@@ -173,6 +174,7 @@ impl AuditLog {
         let time = humantime::format_rfc3339(SystemTime::now()).to_string();
         let date = &time[.."YYYY-MM-DD".len()];
         let path = self.directory.join(format!("{date}.v{FORMAT_VERSION}.jsonl"));
+        recreate_directory(&self.directory);
         let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
         let complete_length = file.metadata()?.len();
         if let Err(error) = file.write_all(lines) {
@@ -205,6 +207,7 @@ mod tests {
     fn records_survive_a_write_error_and_a_full_buffer_refuses_requests() {
         let root = tempfile::tempdir().unwrap();
         let log = AuditLog::new(root.path().join("audit"));
+        std::fs::write(&log.directory, "not a directory").unwrap();
         let append = |target_json: &[u8]| {
             let (api_key, peer) = (Some("a\"b"), IpAddr::from([127, 0, 0, 1]));
             let operation = "get_document";
@@ -224,7 +227,7 @@ mod tests {
         append(format!("\"{}\"", "3".repeat(MAX_AUDIT_BUFFER_BYTES)).as_bytes());
         log.flush();
         assert!(log.check_capacity().is_err());
-        std::fs::create_dir(&log.directory).unwrap();
+        std::fs::remove_file(&log.directory).unwrap();
         log.flush();
         assert!(log.check_capacity().is_ok());
 

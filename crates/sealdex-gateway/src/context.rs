@@ -2,7 +2,7 @@
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use axum::extract::Request;
@@ -18,6 +18,7 @@ use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
 use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
+use crate::data_directory::recreate_directory;
 use crate::error::{ApiError, ErrorCode};
 use crate::key_files::KeyFiles;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
@@ -36,7 +37,7 @@ pub(crate) struct GatewayState {
     pub metrics: Metrics,
     pub health_barrier: SharedBarrier,
     pub key_files: KeyFiles,
-    pub spool_directory: PathBuf,
+    spool_directory: PathBuf,
     pub extract_options: ExtractOptions,
 }
 
@@ -62,6 +63,12 @@ impl GatewayState {
             spool_directory,
             extract_options: config.extract_options.clone(),
         })
+    }
+
+    /// Returns the directory for temporary files, which a cleanup job may have removed.
+    pub fn prepare_spool_directory(&self) -> &Path {
+        recreate_directory(&self.spool_directory);
+        &self.spool_directory
     }
 }
 
@@ -152,7 +159,7 @@ impl RequestContext {
 
     /// Begins an import whose buffer is charged to the request.
     pub async fn begin_import(&mut self) -> Result<Importer, ApiError> {
-        let spool_directory = self.state.spool_directory.clone();
+        let spool_directory = self.state.prepare_spool_directory().to_owned();
         let client = &self.state.client;
         let importer =
             client.begin_import_attempt(self.get_attempt().clone(), spool_directory).await?;

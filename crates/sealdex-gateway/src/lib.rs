@@ -15,6 +15,7 @@ mod connection;
 mod content_encoding;
 mod content_spooler;
 mod context;
+mod data_directory;
 mod drives;
 mod endpoint;
 mod error;

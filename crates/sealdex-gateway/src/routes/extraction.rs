@@ -62,8 +62,8 @@ pub(super) async fn extract_bytes(
     name: String,
     bytes: Bytes,
 ) -> Result<ExtractedText, ApiError> {
-    let spool =
-        NamedTempFile::new_in(&state.spool_directory).map_err(ApiError::from_spool_error)?;
+    let spool = NamedTempFile::new_in(state.prepare_spool_directory())
+        .map_err(ApiError::from_spool_error)?;
     tokio::fs::write(&spool, bytes).await.map_err(ApiError::from_spool_error)?;
     let options = state.extract_options.clone();
     Ok(extract_spooled_file(user, RequestClass::Extraction, spool.path(), name, options)
@@ -78,7 +78,7 @@ pub(crate) async fn spool_content(
     document: &StoredDocument,
     mut inspect_chunk: impl FnMut(&[u8]),
 ) -> std::io::Result<sealdex_client::Result<NamedTempFile>> {
-    let spool = NamedTempFile::new_in(&state.spool_directory)?;
+    let spool = NamedTempFile::new_in(state.prepare_spool_directory())?;
     let mut writer = tokio::fs::File::from(spool.reopen()?);
 
     let mut content = state.client.read_content(document);

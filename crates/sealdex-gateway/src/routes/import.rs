@@ -38,7 +38,8 @@ pub(crate) async fn import_documents(
     let guard = (!may_erase).then(|| ImportGuard::new(context)).transpose()?;
     let max_inline_bytes = context.get_user_share().get_memory_account().get_max_bytes() / 32;
     let max_inline_bytes = max_inline_bytes.max(CHECKED_BATCH_BYTES);
-    let spooler = ContentSpooler::new(context.state.spool_directory.clone(), max_inline_bytes);
+    let spooler =
+        ContentSpooler::new(context.state.prepare_spool_directory().to_owned(), max_inline_bytes);
     let body = decode_body(request)?;
     let reader = LineBlockReader::new(body, spooler, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
     let imported = if is_atomic {

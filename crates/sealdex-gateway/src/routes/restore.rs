@@ -88,7 +88,10 @@ pub(crate) async fn restore_backup(
         user: context.get_user_share(),
         reader,
         importer,
-        content: SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &state.spool_directory),
+        content: SpooledTempFile::new_in(
+            MAX_BUFFERED_CONTENT_BYTES,
+            state.prepare_spool_directory(),
+        ),
         documents: Vec::new(),
         encodings: VecDeque::new(),
         version_bytes: 0,
@@ -275,8 +278,10 @@ impl Restore {
     /// Reserves `memory_bytes` more, and returns the rewound content.
     async fn take_content(&mut self, memory_bytes: usize) -> Result<SpooledTempFile, ApiError> {
         self.reserve_memory(memory_bytes).await?;
-        let empty =
-            SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &self.state.spool_directory);
+        let empty = SpooledTempFile::new_in(
+            MAX_BUFFERED_CONTENT_BYTES,
+            self.state.prepare_spool_directory(),
+        );
         let mut spool = std::mem::replace(&mut self.content, empty);
         spool.rewind().map_err(ApiError::from_spool_error)?;
         Ok(spool)

@@ -36,7 +36,7 @@ pub(super) struct RestoredSettings {
 impl RestoredSettings {
     pub fn new(state: Arc<GatewayState>, step: Attempt) -> Self {
         Self {
-            fingerprints: SpooledTempFile::new_in(FRAME_BYTES, &state.spool_directory),
+            fingerprints: SpooledTempFile::new_in(FRAME_BYTES, state.prepare_spool_directory()),
             bucket_lengths: BTreeMap::new(),
             state,
             step,

@@ -214,8 +214,8 @@ async fn spool_file(
     unspooled_bytes: &AtomicUsize,
 ) -> Result<SpooledFile, ApiError> {
     let name = read_file_name(&field, id);
-    let spool =
-        NamedTempFile::new_in(&state.spool_directory).map_err(ApiError::from_spool_error)?;
+    let spool = NamedTempFile::new_in(state.prepare_spool_directory())
+        .map_err(ApiError::from_spool_error)?;
     let file = spool.as_file().try_clone().map_err(ApiError::from_spool_error)?;
     let mut writer = BufWriter::with_capacity(SPOOL_BUFFER_BYTES, tokio::fs::File::from(file));
     let mut length = 0;

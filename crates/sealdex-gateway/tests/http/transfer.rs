@@ -195,7 +195,8 @@ async fn restore_that_fails_after_storing_a_part_does_not_claim_to_have_stored_n
         config.client.indexer.import_chunk_bytes = import_chunk_bytes;
         let spool_directory = config.data_directory.join("upload-spool");
         let target = system.start_gateway_with(config).await;
-        std::fs::remove_dir(spool_directory).unwrap();
+        std::fs::remove_dir(&spool_directory).unwrap();
+        std::fs::write(spool_directory, "not a directory").unwrap();
         let restore = target.request("POST /v1/restore").body([&incremental[..], &full].concat());
         restore.expect_error(expected_status, "cannot spool").await;
         assert_eq!(target.search_ids("all").await.len(), expected_count);
