@@ -11,6 +11,8 @@ falls short by up to 190 MiB, a hostile file can take 4 GiB in a parser, a rebui
 
 - A charge for each token of a text, before its distinct words are known, would refuse prose that fits.
 - Refusing a document whose build exceeds the share would refuse its restore too, and does not help with one that another gateway has accepted.
+- That refusal would not keep the budget either. A release build with 128 MiB is idle at 75 MiB. One text of 55,000 distinct words takes it to 163 MiB, and
+  eight of 110,000 to 502 MiB, because a run may always take 448 MB to build.
 - A build that spills its vocabulary to disk would end this, but is a new segment builder.
 
 **Test.** `test_document_of_distinct_words_stays_near_the_memory_budget` in `tests/known_bugs/test_limits.py`, marked as expected to fail.

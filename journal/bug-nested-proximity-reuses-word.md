@@ -17,7 +17,7 @@ Stored holds also keep the meaning in which a word may serve twice.
 **Rejected.** Allowing an overlap only strictly inside a span still reuses the middle word of three. Listing all spans is quadratic in a long
 text with a large distance.
 
-**Cost.** The search is exponential in the operands that compete for the same tokens. After 4 million steps in one part of a text, a window counts as a
-match, so that no query stalls a gateway and none misses a document.
+**Cost.** The search is exponential in the operands that compete for the same tokens. After 4 million steps in one part of a text, the text is
+[undecided](bug-step-limit-counts-as-match.md).
 
 **Test.** `crates/sealdex-text/tests/proximity.rs` compares 10,000 random queries of up to four levels with a model that lists every match.

@@ -71,3 +71,22 @@ def test_document_of_distinct_words_stays_near_the_memory_budget(start_cluster):
     status = Path(f"/proc/{cluster.gateway['pid']}/status").read_text()
     peak_bytes = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
     check_behavior(peak_bytes < 192 * MIB, peak_bytes)
+
+
+@known_bug("one-writer-fills-the-tail")
+def test_small_put_succeeds_after_a_large_put_of_another_user(cluster):
+    api_key = cluster.create_api_key("writer", "--scope", "write")
+    labels = [f"k{index:x<249}" for index in range(110_000)]
+    cluster.put_document("large", "lease", labels)
+    status = cluster.get_status_code("PUT", "/v1/documents/small", {"text": "lease"}, api_key)
+    assert status in (200, 429)
+    check_behavior(status == 200, status)
+
+
+@known_bug("undecided-proximity-is-refused-late")
+def test_undecided_proximity_in_many_documents_is_refused(cluster):
+    cluster.import_documents({"id": str(index), "text": "aa " * 11} for index in range(5000))
+    chain = " w/99 ".join(["aa"] * 6)
+    search = {"query": f"({chain}) w/99 ({chain})"}
+    status = cluster.get_status_code("POST", "/v1/search", search, timeout=5)
+    check_behavior(status in (200, 400), status)

@@ -113,6 +113,13 @@ impl Error {
         Self::InvalidInput { field: field.to_owned(), reason: reason.into() }
     }
 
+    /// Returns the refusal of a query that is undecided for a document which its caller may read.
+    pub(crate) fn from_undecided_query() -> Self {
+        let reason = "has a nested proximity that exceeds the step limit in a document; repeat \
+            its words less often, or use smaller distances";
+        Self::from_input("query", reason)
+    }
+
     /// Returns the refusal to replace the content of `id` with an import line that has none.
     pub fn from_erased_content(id: &str) -> Self {
         let reason = format!(

@@ -15,10 +15,12 @@ pub(crate) enum Condition {
     Days(RangeInclusive<i32>),
     /// The leaf of the query, which tests these dates.
     FurtherDays(Box<Query>, DateKind, RangeInclusive<i32>),
-    /// A prefix or a pattern. A plan sets `query_index`.
+    /// A prefix or a pattern. A plan sets `query_index` and `is_positive`.
     Text {
         leaf: Box<Query>,
         query_index: usize,
+        /// Whether an even number of negations applies to it.
+        is_positive: bool,
     },
 }
 
@@ -64,7 +66,7 @@ pub(crate) fn convert_query(keys: &LookupKeys, query: &Query) -> Formula<Conditi
 
 impl Condition {
     fn from_text(leaf: &Query) -> Self {
-        Self::Text { leaf: leaf.clone().into(), query_index: 0 }
+        Self::Text { leaf: leaf.clone().into(), query_index: 0, is_positive: true }
     }
 }
 

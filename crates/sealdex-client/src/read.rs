@@ -71,6 +71,11 @@ impl StoredDocument {
         self.record.matches(query)
     }
 
+    /// Like [`Self::matches`], but fails if that depends on a nested proximity that exceeds its step limit.
+    pub fn decide_match(&self, query: &Query) -> Result<bool> {
+        self.record.decide_match(query)
+    }
+
     /// Returns what indexes a [copy](crate::Body::Analyzed) exactly like this version, unless a
     /// [`Body::Text`](crate::Body::Text) or [`Body::Empty`](crate::Body::Empty) does.
     pub fn get_stored_analysis(&self) -> Option<StoredAnalysis> {

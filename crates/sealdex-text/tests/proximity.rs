@@ -13,9 +13,9 @@ fn matches_text(query: &str, text: &str) -> bool {
     let words = &Vec::from_iter(analyzer.iter_words().map(str::as_bytes));
     let document =
         DocumentText { words, stream: analyzer.get_stream(), dates: &[], file_dates: &[] };
-    parse_query(query)
-        .unwrap()
-        .has_leaf(|leaf| matches!(leaf, Query::Check(check) if check.matches(document)))
+    parse_query(query).unwrap().has_leaf(
+        |leaf| matches!(leaf, Query::Check(check) if check.evaluate_document(document).unwrap()),
+    )
 }
 
 /// Returns a random operand, and a bit set of the words of each of its matches in `words`.

@@ -7,58 +7,82 @@ use sealdex_text::query::{DocumentText, Query};
 use sealdex_text::term::can_match_prefix;
 
 use super::layout::Record;
+use crate::error::{Error, Result};
 
 /// After this many linear searches of a record's terms, a hash set is cheaper.
 const MAX_LINEAR_SEARCHES: usize = 8;
 
 impl Record {
-    /// Like [`Self::matches`], but also true if that is unknown until it is indexed again.
+    /// Like [`Self::matches`], but also true if that is undecided, or unknown until it is indexed again.
     pub fn may_match(&self, query: &Query) -> bool {
-        match self.is_outdated() {
-            true => self.matches(&query.remove_leaves(Query::depends_on_analysis)),
-            false => self.matches(query),
-        }
+        let outcome = match self.is_outdated() {
+            true => self.evaluate_query(&query.remove_leaves(Query::depends_on_analysis)),
+            false => self.evaluate_query(query),
+        };
+        outcome != Some(false)
     }
 
-    /// Whether this version of the document matches `query`.
+    /// Whether this version of the document is known to match `query`.
     pub fn matches(&self, query: &Query) -> bool {
-        self.upgrade().matches_with(query, |_| None)
+        self.evaluate_query(query) == Some(true)
+    }
+
+    /// Like [`Self::matches`], but fails if that is undecided.
+    pub fn decide_match(&self, query: &Query) -> Result<bool> {
+        self.evaluate_query(query).ok_or_else(Error::from_undecided_query)
+    }
+
+    /// Returns `None` if the match depends on a nested proximity that exceeds its step limit.
+    pub fn evaluate_query(&self, query: &Query) -> Option<bool> {
+        self.upgrade().evaluate_with_terms(query, |_| None)
     }
 
     /// Like [`Self::matches`] on an upgraded record. `find_term` may know which terms it has.
     pub fn matches_with(&self, query: &Query, find_term: impl Fn(&[u8]) -> Option<bool>) -> bool {
+        self.evaluate_with_terms(query, find_term) == Some(true)
+    }
+
+    fn evaluate_with_terms(
+        &self,
+        query: &Query,
+        find_term: impl Fn(&[u8]) -> Option<bool>,
+    ) -> Option<bool> {
         let iter_terms = || self.get_header().iter_keywords();
         let terms = LazyCell::new(|| HashSet::from_iter(iter_terms()));
         let details = LazyCell::new(|| self.get_details().unwrap_or_default());
         let words =
             LazyCell::new(|| Vec::from_iter(iter_terms().take(details.word_count as usize)));
         let mut search_count = 0;
-        let mut evaluate_leaf = |leaf: &Query| match leaf {
-            Query::Term(term) => find_term(term.as_bytes()).unwrap_or_else(|| {
-                search_count += 1;
-                if search_count > MAX_LINEAR_SEARCHES {
-                    terms.contains(term.as_bytes())
-                } else {
-                    iter_terms().any(|stored| stored == term.as_bytes())
+        let mut evaluate_leaf = |leaf: &Query| {
+            Some(match leaf {
+                Query::Term(term) => find_term(term.as_bytes()).unwrap_or_else(|| {
+                    search_count += 1;
+                    if search_count > MAX_LINEAR_SEARCHES {
+                        terms.contains(term.as_bytes())
+                    } else {
+                        iter_terms().any(|stored| stored == term.as_bytes())
+                    }
+                }),
+                // Comparing the first byte avoids most calls of `memcmp`.
+                Query::Prefix(prefix) => {
+                    iter_terms().take(details.word_count as usize).any(|word| {
+                        word.first() == prefix.as_bytes().first()
+                            && word.starts_with(prefix.as_bytes())
+                            && can_match_prefix(word)
+                    })
                 }
-            }),
-            // Comparing the first byte avoids most calls of `memcmp`.
-            Query::Prefix(prefix) => iter_terms().take(details.word_count as usize).any(|word| {
-                word.first() == prefix.as_bytes().first()
-                    && word.starts_with(prefix.as_bytes())
-                    && can_match_prefix(word)
-            }),
-            Query::Date(days) => {
-                details.dates.first().is_some_and(|date| days.contains(&date.get_day()))
-            }
-            Query::Check(check) => check.matches(DocumentText {
-                words: &words,
-                stream: details.stream,
-                dates: &details.dates,
-                file_dates: &details.fields.dates,
-            }),
-            Query::All(_) | Query::Any(_) | Query::Not(_) => unreachable!("it is not a leaf"),
+                Query::Date(days) => {
+                    details.dates.first().is_some_and(|date| days.contains(&date.get_day()))
+                }
+                Query::Check(check) => check.evaluate_document(DocumentText {
+                    words: &words,
+                    stream: details.stream,
+                    dates: &details.dates,
+                    file_dates: &details.fields.dates,
+                })?,
+                Query::All(_) | Query::Any(_) | Query::Not(_) => unreachable!("it is not a leaf"),
+            })
         };
-        query.evaluate(&mut |leaf| Some(evaluate_leaf(leaf))) == Some(true)
+        query.evaluate(&mut evaluate_leaf)
     }
 }

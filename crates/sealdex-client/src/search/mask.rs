@@ -134,6 +134,8 @@ pub(super) async fn mask_matches(
         for (_, denied) in denied_sets.iter().filter(|(index, _)| *index == run_index) {
             possible.remove_set(denied);
         }
+        // This follows the walls, so that a hidden document cannot cause the refusal.
+        plan.check_decided(run, fetched.get(run_index), &possible)?;
         runs.push(RunMatches { run_index, ordinals: possible });
     }
     Ok(Matches { catalog: catalog.clone(), runs, tail, trace: trace.clone() })

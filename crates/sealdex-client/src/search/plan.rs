@@ -12,6 +12,7 @@ use super::scope::Scope;
 use super::text_plan::TextPlan;
 use crate::formula::Condition;
 use crate::snapshot::{CatalogView, RunView};
+use crate::{Error, Result};
 
 /// Evaluating more candidates takes so long that it would delay small searches.
 const MAX_FOREGROUND_CANDIDATES: u64 = 1 << 17;
@@ -57,9 +58,36 @@ impl SearchPlan {
         self.estimate_candidates(catalog) > MAX_FOREGROUND_CANDIDATES
     }
 
-    /// Returns the matches in `run`, deleted documents included.
+    /// Returns the matches in `run`, deleted and undecided documents included.
     #[inline]
     pub fn evaluate_run(&self, run: &RunView, fetched: Option<&FetchedLists>) -> OrdinalSet {
+        self.list_matches(run, fetched, true)
+    }
+
+    /// Fails unless each of the `possible` matches in `run` is one whatever the undecided patterns are.
+    #[inline]
+    pub fn check_decided(
+        &self,
+        run: &RunView,
+        fetched: Option<&FetchedLists>,
+        possible: &OrdinalSet,
+    ) -> Result<()> {
+        let text = fetched.and_then(|fetched| fetched.text.as_ref());
+        if !text.is_some_and(|text| text.has_undecided()) {
+            return Ok(());
+        }
+        let mut undecided = possible.clone();
+        undecided.remove_set(&self.list_matches(run, fetched, false));
+        if undecided.is_empty() { Ok(()) } else { Err(Error::from_undecided_query()) }
+    }
+
+    #[inline]
+    fn list_matches(
+        &self,
+        run: &RunView,
+        fetched: Option<&FetchedLists>,
+        includes_undecided: bool,
+    ) -> OrdinalSet {
         let no_lists = FetchedLists::default();
         let search = RunSearch {
             plan: &self.formula,
@@ -79,9 +107,12 @@ impl SearchPlan {
                     run.get_resident_records()[ordinal as usize].matches(leaf)
                 }),
             },
-            Condition::Text { query_index, .. } => {
+            Condition::Text { query_index, is_positive, .. } => {
                 let text = search.fetched.text.as_ref().expect("the text of the run was searched");
-                set.intersect_with(text.get_matches(*query_index));
+                match *is_positive == includes_undecided {
+                    true => set.intersect_with(&text.list_possible_matches(*query_index)),
+                    false => set.intersect_with(text.get_matches(*query_index)),
+                }
             }
         })
     }

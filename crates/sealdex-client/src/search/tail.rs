@@ -48,13 +48,18 @@ pub(super) async fn check_tail_candidates(
         return Ok(());
     }
     let search = search.clone();
-    let mut records = std::mem::take(candidates);
+    let records = std::mem::take(candidates);
     let (sender, receiver) = oneshot::channel();
     get_large_runtime().spawn_blocking(move || {
-        records.retain(|hashed| !sender.is_closed() && hashed.record.matches(&search.query));
-        _ = sender.send(records);
+        let records = records.into_iter().take_while(|_| !sender.is_closed());
+        let matches = records.filter_map(|hashed| {
+            let is_match = hashed.record.decide_match(&search.query);
+            is_match.map(|is_match| is_match.then_some(hashed)).transpose()
+        });
+        let matches: Result<_> = matches.collect();
+        _ = sender.send(matches);
     });
-    *candidates = receiver.await?;
+    *candidates = receiver.await??;
     Ok(())
 }
 

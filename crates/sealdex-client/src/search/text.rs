@@ -188,12 +188,16 @@ async fn search_records(
         let records = catalog.runs[run_index].get_resident_records();
         for (query_index, ordinals) in candidates.into_iter().enumerate() {
             let leaf = &plan.text.record_checks[query_index].leaf;
-            let mut matches = Vec::new();
+            let [mut matches, mut undecided] = [Vec::new(), Vec::new()];
             for ordinal in ordinals {
                 tokio::task::coop::consume_budget().await;
-                matches.extend(records[ordinal as usize].matches(leaf).then_some(ordinal));
+                match records[ordinal as usize].evaluate_query(leaf) {
+                    Some(is_match) => matches.extend(is_match.then_some(ordinal)),
+                    None => undecided.push(ordinal),
+                }
             }
             search.add_matches(query_index, &matches);
+            search.add_undecided(query_index, &undecided);
         }
         Ok((run_index, search))
     };

@@ -35,7 +35,7 @@ impl TextPlan {
     #[inline]
     pub fn new(keys: &LookupKeys, formula: &mut Formula<Condition>) -> Self {
         let mut plan = Self::default();
-        plan.add_conditions(keys, formula, &mut HashMap::default());
+        plan.add_conditions(keys, formula, true, &mut HashMap::default());
         plan
     }
 
@@ -90,17 +90,21 @@ impl TextPlan {
         &mut self,
         keys: &LookupKeys,
         formula: &mut Formula<Condition>,
+        is_positive: bool,
         indexes: &mut HashMap<Query, usize>,
     ) {
         match formula {
-            Formula::Condition(Condition::Text { leaf, query_index }) => {
+            Formula::Condition(Condition::Text { leaf, query_index, is_positive: polarity }) => {
+                *polarity = is_positive;
                 *query_index =
                     *indexes.entry(Query::clone(leaf)).or_insert_with(|| self.add_leaf(keys, leaf));
             }
             Formula::Terms(_) | Formula::Condition(_) => {}
-            Formula::Not(part) => self.add_conditions(keys, part, indexes),
+            Formula::Not(part) => self.add_conditions(keys, part, !is_positive, indexes),
             Formula::All(parts) | Formula::Any(parts) => {
-                parts.iter_mut().for_each(|part| self.add_conditions(keys, part, indexes));
+                parts
+                    .iter_mut()
+                    .for_each(|part| self.add_conditions(keys, part, is_positive, indexes));
             }
         }
     }

@@ -314,7 +314,7 @@ impl Selection {
     fn list_operations(&self, records: &Records) -> Result<Vec<LoggedOperation>> {
         let mut operations = Vec::new();
         for (&hash, record) in records {
-            if !self.restriction.decide_access(record)? || !record.matches(&self.query) {
+            if !self.restriction.decide_access(record)? || !record.decide_match(&self.query)? {
                 continue;
             }
             let new_version = match &self.change {

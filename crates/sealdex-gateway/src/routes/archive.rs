@@ -123,8 +123,13 @@ pub(crate) async fn export_by_query(
             let (state, caller, query, restriction) = &*selection;
             let document = state.client.get_document(&id).await?;
             state.access.check_not_revoked(caller)?;
-            let document = match document.filter(|document| document.matches(query)) {
-                Some(document) if restriction.allows_document(&document)? => Some(document),
+            let document = match document {
+                Some(document)
+                    if restriction.allows_document(&document)?
+                        && document.decide_match(query)? =>
+                {
+                    Some(document)
+                }
                 _ => None,
             };
             let content =

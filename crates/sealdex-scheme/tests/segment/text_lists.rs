@@ -103,7 +103,8 @@ impl Texts {
         let stream = analyzer.get_stream();
         match leaf {
             Query::Check(check) => {
-                check.matches(DocumentText { words, stream, dates: &[], file_dates: &[] })
+                let document = DocumentText { words, stream, dates: &[], file_dates: &[] };
+                check.evaluate_document(document).unwrap()
             }
             Query::Prefix(prefix) => words
                 .iter()

@@ -1,6 +1,7 @@
 //! Decides phrases, proximity and further dates from a document's record.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::ops::{Range, RangeInclusive};
 
 use foldhash::{HashMap, HashSet};
@@ -42,11 +43,16 @@ pub struct DocumentText<'a> {
 }
 
 impl Check {
-    /// Whether the condition holds for `document`.
-    pub fn matches(&self, document: DocumentText) -> bool {
-        match &self.0 {
+    /// Whether the condition holds for `document`. `None` means that a nested proximity has exceeded
+    /// its step limit.
+    pub fn evaluate_document(&self, document: DocumentText) -> Option<bool> {
+        Some(match &self.0 {
             Condition::Pattern(pattern) => {
-                !Occurrences::collect(pattern, document).find_parts(pattern).is_empty()
+                let parts = Occurrences::collect(pattern, document).classify_parts(pattern);
+                if parts.matching.is_empty() && !parts.undecided.is_empty() {
+                    return None;
+                }
+                !parts.matching.is_empty()
             }
             Condition::AnyDate(days) => {
                 document.dates.iter().any(|date| days.contains(&date.get_day()))
@@ -55,8 +61,17 @@ impl Check {
                 let mut dates = document.file_dates.iter();
                 dates.any(|&date| days.contains(&DocumentDate::from(date).get_day()))
             }
-        }
+        })
     }
+}
+
+/// Indexes of the parts of some texts, by the outcome of a pattern.
+pub struct PartMatches {
+    /// The parts with a match, ascending.
+    pub matching: Vec<usize>,
+    /// The parts in which a nested proximity has exceeded its step limit. They may repeat, and may
+    /// also be in `matching`.
+    pub undecided: Vec<usize>,
 }
 
 /// Returns the tokens of each match of `pattern`, ascending, in a `document` of one part.
@@ -70,9 +85,9 @@ pub(super) fn find_token_ranges(pattern: &Pattern, document: DocumentText) -> Ve
 const MAX_UNPRUNED_PROXIMITIES: usize = 16;
 
 impl Pattern {
-    /// Returns the ascending indexes of the parts with a match among some occurrences of `words`,
+    /// Returns the parts with a match among some occurrences of `words`,
     /// which may repeat. `gaps` are the positions among them that follow a [`Symbol::Gap`].
-    pub fn find_parts(&self, words: Vec<(&str, Vec<Span>)>, mut gaps: Vec<u64>) -> Vec<usize> {
+    pub fn find_parts(&self, words: Vec<(&str, Vec<Span>)>, mut gaps: Vec<u64>) -> PartMatches {
         gaps.sort_unstable();
         let mut occurrences = Occurrences { gaps, ..Occurrences::default() };
         occurrences.register_pattern(self);
@@ -87,7 +102,7 @@ impl Pattern {
             spans.sort();
             spans.dedup();
         }
-        occurrences.find_parts(self)
+        occurrences.classify_parts(self)
     }
 }
 
@@ -100,6 +115,7 @@ struct Occurrences<'a> {
     spans: Vec<Vec<Span>>,
     /// The positions that follow a [`Symbol::Gap`], ascending.
     gaps: Vec<u64>,
+    undecided_parts: RefCell<Vec<usize>>,
 }
 
 impl<'a> Occurrences<'a> {
@@ -158,6 +174,11 @@ impl<'a> Occurrences<'a> {
         &self.spans[self.list_indexes[word.as_bytes()]]
     }
 
+    fn classify_parts(&self, pattern: &Pattern) -> PartMatches {
+        let matching = self.find_parts(pattern);
+        PartMatches { matching, undecided: self.undecided_parts.take() }
+    }
+
     /// Returns the parts with a match of `pattern`, ascending. A proximity stops at its first in each.
     fn find_parts(&self, pattern: &Pattern) -> Vec<usize> {
         let is_same_part =
@@ -213,8 +234,8 @@ impl<'a> Occurrences<'a> {
 
     fn find_nested_spans(&self, pattern: &Pattern, is_first_only: bool) -> Vec<Span> {
         let breaks = self.get_word_spans(WORD_BREAK);
-        NestedProximity::new(pattern, breaks, |leaf| self.find_spans(leaf))
-            .find_spans(is_first_only)
+        let nested = NestedProximity::new(pattern, breaks, |leaf| self.find_spans(leaf));
+        nested.find_spans(is_first_only, &mut self.undecided_parts.borrow_mut())
     }
 
     /// Returns the distinct matches of any of `parts`, ascending. Its memory is linear in the text,

@@ -30,7 +30,7 @@ mod typed_label;
 mod word_operators;
 
 pub use arguments::{check_query_argument, join_arguments, read_spaced_name};
-pub use check::{Check, Condition, DocumentText};
+pub use check::{Check, Condition, DocumentText, PartMatches};
 pub use error::{QueryError, Readings, SyntaxProblem};
 pub use highlight::find_matches;
 pub use hints::{QueryHint, list_hints};

@@ -13,7 +13,7 @@ use super::pattern::Pattern;
 use super::proximity::{Proximity, Span, count_breaks, retain_outermost_spans};
 
 /// The search is exponential in the operands that compete for the same tokens. After this many steps
-/// in one part of a text, and [`MAX_STEPS_PER_WINDOW`] more for each window, a window counts as a match.
+/// in one part of a text, and [`MAX_STEPS_PER_WINDOW`] more for each window, the part is undecided.
 const MAX_STEPS: u64 = 1 << 22;
 const MAX_STEPS_PER_WINDOW: u64 = 1 << 10;
 
@@ -84,7 +84,8 @@ pub(super) struct NestedProximity<'a> {
     can_reuse_words: bool,
     /// The spans of the leaves of the partial match.
     used_spans: RefCell<Vec<Span>>,
-    remaining_steps: Cell<u64>,
+    /// `None` once a step was refused.
+    remaining_steps: Cell<Option<u64>>,
 }
 
 impl<'a> NestedProximity<'a> {
@@ -107,17 +108,22 @@ impl<'a> NestedProximity<'a> {
     }
 
     /// Returns the ascending windows that have a match, or if `is_first_only` the first of each part.
-    pub fn find_spans(&self, is_first_only: bool) -> Vec<Span> {
+    /// Appends to `undecided_parts` each part whose search exceeds its steps.
+    pub fn find_spans(&self, is_first_only: bool, undecided_parts: &mut Vec<usize>) -> Vec<Span> {
         let mut spans = Vec::new();
         let windows = self.find_windows(&self.root);
         for part in windows.chunk_by(|left, right| left.get_part_index() == right.get_part_index())
         {
-            self.remaining_steps.set(MAX_STEPS + MAX_STEPS_PER_WINDOW * part.len() as u64);
+            self.remaining_steps.set(Some(MAX_STEPS + MAX_STEPS_PER_WINDOW * part.len() as u64));
             let matches = part.iter().filter(|window| {
                 let bounds = Bounds::from_window(window.start, window.end);
                 self.visit_matches(&self.root, &bounds, &mut |_| true)
             });
+            let matches = matches.take_while(|_| self.remaining_steps.get().is_some());
             spans.extend(matches.take(if is_first_only { 1 } else { part.len() }));
+            if self.remaining_steps.get().is_none() {
+                undecided_parts.push(part[0].get_part_index());
+            }
         }
         spans
     }
@@ -184,7 +190,8 @@ impl<'a> NestedProximity<'a> {
         windows
     }
 
-    /// Calls `accept` with the matches of `node` within `bounds`, and returns whether it accepted one.
+    /// Calls `accept` with the matches of `node` within `bounds`, and returns whether it accepted one
+    /// or no step remains.
     fn visit_matches(
         &self,
         node: &Node,
@@ -245,6 +252,7 @@ impl<'a> NestedProximity<'a> {
 
     /// Returns `false` if no step remains.
     fn take_step(&self) -> bool {
-        self.remaining_steps.replace(self.remaining_steps.get().saturating_sub(1)) > 0
+        self.remaining_steps.update(|steps| steps?.checked_sub(1));
+        self.remaining_steps.get().is_some()
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! No block that it requests depends on the outcome of a probe, on deletions or on walls.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::task::Poll;
 
@@ -46,6 +47,7 @@ struct QueryState {
     operands: Option<Vec<Operand>>,
     progress: Progress,
     matches: OrdinalSet,
+    undecided: Vec<u32>,
 }
 
 struct StepState {
@@ -151,8 +153,9 @@ impl TextSearch {
                 let mut step =
                     Step { index, cache: &mut self.cache, ordinals, candidates, positions };
                 for (state, query) in self.queries.iter_mut().zip(queries) {
-                    let operands = state.operands.as_mut().expect("the lists were found");
-                    if let Some(matches) = step.advance_query(query, operands, &mut state.progress)
+                    let QueryState { operands, progress, undecided, .. } = state;
+                    let operands = operands.as_mut().expect("the lists were found");
+                    if let Some(matches) = step.advance_query(query, operands, progress, undecided)
                     {
                         state.add_matches(&matches, self.document_count);
                     }
@@ -181,6 +184,27 @@ impl TextSearch {
     /// Adds matches of the query at `query_index` that the caller has found.
     pub fn add_matches(&mut self, query_index: usize, ordinals: &[u32]) {
         self.queries[query_index].add_matches(ordinals, self.document_count);
+    }
+
+    /// Adds documents for which the caller could not decide the query at `query_index`.
+    pub fn add_undecided(&mut self, query_index: usize, ordinals: &[u32]) {
+        self.queries[query_index].undecided.extend(ordinals);
+    }
+
+    /// Whether a nested proximity has exceeded its step limit in any document.
+    pub fn has_undecided(&self) -> bool {
+        self.queries.iter().any(|state| !state.undecided.is_empty())
+    }
+
+    /// Returns the matches so far of the query at `query_index`, and the documents in which it has
+    /// exceeded its step limit.
+    pub fn list_possible_matches(&self, query_index: usize) -> Cow<'_, OrdinalSet> {
+        let QueryState { matches, undecided, .. } = &self.queries[query_index];
+        if undecided.is_empty() {
+            return Cow::Borrowed(matches);
+        }
+        let undecided = OrdinalSet::from_ordinals(undecided, self.document_count);
+        Cow::Owned(OrdinalSet::from_union([matches, &undecided], self.document_count))
     }
 
     /// Returns the matches so far of the query at `query_index`.

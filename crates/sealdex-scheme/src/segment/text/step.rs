@@ -44,12 +44,14 @@ pub(super) struct Step<'a> {
 }
 
 impl<'a> Step<'a> {
-    /// Requests the next blocks of `query`. Once none is missing, returns its matches with repeats.
+    /// Requests the next blocks of `query`. Once none is missing, returns its matches with repeats,
+    /// and appends the documents in which it has exceeded its step limit to `undecided`.
     pub fn advance_query(
         &mut self,
         query: &TextQuery,
         operands: &mut [Operand],
         progress: &mut Progress,
+        undecided: &mut Vec<u32>,
     ) -> Option<Vec<u32>> {
         // Most of a smaller list would be read anyway, so it does not wait for the selection.
         let max_early_bytes = count_bytes(operands, Role::Selecting) * CONFIRMING_BYTES_PER_BYTE;
@@ -94,7 +96,7 @@ impl<'a> Step<'a> {
         }
         let mut matches = is_complete.then(|| self.list_decided_matches(query, operands))?;
         if let (Form::Pattern(pattern, _), true) = (&query.0, max_early_bytes > 0) {
-            self.append_pattern_matches(pattern, operands, parts, &mut matches);
+            self.append_pattern_matches(pattern, operands, parts, &mut matches, undecided);
         }
         *progress = Progress::Complete;
         Some(matches)
@@ -189,6 +191,7 @@ impl<'a> Step<'a> {
         operands: &[Operand],
         parts: &Ranges,
         matches: &mut Vec<u32>,
+        undecided: &mut Vec<u32>,
     ) {
         let operands = operands.iter().filter(|operand| operand.role != Role::Deciding);
         let mut lists = Vec::from_iter(
@@ -223,8 +226,9 @@ impl<'a> Step<'a> {
             });
         }
         let ordinals = &self.index.directory.part_ordinals;
-        matches
-            .extend(pattern.find_parts(occurrences, gaps).into_iter().map(|index| ordinals[index]));
+        let parts = pattern.find_parts(occurrences, gaps);
+        matches.extend(parts.matching.into_iter().map(|index| ordinals[index]));
+        undecided.extend(parts.undecided.into_iter().map(|index| ordinals[index]));
     }
 }
 

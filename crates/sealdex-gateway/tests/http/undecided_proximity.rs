@@ -1,0 +1,41 @@
+//! A nested proximity that exceeds its step limit is neither a match nor a miss.
+
+use serde_json::json;
+
+use crate::harness::{ExpectResponse, TestSystem};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn undecided_proximity_is_refused_only_if_it_decides_about_a_visible_document() {
+    // The query needs 12 occurrences of `aa`. The search tries the permutations of these 11.
+    let undecided_text = "aa ".repeat(11);
+    let chain = ["aa"; 6].join(" w/99 ");
+    let query = format!("({chain}) w/99 ({chain})");
+    for min_segment_pairs in [0, 1 << 20] {
+        let system = TestSystem::start(1).await;
+        let mut config = system.build_config("gateway");
+        config.client.indexer.min_segment_pairs = min_segment_pairs;
+        let api = system.start_gateway_with(config).await;
+        let keywords = ["all", "walled"];
+        api.put_document("undecided", json!({"text": undecided_text, "keywords": keywords})).await;
+        let matching_text = "aa ".repeat(12);
+        api.put_document("match", json!({"text": matching_text, "keywords": ["all", "open"]}))
+            .await;
+        let clerk = json!({"name": "clerk", "scope": "read", "deny": ["walled"]});
+        let clerk = api.create_key(clerk).await;
+        for _ in ["tail", "run"] {
+            for query in [query.clone(), format!("all -({query})")] {
+                let search = api.request("POST /v1/search").json(&json!({"query": query}));
+                search.expect_error(400, "step limit").await;
+            }
+            assert_eq!(clerk.search_ids(&query).await, ["match"]);
+            assert_eq!(api.search_ids(&format!("open ({query})")).await, ["match"]);
+            api.request("POST /v1/compact").expect_json().await;
+        }
+        let delete = json!({"query": query, "expected_count": 2});
+        api.request("POST /v1/delete-by-query").json(&delete).expect_error(400, "step limit").await;
+        let hold = json!({"name": "h", "query": format!("all -({query})")});
+        api.request("POST /v1/holds").json(&hold).expect_json().await;
+        api.request("DELETE /v1/documents/undecided").expect_error(409, "hold").await;
+        api.request("DELETE /v1/documents/match").expect_json().await;
+    }
+}
