@@ -22,3 +22,19 @@ Both steps ran in one cluster, followed by `add --sync` of 2,000 one-line files,
 
 Closed-loop searches lost 6%. No profile was taken, and the fixes were not timed one by one. The lock on each socket read and write, and the charge for each
 parsed query, are on that path. The other ranges overlap. Text corpora, restores, removals and upgrades were not timed: each bug's file says what it adds there.
+
+## The later fixes
+
+`83b5096` and `a4b449f` alternated three times on the same kind of machine and cluster. After the load and one `compact`, one document was added and
+deleted, and the steps below followed in this order. No answer was wrong.
+
+| | `83b5096` | `a4b449f` |
+|---|---|---|
+| `compact` after that one delete, s | 0.12; 0.12; 0.13 | 21.3; 17.2; 19.2 |
+| `firm`, answers checked in a run of 6 s | 515,737; 501,382; 437,123 | 530,387; 440,054; 508,585 |
+| `peak`, gateway CPU time for each search, ms | 0.70; 0.66; 0.87 | 0.73; 0.85; 0.71 |
+| First `add --sync` of 500 contracts as text, s | 0.73; 0.71; 0.88 | 1.39; 1.62; 1.41 |
+| Unchanged `add --sync`, s | 0.55; 0.30; 0.55 | 0.55; 0.47; 0.59 |
+
+`compact` now rewrites every run, so that servers [cannot see which one had a deletion](bug-purge-reveals-deleted-document.md). Adding text takes twice as long;
+a model tester measured 1.37 CPU seconds instead of 0.08 for the extraction of 26.8 MB of contracts, once. The other ranges overlap.
