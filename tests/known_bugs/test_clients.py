@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import socket
 import subprocess
@@ -81,6 +82,18 @@ def test_file_name_is_kept_or_refused(cluster):
         assert status == (200 if expected else 400), parameter
         if expected:
             assert cluster.request_json("GET", "/v1/documents/x")["file_name"] == expected
+
+
+def test_file_named_like_an_encoded_word_is_stored(cluster, directory):
+    name = "=?UTF-8?Q?x?="
+    path = write_file(directory / "drive" / name, "terms")
+    escaped_path = write_file(directory / 'drive/=?"?=', "lease")
+    cluster.run_cli("add", path.parent)
+    cluster.request_json("PUT", "/v1/documents/-", params={"id": name}, files={"file": (name, b"terms")})
+    with Client(cluster.gateway["url"], cluster.api_key) as client:
+        client.upload_file("memo", path)
+    for document_id, expected in [(path, name), (name, name), ("memo", name), (escaped_path, "=?_?=")]:
+        assert json.loads(cluster.run_cli("get", "--json", document_id))["file_name"] == expected
 
 
 def test_stored_text_is_displayed_whole(cluster):

@@ -193,8 +193,10 @@ class Client:
     ) -> Upload:
         """Stream the file at `path` to the gateway, which stores it and indexes its words."""
         name = Path(path).name.replace("\\", "_")
-        # httpx writes these characters of a part's file name ambiguously.
-        exact_name = {"file_name": name} if set(name) & set('%"\r\n') else {}
+        # httpx writes these characters of a part's file name ambiguously, and "=?" starts an
+        # encoded word of mail.
+        is_ambiguous = set(name) & set('%"\r\n') or name.startswith("=?")
+        exact_name = {"file_name": name} if is_ambiguous else {}
         with open(path, "rb") as file:
             if not file.seekable():
                 raise ValueError(f"{path} is not seekable, so a retry could not read it again")

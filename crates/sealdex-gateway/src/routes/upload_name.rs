@@ -19,9 +19,10 @@ pub(super) fn read_file_name(field: &Field, id: &str) -> Result<String, ApiError
         None => {
             let raw_name =
                 || str::from_utf8(find_parameter(disposition, "filename").unwrap_or(b"")).ok();
-            let is_encoded_word = |name: &&str| name.starts_with("=?") && name.ends_with("?=");
-            let name = field.file_name().or_else(raw_name).filter(|name| !is_encoded_word(name));
-            name.map(|name| decode_file_name(name, id))
+            let is_encoded_word = |name: &str| name.starts_with("=?") && name.ends_with("?=");
+            let name = field.file_name().or_else(raw_name).map(|name| decode_file_name(name, id));
+            // A client that encodes the name does not encode the ID.
+            name.filter(|name| !is_encoded_word(name) || id.ends_with(name))
         }
     };
     name.ok_or_else(|| {

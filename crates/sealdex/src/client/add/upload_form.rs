@@ -49,7 +49,12 @@ impl UploadForm {
         let boundary = &self.boundary;
         let is_reserved = |character: char| character.is_control() || "\\\"".contains(character);
         let name = path.file_name().unwrap_or_default().to_string_lossy().replace(is_reserved, "_");
-        let header = format_field_header(boundary, &format!(r#"name="file"; filename="{name}""#));
+        let mut header = String::new();
+        // The gateway would take this name for an encoded word of mail.
+        if name.starts_with("=?") {
+            header = format_field_header(boundary, r#"name="file_name""#) + &name + "\r\n";
+        }
+        header += &format_field_header(boundary, &format!(r#"name="file"; filename="{name}""#));
         let body = stream::iter([Ok(self.text_fields.clone()), Ok(header.into())])
             .chain(stream_verified_file(file).then(withhold_error))
             .chain(stream::iter([Ok(format!("\r\n--{boundary}--\r\n").into())]));
