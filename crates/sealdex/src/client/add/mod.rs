@@ -142,6 +142,7 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         input,
         stored_files,
         states,
+        linked_ids,
         lost_directories,
         stored_ids,
         skipped_ids,
