@@ -16,7 +16,7 @@ people.
 the displayed documents again at each poll would fill the audit log with reads that nobody made, and show them to servers.
 
 **What it does not cover.** A change to a displayed document itself, such as a new label that a wall denies, shows at the next
-search or when it is opened again.
+search or when it is opened again: see `bug-open-document-gains-walled-label.md`.
 
 **Cost.** One request and one audit record every 3 seconds for each visible tab, which reach no server. A caller can tell when
 their own rules change.
