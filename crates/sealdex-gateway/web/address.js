@@ -12,7 +12,11 @@ import { generateId } from "./dom.js";
  * @property {string} documentId
  * @property {number} [count] The number of matches when the first page was left, or -1 for a link.
  *
- * @typedef {{ key: string, owner: string, view: View }} ViewRecord
+ * @typedef {object} ViewRecord
+ * @property {string} key
+ * @property {string} [previousKey] The key of the preceding history entry, if it is known.
+ * @property {string} owner
+ * @property {View} view
  */
 
 const VIEWS_ITEM = "sealdex-views";
@@ -59,9 +63,25 @@ export function buildAddress(changes) {
 
 /** @param {View} view @param {"pushState" | "replaceState"} method */
 function recordView(view, method) {
+  /** @type {string} */
+  const currentKey = history.state ?? generateId();
+  history.replaceState(currentKey, "", location.pathname);
+  const records = loadViews();
+  if (method === "replaceState") {
+    const current = records.find(({ key }) => key === currentKey);
+    if (current) current.view = view;
+    else records.push({ key: currentKey, owner, view });
+    return storeViews(records);
+  }
+  // `pushState` discards the forward entries, whose records would evict those of live entries.
+  /** @type {Set<string | undefined>} */
+  const forwardKeys = new Set();
+  for (const { key, previousKey } of records)
+    if (previousKey === currentKey || forwardKeys.has(previousKey)) forwardKeys.add(key);
+  const liveRecords = records.filter(({ key }) => !forwardKeys.has(key));
   const key = generateId();
-  storeViews([...loadViews(), { key, owner, view }]);
-  history[method](key, "", location.pathname);
+  storeViews([...liveRecords, { key, previousKey: currentKey, owner, view }]);
+  history.pushState(key, "", location.pathname);
 }
 
 /** Moves the view of a link from the address to the tab's storage. */

@@ -82,6 +82,19 @@ export const buildDocumentPath = (id, suffix = "") =>
     ? `documents/-${suffix}?id=${encodeURIComponent(id)}`
     : `documents/${encodeURIComponent(id)}${suffix}`;
 
+/** Returns a copy of `response` whose body has arrived. Calls `onTimeout` if the gateway stops
+ * responding before that. @param {Response} response @param {() => void} onTimeout */
+async function bufferResponse(response, onTimeout) {
+  const reader = response.body?.getReader();
+  const chunks = [];
+  while (reader) {
+    const { done, value } = await reader.read().finally(startWatchdog(onTimeout));
+    if (done) break;
+    chunks.push(value);
+  }
+  return new Response(chunks.length ? new Blob(chunks) : null, response);
+}
+
 /** @param {string} path @param {RequestInit & { headers?: Record<string, string> }} options
  * @returns {Promise<Response>} */
 export async function sendRequest(path, options = {}, hasRefreshedIndex = false) {
@@ -90,10 +103,11 @@ export async function sendRequest(path, options = {}, hasRefreshedIndex = false)
   if (options.body) headers.set("Content-Type", "application/json");
   const timeout = new AbortController();
   const signal = AbortSignal.any([timeout.signal, ...(options.signal ? [options.signal] : [])]);
-  const stopWatchdog = startWatchdog(() => timeout.abort());
+  const abortRequest = () => timeout.abort();
   const response = await fetch(`v1/${path}`, { ...options, headers, signal, cache: "no-store" })
-    .catch(() => Promise.reject(new RequestError(0)))
-    .finally(stopWatchdog);
+    .finally(startWatchdog(abortRequest))
+    .then((reply) => bufferResponse(reply, abortRequest))
+    .catch(() => Promise.reject(new RequestError(0)));
   logIndex = response.headers.get(LOG_INDEX_HEADER) ?? logIndex;
   if (response.ok) return response;
   if (response.status === 428 && !hasRefreshedIndex) return sendRequest(path, options, true);

@@ -54,6 +54,10 @@ const UNCONFIRMED_SIGN_OUT_MESSAGE =
 
 let shownSearch = "";
 
+/** Only the first reply to a sign-out has the ID token in its `end_session_url`, and any tab can
+ * receive that reply. Unlike `localStorage`, a channel does not retain the token. */
+const endSessionChannel = new BroadcastChannel("sealdex-end-session");
+
 function showView() {
   const search = buildAddress({ documentId: "" });
   if (search !== shownSearch) searchDocuments();
@@ -146,14 +150,20 @@ async function showSearchPage() {
   }
 }
 
-/** Revokes `credential` and the tokens that this browser's cookie names. Returns null on a failure.
+/** Revokes `credential` and, if the sign-out is unconfirmed, the tokens that this browser's cookies
+ * name. After that, the cookies can be the next person's. Returns null on a failure.
  * @returns {Promise<{ end_session_url?: string } | null>} */
 async function sendSignOut(credential = "") {
   const headers = { Authorization: `Bearer ${credential}` };
-  const reply = await sendRequest("sign-out", { method: "POST", headers, keepalive: true })
+  const sendsCookies = isSignOutUnconfirmed();
+  const credentials = sendsCookies ? "same-origin" : "omit";
+  const options = { method: "POST", headers, keepalive: true };
+  const reply = await sendRequest("sign-out", { ...options, credentials })
     .then((response) => response.json())
     .catch((error) => (hasStatus(error, 401) ? {} : null));
-  if (reply) clearUnconfirmedSignOut();
+  if (!reply || !sendsCookies) return reply;
+  if (reply.end_session_url) endSessionChannel.postMessage(reply.end_session_url);
+  clearUnconfirmedSignOut();
   return reply;
 }
 
@@ -166,7 +176,9 @@ async function applySignOut(endsProviderSession = false) {
   const detailedReport = describeStoppedUpload(endsProviderSession);
   clearSession();
   sessionStorage.setItem(STOPPED_UPLOAD_ITEM, describeStoppedUpload(false));
-  history.replaceState(null, "", location.pathname);
+  // A fragment is a link that was opened after the sign-out.
+  if (location.hash) storeLinkedView();
+  else history.replaceState(null, "", location.pathname);
   // Without a connection, a reload would show the browser's error page instead of the warning.
   const notice = createElement("p", { className: "card", role: "alert" }, "Signing out…");
   document.body = createElement("body", {}, notice);
@@ -174,13 +186,15 @@ async function applySignOut(endsProviderSession = false) {
     notice.textContent = UNCONFIRMED_SIGN_OUT_MESSAGE;
     notice.classList.add("error");
   }, RETRY_INTERVAL_MS);
-  // Without a token of its own to revoke, a repeat could only sign out the next person.
+  let endSessionUrl = "";
+  endSessionChannel.onmessage = (event) => (endSessionUrl ||= event.data);
   let reply = credential || isSignOutUnconfirmed() ? await sendSignOut(credential) : {};
   while (!reply) {
     await sleep(RETRY_INTERVAL_MS);
     reply = isSignOutUnconfirmed() ? await sendSignOut(credential) : {};
   }
-  if (endsProviderSession && reply.end_session_url) return location.assign(reply.end_session_url);
+  endSessionUrl ||= reply.end_session_url ?? "";
+  if (endsProviderSession && endSessionUrl) return location.assign(endSessionUrl);
   if (performance.now() - startTime < DETAILED_REPORT_DURATION_MS)
     sessionStorage.setItem(DETAILED_STOPPED_UPLOAD_ITEM, detailedReport);
   location.reload();
@@ -219,7 +233,7 @@ window.onpopstate = () => {
 };
 window.addEventListener(NAVIGATION_EVENT, showView);
 
-if (!storeLinkedCredential()) storeLinkedView();
+if (!storeLinkedCredential() && !isSignOutPending()) storeLinkedView();
 if (isSignOutPending()) applySignOut();
 else if (getCredential()) showSearchPage();
 else showSignIn();

@@ -16,6 +16,13 @@ export function setText(id, text) {
   getElement(id).textContent = text;
 }
 
+/** Hides the results and the open document, if an expiry cannot reload the page yet. */
+export function hideSignedInElements() {
+  getDialog("document").close();
+  for (const element of document.querySelectorAll("[data-signed-in]"))
+    element.setAttribute("hidden", "");
+}
+
 /** @param {number} number */
 export const formatNumber = (number) => number.toLocaleString("en-US");
 /** @param {number} count @param {string} noun */

@@ -2,9 +2,11 @@
 
 import { createElement, getElement } from "./dom.js";
 
-/** Returns the new element. @param {string} text @param {string} className */
-export function showNotice(text, className) {
-  const button = createElement("button", { onclick: () => notice.remove() }, "Dismiss");
+/** Returns the new element.
+ * @param {string} text @param {string} className @param {() => void} [onDismiss] */
+export function showNotice(text, className, onDismiss) {
+  const onclick = onDismiss ?? (() => notice.remove());
+  const button = createElement("button", { onclick }, "Dismiss");
   const message = createElement("span", { className: "grow" }, text);
   const notice = createElement("li", { className: `row ${className}` }, message, button);
   return getElement("notices").appendChild(notice);

@@ -21,16 +21,19 @@ import {
   getDialog,
   getElement,
   getInput,
+  hideSignedInElements,
   runAction,
   setText,
 } from "./dom.js";
 import { showNotice } from "./notices.js";
 import { revealFocusedHit, searchDocuments } from "./results.js";
+import { EXPIRY_EVENT } from "./session.js";
 
 const MAX_LISTED_MAILBOXES = 5;
 let matchIndex = 0;
 /** The IDs whose delete has no outcome yet. @type {Set<string>} */
 const deletingIds = new Set();
+let runningDownloadCount = 0;
 
 /** Opens the document of the current view, or closes the dialog if there is none. */
 export function showDocument() {
@@ -65,10 +68,12 @@ async function loadDocument(id, query, signal) {
   getElement("document-keywords").append(...createChips(stored.keywords));
   setText("document-warning", stored.warning ? `Not fully searchable: ${stored.warning}` : "");
   getElement("download").hidden = stored.kind === "empty";
-  getElement("download").onclick = () =>
-    downloadDocument(id, stored.etag, stored.file_name || id).catch((error) =>
-      showError(id, "Download", error),
-    );
+  getElement("download").onclick = () => {
+    runningDownloadCount++;
+    downloadDocument(id, stored.etag, stored.file_name || id)
+      .catch((error) => showError(id, "Download", error))
+      .finally(() => runningDownloadCount--);
+  };
   getElement("delete").hidden = !stored.isWritable;
   getElement("delete").onclick = () => deleteDocument(id, stored.etag);
   renderDeleteButton();
@@ -127,7 +132,7 @@ function selectMatch(index) {
 /** Shows the failure of `action` in the dialog of `id`, or on the page if that has been closed.
  * @param {string} id @param {string} action @param {unknown} error */
 function showError(id, action, error) {
-  const isOpen = readView().documentId === id;
+  const isOpen = readView().documentId === id && getDialog("document").open;
   if (isOpen) setText("document-error", describeError(error));
   // An unknown outcome can leave the list out of date, so its message must outlast the dialog.
   if (!isOpen || error instanceof UnknownOutcomeError)
@@ -193,3 +198,12 @@ getDialog("document").onclose = () => {
   revealFocusedHit();
   if (!getDialog("document").open && readView().documentId) navigateTo({ documentId: "" });
 };
+// A reload would cancel the downloads and lose the outcomes of the deletes, so the user starts it.
+window.addEventListener(EXPIRY_EVENT, (event) => {
+  if (!runningDownloadCount && !deletingIds.size) return;
+  event.preventDefault();
+  hideSignedInElements();
+  const message =
+    "Your sign-in has expired. When your downloads and deletes have ended, dismiss this to sign in again.";
+  showNotice(message, "warning", () => location.reload());
+});

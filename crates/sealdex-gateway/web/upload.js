@@ -20,6 +20,7 @@ import {
   getElement,
   getInput,
   handleSubmit,
+  hideSignedInElements,
   runAction,
   setText,
 } from "./dom.js";
@@ -278,10 +279,8 @@ window.addEventListener(EXPIRY_EVENT, (event) => {
   const dialog = getDialog("upload");
   if (!getElement("upload-report").firstChild || !(isUploading || dialog.open)) return;
   event.preventDefault();
-  getDialog("document").close();
+  hideSignedInElements();
   setText("notices", "");
-  for (const element of document.querySelectorAll("[data-signed-in]"))
-    element.setAttribute("hidden", "");
   setText("upload-error", "Your sign-in has expired. Close this report to sign in again.");
   dialog.onclose = () => location.reload();
   showDialog();

@@ -12,8 +12,11 @@ let pendingProbe;
 async function sendProbe() {
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), PROBE_TIMEOUT_MS);
-  const options = { signal: controller.signal };
-  await fetch("v1/sign-on/availability", { ...options, cache: "no-store" }).catch(() => null);
+  // Requests without credentials have their own connection pool, so the probe does not wait for
+  // the six HTTP/1.1 connections that the requests of all tabs share.
+  /** @type {RequestInit} */
+  const options = { signal: controller.signal, cache: "no-store", credentials: "omit" };
+  await fetch("v1/sign-on/availability", options).catch(() => null);
   clearTimeout(timer);
   pendingProbe = undefined;
   return controller.signal.aborted;

@@ -193,16 +193,21 @@ impl<'a> BrowserRequest<'a> {
         let caller = access.authenticate_caller(authorization, Permission::Read).await;
         self.person = caller.as_ref().ok().and_then(|caller| caller.person.clone());
         let sign_on = access.directory.get_sign_on();
+        let mut has_session_cookie = false;
         if !sign_on.as_ref().is_err_and(|error| error.code == ErrorCode::NotFound) {
             let (settings, token_key) = sign_on?;
             let cookies = read_session_cookies(&settings, &token_key, self.headers);
             let sessions = cookies.iter().flat_map(|(_, sessions)| sessions);
+            has_session_cookie = sessions.clone().next().is_some();
             let sessions = caller.iter().flat_map(|caller| &caller.claims).chain(sessions);
             self.revoke_claims(&settings, sessions.collect()).await?;
         }
-        if caller?.claims.is_some()
-            && let Some(url) = self.find_end_session_url().await
-        {
+        let has_provider_session = match caller {
+            // The provider's session outlasts a token that has expired, or that another tab revoked.
+            Err(error) if error.code == ErrorCode::Unauthorized && has_session_cookie => true,
+            caller => caller?.claims.is_some(),
+        };
+        if has_provider_session && let Some(url) = self.find_end_session_url().await {
             return Ok(respond_with_json(&json!({ "end_session_url": url })));
         }
         Ok(respond_with_json(&json!({})))

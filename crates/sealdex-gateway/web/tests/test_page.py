@@ -10,6 +10,7 @@ from pathlib import Path
 from urllib.request import Request, urlopen
 
 import pytest
+from download_proxy import DownloadProxy
 from identity_provider import enable_sign_on
 from playwright.sync_api import expect, sync_playwright
 
@@ -40,8 +41,7 @@ def browser(cluster, client, download_directory):
     # Servers see a search only once the collection has a million pairs, and commoner keywords.
     filler_keywords = [f"filler{index}" for index in range(10_000)]
     client.apply_batch(
-        Put(f"filler-{index}", filler_keywords[index % 10 :: 10])
-        for index in range(1000)
+        Put(f"filler-{index}", filler_keywords[index % 10 :: 10]) for index in range(1000)
     )
     run_command(cluster, "compact")
     name = os.environ.get("SEALDEX_BROWSER", "chromium")
@@ -62,9 +62,7 @@ def browser(cluster, client, download_directory):
             )
         else:
             yield playwright.chromium.launch(
-                executable_path=path,
-                downloads_path=download_directory,
-                args=["--disable-quic"],
+                executable_path=path, downloads_path=download_directory, args=["--disable-quic"]
             )
 
 
@@ -80,20 +78,12 @@ def page(browser, cluster):
     yield page
     page.context.close()
     assert errors == []
-    assert [
-        message for message in messages if "Content Security Policy" in message
-    ] == []
-    assert [
-        url for url in urls if not url.removeprefix("blob:").startswith(cluster["url"])
-    ] == []
+    assert [message for message in messages if "Content Security Policy" in message] == []
+    assert [url for url in urls if not url.removeprefix("blob:").startswith(cluster["url"])] == []
 
 
 def list_finished_downloads(directory):
-    return [
-        path
-        for path in directory.iterdir()
-        if path.suffix not in (".part", ".crdownload")
-    ]
+    return [path for path in directory.iterdir() if path.suffix not in (".part", ".crdownload")]
 
 
 def wait_for_download(page, directory, content):
@@ -173,32 +163,20 @@ def test_upload_open_download_and_delete(page, client, download_directory):
     page.click("#show-upload")
     page.fill("#upload-keywords", "client:acme, force majeure,")
     upload_files(page, {"memo #1.txt": content, "scan.bin": bytes(range(256))})
-    expect(page.locator("#upload-report .warning")).to_contain_text(
-        "scan.bin: saved, but no text"
-    )
+    expect(page.locator("#upload-report .warning")).to_contain_text("scan.bin: saved, but no text")
     expect(page.locator("#upload-progress")).to_have_text("Saved 2 of 2 files.")
     expect(page.locator("#upload-report .chips li").first).to_have_text("client:acme")
     expect(page.locator("#upload-keywords")).to_have_value("")
-    upload_files(
-        page, {"memo #1.txt": b"a replacement that is declined", "scan.bin": b"too"}
-    )
+    upload_files(page, {"memo #1.txt": b"a replacement that is declined", "scan.bin": b"too"})
     expect(page.locator("#conflict-list > li")).to_have_count(2)
-    assert not page.evaluate(
-        "dispatchEvent(new Event('beforeunload', {cancelable: true}))"
-    )
+    assert not page.evaluate("dispatchEvent(new Event('beforeunload', {cancelable: true}))")
     page.click("#skip-existing")
-    expect(page.locator("#upload-report")).to_have_text(
-        "memo #1.txt: skippedscan.bin: skipped"
-    )
+    expect(page.locator("#upload-report")).to_have_text("memo #1.txt: skippedscan.bin: skipped")
     page.fill("#upload-keywords", "Client:Acme, force majeure, second")
     upload_files(page, {"memo #1.txt": content})
     page.click("#replace-existing")
     expect(page.locator("#upload-report")).to_contain_text("memo #1.txt: saved")
-    assert client.get_document("memo #1.txt").keywords == [
-        "client:acme",
-        "force majeure",
-        "second",
-    ]
+    assert client.get_document("memo #1.txt").keywords == ["client:acme", "force majeure", "second"]
     page.click("#close-upload")
 
     submit_search(page, 'zoë "force majeure"')
@@ -226,17 +204,12 @@ def test_invalid_and_restricted_keys(page, cluster):
     page.click("#sign-out")
     submit_api_key(page, "wrong")
     expect(page.locator("#sign-in-error")).to_contain_text("not valid")
-    api_key = run_command(
-        cluster, "api-key", "create", "guest", "--require", "year:2007"
-    )
+    api_key = run_command(cluster, "api-key", "create", "guest", "--require", "year:2007")
     submit_api_key(page, api_key)
     submit_search(page, "litigation")
     expect(page.locator("#results a")).to_have_text(["case-07"])
     expect(page.locator("#identity")).to_have_text("guest (read only)")
-    with (
-        Client(cluster["url"], api_key) as guest,
-        pytest.raises(SealdexError, match="case-08"),
-    ):
+    with Client(cluster["url"], api_key) as guest, pytest.raises(SealdexError, match="case-08"):
         guest.get_text("case-08")
     open_hit(page, "case-07")
     expect(page.locator("#download")).to_be_visible()
@@ -260,9 +233,7 @@ def test_hits_have_details_and_open_as_marked_text(page, client, tmp_path):
         client.upload_file(f"mail/{day}", path, ["matter:17"])
     submit_search(page, 'matter:17 landlord "force majeure"')
     page.select_option("#sort", "date")
-    expect(page.locator("#results a")).to_have_text(
-        ["mail-9.eml", "mail-5.eml", "mail-1.eml"]
-    )
+    expect(page.locator("#results a")).to_have_text(["mail-9.eml", "mail-5.eml", "mail-1.eml"])
     hit = page.locator("#results > li").first
     expect(hit.locator("time")).to_have_text("Aug 9, 2002")
     expect(hit.locator(".chips")).to_have_text("matter:17")
@@ -400,9 +371,7 @@ def test_delete_is_conditional_and_survives_a_lost_reply(page, client):
     client.put_document("draft", [], "superseded again")
     page.on("dialog", lambda dialog: dialog.accept())
     page.click("#delete")
-    expect(page.locator("#document-error")).to_contain_text(
-        "Someone else has just changed"
-    )
+    expect(page.locator("#document-error")).to_contain_text("Someone else has just changed")
     page.reload()
     expect(page.locator("#document-content")).to_have_text("superseded again")
     drop_update_replies(page, 1)
@@ -422,10 +391,7 @@ def test_upload_does_not_mix_the_labels_of_two_clients(page, client):
     page.click("#start-upload")
     expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
     assert client.get_document("notes.txt") == original
-    assert client.get_document("globex/notes.txt").keywords == [
-        "client:globex",
-        "type:note",
-    ]
+    assert client.get_document("globex/notes.txt").keywords == ["client:globex", "type:note"]
 
 
 def test_upload_compares_labels_as_the_gateway_does(page, client):
@@ -448,19 +414,13 @@ def test_upload_refuses_files_with_one_name(page, client):
     client.put_document("letter.txt", [], "stored")
     files = [
         {"name": name, "mimeType": "text/plain", "buffer": content}
-        for name, content in [
-            ("letter.txt", b"alpha"),
-            ("letter.txt", b"beta"),
-            ("b.txt", b"b"),
-        ]
+        for name, content in [("letter.txt", b"alpha"), ("letter.txt", b"beta"), ("b.txt", b"b")]
     ]
     page.click("#show-upload")
     page.set_input_files("#upload-files", files)
     page.click("#start-upload")
     expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 3 files.")
-    expect(page.locator("#upload-report .error")).to_contain_text(
-        ["have this name"] * 2
-    )
+    expect(page.locator("#upload-report .error")).to_contain_text(["have this name"] * 2)
     assert client.get_content("letter.txt") == b"stored"
 
 
@@ -480,15 +440,11 @@ def sign_in_with_new_key(page, cluster, *arguments):
 
 
 def test_refused_upload_gives_the_reason_and_keeps_the_form(page, cluster):
-    sign_in_with_new_key(
-        page, cluster, "clerk", "--scope", "write", "--require", "matter:1"
-    )
+    sign_in_with_new_key(page, cluster, "clerk", "--scope", "write", "--require", "matter:1")
     page.click("#show-upload")
     page.fill("#upload-keywords", "matter:2")
     upload_files(page, {"refused.txt": b"refused"})
-    expect(page.locator("#upload-report .error")).to_contain_text(
-        "is outside the keywords"
-    )
+    expect(page.locator("#upload-report .error")).to_contain_text("is outside the keywords")
     expect(page.locator("#upload-keywords")).to_have_value("matter:2")
     page.fill("#upload-keywords", "matter:1")
     page.click("#start-upload")
@@ -541,9 +497,7 @@ def test_sign_out_reaches_open_and_restored_tabs(page, cluster):
     page.bring_to_front()
     page.click("#sign-out")
     expect(open_tab.locator("#sign-in")).to_be_visible()
-    assert "litigation" not in open_tab.url + open_tab.evaluate(
-        "JSON.stringify(sessionStorage)"
-    )
+    assert "litigation" not in open_tab.url + open_tab.evaluate("JSON.stringify(sessionStorage)")
     restored_tab.goto(cluster["url"])
     expect(restored_tab.locator("#sign-in")).to_be_visible()
 
@@ -554,16 +508,11 @@ def test_wall_removes_displayed_documents(page, cluster, client):
     sign_in_with_new_key(page, cluster, "associate")
     submit_search(page, "takeover")
     # At the second wall, the caller is restricted already.
-    for label, document_id, remaining_ids in [
-        ("orion", "plan", ["bid"]),
-        ("vega", "bid", []),
-    ]:
+    for label, document_id, remaining_ids in [("orion", "plan", ["bid"]), ("vega", "bid", [])]:
         open_hit(page, document_id)
         expect(page.locator("#document-content")).to_contain_text("takeover")
         with Client(cluster["gateways"][1]["url"], cluster["api_key"]) as other_gateway:
-            other_gateway.access.put_wall(
-                label, [f"client:{label}"], people=["associate"]
-            )
+            other_gateway.access.put_wall(label, [f"client:{label}"], people=["associate"])
         expect(page.locator("#document-error")).to_contain_text("do not have access")
         expect(page.locator("#results a")).to_have_text(remaining_ids)
         expect(page.locator("body")).not_to_contain_text(f"client:{label}")
@@ -596,9 +545,7 @@ def test_walled_label_removes_the_open_document(page, cluster, client):
 
 
 def test_rights_digest_depends_only_on_the_callers_rules(cluster, client):
-    keys = [
-        run_command(cluster, "api-key", "create", name) for name in ["first", "second"]
-    ]
+    keys = [run_command(cluster, "api-key", "create", name) for name in ["first", "second"]]
 
     def get_digest(api_key, gateway_index=0):
         with Client(cluster["gateways"][gateway_index]["url"], api_key) as caller:
@@ -637,9 +584,7 @@ def test_view_outlasts_an_expiry_only_for_the_same_caller(page, cluster):
     submit_search(page, "litigation")
     for index, arguments, expected_query in [(1, person, "litigation"), (2, [], "")]:
         expect(page.locator("#result-count")).to_have_text("30 documents")
-        api_key = run_command(
-            cluster, "api-key", "create", f"expiring-{index + 1}", *arguments
-        )
+        api_key = run_command(cluster, "api-key", "create", f"expiring-{index + 1}", *arguments)
         run_command(cluster, "api-key", "revoke", f"expiring-{index}")
         submit_api_key(page, api_key)
         expect(page.locator("#identity")).to_contain_text("read only")
@@ -648,10 +593,7 @@ def test_view_outlasts_an_expiry_only_for_the_same_caller(page, cluster):
 
 def test_links_open_a_search_and_a_document(page, cluster):
     submit_search(page, "litigation year:2004")
-    links = [
-        page.get_attribute(selector, "href")
-        for selector in ["#results a", "#search-link"]
-    ]
+    links = [page.get_attribute(selector, "href") for selector in ["#results a", "#search-link"]]
     tab = page.context.new_page()
     tab.goto(f"{cluster['url']}/{links[0]}")
     submit_api_key(tab, cluster["api_key"])
@@ -676,12 +618,8 @@ def test_sign_out_clears_a_tab_whose_sign_in_has_expired(page, cluster):
     expect(page.locator("body")).not_to_contain_text("hostile offer")
 
 
-@pytest.mark.parametrize(
-    ("tab_name", "reported_name"), [("same", "same/2.txt"), ("other", "more")]
-)
-def test_sign_out_reports_the_upload_that_it_stops(
-    page, cluster, client, tab_name, reported_name
-):
+@pytest.mark.parametrize(("tab_name", "reported_name"), [("same", "same/2.txt"), ("other", "more")])
+def test_sign_out_reports_the_upload_that_it_stops(page, cluster, client, tab_name, reported_name):
     tab = page
     if tab_name == "other":
         tab = page.context.new_page()
@@ -736,10 +674,7 @@ def test_outcome_of_a_delete_is_shown_after_its_dialog_is_closed(page, client):
     submit_search(page, "obsolete")
     hold_deletes(page)
     page.on("dialog", lambda dialog: dialog.accept())
-    for status, outcome in [
-        (409, "Delete of old-1: held for Vega"),
-        (0, "Deleted old-1."),
-    ]:
+    for status, outcome in [(409, "Delete of old-1: held for Vega"), (0, "Deleted old-1.")]:
         open_hit(page, "old-1")
         page.click("#delete")
         expect(page.locator("#delete")).to_have_text("Deleting…")
@@ -849,9 +784,7 @@ def test_explanation_is_traced(cluster, browser):
             "Authorization": f"Bearer {cluster['api_key']}",
             "Content-Type": "application/json",
         }
-        request = Request(
-            f"{cluster['url']}/v1/search", json.dumps(body).encode(), headers
-        )
+        request = Request(f"{cluster['url']}/v1/search", json.dumps(body).encode(), headers)
         with urlopen(request) as response:
             return len(json.load(response)["trace"])
 
@@ -915,18 +848,13 @@ def test_requests_to_a_paused_gateway_time_out(page, cluster, client):
         )
         page.click("#show-upload")
         upload_files(page, {"paused.txt": b"text"})
-        expect(page.locator("#upload-report .warning")).to_contain_text(
-            "could not confirm"
-        )
+        expect(page.locator("#upload-report .warning")).to_contain_text("could not confirm")
     finally:
         os.kill(cluster["gateways"][0]["pid"], signal.SIGCONT)
 
 
 def test_newest_first_shows_the_utc_day_where_it_differs(page, client, tmp_path):
-    for name, date in [
-        ("west", "2 Aug 2002 23:00 -0800"),
-        ("east", "3 Aug 2002 12:00 +0900"),
-    ]:
+    for name, date in [("west", "2 Aug 2002 23:00 -0800"), ("east", "3 Aug 2002 12:00 +0900")]:
         path = tmp_path / f"{name}.eml"
         path.write_text(f"From: ada@firm.example\nDate: {date}\n\nText")
         client.upload_file(name, path, ["matter:zones"])
@@ -950,9 +878,7 @@ def sign_in_at_provider(page, login):
     return page.evaluate("sessionStorage.getItem('sealdex-api-key')")
 
 
-def test_sign_out_without_a_connection_warns_and_is_completed_later(
-    browser, cluster, client
-):
+def test_sign_out_without_a_connection_warns_and_is_completed_later(browser, cluster, client):
     with enable_sign_on(client, cluster["url"]), browser.new_context() as context:
         page = context.new_page()
         page.goto(cluster["url"])
@@ -967,17 +893,12 @@ def test_sign_out_without_a_connection_warns_and_is_completed_later(
         expect(next_page.locator("[name=login]")).to_be_visible()
         next_page.goto(cluster["url"])
         expect(next_page.locator("#sign-on")).to_be_visible()
-        with (
-            Client(cluster["url"], token) as person,
-            pytest.raises(SealdexError) as error,
-        ):
+        with Client(cluster["url"], token) as person, pytest.raises(SealdexError) as error:
             person.access.get_identity()
         assert error.value.status == 401
 
 
-def test_sign_out_revokes_the_token_of_a_person_without_a_group(
-    browser, cluster, client
-):
+def test_sign_out_revokes_the_token_of_a_person_without_a_group(browser, cluster, client):
     with enable_sign_on(client, cluster["url"]), browser.new_page() as page:
         page.goto(cluster["url"])
         token = sign_in_at_provider(page, "newcomer")
@@ -990,10 +911,7 @@ def test_sign_out_revokes_the_token_of_a_person_without_a_group(
         page.goto(cluster["url"])
         page.click("#sign-on")
         expect(page.locator("[name=login]")).to_be_visible()
-        with (
-            Client(cluster["url"], token) as person,
-            pytest.raises(SealdexError) as error,
-        ):
+        with Client(cluster["url"], token) as person, pytest.raises(SealdexError) as error:
             person.access.get_identity()
         assert error.value.status == 401
         page.get_by_role("link", name="Cancel").click()
@@ -1005,16 +923,12 @@ def test_only_permitted_actions_are_offered(browser, cluster, client):
     client.put_document("foreign.txt", ["matter:foreign"], "merger")
     with enable_sign_on(client, cluster["url"]), browser.new_page() as page:
         run_command(cluster, "group", "set", "readers", "--all-documents")
-        run_command(
-            cluster, "group", "set", "team", "--scope=write", "--grant=matter:own"
-        )
+        run_command(cluster, "group", "set", "team", "--scope=write", "--grant=matter:own")
         page.goto(f"{cluster['url']}/#q=merger")
         submit_login(page, "cat readers team")
         page.click("#show-upload")
         upload_files(page, {"foreign.txt": b"replacement"})
-        expect(page.locator("#upload-report .error")).to_contain_text(
-            "you may not replace"
-        )
+        expect(page.locator("#upload-report .error")).to_contain_text("you may not replace")
         page.click("#close-upload")
         open_hit(page, "foreign.txt")
         expect(page.locator("#download")).to_be_visible()
@@ -1022,9 +936,7 @@ def test_only_permitted_actions_are_offered(browser, cluster, client):
         page.click("#close-document")
         open_hit(page, "own.txt")
         expect(page.locator("#delete")).to_be_visible()
-        run_command(
-            cluster, "group", "set", "team", "--scope=read", "--grant=matter:own"
-        )
+        run_command(cluster, "group", "set", "team", "--scope=read", "--grant=matter:own")
         expect(page.locator("#show-upload")).to_be_hidden()
         expect(page.locator("#download")).to_be_visible()
         expect(page.locator("#delete")).to_be_hidden()
@@ -1038,10 +950,164 @@ def test_expired_sign_in_offers_a_sign_out(browser, cluster, client):
         sign_in_at_provider(page, "dora")
         page.evaluate("sessionStorage.setItem('sealdex-api-key', 'expired')")
         expect(page.locator("#sign-in-error")).to_contain_text("expired")
-        with page.expect_navigation():
-            page.click("#sign-out")
+        page.click("#sign-out")
+        page.wait_for_url("**/session/end?*id_token_hint=*")
+        page.goto(cluster["url"])
         page.click("#sign-on")
         expect(page.locator("[name=login]")).to_be_visible()
+
+
+@pytest.mark.parametrize("has_connection", [True, False])
+def test_sign_out_opens_the_provider_if_another_tab_is_first(
+    browser, cluster, client, has_connection
+):
+    with enable_sign_on(client, cluster["url"]), browser.new_context() as context:
+        page, other_tab = context.new_page(), context.new_page()
+        page.goto(cluster["url"])
+        page.bring_to_front()
+        token = sign_in_at_provider(page, "erin")
+        other_tab.goto(f"{cluster['url']}/#token={token}")
+        expect(other_tab.locator("#start-error")).to_contain_text("add you to a group")
+        # The request of this tab is sent, or fails, after the other tab's has succeeded.
+        page.evaluate(
+            """(hasConnection) => {
+                const send = window.fetch;
+                const released = new Promise((resolve) => (window.releaseRequests = resolve));
+                window.fetch = async (url, options) => {
+                    await released;
+                    return hasConnection ? send(url, options) : Promise.reject(new TypeError());
+                };
+            }""",
+            has_connection,
+        )
+        page.bring_to_front()
+        page.click("#sign-out")
+        expect(other_tab.locator("#sign-on")).to_be_visible()
+        page.evaluate("releaseRequests()")
+        page.wait_for_url("**/session/end?*id_token_hint=*")
+
+
+def test_tab_from_before_a_sign_out_keeps_the_next_session(browser, cluster, client):
+    with enable_sign_on(client, cluster["url"]), browser.new_context() as context:
+        page, restored_tab = context.new_page(), context.new_page()
+        restored_tab.goto(f"{cluster['url']}/#key={cluster['api_key']}")
+        expect(restored_tab.locator("#query")).to_be_visible()
+        restored_tab.goto(f"{cluster['url']}/style.css")
+        page.bring_to_front()
+        page.goto(f"{cluster['url']}/#key={cluster['api_key']}")
+        page.click("#sign-out")
+        token = sign_in_at_provider(page, "bob")
+        restored_tab.goto(cluster["url"])
+        expect(restored_tab.locator("#sign-on")).to_be_visible()
+        with Client(cluster["url"], token) as person, pytest.raises(SealdexError) as error:
+            person.access.get_identity()
+        # The token is valid, and its person has no group.
+        assert error.value.status == 403
+
+
+def test_link_opens_in_a_tab_from_before_a_sign_out(page, cluster):
+    tab = page.context.new_page()
+    tab.goto(cluster["url"])
+    expect(tab.locator("#sign-in")).to_be_visible()
+    tab.goto(f"{cluster['url']}/style.css")
+    page.bring_to_front()
+    page.click("#sign-out")
+    expect(page.locator("#sign-in")).to_be_visible()
+    tab.bring_to_front()
+    tab.goto(f"{cluster['url']}/#q=litigation")
+    submit_api_key(tab, cluster["api_key"])
+    expect(tab.locator("#result-count")).to_have_text("30 documents")
+
+
+def test_discarded_history_entries_do_not_evict_views(page):
+    submit_search(page, "litigation")
+    expect(page.locator("#results a")).to_have_count(12)
+    # Browsers limit the rate of history changes, so most records are added directly.
+    page.click("#results a >> nth=0")
+    expect(page.locator("#document-content")).to_have_text("Litigation notes")
+    page.evaluate(
+        """() => {
+            const records = JSON.parse(sessionStorage.getItem("sealdex-views"));
+            const last = records.at(-1);
+            while (records.length < 100) records.push({ ...last, key: String(records.length) });
+            sessionStorage.setItem("sealdex-views", JSON.stringify(records));
+        }"""
+    )
+    for index in range(1, 4):
+        page.evaluate("history.back()")
+        expect(page.locator("#document")).to_be_hidden()
+        expect(page.locator("#query")).to_have_value("litigation")
+        page.click(f"#results a >> nth={index}")
+        expect(page.locator("#document-content")).to_have_text("Litigation notes")
+
+
+@pytest.fixture
+def proxy(cluster):
+    with DownloadProxy(cluster["url"]) as proxy:
+        yield proxy
+
+
+def start_downloads(page, proxy, api_key, count):
+    page.goto(f"{proxy.url}/#key={api_key}&q=litigation")
+    for index in range(count):
+        if index:
+            page.click("#close-document")
+        page.click(f"#results a >> nth={index}")
+        expect(page.locator("#document-content")).to_have_text("Litigation notes")
+        page.click("#download")
+        deadline = time.monotonic() + 30
+        while len(proxy.held_paths) <= index:
+            assert time.monotonic() < deadline, "the download did not start"
+            page.wait_for_timeout(50)
+
+
+def test_download_outlasts_an_expiry(browser, cluster, proxy, download_directory):
+    with browser.new_context() as context:
+        page = context.new_page()
+        start_downloads(page, proxy, run_command(cluster, "api-key", "create", "downloader"), 1)
+        for path in list_finished_downloads(download_directory):
+            path.unlink()
+        run_command(cluster, "api-key", "revoke", "downloader")
+        expect(page.locator("#notices")).to_contain_text("expired")
+        expect(page.locator("#document")).to_be_hidden()
+        expect(page.locator("#results")).to_be_hidden()
+        proxy.resumed.set()
+        wait_for_download(page, download_directory, b"Litigation notes")
+        page.get_by_role("button", name="Dismiss").click()
+        expect(page.locator("#sign-in-error")).to_contain_text("expired")
+
+
+def test_search_waits_for_downloads_that_use_every_connection(browser, cluster, proxy):
+    with browser.new_context() as context:
+        page = context.new_page()
+        start_downloads(page, proxy, cluster["api_key"], 6)
+        page.click("#close-document")
+        # Only the delay of a probe is shortened, so that a slow machine causes no timeout.
+        page.evaluate(
+            """() => {
+                const [send, schedule] = [window.fetch, window.setTimeout];
+                window.setTimeout = (callback, delay) =>
+                    schedule(callback, delay === 5000 ? 100 : delay);
+                window.fetch = async (url, options) => {
+                    const response = await send(url, options);
+                    window.hasProbeReply ||= url.endsWith("availability");
+                    return response;
+                };
+            }"""
+        )
+        submit_search(page, "year:2004")
+        page.wait_for_function("() => window.hasProbeReply")
+        proxy.resumed.set()
+        expect(page.locator("#results a")).to_have_text(["case-04"])
+
+
+def test_download_times_out_after_its_headers(browser, cluster, proxy):
+    with browser.new_context() as context:
+        page = context.new_page()
+        start_downloads(page, proxy, cluster["api_key"], 1)
+        proxy.is_paused = True
+        shorten_timers(page)
+        expect(page.locator("#document-error")).to_contain_text("cannot be reached")
 
 
 def test_killed_server_is_shown(page, cluster):
