@@ -531,9 +531,11 @@ class TextIsDisplayedError(Exception):
 )
 def test_walled_label_removes_the_open_document(page, cluster, client):
     client.put_document("offer", [], "tender price")
-    sign_in_with_new_key(page, cluster, "trainee")
+    api_key = run_command(cluster, "api-key", "create", "trainee")
+    # A wall that is set after the sign-in would reload the document at the next identity poll.
     client.access.put_wall("lyra", ["client:lyra"], people=["trainee"])
-    expect(page.locator("#sidebar")).to_be_hidden()
+    page.click("#sign-out")
+    submit_api_key(page, api_key)
     submit_search(page, "tender")
     open_hit(page, "offer")
     expect(page.locator("#document-content")).to_contain_text("tender")
