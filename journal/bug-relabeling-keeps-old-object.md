@@ -11,7 +11,7 @@ has just made. `compact` does not check that the old objects have left the catal
 The seal of such a record also restarted its purge deadline if no run referenced the object any more.
 
 **Fix.** A *relocation* copies the contents that the tail's documents have in such objects, and stores the new location with a conditional update
-(`indexer/relocation.rs`). Every later change derives from that record. `compact` lists the objects that exist at its start, and repeats relocation, seal and merge until
+(`indexer/relocation.rs`). Every later change derives from that record. `compact` lists the objects that exist [once the running merges have ended](bug-compact-misses-copy-of-running-merge.md), and repeats relocation, seal and merge until
 each has left the catalog or is known to hold no deleted content. In the background, each gateway remembers the objects that merges replaced, with their runs' purge time.
 A seal inherits that time, and a relocation starts when it is overdue, or at once during a rotation.
 

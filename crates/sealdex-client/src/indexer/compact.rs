@@ -2,9 +2,9 @@
 
 use foldhash::HashSet;
 use rand::seq::SliceRandom;
-use sealdex_protocol::ObjectId;
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::Task;
+use sealdex_protocol::{ObjectId, SessionId};
 use tokio::time::sleep;
 
 use super::{Indexer, MergePlan, Repacking};
@@ -26,21 +26,9 @@ impl Client {
         let indexer = &self.0.indexer;
         self.seal().await?;
         self.synchronize().await?;
-        let (version, objects) = self.0.cluster.read_state(|state| {
-            (state.catalog.version, state.objects.iter_range(..).map(|(id, _)| id).collect())
-        });
-        loop {
-            let catalog = indexer.load_latest_catalog().await?;
-            let mut plans = indexer.plan_merges(&catalog, version);
-            plans.retain(|plan| {
-                let mut inputs = plan.inputs.iter().filter_map(|&run| catalog.get_run(run));
-                inputs.any(|run| run.descriptor.purged.version < version)
-            });
-            if plans.is_empty() {
-                break;
-            }
-            indexer.run_merges(plans).await?;
-        }
+        let version = self.0.cluster.read_state(|state| state.catalog.version);
+        let (objects, ()) =
+            tokio::try_join!(indexer.list_objects_after_merges(), indexer.merge_shards(version))?;
         self.remove_objects(objects, version).await?;
         indexer.snapshots.wait_for_transition().await?;
         indexer.purge_servers().await
@@ -82,6 +70,47 @@ impl Client {
 }
 
 impl Indexer {
+    /// Merges until no plan has an input that was purged before the catalog's `version`.
+    async fn merge_shards(&self, version: u64) -> Result<()> {
+        loop {
+            let catalog = self.load_latest_catalog().await?;
+            let mut plans = self.plan_merges(&catalog, version);
+            plans.retain(|plan| {
+                let mut inputs = plan.inputs.iter().filter_map(|&run| catalog.get_run(run));
+                inputs.any(|run| run.descriptor.purged.version < version)
+            });
+            if plans.is_empty() {
+                return Ok(());
+            }
+            self.run_merges(plans).await?;
+        }
+    }
+
+    /// Lists the catalog's objects once the current merges and relocations have ended. Those may
+    /// have copied a content before its deletion, into an object that is not in the catalog yet.
+    async fn list_objects_after_merges(&self) -> Result<HashSet<ObjectId>> {
+        let merges = self.cluster.read_state(|state| {
+            let sessions = state.sessions.iter();
+            let merges = sessions.filter(|(_, open)| matches!(open.task, Task::Merge(_)));
+            Vec::from_iter(merges.map(|(&id, _)| id))
+        });
+        for session in merges {
+            self.wait_for_session_end(session).await?;
+        }
+        let cluster = &self.cluster;
+        Ok(cluster.read_state(|state| state.objects.iter_range(..).map(|(id, _)| id).collect()))
+    }
+
+    async fn wait_for_session_end(&self, session: SessionId) -> Result<()> {
+        loop {
+            retry_operation(|| self.cluster.run_barrier()).await?;
+            if self.cluster.read_state(|state| state.is_session_closed(session)) {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Runs those of `plans` that no other client has claimed, and pauses if there was none.
     async fn run_merges(&self, mut plans: Vec<MergePlan>) -> Result<()> {
         plans.shuffle(&mut rand::rng());
@@ -134,11 +163,7 @@ impl Indexer {
             if is_upload {
                 _ = cluster.propose_command(Maintenance::CloseSession(session)).await?;
             }
-            cluster.run_barrier().await?;
-            while !cluster.read_state(|state| state.is_session_closed(session)) {
-                sleep(POLL_INTERVAL).await;
-                cluster.run_barrier().await?;
-            }
+            self.wait_for_session_end(session).await?;
         }
         Ok(())
     }

@@ -62,6 +62,21 @@ impl Client {
     /// Copies the contents that the tail's documents have in `objects`, and updates their records.
     pub(super) async fn relocate_contents(&self, objects: &HashSet<ObjectId>) -> Result<()> {
         let cluster = &self.0.cluster;
+        if self.list_tail_records(objects).await?.is_empty() {
+            return Ok(());
+        }
+        // `compact` waits for the open merges, so the records must be read under such a session.
+        let session = Arc::new(cluster.open_session(Task::Merge(Vec::new())).await?);
+        cluster.run_barrier().await?;
+        let records = self.list_tail_records(objects).await?;
+        let run = RunRecords { records, uploads: Vec::new(), has_foreign_content: false };
+        let run = pack_contents(cluster, session.id, vec![run], Repacking::All).await?.remove(0);
+        let updates = run.records.iter().map(|copy| self.adopt_copy(copy, &run, &session));
+        run_concurrently(MAX_CONCURRENT_UPDATES, updates.collect()).await.map(drop)
+    }
+
+    /// Returns the tail's latest records that have a content in one of `objects`.
+    async fn list_tail_records(&self, objects: &HashSet<ObjectId>) -> Result<Vec<HashedRecord>> {
         let snapshot = self.0.snapshots.lock_snapshot().await?;
         let records = snapshot.tail.versions.0.iter().filter_map(|(&hash, (_, record))| {
             let record = record.as_ref()?;
@@ -69,16 +84,7 @@ impl Client {
             let is_affected = extents.iter_objects().any(|object| objects.contains(&object));
             is_affected.then(|| HashedRecord { hash, record: record.clone() })
         });
-        let records = Vec::from_iter(records);
-        drop(snapshot);
-        if records.is_empty() {
-            return Ok(());
-        }
-        let session = Arc::new(cluster.open_session(Task::Upload).await?);
-        let run = RunRecords { records, uploads: Vec::new(), has_foreign_content: false };
-        let run = pack_contents(cluster, session.id, vec![run], Repacking::All).await?.remove(0);
-        let updates = run.records.iter().map(|copy| self.adopt_copy(copy, &run, &session));
-        run_concurrently(MAX_CONCURRENT_UPDATES, updates.collect()).await.map(drop)
+        Ok(records.collect())
     }
 
     /// Gives the document the content location of `copy`, unless it has another content by now.

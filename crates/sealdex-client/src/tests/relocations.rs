@@ -89,3 +89,66 @@ async fn scan_does_not_pin_the_objects_that_only_an_earlier_scan_keeps() {
         assert!(read_bytes(&client, &document).await == create_text(&document.id).as_bytes());
     }
 }
+
+/// Deletes `deleted` and calls `compact` while a merge that has copied its text is unpublished.
+/// Runs `retain_copy` between the publication and the next step of `compact`. Returns the object of
+/// the copy, and the unfinished call.
+async fn compact_during_merge<'a>(
+    client: &Client,
+    compactor: &'a Client,
+    retain_copy: impl Future<Output = ()>,
+) -> (ObjectId, impl Future<Output = Result<()>> + Unpin + 'a) {
+    let original = store_shared_object(client).await;
+    let indexer = &client.0.indexer;
+    let merge = indexer.prepare_merge(&plan_full_merge(client, 0).await).await.unwrap();
+    client.delete_document("deleted").await.unwrap();
+    client.seal().await.unwrap();
+    let mut compaction = Box::pin(compactor.compact());
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut compaction).await.is_err());
+    assert!(indexer.publish_if_claimed(merge).await.unwrap());
+    let mut copy = original;
+    wait_until(async || {
+        let document = client.get_document("kept").await.unwrap().unwrap();
+        copy = document.record.get_content_extents().0[0].object;
+        copy != original
+    })
+    .await;
+    retain_copy.await;
+    (copy, compaction)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compaction_removes_the_relabeled_copy_of_an_earlier_merge() {
+    let (servers, client) = start_cluster(1).await;
+    let compactor = Client::connect(create_config(&servers)).await.unwrap();
+    let relabel = change_labels_during(&client, async {});
+    let (copy, compaction) = compact_during_merge(&client, &compactor, relabel).await;
+    compaction.await.unwrap();
+    assert!(!has_object(&compactor, copy));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compaction_waits_for_a_scan_that_pins_the_copy_of_an_earlier_merge() {
+    let (servers, client) = start_cluster(1).await;
+    let compactor = Client::connect(create_config(&servers)).await.unwrap();
+    let mut scan = None;
+    let open_scan = async { scan = Some(client.0.cluster.open_session(Task::Scan).await.unwrap()) };
+    let (copy, mut compaction) = compact_during_merge(&client, &compactor, open_scan).await;
+    assert!(tokio::time::timeout(Duration::from_secs(2), &mut compaction).await.is_err());
+    drop(scan);
+    compaction.await.unwrap();
+    assert!(!has_object(&compactor, copy));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deadline_removes_the_relabeled_copy_of_an_earlier_merge() {
+    let (servers, client) = start_cluster(1).await;
+    let compactor = Client::connect(create_config(&servers)).await.unwrap();
+    let relabel = change_labels_during(&client, async {});
+    let (copy, compaction) = compact_during_merge(&client, &compactor, relabel).await;
+    drop(compaction);
+    let mut config = create_config(&servers);
+    config.indexer = IndexerConfig { enabled: true, purge_deadline_seconds: 8, ..config.indexer };
+    let _scheduler = Client::connect(config).await.unwrap();
+    change_labels_during(&client, wait_until(async || !has_object(&client, copy))).await;
+}
