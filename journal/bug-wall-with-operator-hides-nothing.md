@@ -11,6 +11,7 @@ split into items.
 **Fix.** A denied keyword hides every meaning that the refusal offers (`spellings.rs`, shared with stored holds), and its quoted items.
 A new keyword with a field or an operator that still has no meaning gets 400. Refusing a stored one would lock its people out, so it hides
 whatever its operands find: `falcon /s merger` hides both words, `date:>2004` the period `2004..`, and another invalid date every dated document.
+[One unquoted label](bug-wall-on-label-hides-its-words.md) is not split in this way.
 A stored `a NEAR b` is in lower case, and cannot be told from the phrase that it now hides. The changelog says to replace it.
 
 **Cost.** `client:Smith and Jones` now also denies `client:Smith AND Jones`, so it waits for reindexing as a denied word does.

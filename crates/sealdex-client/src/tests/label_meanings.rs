@@ -336,6 +336,35 @@ fn a_wall_on_a_list_or_a_conjunction_hides_each_value_and_its_variants() {
     assert!(!is_hidden("client:john", &create_message(&["client:\"smith, john\""])));
 }
 
+#[test]
+fn a_wall_on_a_label_with_an_operator_word_hides_no_word_of_it() {
+    let labels = ["matter:lease", "client:acme", "status:filed"];
+    let other = create_text("other", &labels, "No matter: the city served a sale, then a lease");
+    for label in [
+        "matter:lease w/ the city",
+        "matter no:lease w/ the city",
+        "matter:lease /s city",
+        "subject:sale or lease",
+        "Subject: Sale OR Lease",
+        "subject:re: sale and/or lease",
+        "status:filed not served",
+    ] {
+        let quoted = format!("\"{label}\"");
+        for keyword in [label, &quoted] {
+            assert!(is_hidden(keyword, &create_message(&[label])), "{keyword}");
+            assert!(!is_hidden(keyword, &other), "{keyword}");
+        }
+        assert!(sealdex_text::query::check_denied_keyword(label).is_err(), "{label}");
+        assert_eq!(sealdex_text::query::check_denied_keyword(&quoted), Ok(()));
+    }
+    // The third release also read `or` as a separator of values.
+    assert!(is_hidden("client:beta or acme", &other));
+    for search in ["client:x OR status:filed", "client:x OR \"lease\"", "client:x|lease"] {
+        assert!(is_hidden(search, &other), "{search}");
+        assert_eq!(sealdex_text::query::check_denied_keyword(search), Ok(()));
+    }
+}
+
 fn is_hidden(denied_keyword: &str, document: &Document) -> bool {
     let wall = Restriction::new(&[], &[denied_keyword.into()]).unwrap();
     !wall.allows_record(&Record::encode(document).unwrap())

@@ -3,6 +3,8 @@
 //! A rule that is misread must hide too much, never too little. So a denied keyword covers every
 //! reading, and a required one has only one.
 
+use std::ops::Range;
+
 use indexmap::IndexSet;
 
 use super::arguments::join_arguments;
@@ -32,6 +34,12 @@ pub enum RuleError {
     /// The denied `keyword` has a field or an operator, but is no valid search.
     #[error("{keyword:?} is not a valid search: {error}; for a label, put all of it in quotes")]
     InvalidSearch { keyword: String, error: Box<QueryError> },
+    /// The denied `keyword` is one label, or a search that denies `terms`.
+    #[error(
+        "{keyword:?} is one label or a search; write '\"{keyword}\"' for the label, or deny each \
+         of {terms:?} separately"
+    )]
+    LabelOrSearch { keyword: String, terms: Vec<String> },
     /// The required `keyword` lists several.
     #[error(
         "{keyword:?} lists several keywords; a document needs every required keyword, so give \
@@ -64,13 +72,15 @@ pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
     // The other readings have lost the quotes that keep their punctuation from being an operator.
     let arguments =
         if keyword.contains(QUOTES) { list_quoted_arguments(keyword) } else { readings };
-    for query in arguments.iter().flat_map(|argument| parse_argument(argument)) {
+    let searches = arguments.iter().filter(|argument| split_operator_words(argument).is_none());
+    for query in searches.flat_map(|argument| parse_argument(argument)) {
         add_alternatives(&mut queries, query);
     }
     let mut guesses =
         Vec::from_iter(arguments.iter().filter_map(|next| parse_date_comparison(next)));
     // Only an earlier release stored such a keyword.
     if values.is_empty()
+        && !is_plain_label(keyword)
         && parse_date_comparison(keyword).is_none()
         && check_denied_keyword(keyword).is_err()
     {
@@ -125,9 +135,45 @@ fn parse_date_comparison(keyword: &str) -> Option<Query> {
     lower_dates(&range, Syntax::Current)
 }
 
-/// Refuses a new denied `keyword`, as typed, that is meant as a search but would hide only a label.
+/// Whether `keyword` is a name and a value without quotes, fields or further labels. An operator in
+/// such a value is an ordinary word, as in `matter:lease w/ the city`.
+fn is_plain_label(keyword: &str) -> bool {
+    let lexemes = split_lexemes(keyword, Syntax::Current).unwrap_or_default();
+    let mut words = lexemes.into_iter().map(|lexeme| (lexeme.kind, &keyword[lexeme.span]));
+    let name_end = words.find(|(kind, word)| *kind != LexemeKind::Operand || word.contains(':'));
+    let is_label = |word| split_any_label(word).is_some_and(|(_, value)| !value.is_empty());
+    !keyword.contains(QUOTES)
+        && split_any_label(keyword).is_some()
+        && name_end.is_some_and(|(kind, word)| kind == LexemeKind::Operand && !has_field(word))
+        && !words.any(|(_, word)| is_label(word) || has_field(word))
+}
+
+/// If the normalized `keyword` is a plain label with `or` or `not`, returns the terms that it would
+/// deny as a search.
+fn split_operator_words(keyword: &str) -> Option<Vec<String>> {
+    let lexemes = split_lexemes(keyword, Syntax::Current).ok()?;
+    let (mut terms, mut start, mut is_excluded) = (Vec::new(), 0, false);
+    let is_operator =
+        |span: &Range<usize>| ["or", "and/or", "not"].contains(&&keyword[span.clone()]);
+    let operators = Vec::from_iter(lexemes.into_iter().map(|next| next.span).filter(is_operator));
+    if operators.is_empty() || !is_plain_label(keyword) {
+        return None;
+    }
+    for span in operators.into_iter().chain(std::iter::once(keyword.len()..keyword.len())) {
+        let term = keyword[start..span.start].trim();
+        terms.extend((!is_excluded && !term.is_empty()).then(|| term.to_owned()));
+        (start, is_excluded) = (span.end, &keyword[span] == "not");
+    }
+    // The `not` of `status: not reviewed` follows no term.
+    terms.first().is_some_and(|first| !first.ends_with(':')).then_some(terms)
+}
+
+/// Refuses a new denied `keyword`, as typed, that may be a search but would hide only a label.
 pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
     let keyword = keyword.trim();
+    if let Some(terms) = split_operator_words(&normalize_keyword(keyword)) {
+        return Err(RuleError::LabelOrSearch { keyword: keyword.to_owned(), terms });
+    }
     if !has_search_syntax(keyword) || !parse_argument(keyword).is_empty() {
         return Ok(());
     }
@@ -227,14 +273,18 @@ fn list_quoted_arguments(keyword: &str) -> IndexSet<String> {
     arguments
 }
 
+/// Whether `text` starts with a field of the query language.
+fn has_field(text: &str) -> bool {
+    split_label(text).is_some_and(|(name, _)| {
+        ["from", "to", "name", "date"].iter().any(|field| name.eq_ignore_ascii_case(field))
+    })
+}
+
 /// Whether `keyword` has an operator or a field that no label is likely to have.
 fn has_search_syntax(keyword: &str) -> bool {
     use SyntaxProblem::{InvalidDistance, UnsupportedOperator, UnsupportedScope};
-    let is_field = |(name, _): (&str, &str)| {
-        ["from", "to", "name", "date"].iter().any(|field| name.eq_ignore_ascii_case(field))
-    };
     let lexemes = split_lexemes(keyword, Syntax::Current).unwrap_or_default();
-    split_label(keyword).is_some_and(is_field)
+    has_field(keyword)
         || QuotedNameLabel::parse(keyword).is_some_and(|label| label.is_range())
         || lexemes.iter().any(|lexeme| {
             matches!(
