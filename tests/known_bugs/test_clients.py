@@ -36,16 +36,13 @@ def test_truncated_reply_is_retried_on_the_next_gateway(cluster):
         assert client.search_documents(["lease"]).ids == ["memo"]
 
 
-def test_file_that_grows_during_its_upload_is_sent_again(
-    cluster, directory, monkeypatch
-):
+def test_file_that_grows_during_its_upload_is_sent_again(cluster, directory, monkeypatch):
     path = directory / "log.txt"
     path.write_text("first second")
     # The length is measured before the last word was appended.
     lengths = iter([len("first")])
     monkeypatch.setattr(
-        "httpx._multipart.peek_filelike_length",
-        lambda _: next(lengths, path.stat().st_size),
+        "httpx._multipart.peek_filelike_length", lambda _: next(lengths, path.stat().st_size)
     )
     with Client(cluster.url, cluster.api_key) as client:
         client.upload_file("log", path)
@@ -81,14 +78,10 @@ def test_file_name_is_kept_or_refused(cluster):
     headers = {"Content-Type": "multipart/form-data; boundary=B"}
     for parameter, expected in FILE_NAMES.items():
         form = body % parameter
-        status = cluster.get_status_code(
-            "PUT", "/v1/documents/x", form, headers=headers
-        )
+        status = cluster.get_status_code("PUT", "/v1/documents/x", form, headers=headers)
         assert status == (200 if expected else 400), parameter
         if expected:
-            assert (
-                cluster.request_json("GET", "/v1/documents/x")["file_name"] == expected
-            )
+            assert cluster.request_json("GET", "/v1/documents/x")["file_name"] == expected
 
 
 def test_file_named_like_an_encoded_word_is_stored(cluster, directory):
@@ -107,37 +100,25 @@ def test_file_named_like_an_encoded_word_is_stored(cluster, directory):
         ("memo", name),
         (escaped_path, "=?_?="),
     ]:
-        assert (
-            json.loads(cluster.run_cli("get", "--json", document_id))["file_name"]
-            == expected
-        )
+        assert json.loads(cluster.run_cli("get", "--json", document_id))["file_name"] == expected
 
 
 def test_stored_text_is_displayed_whole(cluster):
     text = "BEGIN:VCARD\nVERSION:3.0\nFN:Ann Lee\nEND:VCARD"
     cluster.put_document("memo", text)
-    displayed_text = "".join(
-        cluster.request_json("POST", "/v1/documents/memo/text", {})["text"]
-    )
+    displayed_text = "".join(cluster.request_json("POST", "/v1/documents/memo/text", {})["text"])
     check_behavior(displayed_text.strip() == text, displayed_text)
 
 
 def test_text_of_another_version_is_refused(cluster):
     cluster.put_document("memo", "lease")
     headers = {"If-Match": '"0"'}
-    assert (
-        cluster.get_status_code("GET", "/v1/documents/memo/content", headers=headers)
-        == 412
-    )
-    status = cluster.get_status_code(
-        "POST", "/v1/documents/memo/text", {}, headers=headers
-    )
+    assert cluster.get_status_code("GET", "/v1/documents/memo/content", headers=headers) == 412
+    status = cluster.get_status_code("POST", "/v1/documents/memo/text", {}, headers=headers)
     check_behavior(status == 412, status)
 
 
-def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(
-    cluster, directory
-):
+def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(cluster, directory):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         urls = f"http://127.0.0.1:{listener.getsockname()[1]},{cluster.url}"
         with Client(urls, cluster.api_key, timeout=5) as client:
@@ -147,14 +128,10 @@ def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(
             first_attempt = stream.read()
     cluster.run_cli("delete", "memo")
     end_index = cluster.get_status()["log_index"] + 263_000
-    head = (
-        "DELETE /v1/documents/%d HTTP/1.1\r\nHost: gateway\r\nIdempotency-Key: %d\r\n"
-    )
+    head = "DELETE /v1/documents/%d HTTP/1.1\r\nHost: gateway\r\nIdempotency-Key: %d\r\n"
     head += f"Authorization: Bearer {cluster.api_key}\r\n\r\n"
     with contextlib.ExitStack() as stack:
-        connections = [
-            stack.enter_context(open_connection(cluster.gateway)) for _ in range(500)
-        ]
+        connections = [stack.enter_context(open_connection(cluster.gateway)) for _ in range(500)]
         numbers = itertools.count()
         while cluster.get_status()["log_index"] < end_index:
             for connection, number in zip(connections, numbers, strict=False):
