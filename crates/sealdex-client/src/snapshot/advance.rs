@@ -6,9 +6,9 @@ use fixedbitset::FixedBitSet;
 use parking_lot::RwLock;
 use sealdex_protocol::RunId;
 use sealdex_protocol::state::ClusterState;
-use sealdex_scheme::keys::{DocumentHash, LookupKeys};
+use sealdex_scheme::keys::DocumentHash;
 
-use super::date_history::DateHistory;
+use super::date_history::{DateChanges, DateHistory};
 use super::refusals::get_refusals;
 use super::tail::Tail;
 use super::{CatalogView, LoggedOperation, LoggedUpdate};
@@ -66,20 +66,13 @@ impl Snapshot {
     /// Moves to `index`, with the `updates` and `superseded` versions of [`Self::prepare_updates`].
     pub(super) fn apply_updates(
         &mut self,
-        keys: &LookupKeys,
         index: u64,
         catalog: Arc<CatalogView>,
         updates: Vec<(u64, LoggedUpdate)>,
         superseded: Vec<(RunId, u32)>,
+        date_changes: DateChanges,
     ) {
-        let mut history = self.date_history.write();
-        history.add_updates(&updates, &self.tail.versions, &catalog, &superseded);
-        let source = &catalog.source;
-        if source.sealed_index > self.index || source.import_version > self.catalog.source.version {
-            let (skipped, catalogs) = (self.index + 1..index, [&*self.catalog, &*catalog]);
-            history.add_skipped_changes(keys, skipped, catalogs, &self.hidden, &self.tail.versions);
-        }
-        drop(history);
+        self.date_history.write().add_changes(index, date_changes);
         if catalog.source.version != self.catalog.source.version {
             let hidden = catalog.runs.iter().map(|run| {
                 let mut hidden = run.deleted.clone();

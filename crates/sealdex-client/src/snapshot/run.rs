@@ -196,6 +196,11 @@ impl RunView {
         Some(&self.index.get().filter(|_| !self.is_outdated())?.resident)
     }
 
+    /// Returns the table if it is loaded.
+    pub(super) fn find_table(&self) -> Option<&RunTable> {
+        self.table.get().map(|table| &**table)
+    }
+
     pub(super) fn is_loaded(&self) -> bool {
         self.table.initialized() && self.index.initialized()
     }

@@ -90,3 +90,55 @@ async fn gateway_that_misses_a_seal_repeats_no_document() {
     drop(pause);
     assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
 }
+
+/// Imports memos of 2001 to 2004 through `writer`, and returns another client that has loaded them.
+async fn connect_reader(servers: &InProcessCluster, writer: &Client) -> Client {
+    import_documents(writer, (2001..=2004).map(|year| create_memo(year, year, "old")).collect())
+        .await;
+    let reader = connect_client(servers).await;
+    assert_eq!(search_ids(&reader, "all").await.len(), 4);
+    reader
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cursor_survives_new_documents_with_seals_and_merges_between_two_snapshots() {
+    let (servers, writer) = start_cluster(3).await;
+    let reader = connect_reader(&servers, &writer).await;
+    let (_, earlier_cursor) = read_page(&reader, None, 2).await.unwrap();
+    let pause = reader.0.snapshots.advancing.lock().await;
+    writer.put_document(create_memo(2002, 2002, "new")).await.unwrap();
+    let (_, skipped_cursor) = read_page(&writer, None, 2).await.unwrap();
+    for year in [2010, 2000] {
+        writer.put_document(create_memo(year, year, "new")).await.unwrap();
+        seal_tail(&writer).await;
+        merge_runs(&writer, 0).await;
+    }
+    reader.0.cluster.run_barrier().await.unwrap();
+    drop(pause);
+    for cursor in [earlier_cursor, skipped_cursor] {
+        assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn version_that_lives_only_between_two_snapshots_is_not_repeated() {
+    for is_imported in [false, true] {
+        let (servers, writer) = start_cluster(3).await;
+        let reader = connect_reader(&servers, &writer).await;
+        let (_, cursor) = read_page(&reader, None, 1).await.unwrap();
+        let write_memo = async |dated_year| match is_imported {
+            true => import_documents(&writer, vec![create_memo(1, dated_year, "new")]).await,
+            false => writer.put_document(create_memo(1, dated_year, "new")).await.unwrap(),
+        };
+        let pause = reader.0.snapshots.advancing.lock().await;
+        write_memo(2003).await;
+        let (ids, cursor) = read_page(&writer, cursor.as_deref(), 2).await.unwrap();
+        assert!(["2003 1", "1 2003"].contains(&&*ids), "{ids}");
+        write_memo(1990).await;
+        writer.put_document(create_memo(2000, 2000, "new")).await.unwrap();
+        seal_tail(&writer).await;
+        reader.0.cluster.run_barrier().await.unwrap();
+        drop(pause);
+        assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
+    }
+}
