@@ -39,6 +39,7 @@ mod retries;
 mod rollback_evidence;
 mod safe_losses;
 mod searches;
+mod slow_rounds;
 mod snapshot_lock;
 mod spellings;
 mod stored_holds;

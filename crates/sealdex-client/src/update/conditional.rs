@@ -67,12 +67,22 @@ impl Client {
         let mut turn = None;
         loop {
             let run_round = || Box::pin(self.run_round(&update, &round, decide.clone()));
+            let get_min_read_index = || self.0.cluster.read_state(|state| state.min_read_index);
+            let min_read_index = get_min_read_index();
             let result = match round.is_optimistic() {
                 true => Ok(run_round().await?),
                 false => retry_operation(|| self.run_between_imports(start_time, run_round)).await,
             };
             let Round { guarded_index, output } = match result {
                 Ok(round) => round,
+                // A seal has outdated the read of a round that was too slow to be retried.
+                Err(Error::Unavailable { .. })
+                    if !round.is_optimistic()
+                        && get_min_read_index() > min_read_index
+                        && start_time.elapsed() < CONTENTION_TIMEOUT =>
+                {
+                    continue;
+                }
                 Err(error @ (Error::OutcomeUnknown { .. } | Error::Unavailable { .. })) => {
                     return Err(error);
                 }
