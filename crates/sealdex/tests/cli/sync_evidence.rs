@@ -97,6 +97,21 @@ fn copy_and_returning_original_of_a_deleted_file_are_stored() {
 }
 
 #[test]
+fn moved_deleted_file_does_not_continue_the_document_of_a_removed_copy() {
+    let cluster = start_with_files(&["d/fixed"]);
+    for path in ["d/acme/form", "d/beta/form"] {
+        cluster.write_file(path, "terms");
+        set_modification_time(&cluster, path, 1);
+    }
+    run_commands(&cluster, &["add d", "delete d/acme/form"]);
+    move_path(&cluster, "d/acme/form", "d/acme/renamed");
+    run_commands(&cluster, &["add d --sync --delete"]);
+    move_path(&cluster, "d/beta/form", "trash/form");
+    run_commands(&cluster, &["add d --sync"]);
+    assert_eq!(cluster.search_ids("terms"), ["d/beta/form"]);
+}
+
+#[test]
 fn earlier_version_that_nobody_deleted_is_stored_at_another_path() {
     let cluster = start_with_files(&["d/fixed", "d/edited", "d/vanished"]);
     run_commands(&cluster, &["add d"]);

@@ -22,14 +22,17 @@ pub(super) fn find_moved_deletions<'a>(
 ) -> HashSet<&'a str> {
     let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
     let deleted_versions = list_deleted_versions(input, stored_files, states, history);
-    let is_deleted = |file: &&InputFile| {
-        let Some(sources) = deleted_versions.get(&(&file.sha256, file.time_hash)) else {
-            return false;
-        };
-        file.inode_hash.filter(|_| states.has_copies(file)).is_none_or(|inode_hash| {
-            let identity = build_inode_identity(inode_hash);
+    let has_inode_of = |file: &InputFile, sources: &[u32]| {
+        file.inode_hash.map(build_inode_identity).is_some_and(|identity| {
             history.iter_origins(&identity).any(|origin| sources.contains(&origin.source))
         })
+    };
+    let get_sources = |file: &'a InputFile| deleted_versions.get(&(&file.sha256, file.time_hash));
+    let has_deleted_inode =
+        |file: &'a InputFile| get_sources(file).is_some_and(|sources| has_inode_of(file, sources));
+    let is_deleted = |file: &&'a InputFile| {
+        get_sources(file).is_some()
+            && (file.inode_hash.is_none() || !states.has_copies(file) || has_deleted_inode(file))
     };
 
     // An equal file with a document can move at the same time. It is the one with the most similar path.
@@ -39,18 +42,21 @@ pub(super) fn find_moved_deletions<'a>(
         has_same_time.then(|| count_common_suffix(&former.input_source, &file.source))
     };
     let mut max_similarities = HashMap::<&str, _>::new();
-    let has_version =
-        |file: &&InputFile| deleted_versions.contains_key(&(&file.sha256, file.time_hash));
-    for file in input.files.iter().filter(has_version) {
+    for file in input.files.iter().filter(|file| get_sources(file).is_some()) {
         for former in moves.get_former_documents(file) {
             let maximum = max_similarities.entry(&former.document.id).or_default();
             *maximum = count_similarity(file, former).max(*maximum);
         }
     }
-    let is_successor = |file: &InputFile| {
+    let is_successor = |file: &'a InputFile| {
         moves.get_former_documents(file).iter().any(|former| {
             let similarity = count_similarity(file, former);
-            similarity.is_some() && similarity == max_similarities[&*former.document.id]
+            // Hard links have the inode of both.
+            let is_other_file =
+                has_deleted_inode(file) && !has_inode_of(file, &[hash_source(former.get_source())]);
+            similarity.is_some()
+                && similarity == max_similarities[&*former.document.id]
+                && !is_other_file
         })
     };
     new_files.filter(is_deleted).filter(|file| !is_successor(file)).map(|file| &*file.id).collect()
