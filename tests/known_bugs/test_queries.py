@@ -45,3 +45,14 @@ def test_document_whose_date_changes_is_on_one_page(cluster):
     cluster.run_cli("label", "memo-3", "--add=date:2019-01-03", "--remove=date:2020-01-03")
     later_ids = cluster.search_ids(search | {"limit": 10, "cursor": page["cursor"]})
     assert later_ids == {"memo-1", "memo-2"}
+
+
+@known_bug("section-list-is-refused")
+def test_proximities_of_many_section_numbers_are_accepted(cluster):
+    def search_sections(count):
+        numbers = [f"{major}.{minor}" for major in range(1, count) for minor in range(1, count)]
+        query = " OR ".join(f'("section {number}" w/10 breach w/20 notice)' for number in numbers)
+        return cluster.get_status_code("POST", "/v1/search", {"query": query})
+
+    assert search_sections(6) == 200
+    check_behavior(search_sections(9) == 200, "the query is refused")

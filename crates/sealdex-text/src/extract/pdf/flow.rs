@@ -90,8 +90,9 @@ impl TextFlow {
         let is_continuation = |head: &&[Line]| {
             self.has_unmarked_footnotes && have_same_size(small_tail.first(), head.first())
         };
-        let is_complete =
-            |tail: &[Line]| tail.last().is_some_and(|line| ends_sentence(&line.text.primary));
+        let is_complete = |tail: &[Line]| {
+            tail.last().is_some_and(|line| certainly_ends_sentence(&line.text.primary))
+        };
         for head in small_heads.filter(is_continuation) {
             add_join(&self.previous_bodies[2], small_tail);
             add_join(&remove_margin_lines(small_tail, page_height), head);
@@ -240,6 +241,13 @@ fn attach_drop_capitals(lines: &mut Vec<Line>) {
             lines.remove(index);
         }
     }
+}
+
+/// A phrase can continue after an abbreviation, which is short or has a capital or another period.
+fn certainly_ends_sentence(line: &str) -> bool {
+    let last_word = line.split_whitespace().next_back().unwrap_or_default();
+    let letters = last_word.trim_matches(|character: char| !character.is_alphanumeric());
+    ends_sentence(line) && letters.chars().all(char::is_lowercase) && letters.chars().count() > 3
 }
 
 fn have_same_size(left: Option<&Line>, right: Option<&Line>) -> bool {
