@@ -1,15 +1,24 @@
-# A swap of two names whose upload fails leaves one content without a document
+# A swap of two names whose upload failed left one content without a document
 
-Found by a model review. **This is still open.**
+Found by a model review.
 
-**How it shows.** One of the two uploads succeeds and the other fails, as by a network error. `add` reports the failure. Until a
-later command stores that file, its bytes are only on the drive.
+**How it showed.** One of the two uploads succeeded and the other failed, as by a network error. `add` reported the failure. Until a
+later command stored that file, its bytes were only on the drive.
 
 **Cause.** Each upload replaces the only document of the other's bytes, and the API has no atomic update of two files.
 
-**What was tried.** `add` [checks the refusals and holds of a cycle](bug-swap-with-held-file-loses-document.md) before it starts,
-so only a passing fault remains. No order of single puts avoids it, and putting the first document back needs the connection that
-has just failed.
+**Fix.** `add` does what the user's swap did, and uses a third name. A depth-first search finds one file in each cycle
+(`add/schedule.rs`), whose bytes get a temporary document (`add/temporary_document.rs`). The cycle is then a chain, in which each
+document is replaced only after its bytes have another. The temporary document is deleted last. Its source is a missing file and it has
+the links of a move, so a later command needs no special case for one that a failure has left.
 
-**Test.** `test_swap_whose_upload_fails_keeps_both_contents` in `tests/known_bugs/test_command_line.py`, marked as expected to
-fail.
+**Wrong guess.** An earlier attempt concluded that no order of single puts avoids the loss. That holds only for the IDs of the cycle.
+
+**Other options.** An atomic put of several files would bound a cycle by the limits of a batch. A temporary subdirectory would keep the
+file name, but would then count as a directory that has lost all its files.
+
+**Cost.** One more upload and one delete for each cycle, whose files are now stored one after another. Searches see the temporary
+document meanwhile, and a hold that is created in that time keeps it.
+
+**Test.** `interrupted_cycle_leaves_each_content_a_document` in `crates/sealdex/tests/cli/sync_moves.rs` loses the connection at each
+update of a cycle of three, and changes a label before the next command.

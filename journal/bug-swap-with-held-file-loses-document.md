@@ -12,6 +12,6 @@ distance.
 
 **Other options.** Putting the first document back fails, because it then has the held words itself.
 
-**Limit.** [An upload that fails for another cause](bug-failed-swap-leaves-file-without-document.md) has the same effect until the next command.
+**Later.** [An upload that fails for another cause](bug-failed-swap-leaves-file-without-document.md) had the same effect until the next command.
 
 **Test.** `cycle_with_a_held_document_replaces_none` in `crates/sealdex/tests/cli/sync_moves.rs`.

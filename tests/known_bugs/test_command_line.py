@@ -91,26 +91,6 @@ def test_walled_file_that_is_saved_as_a_new_file_elsewhere_stays_hidden(cluster,
     check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
-@known_bug("failed-swap-leaves-file-without-document")
-def test_swap_whose_upload_fails_keeps_both_contents(cluster, drive):
-    paths = [write_file(drive / f"{word}.txt", word) for word in ("first", "second")]
-    cluster.run_cli("add", drive)
-    for path, word in zip(paths, ("second", "first"), strict=True):
-        path.write_text(word)
-
-    def kill_gateway(method, request_path):
-        if method == "PUT" and "second" in request_path:
-            cluster.kill_process(cluster.gateway)
-
-    url = start_http_proxy(cluster.gateway, kill_gateway)
-    options = ["--sync", "--jobs=1", "--retry-seconds=0"]
-    assert cluster.try_cli("add", drive, *options, url=url).returncode
-    cluster.restart_process(cluster.gateway)
-    cluster.wait_until_ready()
-    contents = sorted(cluster.run_cli("get", path) for path in paths)
-    check_behavior(contents == ["first", "second"], contents)
-
-
 @known_bug("writer-tests-added-files")
 def test_writer_behind_a_wall_cannot_test_the_content_of_a_walled_file(cluster, directory):
     walled_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()

@@ -71,3 +71,44 @@ fn rename_that_changes_only_the_case_is_a_move() {
     output.assert_success();
     assert_eq!(cluster.search_ids("matter:1"), ["d/Lease"]);
 }
+
+#[test]
+fn interrupted_cycle_leaves_each_content_a_document() {
+    let cluster = start_with_files(&["d/fixed"]);
+    let mut contents = ["first", "second", "third"];
+    let paths = ["d/a", "d/b", "d/c"];
+    paths.iter().zip(contents).for_each(|(path, word)| cluster.write_file(path, word));
+    run_commands(&cluster, &[SYNC]);
+    for update_limit in 0.. {
+        for pair in ["t", "d/a", "d/b", "d/c", "t"].windows(2) {
+            move_path(&cluster, pair[1], pair[0]);
+        }
+        contents.rotate_left(1);
+        let mut update_count = 0;
+        let output = run_through_proxy(&cluster, &format!("{SYNC} --jobs 1"), |request| {
+            update_count +=
+                usize::from(request.starts_with("PUT") || request.starts_with("DELETE"));
+            update_count <= update_limit
+        });
+        if output.succeeded {
+            // One temporary document, three replacements and one delete.
+            assert!(update_limit >= 5);
+            paths
+                .iter()
+                .zip(contents)
+                .for_each(|(&path, word)| assert_eq!(cluster.search_ids(word), [path]));
+            break;
+        }
+        assert!(update_count > update_limit, "{}", output.stderr);
+        for word in contents {
+            let ids = cluster.search_ids(word);
+            assert!(!ids.is_empty(), "{word} has no document after {update_limit} updates");
+            run_commands(&cluster, &[&format!("label {} --add {word}:{update_limit}", ids[0])]);
+        }
+        run_commands(&cluster, &[SYNC]);
+        for (path, word) in paths.into_iter().zip(contents) {
+            assert_eq!(cluster.search_ids(word), [path]);
+            assert_eq!(cluster.search_ids(&format!("{word} {word}:{update_limit}")), [path]);
+        }
+    }
+}

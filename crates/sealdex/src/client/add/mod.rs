@@ -22,22 +22,20 @@ mod report;
 mod schedule;
 mod sources;
 mod stored;
+mod temporary_document;
 mod upload;
 mod upload_form;
+mod uploader;
 mod vanished;
 
-use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::StreamExt;
-use reqwest::Method;
-use sealdex_api::{DocumentResponse, ErrorCode};
+use anyhow::{Context, Result, ensure};
+use sealdex_api::DocumentResponse;
 use sealdex_protocol::limits::MAX_ID_BYTES;
 use tokio::time::timeout;
 
-use self::cycles::{FailedMoves, prepare_cycles};
 use self::directory_rules::store_rules;
 use self::evidence::Evidence;
 use self::file_states::FileStates;
@@ -47,19 +45,15 @@ use self::move_links::{copy_label_changes, remove_links};
 use self::moves::Moves;
 use self::options::AddOptions;
 pub(super) use self::options::parse_keyword;
-use self::planner::{FilePlan, Plan};
+use self::planner::Plan;
 use self::recorder::Recorder;
-use self::report::{Outcome, Report};
-use self::schedule::{build_stages, get_awaited_content};
+use self::report::Report;
 pub(super) use self::sources::build_directory_source;
 use self::stored::{build_stored_files, find_documents, is_file_changed, list_stored_ids};
-use self::upload::FileUpload;
+use self::uploader::{Uploads, upload_files};
 use self::vanished::VanishedFiles;
-use super::error::{RequestError, has_error_code};
 use super::{ConnectionArguments, GatewayClient};
 
-/// A gateway that cannot spool a file of this size can spool hardly any.
-const SMALL_FILE_BYTES: u64 = 64 << 10;
 const FINAL_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -116,7 +110,8 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         );
         result.await.context("cannot record the files to add")?;
     }
-    let uploads = upload_files(gateway, &arguments, &plan, &mut recorder, report).await;
+    let concurrency = usize::from(arguments.jobs) * gateway.gateway_count();
+    let uploads = upload_files(gateway, options, concurrency, &plan, &mut recorder, report).await;
     if uploads.is_err() && !options.dry_run {
         // If this fails too, the next command has the nonces of the uploads.
         let _ = timeout(FINAL_CHECKPOINT_TIMEOUT, recorder.record_checkpoint(gateway)).await;
@@ -132,7 +127,8 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
                 && (plan.has_successors || plan.has_links && !is_edit_of_moved_file)
                 && stored_ids.contains(&*plan.file.id)
         });
-        remove_links(gateway, &Vec::from_iter(replaced.filter_map(|plan| plan.stored))).await?;
+        let documents = replaced.filter_map(|plan| Some(&plan.stored?.document));
+        remove_links(gateway, documents).await?;
     }
     let paths = &arguments.paths;
     let vanished_files = VanishedFiles {
@@ -178,84 +174,4 @@ async fn read_input(
     let valid_files = files.iter().filter(|file| file.id.len() <= MAX_ID_BYTES);
     ids.extend(valid_files.map(|file| file.id.clone()));
     Ok((Input { files, ..input }, find_documents(gateway, &ids).await?))
-}
-
-#[derive(Default)]
-struct Uploads<'a> {
-    stored_ids: HashSet<&'a str>,
-    /// Those whose documents stay deleted.
-    skipped_ids: HashSet<&'a str>,
-}
-
-async fn upload_files<'a>(
-    gateway: &GatewayClient,
-    arguments: &AddArguments,
-    plan: &'a Plan<'a>,
-    recorder: &mut Recorder<'a>,
-    report: &mut Report,
-) -> Result<Uploads<'a>> {
-    let options = &arguments.options;
-    let mut uploads = Uploads::default();
-    let mut failed_moves = FailedMoves::new();
-    for stage in build_stages(&plan.files) {
-        let errors = match stage.is_cyclic {
-            true => prepare_cycles(gateway, options, &stage, &mut failed_moves).await?,
-            false => HashMap::new(),
-        };
-        let earlier_failures = failed_moves.clone();
-        let add_file = async |partition, plan: &FilePlan<'a>| {
-            if let Some(error) = errors.get(&*plan.file.id) {
-                bail!("{error}");
-            }
-            if let Some(id) = get_awaited_content(plan).and_then(|hash| earlier_failures.get(hash))
-            {
-                bail!("its former content has moved to {id:?}, which could not be added");
-            }
-            FileUpload { gateway, partition, plan, options }.add_file().await
-        };
-        let mut results = futures::stream::iter(stage.files)
-            .map(async |(partition, plan)| (add_file(partition, plan).await, plan))
-            .buffer_unordered(usize::from(arguments.jobs) * gateway.gateway_count());
-        while let Some((result, file_plan)) = results.next().await {
-            let file = file_plan.file;
-            report.progress.inc(file.length);
-            match result {
-                Ok((outcome, source)) => {
-                    match outcome {
-                        Outcome::Added { .. } => _ = uploads.stored_ids.insert(&file.id),
-                        Outcome::PreviouslyDeleted => _ = uploads.skipped_ids.insert(&file.id),
-                        _ => {}
-                    }
-                    let has_document = !matches!(outcome, Outcome::PreviouslyDeleted);
-                    recorder.add_file(file_plan, source, has_document);
-                    report.record_outcome(&file.path, outcome);
-                    if !options.dry_run && recorder.is_checkpoint_due() {
-                        let result = recorder.record_checkpoint(gateway).await;
-                        result.context("cannot record the added files")?;
-                    }
-                }
-                Err(error) if affects_all_files(gateway, &error, file.length).await => {
-                    let (count, total) = (report.counts.added, plan.files.len());
-                    return Err(error.context(format!("stopped after {count} of {total} files")));
-                }
-                Err(error) => {
-                    if !file_plan.former_documents.is_empty() {
-                        failed_moves.insert(&file.sha256, &file.id);
-                    }
-                    report.record_failure(&file.path, &error);
-                }
-            }
-        }
-    }
-    Ok(uploads)
-}
-
-/// Whether `error` comes from the API key or the cluster, and not from one file of `length` bytes.
-async fn affects_all_files(gateway: &GatewayClient, error: &anyhow::Error, length: u64) -> bool {
-    let exceeds_spool = length > SMALL_FILE_BYTES
-        && error.downcast_ref().is_some_and(RequestError::is_spool_failure);
-    has_error_code(error, ErrorCode::Unauthorized)
-        || has_error_code(error, ErrorCode::Unavailable) && !exceeds_spool
-        || error.downcast_ref().is_some_and(RequestError::is_retryable)
-            && gateway.request_json(Method::GET, "/health", None).await.is_err()
 }

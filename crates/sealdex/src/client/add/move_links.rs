@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use sealdex_api::hash_text;
+use sealdex_api::{DocumentResponse, hash_text};
 
 use super::added_files::{FileHistory, FileSet, hash_source};
 use super::input::InputFile;
@@ -133,23 +133,24 @@ pub(super) async fn store_links(gateway: &GatewayClient, links: &[MoveLink<'_>])
 }
 
 /// Removes the links from and to `documents`, which no longer exist with these bytes.
-pub(super) async fn remove_links(
+pub(super) async fn remove_links<'a>(
     gateway: &GatewayClient,
-    documents: &[&StoredFile<'_>],
+    documents: impl IntoIterator<Item = &'a DocumentResponse>,
 ) -> Result<()> {
-    let keys = documents.iter().filter_map(|stored| build_document_key(stored));
+    let versions = documents
+        .into_iter()
+        .filter_map(|document| Some((hash_source(&document.id), document.sha256.as_deref()?)));
+    let versions = Vec::from_iter(versions);
+    let keys = versions.iter().map(|&(id_hash, sha256)| build_link_key(id_hash, sha256));
     let links = FileSet::from_keys(keys).find_in_cluster(gateway).await?;
     let mut removed = FileSet::default();
     let mut reverse_links = HashMap::new();
-    for stored in documents {
-        let Some((key, sha256)) = build_document_key(stored).zip(stored.document.sha256.as_ref())
-        else {
-            continue;
-        };
+    for (id_hash, sha256) in versions {
+        let key = build_link_key(id_hash, sha256);
         for value in links.iter_values(key) {
             removed.add_value(key, value);
             let reverse_key = build_link_key(get_target_hash(value), sha256);
-            reverse_links.insert((reverse_key, hash_source(&stored.document.id)), None);
+            reverse_links.insert((reverse_key, id_hash), None);
         }
     }
     remove_with_reverse_links(gateway, removed, reverse_links).await

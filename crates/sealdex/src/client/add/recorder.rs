@@ -43,6 +43,22 @@ fn add_host_name(fingerprints: &mut FileSet, directory: &str, source: &str, labe
     }
 }
 
+/// Returns the links in both directions between `documents` and `new_id`, which gets the bytes and
+/// the labels of `plan`.
+pub(super) fn list_former_links<'a>(
+    new_id: &'a str,
+    plan: &'a FilePlan,
+    documents: impl Iterator<Item = &'a StoredFile<'a>>,
+) -> Vec<MoveLink<'a>> {
+    let (sha256, mut links) = (&*plan.file.sha256, Vec::new());
+    for former in documents.filter(|former| former.is_outdated()).take(MAX_LINKS_PER_FILE) {
+        let DocumentResponse { id: old_id, keywords, .. } = &former.document;
+        links.push(MoveLink { from_id: old_id, to_id: new_id, sha256, labels: keywords });
+        links.push(MoveLink { from_id: new_id, to_id: old_id, sha256, labels: &plan.labels });
+    }
+    links
+}
+
 pub(super) struct Recorder<'a> {
     roots: HashSet<&'a str>,
     input: &'a Input,
@@ -95,19 +111,14 @@ impl<'a> Recorder<'a> {
         }
         let mut links = Vec::new();
         for file_plan in plan.files.iter().filter(|file_plan| file_plan.may_store_content()) {
-            let FilePlan { file, stored, labels, former_documents, .. } = file_plan;
+            let FilePlan { file, stored, former_documents, .. } = file_plan;
             self.add_labels(&mut changes.inserted, file_plan);
             self.states.replace_nonce(&mut changes, &file.id, Some(file_plan.nonce));
             stored.inspect(|stored| add_document_labels(&mut changes.inserted, &stored.document));
             let former_ids = former_documents.iter().map(|former| &former.document.id);
             let earlier_ids = former_ids.clone().filter_map(|id| linked_ids.get(id)).flatten();
             let documents = former_ids.chain(earlier_ids).map(|id| &stored_files[id]);
-            for former in documents.filter(|former| former.is_outdated()).take(MAX_LINKS_PER_FILE) {
-                let (old_id, new_id, sha256) = (&*former.document.id, &*file.id, &*file.sha256);
-                let old_labels = &former.document.keywords;
-                links.push(MoveLink { from_id: old_id, to_id: new_id, sha256, labels: old_labels });
-                links.push(MoveLink { from_id: new_id, to_id: old_id, sha256, labels });
-            }
+            links.extend(list_former_links(&file.id, file_plan, documents));
         }
         changes.apply_to_cluster(gateway).await?;
         let stored = plan.files.iter().filter(|file_plan| file_plan.may_store_content());

@@ -24,6 +24,7 @@ use crate::client::gateway::build_document_path;
 /// How often a file is considered while concurrent updates change its document.
 const MAX_ATTEMPTS: usize = 5;
 
+#[derive(Clone, Copy)]
 pub(super) struct FileUpload<'a> {
     pub gateway: &'a GatewayClient,
     /// Chooses the gateway.
@@ -196,13 +197,26 @@ impl FileUpload<'_> {
     /// Replaces the version `etag`, or for `None` adds a document that does not exist.
     async fn put_file(&self, labels: &[String], source: &str, etag: Option<&str>) -> UploadResult {
         let file = self.plan.file;
-        let build_result = |warning| {
-            let outcome = Outcome::Added { length: file.length, warning, labels: labels.into() };
-            Ok((outcome, Some(source.to_owned())))
-        };
-        if self.options.dry_run {
-            return build_result(None);
+        let mut warning = None;
+        if !self.options.dry_run {
+            let version_hash = hash_text(&format!("{} {:?} {}", file.sha256, file.source, file.id));
+            let idempotency_key = format!("{:016x}{version_hash:016x}", self.plan.nonce);
+            warning = self.send_file(&file.id, labels, source, etag, &idempotency_key).await?;
         }
+        let outcome = Outcome::Added { length: file.length, warning, labels: labels.into() };
+        Ok((outcome, Some(source.to_owned())))
+    }
+
+    /// Puts the file as the document `id`, and returns the gateway's warning.
+    pub async fn send_file(
+        &self,
+        id: &str,
+        labels: &[String],
+        source: &str,
+        etag: Option<&str>,
+        idempotency_key: &str,
+    ) -> Result<Option<String>> {
+        let file = self.plan.file;
         let form = UploadForm::new(labels, source);
         let (error_sender, mut read_errors) = tokio::sync::mpsc::unbounded_channel();
         let attach_body = |request| {
@@ -212,11 +226,9 @@ impl FileUpload<'_> {
                 None => request.header(IF_NONE_MATCH, "*"),
             }
         };
-        let path = build_document_path(&file.id, "")?;
-        let version_hash = hash_text(&format!("{} {:?} {}", file.sha256, file.source, file.id));
-        let idempotency_key = format!("{:016x}{version_hash:016x}", self.plan.nonce);
+        let path = build_document_path(id, "")?;
         let request = self.gateway.send_keyed_request(
-            &idempotency_key,
+            idempotency_key,
             self.partition,
             Method::PUT,
             &path,
@@ -228,7 +240,7 @@ impl FileUpload<'_> {
             reply = request => reply?,
             Some(error) = read_errors.recv() => return Err(error.into()),
         };
-        build_result(reply.warning.flatten())
+        Ok(reply.warning.flatten())
     }
 
     async fn patch_labels(&self, stored: &DocumentResponse, labels: &[String]) -> Result<Outcome> {
@@ -243,7 +255,7 @@ impl FileUpload<'_> {
 }
 
 /// Whether `document` has exactly the distinct `labels`, in any order.
-fn has_labels(document: &DocumentResponse, labels: &[String]) -> bool {
+pub(super) fn has_labels(document: &DocumentResponse, labels: &[String]) -> bool {
     labels.len() == document.keywords.len()
         && labels.iter().all(|label| document.keywords.contains(label))
 }

@@ -83,14 +83,14 @@ impl<'a> VanishedFiles<'a> {
             let path = Path::new(&file.document.id);
             match result {
                 Ok(()) => {
-                    deleted.push(file);
+                    deleted.push(&file.document);
                     report.record_outcome(path, Outcome::Deleted);
                 }
                 Err(error) => report.record_failure(path, &error),
             }
         }
         if !options.dry_run {
-            remove_links(gateway, &deleted).await.context("cannot record the deleted files")?;
+            remove_links(gateway, deleted).await.context("cannot record the deleted files")?;
         }
         Ok(has_vanished_files)
     }
@@ -234,7 +234,10 @@ fn check_expected_count(count: usize, emptied: Option<&str>, options: &AddOption
     Ok(())
 }
 
-async fn delete_document(gateway: &GatewayClient, document: &DocumentResponse) -> Result<()> {
+pub(super) async fn delete_document(
+    gateway: &GatewayClient,
+    document: &DocumentResponse,
+) -> Result<()> {
     let path = build_document_path(&document.id, "")?;
     let attach_condition = |request: RequestBuilder| request.header(IF_MATCH, &document.etag);
     gateway.send_request(0, Method::DELETE, &path, attach_condition, Response::bytes).await?;
