@@ -19,6 +19,6 @@ of two.
 **Options not taken.** A refusal by the number of stored words would show that documents behind a wall have them. Checking the records of the other operand's documents
 would show servers which documents those are.
 
-**Limit.** Time and memory are linear in the prefix's words, and that memory is not charged to the budget (`bug-memory-budget-is-not-enforced.md`).
+**Limit.** Time is linear in the prefix's words. `bug-prefix-exceeds-memory-budget.md` has the memory.
 
 **Test.** `words_of_a_prefix_are_not_looked_up_in_every_round` in `sealdex-scheme`.

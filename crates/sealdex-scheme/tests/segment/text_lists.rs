@@ -413,3 +413,65 @@ fn words_of_a_prefix_are_not_looked_up_in_every_round() {
         assert_eq!(match_count, 500);
     }
 }
+
+#[test]
+fn merged_lists_of_a_prefix_give_the_answers_of_the_token_streams() {
+    const DOCUMENT_COUNT: u32 = 600;
+    let rng = &mut StdRng::seed_from_u64(5);
+    let texts = Texts::new((0..DOCUMENT_COUNT).map(|_| {
+        let words = (0..60).map(|_| match rng.random_range(0..100) {
+            0..45 => format!("acme{}", rng.random_range(0..30_000)),
+            45..50 => format!("acme-\n{}", rng.random_range(0..30_000)),
+            50..55 => format!("acme{}", rng.random_range(0..3)),
+            55 => "acme".to_owned(),
+            56 => "privileged".to_owned(),
+            _ => format!("word{}", rng.random_range(0..200)),
+        });
+        Vec::from_iter(words).join(" ")
+    }));
+    let searcher = texts.open_searcher(1, u32::MAX);
+    for query in [
+        "\"acme* privileged\"",
+        "\"word7 acme* acme1*\"",
+        "\"acme2* acme acme*\"",
+        "acme* pre/1 privileged",
+        "acme1* w/1 acme",
+        "(acme* pre/1 acme2) pre/1 acme1*",
+        "(acme1* w/2 acme1*) w/1 privileged",
+        "(acme1* OR word3) w/1 acme0",
+    ] {
+        let (leaf, text_query) = list_text_leaves(query).pop().unwrap();
+        let expected = Vec::from_iter(
+            (0..DOCUMENT_COUNT).filter(|&ordinal| texts.matches_leaf(ordinal, &leaf)),
+        );
+        assert!((1..DOCUMENT_COUNT as usize).contains(&expected.len()), "{query}");
+        let queries = [text_query];
+        for max_round_bytes in [16 * TEXT_BLOCK_BYTES, usize::MAX] {
+            let search = &mut TextSearch::new(1, DOCUMENT_COUNT);
+            for ordinals in [0..100, 100..DOCUMENT_COUNT] {
+                run_rounds(&searcher, search, &queries, ordinals, max_round_bytes);
+            }
+            assert_eq!(Vec::from_iter(search.get_matches(0).iter_from(0)), expected, "{query}");
+        }
+    }
+}
+
+#[test]
+fn prefix_of_serial_numbers_takes_little_memory_for_each() {
+    const DOCUMENT_COUNT: u32 = 1000;
+    const WORD_COUNT: u64 = 250_000;
+    let texts = Texts::new((0..DOCUMENT_COUNT).map(|ordinal| {
+        let word = if ordinal == 7 { "privileged" } else { "page" };
+        (0..250).map(|page| format!("acme{:08} {word} ", ordinal * 250 + page)).collect()
+    }));
+    let searcher = texts.open_searcher(1, u32::MAX);
+    for (query, match_count) in [("\"acme* page\"", 999), ("acme* w/5 privileged", 1)] {
+        let queries = [list_text_leaves(query).pop().unwrap().1];
+        let search = &mut TextSearch::new(1, DOCUMENT_COUNT);
+        let usage = allocation_counter::measure(|| {
+            run_rounds(&searcher, search, &queries, 0..DOCUMENT_COUNT, 2 << 20);
+        });
+        assert_eq!(search.get_matches(0).count_ordinals(), match_count);
+        assert!(usage.bytes_max < 80 * WORD_COUNT, "{query} took {} bytes", usage.bytes_max);
+    }
+}

@@ -59,16 +59,40 @@ pub(super) struct BlockCache {
     offsets: HashMap<u32, usize>,
     plaintext: Vec<u8>,
     missing: Vec<u32>,
+    /// The blocks that [`Self::evict_consumed_blocks`] removes.
+    consumed: Vec<u32>,
+    /// The offsets in `plaintext` of evicted blocks.
+    free_offsets: Vec<usize>,
 }
 
 impl BlockCache {
-    pub fn add_blocks(&mut self, blocks: Blocks) {
+    pub fn add_blocks(&mut self, mut blocks: Blocks) {
+        while let Some(&offset) = self.free_offsets.last()
+            && let Some(index) = blocks.indexes.pop()
+        {
+            let start = blocks.indexes.len() * PLAINTEXT_BYTES;
+            self.plaintext[offset..][..PLAINTEXT_BYTES].copy_from_slice(&blocks.plaintext[start..]);
+            blocks.plaintext.truncate(start);
+            self.offsets.insert(index, offset);
+            self.free_offsets.pop();
+        }
         let offsets = (self.plaintext.len()..).step_by(PLAINTEXT_BYTES);
         self.offsets.extend(blocks.indexes.into_iter().zip(offsets));
         match self.plaintext.is_empty() {
             true => self.plaintext = blocks.plaintext,
             false => self.plaintext.extend(blocks.plaintext),
         }
+    }
+
+    /// Marks the blocks at `indexes` for [`Self::evict_consumed_blocks`].
+    pub fn mark_consumed(&mut self, indexes: impl Iterator<Item = u32>) {
+        self.consumed.extend(indexes);
+    }
+
+    /// Lets later blocks replace the consumed ones.
+    pub fn evict_consumed_blocks(&mut self) {
+        let offsets = self.consumed.drain(..).filter_map(|index| self.offsets.remove(&index));
+        self.free_offsets.extend(offsets);
     }
 
     pub fn count_bytes(&self) -> usize {

@@ -29,7 +29,7 @@ const HAS_EXTENT: u8 = 0xff;
 pub const WELL_FORMED: &str = "a text list was encoded here or authenticated";
 
 /// What a list holds. With some words, it names the list.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum ListKind {
     /// Where a phrase of one or more words starts.
     Positions,

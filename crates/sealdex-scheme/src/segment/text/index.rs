@@ -7,20 +7,18 @@ use sealdex_text::term::Term;
 
 use super::blocks::{BlockCache, BlockRequest, Blocks, PLAINTEXT_BYTES};
 use super::dictionary::{
-    EntryValue, ListKind, STEM_LENGTHS, TextCiphers, WELL_FORMED, WORD_END, digest_name,
-    find_entry, get_prefix,
+    EntryValue, ListKind, STEM_LENGTHS, TextCiphers, WELL_FORMED, digest_name, find_entry,
+    get_prefix,
 };
 use super::directory::{DateKind, TextDirectory};
 use super::distances::VALUES_PER_DOCUMENT;
+use super::expansions::Expansions;
 use super::list::{List, ListSource};
 use super::partition::ListFormat;
 use crate::keys::Keys;
 use crate::ordinals::OrdinalSet;
 use crate::segment::ciphers::Keyword;
 use crate::segment::error::SchemeError;
-
-/// Servers see the number of a prefix's words rounded up to a power of two, at least this.
-const MIN_PADDED_EXPANSIONS: usize = 4;
 
 /// The keys and the directory of one segment's text lists.
 pub struct TextIndex {
@@ -98,22 +96,15 @@ impl TextIndex {
         Poll::Ready(None)
     }
 
-    /// Returns the segment's words that start with `prefix`, then padding words that have no list.
-    pub(super) fn expand_prefix(&self, cache: &mut BlockCache, prefix: &str) -> Poll<Vec<Term>> {
+    /// Returns the segment's words that start with `prefix`.
+    pub(super) fn expand_prefix(&self, cache: &mut BlockCache, prefix: &str) -> Poll<Expansions> {
         let stem = STEM_LENGTHS.iter().rev().find_map(|&length| get_prefix(prefix, length));
         let stem = stem.expect("a prefix is not empty");
         let digest = self.digest_name(ListKind::Expansions, &[stem]);
-        let mut words = Vec::new();
-        if let Some(mut list) = ready!(self.find_list(cache, ListKind::Expansions, 1, digest)) {
-            let Some(bytes) = list.request_all(cache) else { return Poll::Pending };
-            let suffixes = bytes.rsplit(|&byte| byte == WORD_END).skip(1);
-            let required = &prefix.as_bytes()[stem.len()..];
-            for suffix in suffixes.filter(|suffix| suffix.starts_with(required)) {
-                words.push(Term::from(stem) + str::from_utf8(suffix).expect(WELL_FORMED));
-            }
+        let mut list = ready!(self.find_list(cache, ListKind::Expansions, 1, digest));
+        match list.as_mut().map_or(Some(&[][..]), |list| list.request_all(cache)) {
+            Some(bytes) => Poll::Ready(Expansions::new(prefix, stem, bytes)),
+            None => Poll::Pending,
         }
-        let padding = words.len()..words.len().next_power_of_two().max(MIN_PADDED_EXPANSIONS);
-        words.extend(padding.map(|index| Term::from(format!("P:{index}:{prefix}"))));
-        Poll::Ready(words)
     }
 }

@@ -3,6 +3,7 @@
 //! A list with several partitions starts with the `u32` offset of each, and of its own end.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::blocks::BlockCache;
 use super::directory::count_leading;
@@ -14,6 +15,7 @@ pub const OFFSET_BYTES: usize = size_of::<u32>();
 /// Ascending, disjoint ranges of values, none of which is empty.
 pub(super) type Ranges = [Range<u32>];
 
+#[derive(Clone)]
 pub(super) struct List {
     pub format: ListFormat,
     /// All decisions about reads use this size, because it is the one that servers may learn.
@@ -21,10 +23,20 @@ pub(super) struct List {
     pub source: ListSource,
 }
 
+#[derive(Clone)]
 pub(super) enum ListSource {
     Loaded(Vec<u8>),
     /// The offset of the list in the plaintext of all blocks.
     Remote(usize),
+    Merged(Arc<MergedPostings>),
+}
+
+/// The postings of several lists, of which some may be equal.
+#[derive(Default)]
+pub(super) struct MergedPostings {
+    pub postings: Postings,
+    /// What the padding of those lists stands for, in any order.
+    pub padding_positions: Vec<u32>,
 }
 
 impl List {
@@ -75,6 +87,9 @@ impl List {
 
     /// Returns the postings in `ranges`, which must have been requested.
     pub fn decode_postings(&self, cache: &BlockCache, ranges: &Ranges) -> Postings {
+        if let ListSource::Merged(merged) = &self.source {
+            return merged.postings.copy_ranges(ranges);
+        }
         let mut postings = Postings::default();
         let [mut table_buffer, mut buffer] = [Vec::new(), Vec::new()];
         for group in self.select_partitions(ranges) {
@@ -122,6 +137,7 @@ impl List {
                 cache.copy_range(offset + range.start..offset + range.end, buffer);
                 buffer
             }
+            ListSource::Merged(_) => unreachable!("a merged list has no bytes"),
         }
     }
 }

@@ -4,18 +4,29 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::task::{Poll, ready};
 
+use foldhash::HashMap;
 use sealdex_text::query::Pattern;
 use sealdex_text::term::{Term, WORD_BREAK};
 
 use super::blocks::BlockCache;
 use super::dictionary::{ListKind, MAX_PHRASE_WORDS, MAX_PREFIX_CHARACTERS};
 use super::distances::WordProximity;
+use super::expansions::Expansions;
 use super::index::TextIndex;
-use super::list::List;
+use super::list::{List, ListSource};
+use super::merged_list::ListMerger;
 use super::query::{Form, Selection, TextQuery};
-use crate::segment::ciphers::Keyword;
+use crate::segment::ciphers::{Keyword, visit_encrypted};
+
+/// The size of a posting in a short list.
+const SPARSE_POSTING_BYTES: f64 = 3.0;
+/// A prefix with more words has a [`PrefixLookup`].
+const MAX_SEPARATE_EXPANSIONS: usize = 1024;
+/// A [`PrefixLookup`] requests the dictionary blocks of this many words at once.
+const LOOKUP_BATCH_WORDS: usize = 8192;
 
 /// A list that a query reads.
+#[derive(Clone)]
 pub(super) struct Operand {
     pub kind: ListKind,
     pub words: Vec<Term>,
@@ -36,6 +47,39 @@ pub(super) enum Role {
     Confirming,
 }
 
+impl Operand {
+    /// Calls `visit` with a pseudorandom position for each posting that the list's padding stands for.
+    pub fn visit_padding_positions(&self, index: &TextIndex, mut visit: impl FnMut(u32)) {
+        if let ListSource::Merged(merged) = &self.list.source {
+            return merged.padding_positions.iter().copied().for_each(visit);
+        }
+        let padding_share = 1.0 - self.digest.get_padding_factor().recip();
+        let count = self.list.padded_bytes as f64 * padding_share / SPARSE_POSTING_BYTES;
+        // All copies of a word draw one sequence, so that comparing them does not remove it.
+        let seed = index.digest_name(self.kind, &self.words);
+        let inputs = (0..count.round() as u32).map(|number| seed.0 ^ u128::from(number + 1));
+        visit_encrypted(&index.ciphers.name, inputs, |_, random| {
+            visit((random as u64 % u64::from(index.directory.count_positions())) as u32)
+        });
+    }
+}
+
+/// The kind and the words of some lists, and the index of the word that is a prefix.
+type PrefixName = (ListKind, Vec<Term>, usize);
+
+/// Finds the lists of a prefix of many words in the order of the dictionary, whose blocks it frees.
+pub(super) struct PrefixLookup {
+    expansions: Expansions,
+    /// The hash of the entry and the index of each word that is not looked up yet, descending.
+    remaining: Vec<(u32, u32)>,
+    /// Takes the inline lists.
+    merger: ListMerger,
+    operands: Vec<Operand>,
+}
+
+/// What one query keeps between the passes of an [`OperandFinder`].
+pub(super) type PrefixLookups = HashMap<PrefixName, PrefixLookup>;
+
 /// Returns the total size of those `operands` that have `role`.
 pub(super) fn count_bytes(operands: &[Operand], role: Role) -> usize {
     let selected = operands.iter().filter(|operand| operand.role == role);
@@ -48,6 +92,7 @@ pub(super) struct OperandFinder<'a> {
     pub index: &'a TextIndex,
     pub cache: &'a mut BlockCache,
     pub query: &'a TextQuery,
+    pub lookups: &'a mut PrefixLookups,
     /// Computed for the first word whose positions have copies.
     pub query_digest: Option<Keyword>,
 }
@@ -180,25 +225,102 @@ impl OperandFinder<'_> {
         prefix_index: Option<usize>,
         role: Role,
     ) -> Poll<Vec<Operand>> {
-        let expansions = match prefix_index {
-            Some(index) => ready!(self.index.expand_prefix(self.cache, &words[index])),
-            None => words[..1].to_vec(),
+        let Some(prefix_index) = prefix_index else {
+            return self.find_operand(kind, words.to_vec(), role).map(Vec::from_iter);
         };
-        let operands = join_polls(expansions.into_iter().map(|expansion| {
-            let mut words = words.to_vec();
-            words[prefix_index.unwrap_or(0)] = expansion;
-            let digest = self.select_list(kind, &words);
-            let list = ready!(self.index.find_list(self.cache, kind, words.len(), digest));
-            Poll::Ready(list.map(|list| Operand {
-                kind,
-                words,
-                digest,
-                list,
-                role,
-                has_both_roles: false,
-            }))
+        let name = (kind, words.to_vec(), prefix_index);
+        let mut lookup = match self.lookups.remove(&name) {
+            Some(lookup) => lookup,
+            None => {
+                let expansions = ready!(self.index.expand_prefix(self.cache, &words[prefix_index]));
+                if expansions.count_words() <= MAX_SEPARATE_EXPANSIONS {
+                    let operands = join_polls((0..expansions.count_words()).map(|index| {
+                        self.find_operand(
+                            kind,
+                            expand_name(&name, expansions.get_word(index)),
+                            role,
+                        )
+                    }));
+                    return operands.map(|operands| operands.into_iter().flatten().collect());
+                }
+                self.begin_lookup(&name, expansions)
+            }
+        };
+        let operands = self.advance_lookup(&name, &mut lookup).map(|()| {
+            lookup.operands.iter().map(|operand| Operand { role, ..operand.clone() }).collect()
+        });
+        self.lookups.insert(name, lookup);
+        operands
+    }
+
+    fn find_operand(
+        &mut self,
+        kind: ListKind,
+        words: Vec<Term>,
+        role: Role,
+    ) -> Poll<Option<Operand>> {
+        let digest = self.select_list(kind, &words);
+        let list = ready!(self.index.find_list(self.cache, kind, words.len(), digest));
+        Poll::Ready(list.map(|list| Operand {
+            kind,
+            words,
+            digest,
+            list,
+            role,
+            has_both_roles: false,
+        }))
+    }
+
+    fn begin_lookup(&mut self, name: &PrefixName, expansions: Expansions) -> PrefixLookup {
+        let mut remaining = Vec::from_iter((0..expansions.count_words()).map(|index| {
+            let digest = self.select_list(name.0, &expand_name(name, expansions.get_word(index)));
+            (self.index.ciphers.derive_entry_key(digest).hash, index as u32)
         }));
-        operands.map(|operands| operands.into_iter().flatten().collect())
+        remaining.sort_unstable_by_key(|&entry| Reverse(entry));
+        PrefixLookup { expansions, remaining, merger: ListMerger::default(), operands: Vec::new() }
+    }
+
+    /// Looks up the next words whose blocks are present, and requests the blocks of the following ones.
+    fn advance_lookup(&mut self, name: &PrefixName, lookup: &mut PrefixLookup) -> Poll<()> {
+        let (kind, index) = (name.0, self.index);
+        let mut padding_positions = Vec::new();
+        while let Some(&(hash, word_index)) = lookup.remaining.last() {
+            let words = expand_name(name, lookup.expansions.get_word(word_index as usize));
+            let Poll::Ready(operand) = self.find_operand(kind, words, Role::Selecting) else {
+                for &(hash, _) in lookup.remaining.iter().rev().take(LOOKUP_BATCH_WORDS) {
+                    index
+                        .directory
+                        .locate_entry(hash)
+                        .for_each(|block| _ = self.cache.request_block(block));
+                }
+                return Poll::Pending;
+            };
+            lookup.remaining.pop();
+            let next_block =
+                lookup.remaining.last().map(|next| index.directory.locate_entry(next.0).start);
+            let blocks = index.directory.locate_entry(hash);
+            self.cache.mark_consumed(blocks.filter(|&block| Some(block) < next_block));
+            match operand {
+                Some(operand) if matches!(operand.list.source, ListSource::Loaded(_)) => {
+                    padding_positions.clear();
+                    if kind == ListKind::Positions {
+                        operand.visit_padding_positions(index, |position| {
+                            padding_positions.push(position)
+                        });
+                    }
+                    lookup.merger.add_list(&operand.list, &padding_positions);
+                }
+                operand => lookup.operands.extend(operand),
+            }
+        }
+        lookup.remaining = Vec::new();
+        lookup.operands.extend(std::mem::take(&mut lookup.merger).finish_list().map(|list| {
+            // This word has the prefix, and equals no word of a query.
+            let words = expand_name(name, name.1[name.2].clone() + "\0");
+            let digest = index.digest_name(kind, &words);
+            Operand { kind, words, digest, list, role: Role::Selecting, has_both_roles: false }
+        }));
+        Poll::Ready(())
     }
 
     /// Returns the digest of the list of `words`, or of the query's copy if it has several.
@@ -214,6 +336,13 @@ impl OperandFinder<'_> {
             _ => self.index.digest_name(kind, words),
         }
     }
+}
+
+/// Returns the words of `name` with `word` instead of the prefix.
+fn expand_name((_, words, prefix_index): &PrefixName, word: Term) -> Vec<Term> {
+    let mut words = words.clone();
+    words[*prefix_index] = word;
+    words
 }
 
 fn is_prefix(leaf: &Pattern) -> bool {

@@ -71,6 +71,21 @@ impl Postings {
         shapes.map(|shape| shape.count_tokens()).max().unwrap_or(1)
     }
 
+    /// Returns the postings in the ascending, disjoint `ranges`.
+    pub fn copy_ranges(&self, ranges: &[Range<u32>]) -> Self {
+        let mut copy = Self::default();
+        for range in ranges {
+            let bounds = [range.start, range.end];
+            let [start, end] =
+                bounds.map(|bound| self.plain.partition_point(|&value| value < bound));
+            copy.plain.extend(&self.plain[start..end]);
+            let [start, end] =
+                bounds.map(|bound| self.shaped.partition_point(|posting| posting.value < bound));
+            copy.shaped.extend(&self.shaped[start..end]);
+        }
+        copy
+    }
+
     /// Keeps the postings in the range of some element of `windows`. The starts of those ranges
     /// must ascend, and so must their ends.
     pub fn retain_windows<T>(&mut self, windows: &[T], get_range: impl Fn(&T) -> Range<u32>) {

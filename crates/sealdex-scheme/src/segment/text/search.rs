@@ -10,7 +10,7 @@ use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
 
 use super::blocks::{BlockCache, BlockRequest, Blocks};
 use super::index::TextIndex;
-use super::operands::{Operand, OperandFinder, Role, count_bytes};
+use super::operands::{Operand, OperandFinder, PrefixLookups, Role, count_bytes};
 use super::query::TextQuery;
 use super::step::{CONFIRMING_BYTES_PER_BYTE, Progress, Step};
 use crate::ordinals::OrdinalSet;
@@ -45,6 +45,7 @@ pub struct TextSearch {
 #[derive(Default)]
 struct QueryState {
     operands: Option<Vec<Operand>>,
+    lookups: PrefixLookups,
     progress: Progress,
     matches: OrdinalSet,
     undecided: Vec<u32>,
@@ -109,14 +110,16 @@ impl TextSearch {
             return self.has_found_lists();
         }
         for (state, query) in self.queries.iter_mut().zip(queries) {
-            let cache = &mut self.cache;
-            let mut finder = OperandFinder { index, cache, query, query_digest: None };
+            let (cache, lookups) = (&mut self.cache, &mut state.lookups);
+            let mut finder = OperandFinder { index, cache, query, lookups, query_digest: None };
             if state.operands.is_none()
                 && let Poll::Ready(operands) = finder.find_operands()
             {
                 state.operands = Some(operands);
+                state.lookups = PrefixLookups::default();
             }
         }
+        self.cache.evict_consumed_blocks();
         self.has_found_lists()
     }
 

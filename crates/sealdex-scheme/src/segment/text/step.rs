@@ -14,14 +14,11 @@ use super::list::{ListSource, Ranges};
 use super::operands::{Operand, Role, count_bytes};
 use super::postings::{Posting, Postings};
 use super::query::{Form, TextQuery};
-use crate::segment::ciphers::visit_encrypted;
 
 /// For each byte of a selecting list, about this many bytes of a much longer list are read.
 pub(super) const CONFIRMING_BYTES_PER_BYTE: usize = 128;
 /// Offsets of at most this size are read whole, which saves a round in each later step.
 const MAX_SMALL_OFFSETS_BYTES: usize = 4 << 10;
-/// The size of a posting in a short list.
-const SPARSE_POSTING_BYTES: f64 = 3.0;
 
 /// How far a query has come in a step.
 #[derive(Clone, Default)]
@@ -149,13 +146,7 @@ impl<'a> Step<'a> {
     /// Otherwise the reads of the confirming lists would show its true length.
     fn append_padding_parts(&self, operand: &Operand, part_indexes: &mut Vec<usize>) {
         let directory = &self.index.directory;
-        let padding_share = 1.0 - operand.digest.get_padding_factor().recip();
-        let count = operand.list.padded_bytes as f64 * padding_share / SPARSE_POSTING_BYTES;
-        // All copies of a word draw one sequence, so that comparing them does not remove it.
-        let seed = self.index.digest_name(operand.kind, &operand.words);
-        let inputs = (0..count.round() as u32).map(|index| seed.0 ^ u128::from(index + 1));
-        visit_encrypted(&self.index.ciphers.name, inputs, |_, random| {
-            let position = (random as u64 % u64::from(directory.count_positions())) as u32;
+        operand.visit_padding_positions(self.index, |position| {
             let index = self.positions.partition_point(|range| range.end <= position);
             if self.positions.get(index).is_some_and(|range| range.contains(&position)) {
                 part_indexes.push(directory.find_part(position, 0));
