@@ -17,13 +17,14 @@ static AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
 
 /// Returns `text` with a space between the adjacent numbers of each record. A record has as many
 /// fields as an earlier line of its table, such as the header, in which no comma can be in a number.
-/// Also returns the records that may instead have an amount and fewer fields, as `Total,$48,750`.
-pub(super) fn separate_fields(text: &str) -> (Cow<'_, str>, Vec<&str>) {
+/// Also returns the other reading of each line that may be a record or have an amount, as `Total,$48,750`.
+pub(super) fn separate_fields(text: &str) -> (Cow<'_, str>, Vec<Cow<'_, str>>) {
     let mut output = String::new();
     let [mut copied_bytes, mut line_start] = [0; 2];
     let mut expected_count = None;
     let mut previous_record = None;
-    let mut ambiguous_lines = Vec::new();
+    let mut starts_with_header = false;
+    let mut other_readings = Vec::new();
     for line in text.split_inclusive(['\n', '\r']) {
         let mut is_quoted = false;
         let commas = Vec::from_iter(line.bytes().enumerate().filter_map(|(index, byte)| {
@@ -41,32 +42,45 @@ pub(super) fn separate_fields(text: &str) -> (Cow<'_, str>, Vec<&str>) {
             let amounts = Vec::from_iter(AMOUNT.find_iter(line));
             let amount_comma_count: usize =
                 amounts.iter().map(|amount| amount.as_str().matches(',').count()).sum();
+            let ends_with_number = line.trim_end().ends_with(is_digit);
+            let is_first_record = starts_with_header && previous_record.is_none();
             // All commas are in amounts, as in `We will settle for $1,250,000`.
-            let is_sentence = amount_comma_count >= commas.len() && line.contains(' ');
+            let is_sentence = amount_comma_count >= commas.len()
+                && line.contains(' ')
+                && !(is_first_record && ends_with_number);
             // The previous record has no number in the column in which the amount begins.
             let is_misplaced = |amount: &regex::Match| {
                 let column = commas.partition_point(|&index| index < amount.start());
                 let field = previous_record.and_then(|record: &str| record.split(',').nth(column));
                 field.is_some_and(|field| !field.contains(is_digit))
             };
-            if amounts.iter().any(is_misplaced) {
-                ambiguous_lines.push(line);
+            let mut record = String::new();
+            let mut field_start = 0;
+            for &index in commas.iter().filter(is_in_number) {
+                record.extend([&line[field_start..=index], " "]);
+                field_start = index + 1;
+            }
+            record.push_str(&line[field_start..]);
+            if is_sentence {
+                let may_be_record = previous_record.is_some() || ends_with_number;
+                other_readings.extend(may_be_record.then_some(record.into()));
+            } else if record.len() > line.len() {
+                other_readings.extend(amounts.iter().any(is_misplaced).then_some(line.into()));
+                output.extend([&text[copied_bytes..line_start], &record]);
+                copied_bytes = line_start + line.len();
             }
             previous_record = Some(line);
-            for index in commas.iter().filter(|index| !is_sentence && is_in_number(index)) {
-                output.extend([&text[copied_bytes..=line_start + index], " "]);
-                copied_bytes = line_start + index + 1;
-            }
         } else if commas.len() >= MIN_SEPARATOR_COUNT
             && !commas.iter().any(|index| is_in_number(&index))
         {
             (expected_count, previous_record) = (Some(commas.len()), None);
+            starts_with_header = line_start == 0 && !line.contains(' ');
         }
         line_start += line.len();
     }
     let separated =
         if copied_bytes == 0 { text.into() } else { (output + &text[copied_bytes..]).into() };
-    (separated, ambiguous_lines)
+    (separated, other_readings)
 }
 
 #[cfg(test)]

@@ -76,24 +76,63 @@ pub(super) fn find_headers(bytes: &[u8], min_count: usize) -> Option<usize> {
     None
 }
 
-/// Whether `line` is the banner of a forwarded message, or a sentence in any language that ends with
-/// a colon, unlike a heading such as `Message 1 of 20:` or `Exported mail:`.
-pub(super) fn introduces_quotation(line: &[u8]) -> bool {
-    static PATTERNS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
-        let words = "this|these|following|follows|here|wrote|writes|said|says|reads|quoted?|had|got|i|we|he|she|they|below|see|schrieb|schreef|skrev";
-        let forwarded = "forwarded|origin|weitergeleitet|urspr|transf|reenvi|inoltrat|encaminhad|doorgestuurd|oorspronk|пересл|перенаправ|исходное|転送|元のメ|转发|原始邮件";
+/// How the text before some headers relates to their message.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Introduction {
+    /// The message is a document of an export.
+    Absent,
+    /// A sentence in any language ends with a colon, but need not announce a message.
+    Possible,
+    /// The message is a quotation.
+    Certain,
+}
+
+/// Classifies the last line of `text`, which precedes some headers. A heading such as
+/// `Message 1 of 20:`, an empty field of a cover sheet and a line of an earlier page introduce nothing.
+pub(super) fn classify_introduction(text: &[u8]) -> Introduction {
+    static PATTERNS: LazyLock<[Regex; 7]> = LazyLock::new(|| {
+        let speech = "wrote|writes|said|says|reads|quoted?|schrieb|schreef|skrev";
+        let pointers = "this|these|following|follows|here|had|got|i|we|he|she|they|below|see";
+        let forwarded = "forwarded|weitergeleitet|urspr|transf[eé]r[eé]|reenvi|inoltrat|encaminhad|doorgestuurd|oorspronk|пересл|перенаправ|исходное|転送|元のメ|转发|原始邮件";
+        let original = r"origin\w* (?:message|e?-?mail)|(?:mess|mensa)\w* (?:d.{1,3})?origin";
         [
-            format!(r"(?i)(?-u:\b)(?:{words})(?-u:\b)(?-u:.*):\s*$|^\s*--(?-u:.*)(?:{forwarded})(?-u:.*)--\s*$"),
-            format!(r"(?i)(?:{forwarded})(?-u:.*):\s*$|(?-u:\S\s+\S+\s+[^\s:].*):\s*$|：\s*$"),
-            r"(?i-u)export|archiv|mailbox|inbox|folder|postfach|source".to_owned(),
+            format!(r"(?i)(?:(?-u:\b)(?:{speech})(?-u:\b)|{forwarded}|{original})(?-u:.*):\s*$|^\s*--(?-u:.*)(?:{forwarded}|origin)(?-u:.*)--\s*$"),
+            format!(r"(?i-u)\b(?:{pointers})\b.*:\s*$"),
+            r"(?i-u)mail|message|sent|received|replied|reply|answer|respon|note".to_owned(),
+            r"(?-u:\S\s+\S+\s+[^\s:].*):\s*$|：\s*$".to_owned(),
+            // A Bates number is the name of a document.
+            r"(?i-u)export|archiv|mailbox|inbox|folder|postfach|source|\b[a-z]{2,}[-_]?\d{4,}\b[^@]*$".to_owned(),
             // A counter, as in `Message 1 of 20:` and `Next message (3):`.
             r"(?-u)^\D*\d+(?:\D{1,8}\d+)?[\s)\]=*-]*(?::|\xef\xbc\x9a)\s*$".to_owned(),
+            r"(?-u)^(?:[A-Z][\w/#.]* ?){1,4}:(?:\s|$)".to_owned(),
         ]
         .map(|pattern| Regex::new(&pattern).expect("the pattern is valid"))
     });
-    let [introduction, sentence, export, counter] = &*PATTERNS;
-    introduction.is_match(line)
-        || sentence.is_match(line) && !export.is_match(line) && !counter.is_match(line)
+    let [quotation, pointer, mail, sentence, export, counter, field] = &*PATTERNS;
+    let (content, padding) = text.split_at(text.trim_ascii_end().len());
+    let mut lines = content.rsplit(|&byte| byte == b'\n');
+    let [line, previous] = [lines.next(), lines.next()].map(Option::unwrap_or_default);
+    let is_empty_field =
+        field.is_match(previous) && field.find(line).is_some_and(|name| name.end() == line.len());
+    if padding.contains(&b'\x0c') {
+        Introduction::Absent
+    } else if quotation.is_match(line) || pointer.is_match(line) && mail.is_match(line) {
+        Introduction::Certain
+    } else if pointer.is_match(line)
+        || sentence.is_match(line)
+            && !(export.is_match(line) || counter.is_match(line) || is_empty_field)
+    {
+        Introduction::Possible
+    } else {
+        Introduction::Absent
+    }
+}
+
+/// Returns the strongest introduction among the `leading` lines of a text.
+pub(super) fn classify_leading_lines(leading: &[u8]) -> Introduction {
+    let page = leading.rsplit(|&byte| byte == b'\x0c').next().unwrap_or_default();
+    let ends = memchr::memchr_iter(b'\n', page);
+    ends.map(|end| classify_introduction(&page[..end])).max().unwrap_or(Introduction::Absent)
 }
 
 /// Whether the `leading` lines before some headers quote them, unlike the banner of an export: they

@@ -24,8 +24,10 @@ pub(super) struct Recognition {
     pub uncertain_count: usize,
     /// The letters and digits of the words that are hardly noise.
     reliable_letter_count: usize,
-    /// Whether a certain word has [`MIN_RELIABLE_LETTERS`].
+    /// Whether a certain word has [`MIN_RELIABLE_LETTERS`], or adjacent reliable ones have them together.
     has_long_certain_word: bool,
+    /// The letters and digits of the reliable words that end the current line, however short.
+    adjacent_letter_count: usize,
     /// Whether an uncertain word is too long to be an icon or a trade mark sign.
     has_long_uncertain_word: bool,
     /// The blocks that tesseract took for photographs, and did not read.
@@ -43,7 +45,10 @@ impl Recognition {
         let row = String::from_utf8_lossy(row);
         match row.splitn(12, '\t').map(str::trim).collect::<Vec<_>>()[..] {
             ["1", ..] => self.has_page = true,
-            ["4", ..] => self.text.push('\n'),
+            ["4", ..] => {
+                self.text.push('\n');
+                self.adjacent_letter_count = 0;
+            }
             ["5", .., left, top, width, height, confidence, word] => {
                 let area = [left, top, width, height]
                     .map(|value| value.parse::<u32>().unwrap_or(0).into());
@@ -52,8 +57,12 @@ impl Recognition {
                 if confidence >= MIN_RELIABLE_CONFIDENCE && letter_count >= MIN_RELIABLE_LETTERS {
                     self.reliable_letter_count += letter_count;
                 }
-                self.has_long_certain_word |=
-                    confidence >= MIN_CONFIDENCE && letter_count >= MIN_RELIABLE_LETTERS;
+                self.adjacent_letter_count = match confidence >= MIN_RELIABLE_CONFIDENCE {
+                    true => self.adjacent_letter_count + letter_count,
+                    false => 0,
+                };
+                self.has_long_certain_word |= confidence >= MIN_CONFIDENCE
+                    && letter_count.max(self.adjacent_letter_count) >= MIN_RELIABLE_LETTERS;
                 self.has_long_uncertain_word |=
                     confidence < MIN_CONFIDENCE && letter_count > MIN_RELIABLE_LETTERS;
                 self.add_word(word, area, confidence < MIN_CONFIDENCE);
@@ -143,6 +152,20 @@ mod tests {
             recognition.add_row(row.as_bytes()).unwrap();
         }
         recognition
+    }
+
+    #[test]
+    fn short_words_are_noise_unless_they_are_reliable_and_adjacent() {
+        for (words, expected) in [
+            (&[(91, "Ex."), (93, "7")][..], " Ex. 7"),
+            (&[(91, "m9")], ""),
+            (&[(91, "as"), (40, "y"), (93, "an")], ""),
+            (&[(65, "my"), (70, "as")], ""),
+        ] {
+            let mut recognition = recognize_words(words);
+            recognition.discard_noise();
+            assert_eq!(recognition.text, expected);
+        }
     }
 
     #[test]

@@ -24,4 +24,5 @@ mod records;
 mod size_limits;
 mod text_files;
 mod tracked_changes;
+mod two_readings;
 mod workbooks;

@@ -15,13 +15,13 @@ use std::borrow::Cow;
 use mail_parser::decoders::base64::base64_decode;
 use mail_parser::{Message, MimeHeaders};
 
-use self::series::{find_second_message, split_messages};
+use self::series::{classify_successor, find_second_message, split_messages};
 use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::mail_syntax::{
-    find_headers, find_separators, has_mail_headers, introduces_quotation, is_envelope,
-    is_quoting_text, split_lines,
+    Introduction, classify_leading_lines, find_headers, find_separators, has_mail_headers,
+    is_envelope, is_quoting_text, split_lines,
 };
 use super::output::{Output, format_label};
 use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
@@ -113,7 +113,7 @@ pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Re
         let leading = &text[..find_headers(text, 1).unwrap_or(0)];
         let is_quotation = output.is_alternative
             || is_quoting_text(leading)
-            || messages.len() == 1 && split_lines(leading).any(introduces_quotation);
+            || messages.len() == 1 && decide_quotation(classify_leading_lines(leading), output);
         output.read_nested("", |output| {
             if messages.len() > 1 && !is_quotation {
                 output.begin_member();
@@ -149,10 +149,9 @@ pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Re
 fn extract_series(messages: &[&[u8]], first_index: usize, output: &mut Output) {
     output.is_guessed_message = true;
     for (index, message) in messages.iter().enumerate().skip(first_index) {
-        let last_line = index.checked_sub(1).and_then(|previous| {
-            messages[previous].trim_ascii_end().rsplit(|&byte| byte == b'\n').next()
-        });
-        let is_quotation = output.is_quotation || last_line.is_some_and(introduces_quotation);
+        let is_quotation = output.is_quotation
+            || index > 0
+                && decide_quotation(classify_successor(messages[index - 1], message), output);
         // The first member has the displayed text of all.
         if index > 0 && !is_quotation {
             output.begin_member();
@@ -162,6 +161,17 @@ fn extract_series(messages: &[&[u8]], first_index: usize, output: &mut Output) {
             extract_message(message, output)
         });
     }
+}
+
+/// Returns whether the message after `introduction` is read as a quotation, and warns of a guess.
+fn decide_quotation(introduction: Introduction, output: &mut Output) -> bool {
+    if introduction == Introduction::Possible {
+        output.add_syntax_warning(
+            "a message after a line that ends with a colon is read as a quotation, so its sender, \
+             recipients and date are indexed only as words",
+        );
+    }
+    introduction != Introduction::Absent
 }
 
 /// Apple Mail stores the length of the message, the message and a property list.

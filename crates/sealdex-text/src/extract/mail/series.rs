@@ -6,7 +6,8 @@ use memchr::memmem;
 use super::headers;
 use crate::extract::error::Result;
 use crate::extract::mail_syntax::{
-    find_headers, find_separators, get_header_name, has_mail_headers, is_envelope, split_lines,
+    Introduction, classify_introduction, find_headers, find_separators, get_header_name,
+    has_mail_headers, is_envelope, split_lines,
 };
 
 /// Returns the offset of the first envelope line, if it follows an empty line outside every MIME
@@ -58,6 +59,21 @@ pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
     }
     messages.push(&bytes[start..]);
     Ok(messages)
+}
+
+/// Returns how the `previous` message of a series introduces `message`. No message quotes a later one.
+pub(super) fn classify_successor(previous: &[u8], message: &[u8]) -> Introduction {
+    let is_later = || Some(find_timestamp(message)? >= find_timestamp(previous)?);
+    match classify_introduction(previous) {
+        Introduction::Possible if is_later() == Some(true) => Introduction::Absent,
+        introduction => introduction,
+    }
+}
+
+fn find_timestamp(message: &[u8]) -> Option<i64> {
+    let header_bytes = headers::split_headers(&message[find_headers(message, 2)?..]).0;
+    let header_text = headers::decode_headers(header_bytes, |_, _, _| {}).ok()?;
+    Some(headers::find_date(&headers::parse_headers(&header_text)?)?.to_timestamp())
 }
 
 fn find_closing_delimiter(header_bytes: &[u8]) -> Result<Option<Vec<u8>>> {

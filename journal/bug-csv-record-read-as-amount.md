@@ -1,0 +1,12 @@
+# A CSV record was read as one amount
+
+Found by a model tester.
+
+**How it showed.** Under the header `item,hours,rate`, `$500` missed the record `Retainer $500,120,350`, and `$500,120,350` found it.
+
+**Cause.** `delimited.rs` took a line with a space, whose commas are all in amounts, for a sentence.
+
+**Fix.** The first record under a header that begins the text has only its fields. A later such line may be a record or a total, and has both readings.
+A sentence that follows no record and ends with a word keeps only its amount.
+
+**Test.** `a_record_that_resembles_a_sentence_has_its_fields` in `crates/sealdex-text/tests/extract/two_readings.rs`.
