@@ -6,9 +6,11 @@ Found by a model tester.
 
 **Cause.** `collector.rs` counted the text and its other readings in their order of arrival.
 
-**Fix.** The displayed text has priority. At the limit, it displaces the last of the other readings, of which the distinct words
-are kept.
+**Fix.** The other readings have a limit of 64 MiB of their own.
 
-**Cost.** Such a file still gets the warning about the limit, because some phrases of its other readings are not searchable.
+**What failed.** A first fix only gave the displayed text priority within one limit. The file then had its phrases, but still lost some of the
+other reading, and got a warning that the third release did not give.
+
+**Cost.** The text of one file can take twice the memory. An upload reserves it once the length is known.
 
 **Test.** `other_readings_do_not_displace_the_text` in `crates/sealdex-text/tests/extract/lookalikes.rs`.

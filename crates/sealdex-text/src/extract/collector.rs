@@ -44,6 +44,7 @@ pub(super) struct Collector {
     max_text_bytes: usize,
     text: String,
     is_text_truncated: bool,
+    /// They have a limit of `max_text_bytes` of their own.
     alternatives: String,
     /// The distinct words that followed `max_text_bytes`, each as a part.
     overflow: String,
@@ -101,7 +102,6 @@ impl Collector {
         }
     }
 
-    /// Adds readable text. At the limit, it displaces the alternative readings.
     fn add_text(&mut self, text: &str) {
         let available = if self.is_text_truncated {
             0
@@ -111,13 +111,11 @@ impl Collector {
         let kept = self.limit_text(text, available);
         self.is_text_truncated |= kept.len() < text.len();
         append_text(&mut self.text, kept);
-        self.limit_alternatives();
     }
 
     fn limit_alternatives(&mut self) {
         let mut alternatives = std::mem::take(&mut self.alternatives);
-        let available = self.max_text_bytes.saturating_sub(self.text.len());
-        let kept_bytes = self.limit_text(&alternatives, available).len();
+        let kept_bytes = self.limit_text(&alternatives, self.max_text_bytes).len();
         alternatives.truncate(kept_bytes);
         self.alternatives = alternatives;
     }

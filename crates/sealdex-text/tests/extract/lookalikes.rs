@@ -105,6 +105,12 @@ fn other_readings_do_not_displace_the_text() {
     let archive = build_zip(&[("a.txt", rows.as_str()), ("b.txt", last)]);
     let options = ExtractOptions { max_text_bytes: rows.len() + 100, ..ExtractOptions::default() };
     let extraction = extract_with_options("a.zip", &archive, &options);
+    assert_phrases(&extraction, &[last, "row 99 of smith co"], &[]);
+
+    // Two other readings of each row exceed their own limit, but take nothing from the text.
+    let rows = rows.replace(" of ", " of \x1b[1m").replace("Co", "C\x1b[0mo");
+    let archive = build_zip(&[("a.txt", rows.as_str()), ("b.txt", last)]);
+    let extraction = extract_with_options("a.zip", &archive, &options);
     assert!(contains_phrase(&extraction, last), "{extraction:?}");
     assert_warns(&extraction, "only in the first");
 }
