@@ -26,7 +26,7 @@ That left one pair of common words with many distances. These are CPU seconds of
 | Each of 32 common words near each of 32 others | 5 | allowed |
 
 A plain limit for each word would refuse real lists of search terms, which repeat a name in hundreds of proximities. A limit on the sizes of the lists would reveal the frequency of a word behind a wall.
-So each distinct proximity is charged to the operand that the query repeats least, a nested one four times, and a word may be charged 64 times. A name near 2,000 different words is charged nothing.
+So each distinct proximity is charged to the operand that the query repeats least, a nested one 16 times, and a word or [phrase](bug-section-list-is-refused.md) may be charged 256 times. A name near 2,000 different words is charged nothing.
 
 **Limit.** The time of an allowed query still grows with the collection, and a read ends with 503 after 150 s. A [backtracking search](bug-undecided-proximity-is-refused-late.md) can take that long on little text.
 

@@ -24,9 +24,9 @@ pub const MAX_QUERY_DEPTH: usize = 32;
 pub const MAX_PROXIMITY_DEPTH: usize = 8;
 /// Proximities inside another proximity that have the same word, in a new query.
 pub const MAX_NESTED_PROXIMITIES_PER_WORD: usize = 100;
-/// Distinct proximities of a new query that have a word and no operand which is repeated less often.
-pub const MAX_REPEATED_PROXIMITIES_PER_WORD: usize = 64;
+/// Distinct proximities of a new query that have a word or phrase and no operand which is repeated less often.
+pub const MAX_REPEATED_PROXIMITIES_PER_WORD: usize = 256;
 /// A proximity inside another counts this many times toward that limit.
-pub const NESTED_PROXIMITY_WEIGHT: usize = 4;
+pub const NESTED_PROXIMITY_WEIGHT: usize = 16;
 /// Estimated words that the prefixes in the phrases and proximity of a query stand for together.
 pub const MAX_ESTIMATED_EXPANSIONS: u64 = 65_536;

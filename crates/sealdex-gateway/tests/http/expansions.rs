@@ -102,7 +102,11 @@ async fn nested_proximities_of_one_word_are_limited() {
     for query in [
         nest(100, |index| format!("(the w/5 a{index})")),
         nest(16, |index| format!("(the w/{index} a1)")),
-        join_alternatives(64, |index| format!("(the w/{index} a1)")),
+        join_alternatives(256, |index| format!("(the w/{index} a1)")),
+        join_alternatives(200, |index| format!("((c{index} OR the) w/10 (a1 OR priv*))")),
+        join_alternatives(81, |index| {
+            format!("(\"a{} b{}\" w/10 the w/20 contract)", index / 9 + 1, index % 9)
+        }),
         join_alternatives(100, |index| format!("(the w/3 a1 w/9 b{index})")),
         join_alternatives(1600, |index| format!("(a{} w/5 b{})", index / 40, index % 40)),
         nest(500, |index| format!("(a{index} w/5 b{index})")),
@@ -112,9 +116,9 @@ async fn nested_proximities_of_one_word_are_limited() {
     }
     for (query, limit) in [
         (nest(101, |index| format!("(the w/5 a{index})")), 100),
-        (nest(17, |index| format!("(the w/{index} a1)")), 64),
-        (join_alternatives(65, |index| format!("(the w/{index} the)")), 64),
-        (join_alternatives(65, |index| format!("(the w/9 (the|a{index}))")), 64),
+        (nest(17, |index| format!("(the w/{index} a1)")), 256),
+        (join_alternatives(257, |index| format!("(the w/{index} the)")), 256),
+        (join_alternatives(257, |index| format!("(the w/9 (the|a{index}))")), 256),
     ] {
         for (route, body) in [
             ("POST /v1/search", json!({"query": query})),

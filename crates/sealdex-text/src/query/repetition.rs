@@ -26,12 +26,14 @@ pub enum RepetitionError {
     #[error(
         "has {0:?} in more than {MAX_REPEATED_PROXIMITIES_PER_WORD} proximities with words that it \
          repeats as often, where a nested one counts {NESTED_PROXIMITY_WEIGHT} times; keep only \
-         the largest distance of each pair, or divide the query"
+         the largest distance of each pair, write `(a OR b) w/5 c` for `(a w/5 c) OR (b w/5 c)`, or \
+         divide the query"
     )]
     Repeated(Term),
 }
 
 type WordCounts<'a> = HashMap<&'a Term, usize>;
+type OperandCounts<'a> = HashMap<&'a Pattern, usize>;
 
 impl Query {
     /// Refuses a new query that repeats a word too often. This depends on no stored word, so it
@@ -75,32 +77,56 @@ fn collect_proximities<'a>(
     }
 }
 
-/// Charges each proximity to its least repeated operand. A proximity is joined only near its rarer
-/// operand, so a name may be near any number of other words.
+/// Charges each proximity to its least repeated word or phrase. A proximity is joined only near its
+/// rarer operand, so a name may be near any number of other words.
 fn charge_proximities<'a>(proximities: &HashSet<(&'a Pattern, bool)>) -> WordCounts<'a> {
-    let [mut counts, mut charges] = <[WordCounts; 2]>::default();
+    let [mut counts, mut charges] = <[OperandCounts; 2]>::default();
     for (proximity, _) in proximities {
-        let mut words = HashSet::default();
-        collect_words(proximity, &mut words);
-        words.into_iter().for_each(|word| *counts.entry(word).or_default() += 1);
+        let mut operands = HashSet::default();
+        collect_operands(proximity, &mut operands);
+        operands.into_iter().for_each(|operand| *counts.entry(operand).or_default() += 1);
     }
     for &(proximity, is_nested) in proximities {
-        if let Some((_, word)) = select_charged_word(proximity, &counts) {
-            *charges.entry(word).or_default() +=
+        if let Some(operand) = select_charged_operand(proximity, &counts) {
+            *charges.entry(operand).or_default() +=
                 if is_nested { NESTED_PROXIMITY_WEIGHT } else { 1 };
         }
     }
-    charges
+    // An error names a phrase by its first word.
+    let mut word_charges = WordCounts::default();
+    for (operand, charge) in charges {
+        if let Some(word) = find_first_word(operand) {
+            let max_charge = word_charges.entry(word).or_default();
+            *max_charge = charge.max(*max_charge);
+        }
+    }
+    word_charges
 }
 
-/// Returns the least repeated word of the most repeated alternative of `pattern`, with its count.
-fn select_charged_word<'a>(pattern: &'a Pattern, counts: &WordCounts) -> Option<(usize, &'a Term)> {
-    let words = pattern.get_parts().iter().filter_map(|part| select_charged_word(part, counts));
+/// Returns the least repeated word or phrase of the most repeated alternative of `pattern`.
+fn select_charged_operand<'a>(pattern: &'a Pattern, counts: &OperandCounts) -> Option<&'a Pattern> {
+    let operands =
+        pattern.get_parts().iter().filter_map(|part| select_charged_operand(part, counts));
+    let get_rank = |operand: &&'a Pattern| (counts[operand], find_first_word(operand));
     match pattern {
-        Pattern::Any(_) => words.max(),
-        Pattern::Sequence(_) | Pattern::Near { .. } => words.min(),
-        leaf => leaf.get_term().map(|word| (counts[word], word)),
+        Pattern::Any(_) => operands.max_by_key(get_rank),
+        Pattern::Near { .. } => operands.min_by_key(get_rank),
+        operand => Some(operand),
     }
+}
+
+/// Adds the words and whole phrases of the proximities and alternatives in `pattern` to `operands`.
+fn collect_operands<'a>(pattern: &'a Pattern, operands: &mut HashSet<&'a Pattern>) {
+    match pattern {
+        Pattern::Any(_) | Pattern::Near { .. } => {
+            pattern.get_parts().iter().for_each(|part| collect_operands(part, operands));
+        }
+        operand => _ = operands.insert(operand),
+    }
+}
+
+fn find_first_word(pattern: &Pattern) -> Option<&Term> {
+    pattern.get_term().or_else(|| find_first_word(pattern.get_parts().first()?))
 }
 
 /// Adds 1 to the count of each word of each nested proximity in `pattern`. Equal alternatives are
