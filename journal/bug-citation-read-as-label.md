@@ -14,7 +14,7 @@ it is part of the phrase.
 
 **In `keywords`,** which has no quotes, `401k:2019` still matched the text "401k 2019". A refusal would break programs with such labels, and taking
 every such keyword for a label would miss `2A:14-1`. It is now only a label, unless its name is a title of digits and one letter (`may_be_section`).
-`4Q:2001` and `10k:2019` have one form, so both match the label or the phrase, as `10:45` does.
+A [later fix](bug-label-with-year-matches-text.md) tells `10k:2019` from `4Q:2001`.
 
 **Tests.** `a_citation_with_a_colon_is_not_taken_for_a_label` in `crates/sealdex-text/tests/query_readings.rs`.
 `keywords_match_the_spellings_of_compounds_and_abbreviations` in `crates/sealdex-client/src/tests/spellings.rs`.

@@ -1,25 +1,5 @@
 """Searches with missing or extra matches."""
 
-import pytest
-from harness import check_behavior, known_bug
-
-
-@known_bug("ambiguous-text-has-one-reading")
-@pytest.mark.parametrize(
-    ("search", "control_text", "text", "is_match"),
-    [
-        ('"damages and"', "damages and costs", "damages\u00b2 and costs", True),
-        ("third-party", "a third-party claim", "a third\xadparty claim", True),
-        ({"keywords": ["10k:2019"]}, "2019 10k", "10k 2019", False),
-    ],
-)
-def test_ambiguous_text_matches_like_its_control(cluster, search, control_text, text, is_match):
-    cluster.put_document("control", control_text)
-    cluster.put_document("document", text)
-    ids = cluster.search_ids(search)
-    assert ("control" in ids) == is_match
-    check_behavior(("document" in ids) == is_match, ids)
-
 
 def test_amount_in_a_csv_field_is_found(cluster):
     cluster.upload_file("loans.csv", b"loan,months,rate,fee,units\nAcme,36,5%,$40,250\n")
@@ -45,14 +25,3 @@ def test_document_whose_date_changes_is_on_one_page(cluster):
     cluster.run_cli("label", "memo-3", "--add=date:2019-01-03", "--remove=date:2020-01-03")
     later_ids = cluster.search_ids(search | {"limit": 10, "cursor": page["cursor"]})
     assert later_ids == {"memo-1", "memo-2"}
-
-
-@known_bug("section-list-is-refused")
-def test_proximities_of_many_section_numbers_are_accepted(cluster):
-    def search_sections(count):
-        numbers = [f"{major}.{minor}" for major in range(1, count) for minor in range(1, count)]
-        query = " OR ".join(f'("section {number}" w/10 breach w/20 notice)' for number in numbers)
-        return cluster.get_status_code("POST", "/v1/search", {"query": query})
-
-    assert search_sections(6) == 200
-    check_behavior(search_sections(9) == 200, "the query is refused")

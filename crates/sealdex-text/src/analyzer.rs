@@ -5,7 +5,7 @@ use indexmap::IndexSet;
 use crate::PART_SEPARATOR;
 use crate::address::list_addresses;
 use crate::compound::{is_word_or_compound, visit_broken_compounds, visit_compounds};
-use crate::fold::{Rules, fold_for_tokenizer, fold_words, is_unspaced};
+use crate::fold::{Rules, fold_for_tokenizer, fold_soft_hyphenated_words, fold_words, is_unspaced};
 use crate::joined_words::list_joined_words;
 use crate::limits::{MAX_FIELD_WORDS, MAX_STREAM_BYTES};
 use crate::stream::{Symbol, iter_symbols};
@@ -61,6 +61,12 @@ impl Analyzer {
             self.append_symbol(Symbol::PartEnd);
             folded.make_ascii_lowercase();
             self.add_compounds(field, &folded);
+            if field == Field::Text && self.get_rules() == Rules::Current {
+                // Any soft hyphen may be the hyphen of a compound, even if it splits no token.
+                for word in fold_soft_hyphenated_words(part) {
+                    visit_broken_compounds(&word, |compound| _ = self.insert_word(compound.into()));
+                }
+            }
         }
     }
 
@@ -185,7 +191,11 @@ impl Analyzer {
                         self.add_joined_word(field.build_term(&word), range.len() as u32);
                     }
                 }
-                self.add_token(field, previous.replace(token), token);
+                self.add_token(field, previous, token);
+                // The unspaced characters around a footnote number may be in one word.
+                if !token.is_superscript() {
+                    previous = Some(token);
+                }
             }
         });
     }

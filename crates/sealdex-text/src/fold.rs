@@ -13,6 +13,19 @@ pub(crate) const SOFT_HYPHEN: char = '\u{ad}';
 /// They are punctuation like `®`, although they decompose into letters.
 pub(crate) const TRADEMARK_SIGNS: [char; 4] = ['™', '℠', '🅪', '🅫'];
 
+/// The digits 0 to 9 as superscripts.
+pub(crate) const SUPERSCRIPT_DIGITS: [char; 10] =
+    ['⁰', '¹', '²', '³', '⁴', '⁵', '⁶', '⁷', '⁸', '⁹'];
+/// In the text for the tokenizer, this white space precedes a digit that was a superscript.
+pub(crate) const SUPERSCRIPT_MARK: char = '\u{1680}';
+
+/// What folding keeps for the tokenizer.
+#[derive(Clone, Copy, Default)]
+struct Marks {
+    keeps_soft_hyphens: bool,
+    marks_superscripts: bool,
+}
+
 /// The rules by which a text is folded and split.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Rules {
@@ -22,27 +35,37 @@ pub(crate) enum Rules {
 }
 
 pub(crate) fn fold_words(text: &str) -> String {
-    fold_by_rules(text, Rules::Current, false)
+    fold_by_rules(text, Rules::Current, Marks::default())
 }
 
 /// Like [`fold_words`], but keeps the soft hyphens of a `text` in which they may be visible, and each
-/// initial `V.`, which only its case tells from the `v.` of a case name.
+/// initial `V.`, which only its case tells from the `v.` of a case name. Marks superscript digits.
 pub(crate) fn fold_for_tokenizer(text: &str, rules: Rules) -> String {
     if rules == Rules::Previous {
-        return fold_by_rules(text, rules, false);
+        return fold_by_rules(text, rules, Marks::default());
     }
-    let keeps_soft_hyphens = has_visible_soft_hyphen(text);
+    let marks =
+        Marks { keeps_soft_hyphens: has_visible_soft_hyphen(text), marks_superscripts: true };
     let mut folded = String::new();
     let mut start = 0;
     for (index, _) in text.match_indices("V.") {
         if index == 0 || text[..index].ends_with(|last: char| last.is_whitespace() || last == '(') {
-            folded += &fold_by_rules(&text[start..index], rules, keeps_soft_hyphens);
+            folded += &fold_by_rules(&text[start..index], rules, marks);
             folded.push('V');
             start = index + 1;
         }
     }
-    let rest = fold_by_rules(&text[start..], rules, keeps_soft_hyphens);
+    let rest = fold_by_rules(&text[start..], rules, marks);
     if start == 0 { rest } else { folded + &rest }
+}
+
+/// Returns the words of `text` that have a soft hyphen, folded except for it.
+pub(crate) fn fold_soft_hyphenated_words(text: &str) -> impl Iterator<Item = String> {
+    let marks = Marks { keeps_soft_hyphens: true, ..Marks::default() };
+    let words = text.contains(SOFT_HYPHEN).then(|| text.split_whitespace()).into_iter().flatten();
+    words
+        .filter(|word| word.contains(SOFT_HYPHEN))
+        .map(move |word| fold_by_rules(word, Rules::Current, marks))
 }
 
 /// Whether a soft hyphen stands where no syllable ends, as in `30-day`, `Sarbanes-Oxley` and
@@ -62,7 +85,7 @@ fn has_visible_soft_hyphen(text: &str) -> bool {
 }
 
 /// Folds `text`, calling the Unicode algorithms only on the chunks that need them.
-fn fold_by_rules(text: &str, rules: Rules, keeps_soft_hyphens: bool) -> String {
+fn fold_by_rules(text: &str, rules: Rules, marks: Marks) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }
@@ -74,24 +97,24 @@ fn fold_by_rules(text: &str, rules: Rules, keeps_soft_hyphens: bool) -> String {
             && let Some(word_start) = chunk.trim_ascii_end().strip_suffix(SOFT_HYPHEN)
         {
             // A soft hyphen is visible at a line end.
-            append_folded_chunk(word_start, rules, keeps_soft_hyphens, &mut folded);
+            append_folded_chunk(word_start, rules, marks, &mut folded);
             folded.push_str("-\n");
         } else {
-            append_folded_chunk(chunk, rules, keeps_soft_hyphens, &mut folded);
+            append_folded_chunk(chunk, rules, marks, &mut folded);
         }
     }
     folded.make_ascii_lowercase();
     folded
 }
 
-fn append_folded_chunk(chunk: &str, rules: Rules, keeps_soft_hyphens: bool, output: &mut String) {
-    let isolated = isolate_symbols(chunk, rules);
+fn append_folded_chunk(chunk: &str, rules: Rules, marks: Marks, output: &mut String) {
+    let isolated = isolate_symbols(chunk, rules, marks);
     // Decomposition exposes capitals (℡ is TEL) and accents.
     let decomposed = DecomposingNormalizer::new_nfkd().normalize(&isolated);
     let mut plain = String::with_capacity(decomposed.len());
     for character in CaseMapper::new().fold_string(&decomposed).chars() {
         match get_replacement(character, rules) {
-            _ if keeps_soft_hyphens && character == SOFT_HYPHEN => plain.push(character),
+            _ if marks.keeps_soft_hyphens && character == SOFT_HYPHEN => plain.push(character),
             Some(replacement) => plain.push_str(replacement),
             None => plain.push(character),
         }
@@ -101,13 +124,17 @@ fn append_folded_chunk(chunk: &str, rules: Rules, keeps_soft_hyphens: bool, outp
 
 /// Separates the symbols that decomposition would merge into the preceding word: `Acme℡` must not
 /// become `acmetel`, nor `damages²` become `damages2`.
-fn isolate_symbols(text: &str, rules: Rules) -> String {
+fn isolate_symbols(text: &str, rules: Rules, marks: Marks) -> String {
     let mut output = String::with_capacity(text.len());
     for character in text.chars() {
         match (character, GeneralCategory::for_char(character)) {
             ('´', _) => output.push('\''),
             _ if rules == Rules::Current && TRADEMARK_SIGNS.contains(&character) => {
                 output.push('®');
+            }
+            (SUPERSCRIPT_MARK, _) if marks.marks_superscripts => output.push(' '),
+            _ if marks.marks_superscripts && SUPERSCRIPT_DIGITS.contains(&character) => {
+                output.extend([' ', SUPERSCRIPT_MARK, character, ' ']);
             }
             (_, GeneralCategory::OtherSymbol | GeneralCategory::OtherNumber) => {
                 output.extend([' ', character, ' ']);

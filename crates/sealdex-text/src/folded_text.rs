@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use icu_normalizer::DecomposingNormalizer;
 
-use crate::fold::{SOFT_HYPHEN, fold_words, is_mark};
+use crate::fold::{Rules, SOFT_HYPHEN, fold_for_tokenizer, is_mark};
 
 /// A text in which each character is folded together with those that combine with it. ASCII and
 /// soft hyphens are unchanged, because their folding depends on the context.
@@ -31,7 +31,7 @@ impl FoldedText {
                 text.push_str(sequence);
             } else {
                 let folded_start = text.len();
-                text.push_str(&fold_words(sequence));
+                text.push_str(&fold_for_tokenizer(sequence, Rules::Current));
                 if text[folded_start..] != *sequence {
                     let folded = folded_start..text.len();
                     replacements.push(Replacement { folded, original: start..end });

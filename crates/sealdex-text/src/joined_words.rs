@@ -16,11 +16,29 @@ use crate::tokenizer::{Token, iter_groups, join_group, join_number};
 pub(crate) type JoinedWord = (Range<usize>, String);
 
 /// Returns the joined words of `span`, whose own is `term`, by their first token and longest first.
+/// Each last word also spans a footnote number after `span`, so that a phrase can skip that.
 pub(crate) fn list_joined_words(
     span: &[Token],
     term: Option<&str>,
     rules: Rules,
 ) -> Vec<JoinedWord> {
+    let mut words = list_inner_words(span, term, rules);
+    let last = span[span.len() - 1];
+    let digit_count = if rules == Rules::Current { last.count_footnote_digits() } else { 0 };
+    if digit_count > 0 {
+        let last_words =
+            words.iter().filter(|(range, word)| range.end == span.len() && word != WORD_BREAK);
+        let last_words =
+            last_words.cloned().chain([(span.len() - 1..span.len(), last.word.to_owned())]);
+        let extended = last_words.map(|(range, word)| (range.start..range.end + digit_count, word));
+        words.extend(Vec::from_iter(extended));
+        words.sort_by_key(|(range, _)| (range.start, Reverse(range.end)));
+    }
+    words
+}
+
+/// Like [`list_joined_words`], without those that extend beyond `span`.
+fn list_inner_words(span: &[Token], term: Option<&str>, rules: Rules) -> Vec<JoinedWord> {
     let mut words = Vec::from_iter(term.map(|term| (0..span.len(), term.to_owned())));
     if span.len() == 1 {
         return words;

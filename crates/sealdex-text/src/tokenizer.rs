@@ -2,8 +2,8 @@
 
 use crate::amount::{find_symbol, find_wrapped_symbol, format_amount};
 use crate::fold::{
-    Rules, SOFT_HYPHEN, is_digit, is_hangul, is_invisible, is_letter, is_letter_or_digit,
-    is_line_end, is_mark, is_mark_of, is_unspaced, split_at_line_end,
+    Rules, SOFT_HYPHEN, SUPERSCRIPT_MARK, is_digit, is_hangul, is_invisible, is_letter,
+    is_letter_or_digit, is_line_end, is_mark, is_mark_of, is_unspaced, split_at_line_end,
 };
 use crate::label::QUOTES;
 
@@ -13,6 +13,8 @@ const MAX_GROUP_TOKENS: usize = 64;
 const MAX_ABBREVIATION_SPACE_BYTES: usize = 3;
 /// The most initials `V.` in an abbreviation. Each multiplies its readings.
 const MAX_CAPITAL_V_COUNT: usize = 3;
+/// The most superscript digits after a word that a phrase skips.
+const MAX_FOOTNOTE_DIGITS: usize = 12;
 
 /// A run of letters and digits, or one character of an unspaced script with its marks.
 #[derive(Clone, Copy)]
@@ -47,6 +49,24 @@ impl Token<'_> {
     /// Whether the token continues a word after a hyphenated line end or an invisible character.
     pub fn follows_word_break(&self) -> bool {
         self.continues_group && self.separator != "."
+    }
+
+    /// Whether the token is one superscript digit.
+    pub fn is_superscript(&self) -> bool {
+        self.separator.ends_with(SUPERSCRIPT_MARK)
+    }
+
+    /// Returns the number of superscript digits that follow the token, and may number a footnote.
+    pub fn count_footnote_digits(&self) -> usize {
+        // Nearly every token is followed by a space and a letter.
+        if matches!(self.following.as_bytes(), [_, next, ..] if next.is_ascii_alphanumeric())
+            || self.is_superscript()
+        {
+            return 0;
+        }
+        let tokens =
+            std::iter::successors(read_token(self.following), |next| read_token(next.following));
+        tokens.take(MAX_FOOTNOTE_DIGITS).take_while(Token::is_superscript).count()
     }
 
     /// Whether the token is a prefix in a query: it ends with `*` or `!`.
@@ -199,7 +219,9 @@ pub(crate) fn visit_token_spans<'text>(
         let is_inside_number = tokens.is_between_digits(&[".", ",", "/", "⁄"]);
         span.clear();
         tokens.read_group(&mut span);
-        let term = if span[0].word.starts_with(is_digit) && !span[0].is_unspaced {
+        let term = if span[0].is_superscript() {
+            None
+        } else if span[0].word.starts_with(is_digit) && !span[0].is_unspaced {
             (!is_inside_number).then(|| tokens.read_amount(&mut span, previous_word)).flatten()
         } else {
             are_initials(&span).then(|| tokens.read_abbreviation(&mut span)).flatten()

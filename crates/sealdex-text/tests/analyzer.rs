@@ -87,6 +87,7 @@ fn restored_text_gives_the_same_token_stream() {
     for (text, expected) in [
         ("$ 1,500.00 and 7", "$1,500.00; and 7 "),
         ("0.5 %, (.5%), 20 €", "0.5%; .5%; €20; "),
+        ("fees¹² of $5.³ 4", "fees ¹²of $5; ³4 "),
         ("U.S. C. x", "u.s. c. x. ;"),
     ] {
         assert_eq!([analyze_text(text), analyze_text(expected)], [expected; 2]);

@@ -65,6 +65,7 @@ fn keywords_match_the_spellings_of_compounds_and_abbreviations() {
         ["20 L.Ed. 1, 40 Fed. Reg. 2", "L.Ed.;l.ed;Fed.Reg.", ""],
         ["Acme Inc. and", "Inc.;Acme™;Acme®", "and++"],
         ["401k 2019, 3fa 17, 2A:14-1, 151B:4", "2A:14-1;151B:4", "401k:2019;3fa:17"],
+        ["10k 2019, 8K: 2019-03, 4Q:2001, 1H:2002", "4Q:2001;1h:2002", "10k:2019;8K:2019-03"],
     ] {
         assert_lowered(&encode_text(text), [matching, others], Query::from_keyword_or_phrase);
     }
@@ -150,6 +151,29 @@ fn soft_hyphens_and_modifier_letters_hide_no_word() {
     ]);
     let record = encode_text("out\u{ad}of\u{ad}pocket non-com\u{ad}pete");
     assert_lowered(&record, ["out-of-pocket;non-compete", ""], Query::from_keyword_or_phrase);
+}
+
+#[test]
+fn a_lone_soft_hyphen_may_join_a_compound() {
+    let text = "a third\u{ad}party re\u{ad}lease";
+    assert_queries(&[[text, r#"third-party;thirdparty;"thirdparty release""#, "lease;party"]]);
+    assert_lowered(&encode_text(text), ["third-party", "party"], Query::from_keyword_or_phrase);
+}
+
+#[test]
+fn a_phrase_skips_a_footnote_number() {
+    assert_queries(&[
+        [
+            "damages² and",
+            r#""damages and";"damages² and";damages w/1 and;2"#,
+            "damages w/1 damages",
+        ],
+        ["costs.¹²,¹³ The end", r#""costs the end";"cost* the""#, r#""costs end""#],
+        ["pay $500⁴ to L.L.C.⁵ now", r#""pay $500 to llc now""#, r#""pay to""#],
+        ["mis-\nstated³ facts", r#""misstated facts";"stated facts""#, r#""mis facts""#],
+        ["40 m² of 2 lots", r#""40 m² of";"m 2 of""#, r#""of lots""#],
+        ["秘密¹保持", "秘密保持", "秘保"],
+    ]);
 }
 
 #[test]

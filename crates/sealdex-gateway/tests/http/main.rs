@@ -11,6 +11,7 @@ mod documents;
 mod expansions;
 mod fairness;
 mod fencing;
+mod footnotes;
 mod harness;
 mod holds;
 mod interruptions;

@@ -55,11 +55,13 @@ pub(super) fn has_label_form(keyword: &str) -> bool {
         })
 }
 
-/// Whether `name` can be a title and `value` a section, as in `2A:14-1` and `151B:4`, but not in
-/// `401k:2019` or `3fa:17`. A keyword has no quotes, so only its form tells them apart.
+/// Whether `name` can be a title and `value` a section, as in `2A:14-1` and `151B:4`, or they can be a
+/// quarter or half and its year, as in `4Q:2001`. No section is numbered like the year of `10k:2019`.
 fn may_be_section(name: &str, value: &str) -> bool {
     let letter_count = name.trim_start_matches(is_digit).len();
-    letter_count == 1 && (name.len() <= 3 || parse_period(value).is_none())
+    let is_part_of_year =
+        matches!(name.as_bytes(), [b'1'..=b'4', b'q' | b'Q'] | [b'1' | b'2', b'h' | b'H']);
+    letter_count == 1 && (is_part_of_year || parse_period(value).is_none())
 }
 
 /// Splits `party(s):Acme Corp`, whose first word may be a label or a citation.
