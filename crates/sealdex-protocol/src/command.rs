@@ -50,6 +50,8 @@ pub enum Command {
     RotateKey(KeyEpoch),
     /// States that no data needs the key that preceded this epoch.
     FinishKeyRotation(u32),
+    /// Records only its request ID, which can be the [`Proposal::cancellation_id`](crate::proposal::Proposal::cancellation_id) of another.
+    Noop,
 }
 
 /// A gateway's statement that it has checked or written every fragment of `layout`.
@@ -104,6 +106,7 @@ impl Command {
             | Self::Publish(_)
             | Self::ReplaceSegment { .. }
             | Self::RequestPurge
+            | Self::Noop
             | Self::Checkpoint(_)
             | Self::VerifyLayout(_)
             | Self::BeginImportPublication(_)

@@ -14,7 +14,9 @@ use crate::ids::RequestId;
 const FORMAT_6_MARKER: u64 = u64::MAX;
 /// Replaces [`FORMAT_6_MARKER`] if a fence follows the command.
 const FENCE_MARKER: u64 = u64::MAX - 1;
-const MAX_FIELD_COUNT: usize = 8;
+/// Replaces it if an optional fence and a cancellation ID follow the command.
+const CANCELLATION_MARKER: u64 = u64::MAX - 2;
+const MAX_FIELD_COUNT: usize = 9;
 
 /// A command with what the servers need to apply it at most once.
 ///
@@ -36,6 +38,8 @@ pub struct Proposal {
     pub required_setting: Option<SettingVersion>,
     /// The command is rejected with `Superseded` if a gateway's command with this ID has applied.
     pub fence: Option<RequestId>,
+    /// Like `fence`, but no other proposal has this ID. Its author can so make a refusal final.
+    pub cancellation_id: Option<RequestId>,
     /// Who created the proposal.
     pub origin: Origin,
 }
@@ -96,8 +100,14 @@ impl Proposal {
             command,
             required_setting: None,
             fence: None,
+            cancellation_id: None,
             origin,
         }
+    }
+
+    /// Iterates over the request IDs after which the command is rejected with `Superseded`.
+    pub fn iter_fences(&self) -> impl Iterator<Item = RequestId> {
+        self.fence.into_iter().chain(self.cancellation_id)
     }
 
     /// Returns the authenticator of a gateway's proposal.
@@ -111,17 +121,31 @@ impl Proposal {
 
 impl Serialize for Proposal {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { request_id, fingerprint, first_index, command, required_setting, fence, origin } =
-            self;
+        let Self {
+            request_id,
+            fingerprint,
+            first_index,
+            command,
+            required_setting,
+            fence,
+            cancellation_id,
+            origin,
+        } = self;
         let fields = (required_setting, origin, first_index, command);
-        match fence {
-            None => (request_id, fingerprint, FORMAT_6_MARKER, fields).serialize(serializer),
-            Some(id) => (request_id, fingerprint, FENCE_MARKER, fields, id).serialize(serializer),
+        match (fence, cancellation_id) {
+            (None, None) => {
+                (request_id, fingerprint, FORMAT_6_MARKER, fields).serialize(serializer)
+            }
+            (Some(id), None) => {
+                (request_id, fingerprint, FENCE_MARKER, fields, id).serialize(serializer)
+            }
+            (_, Some(id)) => (request_id, fingerprint, CANCELLATION_MARKER, fields, fence, id)
+                .serialize(serializer),
         }
     }
 }
 
-/// Decodes log formats 5 and 6, so that a write-ahead log needs no rewrite.
+/// Decodes log formats 5 to 7, so that a write-ahead log needs no rewrite.
 impl<'de> Deserialize<'de> for Proposal {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_tuple(MAX_FIELD_COUNT, ProposalVisitor)
@@ -142,13 +166,17 @@ impl<'de> Visitor<'de> for ProposalVisitor {
         let fingerprint = read_field(&mut fields)?;
         let marker = read_field(&mut fields)?;
         let (required_setting, origin, first_index) = match marker {
-            FORMAT_6_MARKER | FENCE_MARKER => {
+            FORMAT_6_MARKER | FENCE_MARKER | CANCELLATION_MARKER => {
                 (read_field(&mut fields)?, read_field(&mut fields)?, read_field(&mut fields)?)
             }
             first_index => (None, Origin::Format5, first_index),
         };
         let command = read_field(&mut fields)?;
-        let fence = (marker == FENCE_MARKER).then(|| read_field(&mut fields)).transpose()?;
+        let (fence, cancellation_id) = match marker {
+            FENCE_MARKER => (Some(read_field(&mut fields)?), None),
+            CANCELLATION_MARKER => (read_field(&mut fields)?, Some(read_field(&mut fields)?)),
+            _ => (None, None),
+        };
         Ok(Proposal {
             request_id,
             fingerprint,
@@ -156,6 +184,7 @@ impl<'de> Visitor<'de> for ProposalVisitor {
             command,
             required_setting,
             fence,
+            cancellation_id,
             origin,
         })
     }

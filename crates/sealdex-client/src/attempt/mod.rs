@@ -476,7 +476,7 @@ impl Attempt {
 
     /// Applies `command` unless another attempt has applied it, and returns the index of either. With
     /// `required_setting`, the setting must have that version. After a [`Rejection::Conflict`], the
-    /// replica usually has the change that caused it.
+    /// replica has the change that caused it.
     pub(crate) async fn commit_command(
         &self,
         command: Command,
@@ -490,8 +490,12 @@ impl Attempt {
             }
             None => required_setting,
         };
-        let mut proposal =
-            Proposal { required_setting, ..Proposal::new(command, cluster.get_index()) };
+        let cancellation_id = Some(RequestId::generate());
+        let mut proposal = Proposal {
+            required_setting,
+            cancellation_id,
+            ..Proposal::new(command, cluster.get_index())
+        };
         if let Some((identity, _)) = &self.identity {
             proposal.first_index = identity.first_index.load(Relaxed);
             match self.step {
@@ -517,11 +521,8 @@ impl Attempt {
         }
         self.check_no_long_pause()?;
         let result = cluster.submit_proposal(FencedProposal(proposal)).await?;
-        match result {
-            Ok(index) => _ = self.applied_index.fetch_max(index, Relaxed),
-            // The outcome is known even if the replica cannot be refreshed now.
-            Err(Rejection::Conflict | Rejection::Superseded) => _ = cluster.run_barrier().await,
-            Err(_) => {}
+        if let Ok(index) = result {
+            self.applied_index.fetch_max(index, Relaxed);
         }
         Ok(result)
     }

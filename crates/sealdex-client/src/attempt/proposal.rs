@@ -59,6 +59,7 @@ pub(crate) enum Maintenance {
     RotateKey(KeyEpoch),
     FinishKeyRotation(u32),
     RequestPurge,
+    Noop,
     VerifyLayout(LayoutVerification),
     RegisterGateway {
         key: KeyFingerprint,
@@ -114,6 +115,7 @@ impl FencedProposal {
             }
             Maintenance::RotateKey(epoch) => Command::RotateKey(epoch),
             Maintenance::FinishKeyRotation(number) => Command::FinishKeyRotation(number),
+            Maintenance::Noop => Command::Noop,
             Maintenance::RequestPurge => Command::RequestPurge,
             Maintenance::VerifyLayout(verification) => Command::VerifyLayout(verification),
             Maintenance::RegisterGateway { key, url } => {
@@ -130,6 +132,17 @@ impl FencedProposal {
 
     pub fn get_proposal(&self) -> &Proposal {
         &self.0
+    }
+
+    /// Whether the command belongs to a request, and so can be canceled.
+    pub fn is_request(&self) -> bool {
+        self.0.cancellation_id.is_some()
+    }
+
+    /// Returns the proposal that stops a request's command, when the log has reached `index`.
+    pub fn create_cancellation(&self, index: u64) -> Option<Self> {
+        let request_id = self.0.cancellation_id?;
+        Some(Self(Proposal { request_id, ..Proposal::new(Command::Noop, index) }))
     }
 }
 

@@ -28,9 +28,7 @@ impl Cluster {
     ) -> Result<(u16, Response), CallError> {
         let mut changes = self.log.leader.current.subscribe();
         let Some((term, address)) = changes.borrow_and_update().clone() else {
-            return Err(CallError::Server(ServerError::NotReady {
-                reason: "no leader is known".into(),
-            }));
+            return Err(CallError::NotSent { reason: "no leader is known".into() });
         };
         let wait_for_change = async {
             let start_time = Instant::now();

@@ -17,6 +17,8 @@ pub(super) struct LeaderLocator {
     pub discovery_requested: Notify,
     /// Whether `current` has stopped answering, so that even a quarantined server may replace it.
     pub is_silent: AtomicBool,
+    /// Whether a leader has been unable to commit since the last commit, as with full disks.
+    pub is_refusing: AtomicBool,
     /// The servers whose claims of leadership are ignored, and until when.
     avoided: Mutex<foldhash::HashMap<u16, Instant>>,
 }

@@ -5,6 +5,7 @@ mod barrier;
 mod barrier_calls;
 mod barrier_queue;
 mod barrier_state;
+mod cancellation;
 mod checkpoints;
 mod head_exchange;
 mod head_file;

@@ -1,5 +1,7 @@
 //! Authenticates commands, sends them to the leader, and checks that they are in the chain.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use sealdex_protocol::chain::DeduplicationWindow;
 use sealdex_protocol::command::Rejection;
 use sealdex_protocol::message::{Request, Response, ServerError};
@@ -46,18 +48,26 @@ impl Cluster {
         &self,
         proposal: FencedProposal,
     ) -> Result<Result<u64, Rejection>> {
+        if proposal.is_request()
+            && let Err(rejection) = self.check_admission(proposal.get_proposal()).await?
+        {
+            return Ok(Err(rejection));
+        }
+        let start_index = self.get_index();
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         let mut may_apply = false;
         loop {
-            let result = self.send_proposal(&proposal, may_apply, deadline).await?;
-            let proposal = proposal.get_proposal();
-            let claim = match result {
-                Ok(claim) => claim,
-                Err(rejection @ (Rejection::RequestIdReused | Rejection::Superseded)) => {
-                    return self.confirm_earlier_request(proposal, rejection).await;
+            let claim = match self.send_proposal(&proposal, may_apply, deadline).await {
+                Ok(Ok(claim)) => claim,
+                Ok(Err(rejection)) => {
+                    return self.confirm_refusal(&proposal, start_index, Ok(rejection)).await;
                 }
-                Err(rejection) => return Ok(Err(rejection)),
+                Err(error @ Error::Overloaded { .. }) => {
+                    return self.confirm_refusal(&proposal, start_index, Err(error)).await;
+                }
+                Err(error) => return Err(error),
             };
+            let proposal = proposal.get_proposal();
             let Ok(found) =
                 timeout(OPERATION_TIMEOUT, self.find_proposal(proposal, claim.index)).await
             else {
@@ -79,14 +89,15 @@ impl Cluster {
     }
 
     /// Retries `proposal` until a leader reports its outcome. `may_apply` says that an earlier
-    /// attempt is undecided.
+    /// attempt is undecided. The refusal of a request's command is only a claim.
     pub async fn send_proposal(
         &self,
         proposal: &FencedProposal,
         mut may_apply: bool,
         deadline: Instant,
     ) -> Result<Result<CommitClaim, Rejection>> {
-        let mut fenced_rejection = None;
+        // A leader that has refused a request's command still has it.
+        let mut is_received = false;
         loop {
             let (key, seen) = {
                 let replica = self.log.replica.read();
@@ -95,6 +106,7 @@ impl Cluster {
             let request = Request::Propose(key.authenticate_proposal(proposal, seen));
             let error = match self.call_leader(&request, deadline).await {
                 Ok((server_number, Response::Committed { index })) => {
+                    self.log.leader.is_refusing.store(false, Relaxed);
                     return Ok(Ok(CommitClaim { server_number, index }));
                 }
                 Ok(_) => {
@@ -102,34 +114,24 @@ impl Cluster {
                 }
                 Err(error) => error,
             };
+            is_received |= proposal.is_request() && !matches!(error, CallError::NotSent { .. });
             match &error {
                 CallError::Server(ServerError::Rejected(Rejection::UnknownHead)) => {
                     match self.run_barrier().await {
-                        Err(error) if may_apply => {
+                        Err(error) if may_apply || is_received => {
+                            self.log.leader.is_refusing.store(true, Relaxed);
                             return Err(Error::OutcomeUnknown { reason: error.to_string() });
                         }
                         result => result?,
                     }
                 }
-                // Deduplication found no earlier attempt, and a closed session rejects a delayed one.
-                CallError::Server(ServerError::Rejected(closed @ Rejection::SessionClosed(_))) => {
-                    return Ok(Err(fenced_rejection.unwrap_or(closed.clone())));
-                }
-                CallError::Server(ServerError::Rejected(rejection)) if may_apply => {
-                    if *rejection == Rejection::Conflict
-                        && self.cannot_apply(proposal.get_proposal()).await
-                    {
-                        return Ok(Err(Rejection::Conflict));
-                    }
-                    if fenced_rejection.is_some()
-                        || !self.fence_update(&proposal.get_proposal().command, rejection).await
-                    {
+                CallError::Server(ServerError::Rejected(rejection)) => {
+                    let is_decided = !may_apply
+                        || proposal.is_request()
+                        || self.excludes_earlier_attempt(proposal.get_proposal(), rejection).await;
+                    if !is_decided {
                         return Err(Error::OutcomeUnknown { reason: error.to_string() });
                     }
-                    fenced_rejection = Some(rejection.clone());
-                    continue;
-                }
-                CallError::Server(ServerError::Rejected(rejection)) => {
                     return Ok(Err(rejection.clone()));
                 }
                 CallError::Server(ServerError::Overloaded) if !may_apply => {
@@ -142,11 +144,12 @@ impl Cluster {
                 | CallError::Server(ServerError::OutcomeUnknown | ServerError::Internal { .. }) => {
                     may_apply = true;
                 }
-                CallError::NotSent { .. } | CallError::Server(_) => {}
+                CallError::NotSent { .. } | CallError::Server(ServerError::Overloaded) => {}
+                CallError::Server(_) => self.log.leader.is_refusing.store(true, Relaxed),
             }
             if Instant::now() >= deadline {
                 let reason = format!("no leader with a majority of the servers answered: {error}");
-                return Err(if may_apply {
+                return Err(if may_apply || is_received {
                     Error::OutcomeUnknown { reason }
                 } else {
                     Error::Unavailable { reason }
@@ -156,11 +159,18 @@ impl Cluster {
         }
     }
 
-    /// Whether the verified chain shows that no attempt of `proposal` has applied or ever will.
-    async fn cannot_apply(&self, proposal: &Proposal) -> bool {
-        _ = self.run_barrier().await;
-        let replica = self.log.replica.read();
-        replica.is_outdated(proposal) && replica.find_gateway_index(proposal) == Ok(None)
+    /// Whether `rejection` of a retry shows that no attempt of `proposal` has applied or ever will.
+    async fn excludes_earlier_attempt(&self, proposal: &Proposal, rejection: &Rejection) -> bool {
+        match rejection {
+            // Deduplication found no earlier attempt, and a closed session rejects a delayed one.
+            Rejection::SessionClosed(_) => true,
+            Rejection::Conflict => {
+                _ = self.run_barrier().await;
+                let replica = self.log.replica.read();
+                replica.is_outdated(proposal) && replica.find_gateway_index(proposal) == Ok(None)
+            }
+            _ => false,
+        }
     }
 
     /// Whether the replica probably lacks only the commands of the last few milliseconds.
@@ -174,29 +184,48 @@ impl Cluster {
         self.log.replica.read().find_gateway_index(proposal).ok()?
     }
 
+    /// Returns the leader's `refusal` of `proposal` once it is final, or the index at which the
+    /// proposal has applied nevertheless.
+    async fn confirm_refusal(
+        &self,
+        proposal: &FencedProposal,
+        start_index: u64,
+        refusal: Result<Rejection>,
+    ) -> Result<Result<u64, Rejection>> {
+        if let Ok(rejection @ (Rejection::RequestIdReused | Rejection::Superseded)) = &refusal {
+            self.confirm_earlier_request(proposal.get_proposal(), rejection).await?;
+        }
+        let Some(index) = self.cancel_proposal(proposal, start_index).await? else {
+            return refusal.map(Err);
+        };
+        self.record_acknowledgment(index).await?;
+        Ok(Ok(index))
+    }
+
     /// Checks the claim that the request ID of `proposal` was used with another fingerprint, or that
     /// its fence has applied. Callers conclude from either that an earlier attempt has applied.
     async fn confirm_earlier_request(
         &self,
         proposal: &Proposal,
-        rejection: Rejection,
-    ) -> Result<Result<u64, Rejection>> {
-        self.run_barrier().await?;
+        rejection: &Rejection,
+    ) -> Result<()> {
+        let barrier = self.run_barrier().await;
         let is_confirmed = match rejection {
             Rejection::Superseded => proposal.fence.is_some_and(|id| {
                 let found =
                     self.read_requests(|window| window.find_request(id, proposal.first_index));
                 matches!(found, Ok(Some(_)))
             }),
-            _ => self.log.replica.read().find_gateway_index(proposal).as_ref() == Err(&rejection),
+            _ => self.log.replica.read().find_gateway_index(proposal).as_ref() == Err(rejection),
         };
         if !is_confirmed {
-            return Err(Error::OutcomeUnknown {
-                reason: "the log lacks the request that the leader has reported".into(),
-            });
+            let reason = match barrier {
+                Ok(()) => "the log lacks the request that the leader has reported".into(),
+                Err(error) => error.to_string(),
+            };
+            return Err(Error::OutcomeUnknown { reason });
         }
-        self.record_acknowledgment(self.get_index()).await?;
-        Ok(Err(rejection))
+        self.record_acknowledgment(self.get_index()).await
     }
 
     /// Makes a head at or after `index` outlive this process, and known to the other gateways.

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sealdex_protocol::SessionId;
-use sealdex_protocol::command::{Command, Rejection, Task, Upload};
+use sealdex_protocol::command::{Rejection, Task};
 use sealdex_protocol::limits::{SESSION_RENEWAL_INTERVAL, SESSION_TIMEOUT};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::attempt::proposal::{FencedProposal, Maintenance};
-use crate::cluster::{Cluster, OPERATION_TIMEOUT};
+use crate::attempt::proposal::Maintenance;
+use crate::cluster::Cluster;
 use crate::{Error, Result};
 
 /// An open session, which is renewed until it is dropped and is then closed.
@@ -61,20 +61,5 @@ impl Cluster {
             }
         });
         Ok(Some(guard))
-    }
-
-    /// If `command` is an update with an object that is not durable, closes that object's session,
-    /// so that no delayed attempt of `command` can apply. Returns whether the session is closed.
-    pub(super) async fn fence_update(&self, command: &Command, rejection: &Rejection) -> bool {
-        let Command::Update(update) = command else { return false };
-        let is_rejected = |upload: &&Upload| *rejection == Rejection::NotDurable(upload.object);
-        let Some(upload) = update.uploads.iter().find(is_rejected) else { return false };
-        let close = FencedProposal::from_maintenance(
-            Maintenance::CloseSession(upload.session),
-            self.get_index(),
-        );
-        let deadline = Instant::now() + OPERATION_TIMEOUT;
-        let result = Box::pin(self.send_proposal(&close, false, deadline)).await;
-        matches!(result, Ok(Ok(_) | Err(Rejection::SessionClosed(_))))
     }
 }

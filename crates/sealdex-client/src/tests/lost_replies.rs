@@ -1,15 +1,13 @@
 //! How the client reports a proposal after each sequence of errors from a scripted leader.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use sealdex_protocol::catalog::{Envelope, ObjectLayout};
-use sealdex_protocol::command::{Command, Rejection, Task, Update, Upload};
+use sealdex_protocol::command::{Command, Rejection, Task};
 use sealdex_protocol::message::{Changes, Request, Response, Role};
 use sealdex_protocol::message::{ServerError, SyncReply, Witness};
 use sealdex_protocol::proposal::Proposal;
-use sealdex_protocol::{ClusterId, ObjectId, ServerAddress, ServerId, SessionId};
+use sealdex_protocol::{ClusterId, ServerAddress, ServerId};
 use sealdex_transport::tls::CertificateAuthority;
 use sealdex_transport::{Handler, Lane, serve};
 use tokio::net::TcpListener;
@@ -18,15 +16,10 @@ use tokio_util::sync::CancellationToken;
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::{ClientConfig, Error, IndexerConfig, MasterKey, Result};
 
-const SESSION: SessionId = SessionId(5);
-
-/// Answers the first proposal with `first_error`, and the others with `later_error`. After it has
-/// committed a `CloseSession`, it answers with `fenced_result`.
+/// Answers the first proposal with `first_error`, and the others with `later_error`.
 struct ScriptedLeader {
     first_error: Mutex<Option<ServerError>>,
     later_error: ServerError,
-    is_fenced: AtomicBool,
-    fenced_result: Result<u64, Rejection>,
 }
 
 impl Handler for ScriptedLeader {
@@ -36,13 +29,7 @@ impl Handler for ScriptedLeader {
         _: Lane,
         request: Request,
     ) -> Result<Response, ServerError> {
-        if let Request::Propose(proposal) = request {
-            if let Command::CloseSession(SESSION) = *proposal.command {
-                self.is_fenced.store(true, Ordering::Relaxed);
-                return Ok(Response::Committed { index: 9 });
-            } else if self.is_fenced.load(Ordering::Relaxed) {
-                return Ok(Response::Committed { index: self.fenced_result.clone()? });
-            }
+        if let Request::Propose(_) = request {
             return Err(self.first_error.lock().take().unwrap_or(self.later_error.clone()));
         }
         Ok(Response::Synced(SyncReply {
@@ -62,25 +49,11 @@ async fn submit_to_scripted_leader(
     later_error: ServerError,
 ) -> Result<Result<u64, Rejection>> {
     let command = Command::OpenSession(Task::Upload);
-    submit_command(command, first_error, later_error, Ok(0)).await
-}
-
-async fn submit_command(
-    command: Command,
-    first_error: ServerError,
-    later_error: ServerError,
-    fenced_result: Result<u64, Rejection>,
-) -> Result<Result<u64, Rejection>> {
     let authority = CertificateAuthority::generate().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let identity = authority.issue_server(1).unwrap();
-    let leader = Arc::new(ScriptedLeader {
-        first_error: Some(first_error).into(),
-        later_error,
-        is_fenced: false.into(),
-        fenced_result,
-    });
+    let leader = Arc::new(ScriptedLeader { first_error: Some(first_error).into(), later_error });
     tokio::spawn(async move { serve(listener, &identity, leader, CancellationToken::new()).await });
     let (cluster, _shutdown) = Cluster::start(
         &ClientConfig {
@@ -118,26 +91,4 @@ async fn rejection_after_a_refused_attempt_is_definite() {
     let refusal = ServerError::NotLeader { leader: None };
     let result = submit_to_scripted_leader(refusal, Rejection::Expired.into()).await;
     assert_eq!(result.unwrap(), Err(Rejection::Expired));
-}
-
-#[tokio::test]
-async fn ambiguous_update_that_is_not_durable_is_decided_after_its_session_closes() {
-    let object = ObjectId::generate();
-    let layout =
-        Arc::new(ObjectLayout { length: 1, generation: 0, data_fragments: 1, holders: Vec::new() });
-    let uploads = vec![Upload { session: SESSION, object, layout }];
-    let update =
-        Update { records: Envelope::default(), record_bytes: 0, uploads, read_index: None };
-    let submit_update = |fenced_result| {
-        let (command, rejection) = (Command::Update(update.clone()), Rejection::NotDurable(object));
-        submit_command(command, ServerError::OutcomeUnknown, rejection.into(), fenced_result)
-    };
-    let result = submit_update(Err(Rejection::SessionClosed(SESSION))).await;
-    assert_eq!(result.unwrap(), Err(Rejection::NotDurable(object)));
-    // The delayed first attempt applied just before the session closed.
-    assert_eq!(submit_update(Ok(8)).await.unwrap(), Ok(8));
-    assert!(matches!(
-        submit_update(Err(Rejection::Expired)).await,
-        Err(Error::OutcomeUnknown { .. })
-    ));
 }

@@ -157,10 +157,10 @@ impl LogState {
         if authenticator.is_some_and(|authenticator| !is_known(authenticator.seen)) {
             return Err(Rejection::UnknownHead);
         }
-        if let Some(id) = proposal.fence
-            && self.requests.find_request(id, proposal.first_index)?.is_some()
-        {
-            return Err(Rejection::Superseded);
+        for id in proposal.iter_fences() {
+            if self.requests.find_request(id, proposal.first_index)?.is_some() {
+                return Err(Rejection::Superseded);
+            }
         }
         let is_adoption = match (&*proposal.command, &self.checkpoint) {
             (Command::Checkpoint(next), None) if next.is_adoption => true,

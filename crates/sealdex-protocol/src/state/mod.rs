@@ -171,6 +171,7 @@ impl ClusterState {
             }
             Command::RotateKey(epoch) => self.rotate_key(index, epoch)?,
             Command::FinishKeyRotation(number) => self.finish_key_rotation(*number)?,
+            Command::Noop => {}
             Command::RequestPurge => self.purge_index = index,
             Command::Checkpoint(_) => self.is_adopted = true,
             Command::VerifyLayout(verification) => {
@@ -211,10 +212,16 @@ impl ClusterState {
         Ok(())
     }
 
-    fn append_update(&mut self, index: u64, update: &Update) -> Result<(), Rejection> {
+    /// Fails with [`Rejection::TailFull`] if the tail has no space for `update`.
+    pub fn check_tail_space(&self, update: &Update) -> Result<(), Rejection> {
         if self.tail_bytes >= MAX_TAIL_BYTES || update.record_bytes > u32::MAX.into() {
             return Err(Rejection::TailFull);
         }
+        Ok(())
+    }
+
+    fn append_update(&mut self, index: u64, update: &Update) -> Result<(), Rejection> {
+        self.check_tail_space(update)?;
         if update.read_index.is_some_and(|read_index| {
             read_index < self.min_read_index || self.has_task(&Task::PublishImport)
         }) {

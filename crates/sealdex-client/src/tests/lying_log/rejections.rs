@@ -17,6 +17,24 @@ fn reject_commands(predicate: fn(&Command) -> bool, rejection: Rejection) -> Int
     })
 }
 
+fn is_update(command: &Command) -> bool {
+    matches!(command, Command::Update(_))
+}
+
+fn is_setting(command: &Command) -> bool {
+    matches!(command, Command::PutSetting { .. })
+}
+
+fn list_refusals() -> [ServerError; 5] {
+    [
+        ServerError::Overloaded,
+        Rejection::TailFull.into(),
+        Rejection::Conflict.into(),
+        Rejection::Expired.into(),
+        Rejection::SessionClosed(sealdex_protocol::SessionId(1)).into(),
+    ]
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn checkpoint_does_not_count_as_committed_on_the_word_of_the_leader() {
     let (servers, client) = start_cluster(1).await;
@@ -31,7 +49,6 @@ async fn checkpoint_does_not_count_as_committed_on_the_word_of_the_leader() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn step_does_not_count_as_superseded_on_the_word_of_the_leader() {
     let (servers, client) = start_cluster(1).await;
-    let is_setting = |command: &Command| matches!(command, Command::PutSetting { .. });
     servers.set_interceptor(0, Some(reject_commands(is_setting, Rejection::Superseded)));
     for key in [None, Some("unused")] {
         let step = client.begin_attempt(key, None).begin_step(None);
@@ -100,22 +117,90 @@ async fn log_of_another_key_is_not_adopted_without_a_second_opinion() {
     assert!(log.replay_unverified().unwrap().get_checkpoint().is_none());
 }
 
-/// An open bug: journal/bug-refused-update-applies.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the refused delete applied")]
-async fn update_that_the_leader_reports_as_refused_does_not_apply() {
+async fn update_that_the_leader_applies_and_reports_as_refused_is_acknowledged() {
     let (servers, client) = start_cluster(1).await;
-    client.put_document(create_document("kept", "case")).await.unwrap();
-    let commit_and_refuse: Interceptor = Arc::new(|request| match request {
-        Request::Propose(proposal) if matches!(*proposal.command, Command::Update(_)) => {
-            Box::new(|result| *result = Err(ServerError::Overloaded))
+    for refusal in list_refusals() {
+        client.put_document(create_document("deleted", "case")).await.unwrap();
+        let commit_and_refuse: Interceptor = Arc::new(move |request| match request {
+            Request::Propose(proposal) if is_update(&proposal.command) => {
+                let refusal = refusal.clone();
+                Box::new(|result| *result = Err(refusal))
+            }
+            _ => edit_response(|_| ()),
+        });
+        servers.set_interceptor(0, Some(commit_and_refuse));
+        client.delete_document("deleted").await.unwrap();
+        servers.set_interceptor(0, None);
+        assert!(search_ids(&client, "case").await.is_empty());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_cannot_apply_a_command_after_its_refusal() {
+    let (servers, client) = start_cluster(1).await;
+    for (number, refusal) in list_refusals().into_iter().enumerate() {
+        for (is_keyed, is_step) in [(false, false), (true, false), (true, true)] {
+            let withheld = Arc::new(parking_lot::Mutex::new(Vec::new()));
+            let (refusal, requests) = (refusal.clone(), withheld.clone());
+            let withhold: Interceptor = Arc::new(move |request| match request {
+                Request::Propose(proposal) if is_setting(&proposal.command) => {
+                    requests.lock().push(std::mem::replace(request, Request::Evaluate(Vec::new())));
+                    let refusal = refusal.clone();
+                    Box::new(|result| *result = Err(refusal))
+                }
+                _ => edit_response(|_| ()),
+            });
+            servers.set_interceptor(0, Some(withhold));
+            let name = format!("setting {number} {is_keyed} {is_step}");
+            let put_setting = async || {
+                let attempt = client.begin_attempt(is_keyed.then_some(&name), None);
+                let attempt = if is_step { attempt.begin_step(None) } else { attempt };
+                attempt.put_setting(&[], &name, 0, b"value").await
+            };
+            let result = put_setting().await;
+            assert!(!matches!(result, Ok(true) | Err(Error::OutcomeUnknown { .. })), "{result:?}");
+
+            servers.set_interceptor(0, None);
+            let request = withheld.lock().pop().unwrap();
+            let (connections, leader) = (&client.0.cluster.connections, &servers.seeds()[0]);
+            let replay = connections.call(leader, Lane::Interactive, &request, CALL_TIMEOUT).await;
+            assert!(replay.is_err(), "{name} applied after its refusal");
+            assert!(put_setting().await.unwrap(), "the retry of {name} failed");
+        }
+    }
+}
+
+/// Only the first update reaches a leader that refuses its cancellation too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refusal_that_the_log_does_not_confirm_has_an_unknown_outcome() {
+    let (servers, client) = start_cluster(1).await;
+    let is_proposal = |request: &Request| matches!(request, Request::Propose(_));
+    servers.set_interceptor(0, Some(refuse_requests(is_proposal)));
+    let result = client.delete_document("first").await;
+    assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+    let result = client.delete_document("second").await;
+    assert!(matches!(result, Err(Error::Overloaded { .. })), "{result:?}");
+    servers.set_interceptor(0, None);
+    client.delete_document("third").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rejection_after_a_lost_reply_is_definite() {
+    let (servers, client) = start_cluster(1).await;
+    let rejection = Rejection::NotDurable(sealdex_protocol::ObjectId::generate());
+    let errors = parking_lot::Mutex::new(vec![rejection.into(), ServerError::OutcomeUnknown]);
+    let answer_in_order: Interceptor = Arc::new(move |request| match request {
+        Request::Propose(proposal) if is_setting(&proposal.command) => {
+            *request = Request::Evaluate(Vec::new());
+            let error = errors.lock().pop().unwrap();
+            Box::new(|result| *result = Err(error))
         }
         _ => edit_response(|_| ()),
     });
-    servers.set_interceptor(0, Some(commit_and_refuse));
-    if let Err(Error::Overloaded { .. }) = client.delete_document("kept").await {
-        assert_eq!(search_ids(&client, "case").await, ["kept"], "the refused delete applied");
-    }
+    servers.set_interceptor(0, Some(answer_in_order));
+    let result = client.begin_attempt(None, None).put_setting(&[], "name", 0, b"value").await;
+    assert!(matches!(result, Err(Error::Unavailable { .. })), "{result:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
