@@ -56,6 +56,11 @@ impl ElectionTimer {
         self.state.lock().leader_contact_time.elapsed()
     }
 
+    /// Whether a leader has been heard within the last `period`.
+    pub fn has_heard_leader(&self, period: Duration) -> bool {
+        !self.is_before_first_leader() && self.get_time_without_leader() < period
+    }
+
     pub fn restart(&self) {
         self.state.lock().start_time = Instant::now();
     }

@@ -44,6 +44,9 @@ pub(super) async fn run_relayed_replication(replica: Arc<Replica>) {
     };
     loop {
         sleep(RETRY_INTERVAL).await;
+        if !is_cut_off() {
+            continue;
+        }
         let configuration = replica.get_configuration();
         let peers = configuration.nodes().filter(|(node, _)| **node != replica.node);
         let Some((_, peer)) = peers.choose(&mut rand::rng()) else { continue };
@@ -81,10 +84,7 @@ pub(super) async fn create_reply(
     applied: Option<LogId>,
     accepts_snapshot: bool,
 ) -> RelayReply {
-    let has_leader = || {
-        !replica.timer.is_before_first_leader()
-            && replica.timer.get_time_without_leader() < RELAY_DELAY
-    };
+    let has_leader = || replica.timer.has_heard_leader(RELAY_DELAY);
     let mut indexes = replica.machine.index.subscribe();
     if has_leader() && get_applied(replica) <= applied {
         _ = timeout(POLL_TIMEOUT, indexes.changed()).await;
@@ -118,5 +118,5 @@ pub(super) async fn create_reply(
 }
 
 fn get_applied(replica: &Replica) -> Option<LogId> {
-    replica.machine.applied.read().meta.last_log_id
+    replica.machine.applied.read().get_position().log_id
 }

@@ -174,9 +174,7 @@ impl LogHandle {
     /// Whether this server leads, or has heard from a leader within a call timeout.
     pub(crate) fn has_leader(&self) -> bool {
         let Replica { timer, network, .. } = &*self.0;
-        self.is_leader()
-            || !timer.is_before_first_leader()
-                && timer.get_time_without_leader() < network.call_timeout
+        self.is_leader() || timer.has_heard_leader(network.call_timeout)
     }
 
     /// Answers `Request::Propose` from `peer`.
