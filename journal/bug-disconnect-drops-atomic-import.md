@@ -12,8 +12,6 @@ So is the first batch of a restricted import, whose retry then skips or applies 
 
 **Cost.** Like a batch, an abandoned atomic import may follow a different import of the same ID.
 
-**This part is still open.** The retry of files that the gateway extracts gets 409 across the upgrade, and applies nothing. The earlier release hashed its own
-extracted text into the fingerprint, and this one cannot compute that text. Accepting any fingerprint from before the upgrade would acknowledge a different import under a reused key without storing it.
+The retry of files that the gateway extracts [still gets 409](bug-upload-retry-across-upgrade-is-refused.md).
 
-**Tests.** `atomic_import_whose_client_has_closed_applies_unless_its_retry_has` and `retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_a_replay`; `retry_resumes_the_batches_that_an_earlier_release_logged`;
-and `retry_of_a_file_that_an_earlier_release_extracted_is_a_replay`, marked `should_panic`.
+**Tests.** `atomic_import_whose_client_has_closed_applies_unless_its_retry_has` and `retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_a_replay`; `retry_resumes_the_batches_that_an_earlier_release_logged`.

@@ -2,7 +2,7 @@
 
 Found by a model review. **It has no fix within the availability promise.**
 
-**How it shows.** Not reproduced. By reading: all servers show an old prefix of the log to a gateway without a head, the writer
+**How it shows.** In a test with edited replies, all servers show an old prefix of the log to a gateway without a head, the writer
 of the last updates has vanished, and that gateway collects their files as garbage.
 
 **Cause.** Heads are deposited on the servers up to 2 s late, and reach the disk up to 5 s later (`log/head_exchange.rs`,
@@ -15,4 +15,4 @@ file is garbage. A deposit before each acknowledgment would have to reach every 
 
 **Wrong guess.** That the loss needs a lying majority, which could destroy the files anyway. One liar and one lagging holder of three suffice.
 
-**Test.** None: nobody has built the schedule, which needs every server to lie within those seconds.
+**Test.** `gateway_without_a_head_deletes_no_file_whose_writer_vanished_before_its_deposit` in `crates/sealdex-client/src/tests/lying_log/forks.rs`, marked `should_panic`.

@@ -242,12 +242,19 @@ async fn gateway_that_finds_a_rollback_at_its_start_tells_the_others() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn gateway_without_a_head_deletes_no_live_file_after_a_rollback() {
+/// Shows a new gateway a log that lacks an import, and offers a file of the import as garbage.
+/// Returns whether the gateway orders its deletion, and the result of the collection.
+async fn order_deletion_on_fork(is_head_deposited: bool) -> (bool, Result<()>) {
     let mut servers = InProcessCluster::start(1).await;
     let gateways = Gateways::new();
     let writer = gateways.start_gateway(&servers, "writer").await.unwrap();
     let fork = show_log(&create_fork(&servers, &writer).await);
+    if !is_head_deposited {
+        let is_deposit = |request: &Request| {
+            matches!(request, Request::Storage(StorageRequest::ListGarbage { .. }))
+        };
+        servers.set_interceptor(0, Some(refuse_requests(is_deposit)));
+    }
     import_documents(&writer, create_corpus(10)).await;
     let live_file = writer.0.cluster.read_state(|state| {
         let (object, layout) = state.objects.iter_range(..).next().unwrap();
@@ -255,7 +262,7 @@ async fn gateway_without_a_head_deletes_no_live_file_after_a_rollback() {
     });
     // The second write of the server's file begins after a deposit that follows the import.
     let read_deposits = || std::fs::read(servers.data_directory(0).join("heads")).ok();
-    for _ in 0..2 {
+    for _ in (0..2).filter(|_| is_head_deposited) {
         let previous = read_deposits();
         wait_until(async || read_deposits() != previous).await;
     }
@@ -273,9 +280,9 @@ async fn gateway_without_a_head_deletes_no_live_file_after_a_rollback() {
                 matches!(request, Request::Storage(StorageRequest::DeleteFiles(_))),
                 Ordering::Relaxed,
             );
-            let edit_log = fork(request);
+            let (edit_log, is_ordered) = (fork(request), recorded.load(Ordering::Relaxed));
             Box::new(move |result| match result {
-                Ok(Response::Storage(StorageResponse::Garbage { files, .. })) => {
+                Ok(Response::Storage(StorageResponse::Garbage { files, .. })) if !is_ordered => {
                     files.push(live_file)
                 }
                 Ok(response @ Response::StateDescribed(_)) => hide_deposits(response),
@@ -295,7 +302,13 @@ async fn gateway_without_a_head_deletes_no_live_file_after_a_rollback() {
     })
     .await;
     let result = gateway.unwrap().0.cluster.collect_garbage(&servers.seeds()[0], true).await;
-    assert!(!has_order.load(Ordering::Relaxed), "the gateway ordered the deletion of a live file");
+    (has_order.load(Ordering::Relaxed), result)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_without_a_head_deletes_no_live_file_after_a_rollback() {
+    let (has_order, result) = order_deletion_on_fork(true).await;
+    assert!(!has_order, "the gateway ordered the deletion of a live file");
     assert!(matches!(result, Err(Error::LogDiverged { .. })), "{result:?}");
 }
 
@@ -323,4 +336,14 @@ async fn lying_leader_and_lagging_follower_cannot_hide_an_update_from_a_rust_cli
             assert!(ids.is_empty(), "the search returned a deleted document");
         }
     }
+}
+
+/// An open bug: journal/bug-head-deposit-lags.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the gateway ordered the deletion of a live file")]
+async fn gateway_without_a_head_deletes_no_file_whose_writer_vanished_before_its_deposit() {
+    assert!(
+        !order_deletion_on_fork(false).await.0,
+        "the gateway ordered the deletion of a live file"
+    );
 }
