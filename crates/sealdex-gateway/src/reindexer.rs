@@ -3,11 +3,13 @@
 //! Every gateway does so, each in its own random order. The index itself lists what remains, so the
 //! work survives any crash, and two gateways that take one document only waste its extraction.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use sealdex_client::{BodyKind, Reindexing, StoredDocument};
 use sealdex_text::ExtractedText;
@@ -72,12 +74,23 @@ async fn run_pass(state: &GatewayState) -> Result<usize, ReindexError> {
     let record_sizes = state.client.list_record_sizes(&ids).await?;
     let document_count = ids.len();
     let batches = split_into_batches(ids.into_iter().zip(record_sizes));
-    let core_count = get_core_count();
-    let chunks = Vec::from_iter(batches.iter().map(|ids| reindex_ids(state, ids)));
-    let results =
-        stream::iter(chunks).buffer_unordered(core_count.div_ceil(2).min(MAX_CONCURRENT_BATCHES));
-    results.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>()?;
-    Ok(document_count)
+    let mut pending = VecDeque::from(batches);
+    let max_count = get_core_count().div_ceil(2).min(MAX_CONCURRENT_BATCHES);
+    let mut running = FuturesUnordered::new();
+    let mut result = Ok(document_count);
+    loop {
+        while running.len() < max_count
+            && let Some(ids) = pending.pop_front()
+        {
+            running.push(async move {
+                let mut deferred = Vec::new();
+                (reindex_ids(state, &ids, &mut deferred).await, deferred)
+            });
+        }
+        let Some((outcome, deferred)) = running.next().await else { return result };
+        result = result.and_then(|count| outcome.map(|()| count));
+        pending.extend(deferred.into_iter().map(|id| vec![id]));
+    }
 }
 
 /// Groups `items`, each of which comes with its size in bytes.
@@ -99,12 +112,17 @@ fn split_into_batches<T>(items: impl Iterator<Item = (T, u64)>) -> Vec<Vec<T>> {
     batches
 }
 
-async fn reindex_ids(state: &GatewayState, ids: &[String]) -> Result<(), ReindexError> {
+/// Adds to `deferred` the IDs that are left for batches of their own, which can run concurrently.
+async fn reindex_ids(
+    state: &GatewayState,
+    ids: &[String],
+    deferred: &mut Vec<String>,
+) -> Result<(), ReindexError> {
     let documents = state.client.get_outdated_documents(ids).await?;
     let content_lengths = Vec::from_iter(documents.iter().map(|document| document.content_length));
     let mut result = Ok(());
     for batch in split_into_batches(documents.into_iter().zip(content_lengths)) {
-        result = reindex_batch(state, batch).await.and(result);
+        result = reindex_batch(state, batch, deferred).await.and(result);
     }
     result
 }
@@ -112,6 +130,7 @@ async fn reindex_ids(state: &GatewayState, ids: &[String]) -> Result<(), Reindex
 async fn reindex_batch(
     state: &GatewayState,
     documents: Vec<StoredDocument>,
+    deferred: &mut Vec<String>,
 ) -> Result<(), ReindexError> {
     let content_bytes: u64 = documents.iter().map(|document| document.content_length).sum();
     let memory = state.client.get_memory_budget().get_background_account();
@@ -123,6 +142,10 @@ async fn reindex_batch(
     let mut pending_bytes = 0;
     let mut result = Ok(());
     for document in documents {
+        if pending_bytes > BATCH_BYTES as usize {
+            deferred.push(document.id);
+            continue;
+        }
         let reindexing = match read_document(state, document).await {
             Ok(reindexing) => reindexing,
             Err(error) => {

@@ -1,7 +1,6 @@
 //! Limits hold for concurrent input, and refuse nothing that a cluster has stored.
 
 use std::io::Write;
-use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use flate2::Compression;
@@ -10,17 +9,12 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::harness::{
-    Api, ExpectResponse, TestSystem, start_single_server, start_with_memory_budget,
+    Api, ExpectResponse, TestSystem, start_single_server, start_with_memory_budget, wait_until,
 };
 
-/// The timeout only detects a reindexing that never ends. One takes up to 30 CPU seconds, at a low priority.
 async fn wait_for_reindexing(api: &Api) {
-    let poll = async {
-        while api.request("GET /v1/status").expect_json().await["outdated_document_count"] != 0 {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(600), poll).await.unwrap();
+    let get_status = async || api.request("GET /v1/status").expect_json().await;
+    wait_until(async || get_status().await["outdated_document_count"] == 0).await;
 }
 
 /// Returns strings whose JSON has about 1 MB.
