@@ -62,7 +62,6 @@ def test_unread_backups_release_their_slots_after_300_seconds(cluster, directory
     check_behavior(status != 429, status)
 
 
-@known_bug("memory-budget-is-not-enforced")
 def test_document_of_distinct_words_stays_near_the_memory_budget(start_cluster):
     cluster = start_cluster(settings={"memory_budget_bytes": 128 * MIB, **SMALL_SEGMENTS})
     text = " ".join(f"{index:x}" for index in range(0x10000, 0x80000))

@@ -16,6 +16,7 @@ impl Client {
         let holds = self.0.holds.load_table(&self.0.cluster)?;
         let may_lose_holds = analyzer_version < ANALYZER_VERSION && !holds.kept.is_empty();
         let mut encoded = EncodedDocuments::default();
+        encoded.is_restored = true;
         for document in documents {
             let mut record = Record::encode_restored(&document)?;
             if may_lose_holds && let Body::Text(text) = &document.body {

@@ -44,6 +44,11 @@ pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
 
 /// Open HTTP connections. Near this limit the oldest ones close after their current request.
 pub const MAX_CONNECTIONS: usize = 32_768;
+/// The read buffer of a connection, which bounds a request's head. A small memory budget lowers it,
+/// and then the number of connections.
+pub const CONNECTION_BUFFER_BYTES: std::ops::RangeInclusive<usize> = 64 << 10..=408 << 10;
+/// The read buffers of all connections take at most this fraction of the memory budget.
+pub const BUDGET_BYTES_PER_BUFFER_BYTE: usize = 4;
 /// One user's searches, gets and status requests in progress.
 pub const MAX_CONCURRENT_READS: usize = 8192;
 /// How many of those run. The others wait, so that they do not delay other users.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use sealdex_client::{Arrival, Client, ClientConfig, GatewayOptions};
-use sealdex_transport::runtimes::get_bulk_runtime;
+use sealdex_transport::runtimes::get_large_runtime;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -89,8 +89,10 @@ impl Gateway {
     pub async fn serve(self, shutdown: CancellationToken) {
         let reindexer =
             shutdown.clone().run_until_cancelled_owned(run_reindexer(self.state.clone()));
-        let _reindexer = AbortOnDropHandle::new(get_bulk_runtime().spawn(reindexer));
-        let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, shutdown.clone());
+        // Searches for words wait for it, so it does not run at the priority of merges.
+        let _reindexer = AbortOnDropHandle::new(get_large_runtime().spawn(reindexer));
+        let budget_bytes = self.state.client.get_memory_budget().get_total_bytes();
+        let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, budget_bytes, shutdown.clone());
         tokio::select! {
             () = shutdown.cancelled() => {}
             () = self.accept_connections(&mut slots) => {}

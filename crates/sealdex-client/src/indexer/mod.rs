@@ -9,6 +9,7 @@ mod contents;
 mod footprint;
 mod import;
 mod last_seal;
+mod merge_passes;
 mod policy;
 mod publish;
 mod purge;
@@ -34,6 +35,7 @@ use sealdex_protocol::RunId;
 use sealdex_scheme::segment::CommonResidents;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::sync::Semaphore;
+pub(crate) use vocabulary::check_build_memory;
 pub use watchdog::StalledTask;
 
 use crate::cluster::{Cluster, retry_operation};
@@ -65,9 +67,7 @@ impl Indexer {
         let indexer = Arc::new(Self {
             cluster: snapshots.cluster.clone(),
             config,
-            workers: workers::BuildWorkers::new(
-                snapshots.cluster.memory.get_background_account().get_max_bytes(),
-            )?,
+            workers: workers::BuildWorkers::new(&snapshots.cluster.memory)?,
             snapshots,
             common_residents: CommonResidents::default(),
             last_seal: last_seal::LastSeal::default(),
@@ -162,7 +162,7 @@ impl Indexer {
         let catalog = self.snapshots.load_catalog().await?;
         let inputs = runs.iter().filter_map(|&id| catalog.get_run(id));
         let size: InputSize = inputs.map(InputSize::from_run).sum();
-        if size.weight <= workers::MAX_SMALL_WEIGHT {
+        if size.weight <= workers::compute_unreserved_weight(self.workers.get_max_build_weight()) {
             return Ok(None);
         }
         Ok(Some(self.reserve_build_memory(size).await))

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use sealdex_protocol::RunId;
 use sealdex_protocol::command::{Rejection, Task};
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
+use sealdex_protocol::{RunId, SessionId};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_transport::Lane;
 
 use super::build::{LocatedRecords, count_weighted_pairs};
 use super::contents::Repacking;
+use super::footprint::InputSize;
+use super::merge_passes::{MergedRuns, sort_live_records};
 use super::policy::{self, MergePlan};
 use super::publish::{PendingPublication, Replaced};
 use super::workers::MAX_SMALL_WEIGHT;
@@ -19,7 +21,7 @@ use crate::attempt::proposal::Maintenance;
 use crate::cluster::{
     POLL_INTERVAL, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
-use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, RunView};
+use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, PurgePoint, RunView};
 use crate::snapshot::{clear_refused_updates, load_updates, record_refusals};
 
 impl Indexer {
@@ -99,13 +101,33 @@ impl Indexer {
         let task = Task::Merge(plan.inputs.clone());
         let Some(session) = self.cluster.claim_task(task).await? else { return Ok(None) };
         let catalog = self.load_latest_catalog().await?;
-        let reads = plan.inputs.iter().map(|&id| {
-            let run = catalog.get_run(id).ok_or(Rejection::SessionClosed(session.id));
-            async {
-                let run = run?.clone();
-                Ok((run.read_records(&self.cluster).await?, run))
-            }
-        });
+        let inputs = plan.inputs.iter().map(|&id| catalog.get_run(id).cloned());
+        let inputs: Vec<_> =
+            inputs.collect::<Option<_>>().ok_or(Rejection::SessionClosed(session.id))?;
+        let purged = get_purge_point(&catalog);
+        let shards = self.list_pass_shards(&inputs);
+        let (inputs, mut runs) = match shards.is_empty() {
+            true => self.merge_in_memory(session.id, inputs, plan, purged).await?,
+            false => self.merge_in_passes(session.id, (inputs, shards), plan, purged).await?,
+        };
+        let oldest = inputs.iter().map(|(run, _)| run.descriptor.purged).min().unwrap_or(purged);
+        for run in runs.iter_mut().filter(|run| run.descriptor.has_foreign_content) {
+            run.descriptor.purged = oldest;
+        }
+        let replaces = Replaced::Runs(inputs);
+        Ok(Some(PendingPublication::new(session, runs, replaces)))
+    }
+
+    async fn merge_in_memory(
+        &self,
+        session: SessionId,
+        inputs: Vec<RunView>,
+        plan: &MergePlan,
+        purged: PurgePoint,
+    ) -> Result<MergedRuns> {
+        let reads = inputs
+            .into_iter()
+            .map(|run| async { Ok((run.read_records(&self.cluster).await?, run)) });
         let sources = run_concurrently(4, reads.collect()).await?;
         let (inputs, live) = run_blocking(usize::MAX, move || {
             let (mut inputs, mut live) = (Vec::new(), Vec::new());
@@ -116,23 +138,10 @@ impl Indexer {
                 live.extend(kept.map(|(_, (record, _))| record));
                 inputs.push((run, manifest));
             }
-            live.sort_by_key(|record| record.hash);
-            assert!(
-                live.is_sorted_by(|left, right| left.hash < right.hash),
-                "a document is live in two runs"
-            );
-            (inputs, live)
+            (inputs, sort_live_records(live))
         })
         .await?;
-        let purged = get_purge_point(&catalog);
-        let mut runs =
-            self.build_runs(session.id, live, plan.depth, plan.repacking, purged).await?;
-        let oldest = inputs.iter().map(|(run, _)| run.descriptor.purged).min().unwrap_or(purged);
-        for run in runs.iter_mut().filter(|run| run.descriptor.has_foreign_content) {
-            run.descriptor.purged = oldest;
-        }
-        let replaces = Replaced::Runs(inputs);
-        Ok(Some(PendingPublication::new(session, runs, replaces)))
+        Ok((inputs, self.build_runs(session, live, plan.depth, plan.repacking, purged).await?))
     }
 
     pub(super) async fn seal_acknowledged_updates(&self) -> Result<()> {
@@ -162,7 +171,24 @@ impl Indexer {
     }
 
     /// Builds a new segment for a run from its records. Its ordinals and deletion set stay valid.
+    ///
+    /// A run that is too heavy for this client's memory is merged into several instead.
     pub async fn rebuild_segment(&self, id: RunId) -> Result<bool> {
+        let catalog = self.snapshots.load_catalog().await?;
+        if let Some(run) = catalog.get_run(id)
+            && let InputSize { weight, document_count: 2.., .. } = InputSize::from_run(run)
+            && weight > self.workers.get_max_build_weight()
+        {
+            if !self.is_segment_lost(run) {
+                return Ok(false);
+            }
+            let (inputs, depth) = (vec![id], run.run.shard.depth);
+            drop(catalog);
+            let plan =
+                MergePlan { inputs, depth, weight, repacking: Repacking::Sparse, is_paced: false };
+            return self.merge_runs(&plan).await;
+        }
+        drop(catalog);
         let _memory = self.reserve_merge_memory(&[id]).await?;
         let Some(session) = self.cluster.claim_task(Task::Rebuild(id)).await? else {
             return Ok(false);

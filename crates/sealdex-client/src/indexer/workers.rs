@@ -7,14 +7,12 @@ use sealdex_transport::priority::{ThreadPriority, get_core_count, set_thread_pri
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use super::footprint::BUILD_BYTES_PER_WEIGHT;
-use crate::{Error, Result};
+use crate::{Error, MemoryBudget, MemoryShare, Result};
 
 /// Work up to this weight has its own threads and queue, so that it never waits for a large merge.
 pub(super) const MAX_SMALL_WEIGHT: u64 = 2_000_000;
 /// The total weight of the large segments that are in memory at once.
 const MAX_WEIGHT_IN_MEMORY: u64 = 128_000_000;
-/// However small the memory is, no lighter run is split. One document can be as heavy.
-const MIN_SPLIT_WEIGHT: u64 = 4 * MAX_SMALL_WEIGHT;
 
 // A heavier run is split before it is built, so the merge policy's estimates cannot exceed a segment.
 const _: () = {
@@ -39,10 +37,20 @@ pub(super) struct BuildWorkers {
     build_token: Arc<()>,
 }
 
+/// Returns the weight above which a run is split before it is built within `budget`.
+pub(super) fn compute_max_build_weight(budget: &MemoryBudget) -> u64 {
+    let memory_bytes = budget.get_share_bytes(MemoryShare::Background) as u64;
+    (memory_bytes / BUILD_BYTES_PER_WEIGHT).clamp(1, MAX_WEIGHT_IN_MEMORY)
+}
+
+/// Returns the weight up to which work reserves no memory. At most four such builds run at once.
+pub(super) fn compute_unreserved_weight(max_build_weight: u64) -> u64 {
+    MAX_SMALL_WEIGHT.min(max_build_weight / 4)
+}
+
 impl BuildWorkers {
-    pub fn new(memory_bytes: usize) -> Result<Self> {
-        let max_weight =
-            (memory_bytes as u64 / BUILD_BYTES_PER_WEIGHT).clamp(1, MAX_WEIGHT_IN_MEMORY);
+    pub fn new(budget: &MemoryBudget) -> Result<Self> {
+        let max_weight = compute_max_build_weight(budget);
         let core_count = get_core_count();
         let create_pool = |thread_count: usize| {
             ThreadPoolBuilder::new()
@@ -69,12 +77,12 @@ impl BuildWorkers {
 
     /// Returns the weight above which a run is split before it is built.
     pub fn get_max_build_weight(&self) -> u64 {
-        self.max_weight.max(MIN_SPLIT_WEIGHT)
+        self.max_weight
     }
 
     /// Waits until a segment of `weight` may be held in memory.
     pub async fn reserve_memory(&self, weight: u64) -> Result<Option<SemaphorePermit<'_>>> {
-        if weight <= MAX_SMALL_WEIGHT {
+        if weight <= compute_unreserved_weight(self.max_weight) {
             return Ok(None);
         }
         Ok(Some(self.memory.acquire_many(weight.min(self.max_weight) as u32).await?))

@@ -19,12 +19,14 @@ use tokio_util::task::AbortOnDropHandle;
 use super::run_index::{IndexSource, RunIndex};
 use super::run_table::{HashedRecord, RecordLocation, RunTable};
 use super::table_store::TableStore;
-use crate::Result;
 use crate::cluster::{Cluster, Extents, Layouts, run_blocking};
 use crate::record::Record;
+use crate::{Error, Result};
 
 /// The number of runs that one caller loads at once.
 pub(super) const MAX_CONCURRENT_LOADS: usize = 8;
+/// What [`RunView::read_shard_records`] reads at once.
+const SCAN_PART_BYTES: u64 = 4 << 20;
 
 /// The encrypted part of a run's catalog entry.
 #[derive(Serialize, Deserialize)]
@@ -280,6 +282,44 @@ impl RunView {
         cluster: &Cluster,
     ) -> Result<Vec<(HashedRecord, RecordLocation)>> {
         self.read_records_on(cluster, Lane::Bulk).await
+    }
+
+    /// Returns the records in `shard`, in the order of their ordinals. It reads all, a part at a time.
+    pub async fn read_shard_records(
+        &self,
+        cluster: &Cluster,
+        shard: Shard,
+    ) -> Result<Vec<HashedRecord>> {
+        let (mut records, mut unparsed) = (Vec::new(), Bytes::new());
+        let (mut offset, end) = (0, self.descriptor.data.get_length());
+        while offset < end {
+            // A longer record doubles the length, so that its parsing takes linear time.
+            let length = SCAN_PART_BYTES.max(unparsed.len() as u64);
+            let part = self.read_data(cluster, offset, length, Lane::Bulk).await?;
+            let table_bytes =
+                self.get_records_start().saturating_sub(offset).min(part.len() as u64);
+            offset += length;
+            let keys = cluster.keys.clone();
+            (records, unparsed) = run_blocking(usize::MAX, move || {
+                let mut bytes =
+                    Bytes::from([&unparsed[..], &part[table_bytes as usize..]].concat());
+                while !bytes.is_empty() {
+                    let record = match Record::split_from(&mut bytes) {
+                        Err(_) if offset < end => break,
+                        result => result?,
+                    };
+                    let hash = keys.hash_document_id(record.get_header().id);
+                    if shard.contains_hash(hash.0) {
+                        let record = Record(Bytes::copy_from_slice(&record.0));
+                        records.push(HashedRecord { hash, record });
+                    }
+                }
+                Ok::<_, Error>((records, bytes))
+            })
+            .await??;
+        }
+        records.sort_unstable_by_key(|record| record.hash);
+        Ok(records)
     }
 
     async fn read_records_on(

@@ -4,6 +4,19 @@ use sealdex_text::query::parse_query;
 
 use super::*;
 
+/// What the least memory budget allows, at 10 for each word of a table.
+const MAX_RUN_WEIGHT: u64 = 862_828;
+const TABLE_WORDS: usize = 35_000;
+
+async fn connect_small_client(servers: &InProcessCluster) -> Client {
+    let config = ClientConfig { memory_budget_bytes: Some(128 << 20), ..create_config(servers) };
+    Client::connect(config).await.unwrap()
+}
+
+fn create_table(id: &str, word_count: usize) -> Document {
+    create_text_document(id, (0..word_count).map(|row| format!("{id}r{row}\n")).collect())
+}
+
 fn create_text_document(id: &str, text: String) -> Document {
     Document { body: Body::Text(text), ..create_document(id, "all") }
 }
@@ -28,14 +41,10 @@ async fn word_inside_another_occurrence_of_itself_is_sealed() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn distinct_words_are_built_in_runs_that_fit_the_memory() {
     const TABLE_COUNT: usize = 8;
-    /// The least that is ever allowed, at 10 for each word of these tables.
-    const MAX_RUN_WEIGHT: u64 = 8_000_000;
     let servers = InProcessCluster::start(1).await;
-    let config = ClientConfig { memory_budget_bytes: Some(128 << 20), ..create_config(&servers) };
-    let client = Client::connect(config).await.unwrap();
+    let client = connect_small_client(&servers).await;
     for table in 0..TABLE_COUNT {
-        let text = String::from_iter((0..110_000).map(|row| format!("t{table}r{row}\n")));
-        client.put_document(create_text_document(&format!("t{table}"), text)).await.unwrap();
+        client.put_document(create_table(&format!("t{table}"), TABLE_WORDS)).await.unwrap();
     }
     let check_runs = async || {
         let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
@@ -57,11 +66,9 @@ async fn distinct_words_are_built_in_runs_that_fit_the_memory() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn merge_after_the_deletion_of_small_documents_is_split_by_its_true_weight() {
     let servers = InProcessCluster::start(1).await;
-    let config = ClientConfig { memory_budget_bytes: Some(128 << 20), ..create_config(&servers) };
-    let client = Client::connect(config).await.unwrap();
+    let client = connect_small_client(&servers).await;
     for index in 0..8 {
-        let text = String::from_iter((0..110_000).map(|row| format!("t{index}r{row}\n")));
-        client.put_document(create_text_document(&format!("t{index}"), text)).await.unwrap();
+        client.put_document(create_table(&format!("t{index}"), TABLE_WORDS)).await.unwrap();
     }
     let small_ids = Vec::from_iter((0..100).map(|index| format!("small{index}")));
     for id in &small_ids {
@@ -73,6 +80,81 @@ async fn merge_after_the_deletion_of_small_documents_is_split_by_its_true_weight
     }
     client.compact().await.unwrap();
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
-    assert!(catalog.runs.iter().all(|run| run.descriptor.count_weighted_pairs() <= 8_000_000));
+    assert!(catalog.runs.iter().all(|run| run.descriptor.count_weighted_pairs() <= MAX_RUN_WEIGHT));
     assert_eq!(search_ids(&client, "all").await.len(), 8);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn document_whose_build_exceeds_the_memory_is_refused_but_restored() {
+    let servers = InProcessCluster::start(1).await;
+    let client = connect_small_client(&servers).await;
+    let check_refusal = |result: Result<()>| {
+        let Err(error @ Error::TooLarge { .. }) = result else { panic!("{result:?}") };
+        assert!(error.to_string().contains("memory_budget_bytes"), "{error}");
+    };
+    check_refusal(client.put_document(create_table("large", 90_000)).await);
+    let pairs = (0..1 << 19).map(|index| format!("a{} b{} ", index >> 10, index % 1024));
+    check_refusal(client.put_document(create_text_document("pairs", pairs.collect())).await);
+    let mut documents = EncodedDocuments::default();
+    documents.push(create_table("large", 90_000)).unwrap();
+    check_refusal(client.begin_import().await.unwrap().add_documents(documents).await);
+    assert!(search_ids(&client, "all").await.is_empty());
+
+    client.put_document(create_table("small", 85_000)).await.unwrap();
+    let prose = "the lease of the premises ".repeat(200_000);
+    client.put_document(create_text_document("prose", prose)).await.unwrap();
+    let backup = vec![create_table("large", 90_000)];
+    let restored = client.encode_restored_documents(backup, sealdex_text::ANALYZER_VERSION);
+    let mut importer = client.begin_import().await.unwrap();
+    importer.add_documents(restored.unwrap()).await.unwrap();
+    importer.finish().await.unwrap();
+    client.compact().await.unwrap();
+    assert_eq!(search_ids(&client, "all").await, ["large", "prose", "small"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_of_a_larger_client_is_merged_in_passes_and_keeps_its_deletions() {
+    let (servers, large) = start_cluster(1).await;
+    let mut documents = create_corpus(300);
+    documents.extend((0..16).map(|index| create_table(&format!("t{index}"), TABLE_WORDS)));
+    // Longer than one read of a pass.
+    let keywords = (0..20_000).map(|index| format!("k{index:x<249}")).chain(["all".into()]);
+    documents.push(Document { id: "long".into(), keywords: keywords.collect(), body: Body::Empty });
+    let mut expected = BTreeSet::from_iter(documents.iter().map(|document| document.id.clone()));
+    import_documents(&large, documents).await;
+    merge_runs(&large, 0).await;
+    let mut delete_documents = async |numbers: std::ops::Range<usize>| {
+        for id in numbers.map(|number| format!("d{number}")) {
+            large.delete_document(&id).await.unwrap();
+            expected.remove(&id);
+        }
+        large.seal().await.unwrap();
+    };
+    delete_documents(0..20).await;
+
+    let small = connect_small_client(&servers).await;
+    let indexer = &small.0.indexer;
+    let catalog = indexer.load_latest_catalog().await.unwrap();
+    assert_eq!(indexer.list_pass_shards(&catalog.runs).len(), 4);
+    let pending = indexer.prepare_merge(&plan_full_merge(&small, 0).await).await.unwrap();
+    delete_documents(20..40).await;
+    assert!(indexer.publish_if_claimed(pending).await.unwrap());
+    assert_eq!(search_ids(&small, "all").await, Vec::from_iter(expected));
+    assert_eq!(search_query(&small, "\"t5r77 t5r78\"").await, ["t5"]);
+    assert_eq!(search_ids(&small, &format!("k{:x<249}", 19_999)).await, ["long"]);
+    assert!(indexer.plan_merges(&indexer.load_latest_catalog().await.unwrap(), 0).is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_segment_of_a_larger_client_is_rebuilt_as_several() {
+    let (mut servers, large) = start_cluster(7).await;
+    let tables = (0..8).map(|index| create_table(&format!("t{index}"), TABLE_WORDS));
+    import_documents(&large, tables.collect()).await;
+    merge_runs(&large, 0).await;
+    races::stop_replicas(&mut servers, &large).await;
+    let small = connect_small_client(&servers).await;
+    races::rebuild_only_segment(&small).await;
+    let catalog = small.0.indexer.load_latest_catalog().await.unwrap();
+    assert!(catalog.runs.iter().all(|run| run.descriptor.count_weighted_pairs() <= MAX_RUN_WEIGHT));
+    assert_eq!(search_ids(&small, "all").await.len(), 8);
 }

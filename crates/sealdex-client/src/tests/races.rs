@@ -28,7 +28,7 @@ pub(super) async fn stop_replicas(servers: &mut InProcessCluster, client: &Clien
     }
 }
 
-async fn rebuild_only_segment(client: &Client) {
+pub(super) async fn rebuild_only_segment(client: &Client) {
     let run = plan_full_merge(client, 0).await.inputs[0];
     wait_until(async || client.0.indexer.rebuild_segment(run).await.unwrap()).await;
 }

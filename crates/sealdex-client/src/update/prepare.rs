@@ -11,6 +11,7 @@ use crate::cluster::{Cluster, run_blocking};
 use crate::document::{Body, Document, Operation, validate_id};
 use crate::error::{Result, check_limit};
 use crate::holds::HoldTable;
+use crate::indexer::check_build_memory;
 use crate::record::Record;
 use crate::snapshot::LoggedOperation;
 
@@ -50,7 +51,7 @@ impl PreparedBatch {
                 let hash = cluster.keys.hash_document_id(operation.get_id().as_bytes());
                 let mut record = None;
                 if let Operation::Put(document) = operation {
-                    record = Some(Record::encode(&document)?);
+                    check_build_memory(record.insert(Record::encode(&document)?), &cluster.memory)?;
                     batch.streamed.extend(document.body.into_uploaded());
                 }
                 batch.operations.push(LoggedOperation::new(hash, record));

@@ -91,6 +91,7 @@ impl Connection {
                 http1::Builder::new()
                     // Otherwise the end of the input drops a complete request, at times unstarted.
                     .half_close(true)
+                    .max_buf_size(self.slot.buffer_bytes)
                     .timer(TokioTimer::new())
                     .header_read_timeout(REQUEST_HEAD_TIMEOUT)
                     .serve_connection(TokioIo::new(stream), service)

@@ -9,7 +9,7 @@ use sealdex_protocol::command::Task;
 
 use super::fence::ImportFence;
 use super::label_keeper::LabelKeeper;
-use super::plan::{MAX_SHARED_BYTES, Part, plan_parts};
+use super::plan::{Part, compute_max_shared_bytes, plan_parts};
 use super::spool::Spool;
 use crate::cluster::{ObjectWriter, run_blocking};
 use crate::indexer::Indexer;
@@ -38,7 +38,9 @@ impl Chunk {
         let runs = self.indexer.summarize_runs(&catalog, 0);
         drop(catalog);
         let server_count = self.indexer.count_servers();
-        let mut parts = plan_parts(&self.spool.bucket_sizes, &runs, server_count, self.is_bulk);
+        let max_weight = self.indexer.workers.get_max_build_weight();
+        let mut parts =
+            plan_parts(&self.spool.bucket_sizes, &runs, server_count, self.is_bulk, max_weight);
         // In shard order, concurrent imports would all upload to the same servers at once.
         parts.shuffle(&mut rand::rng());
         let imports = Vec::from_iter(parts.iter().map(|part| self.import_part(part)));
@@ -124,13 +126,14 @@ impl Chunk {
         writer: &mut ObjectWriter,
     ) -> Result<Vec<Vec<HashedRecord>>> {
         let mut spills = vec![Vec::new(); self.spool.count_spills()];
+        let max_bytes = compute_max_shared_bytes(self.indexer.workers.get_max_build_weight());
         // Random orders, so that a content's offset says nothing about its document's hash.
         for spill_index in shuffle_indexes(spills.len()) {
             let spool = self.spool.clone();
             let buckets = part.buckets.clone();
             let read = run_blocking(usize::MAX, move || spool.read_records(spill_index, buckets));
             let mut records = read.await??;
-            if part.size.content_bytes > MAX_SHARED_BYTES {
+            if part.size.content_bytes > max_bytes {
                 for record_index in shuffle_indexes(records.len()) {
                     let record = &mut records[record_index].record;
                     let location = match record.get_oversized_content() {

@@ -21,7 +21,7 @@ use self::chunk::Chunk;
 use self::fence::{ImportFence, hash_input_document};
 use self::input_summary::Fingerprint;
 use self::spool::Spool;
-use super::Indexer;
+use super::{Indexer, check_build_memory};
 use crate::cluster::run_blocking;
 use crate::record::Record;
 use crate::update::Uploaded;
@@ -41,6 +41,8 @@ pub struct EncodedDocuments {
     hashes: Vec<u8>,
     streamed: Vec<Uploaded>,
     byte_count: usize,
+    /// A cluster has stored the documents, so no limit of input applies.
+    pub(crate) is_restored: bool,
 }
 
 impl EncodedDocuments {
@@ -141,6 +143,13 @@ impl Importer {
     /// Adds `documents`. If the spool is full, this publishes all documents so far.
     pub async fn add_documents(&mut self, documents: EncodedDocuments) -> Result<()> {
         assert!(self.fence.fingerprint.get().is_none(), "`publish_documents` ends the input");
+        let cluster = self.indexer.cluster.clone();
+        let documents = run_blocking(documents.byte_count / 16, move || {
+            let mut records = documents.records.iter().filter(|_| !documents.is_restored);
+            records.try_for_each(|record| check_build_memory(record, &cluster.memory))?;
+            Ok::<_, Error>(documents)
+        })
+        .await??;
         self.document_count += documents.records.len() as u64;
         self.fence.input.lock().add_hashes(&documents.hashes);
         self.pending.records.extend(documents.records);

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use super::spool::{BUCKET_COUNT, BUCKET_DEPTH};
-use crate::indexer::footprint::InputSize;
+use crate::indexer::footprint::{BUILD_BYTES_PER_WEIGHT, InputSize};
+use crate::indexer::merge_passes::count_pass_bits;
 use crate::indexer::policy::{self, RunSummary};
 
 /// Several shards form one part up to this weight, and up to these bytes of records and contents.
 const MAX_SHARED_WEIGHT: u64 = 32_000_000;
-pub(super) const MAX_SHARED_BYTES: u64 = 256 << 20;
+const MAX_SHARED_BYTES: u64 = 256 << 20;
 /// With this many documents, an empty bucket means that the caller divided the input by hash.
 const MIN_DOCUMENTS_FOR_DENSITY: u64 = 32 * BUCKET_COUNT as u64;
 
@@ -19,18 +20,25 @@ pub(super) struct Part {
     pub size: InputSize,
 }
 
+/// Returns the most bytes of records and contents that a part holds, which it copies twice.
+pub(super) fn compute_max_shared_bytes(max_build_weight: u64) -> u64 {
+    MAX_SHARED_BYTES.min(max_build_weight * BUILD_BYTES_PER_WEIGHT / 3)
+}
+
 /// With `is_bulk`, more chunks precede or follow, so the records go straight to the leaves.
 pub(super) fn plan_parts(
     sizes: &[InputSize],
     runs: &[RunSummary],
     server_count: usize,
     is_bulk: bool,
+    max_build_weight: u64,
 ) -> Vec<Part> {
     let (weight, existing_weight) = estimate_weights(sizes, runs);
     let depth = match is_bulk {
         true => policy::get_leaf_depth(weight + existing_weight, server_count),
         false => policy::choose_initial_depth(weight, existing_weight, server_count),
     };
+    let depth = depth.max(count_pass_bits(weight, max_build_weight).min(BUCKET_DEPTH));
     let shard_width = 1 << BUCKET_DEPTH.saturating_sub(depth);
     let mut parts = Vec::<Part>::new();
     for start in (0..BUCKET_COUNT).step_by(shard_width) {
@@ -38,8 +46,9 @@ pub(super) fn plan_parts(
         let size: InputSize = sizes[buckets.clone()].iter().copied().sum();
         if let Some(last) = parts.last_mut()
             && let joined = [last.size, size].into_iter().sum::<InputSize>()
-            && joined.weight <= MAX_SHARED_WEIGHT
-            && joined.record_bytes + joined.content_bytes <= MAX_SHARED_BYTES
+            && joined.weight <= MAX_SHARED_WEIGHT.min(2 * max_build_weight)
+            && joined.record_bytes + joined.content_bytes
+                <= compute_max_shared_bytes(max_build_weight)
         {
             last.buckets.end = buckets.end;
             last.size = joined;
@@ -76,6 +85,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn parts_fit_a_small_memory() {
+        let size = InputSize { document_count: 1000, weight: 100_000, ..Default::default() };
+        let parts = plan_parts(&vec![size; BUCKET_COUNT], &[], 3, false, 1_000_000);
+        assert_eq!(Vec::from_iter(parts.iter().map(|part| part.size.weight)), [1_600_000; 16]);
+    }
+
+    #[test]
     fn gateways_that_each_import_a_range_of_hashes_leave_no_merge() {
         let document_count = 50_000_000 / BUCKET_COUNT as u64;
         let weight = policy::get_weight(document_count, 60 * document_count);
@@ -87,7 +103,7 @@ mod tests {
                 weight,
                 ..Default::default()
             });
-            for Part { buckets, depth, size } in plan_parts(&sizes, &runs, 40, false) {
+            for Part { buckets, depth, size } in plan_parts(&sizes, &runs, 40, false, 128_000_000) {
                 runs.push(RunSummary {
                     id: RunId::generate(),
                     shard: Shard { depth, prefix: (buckets.start / buckets.len()) as u32 },
