@@ -28,6 +28,6 @@ That left one pair of common words with many distances. These are CPU seconds of
 A plain limit for each word would refuse real lists of search terms, which repeat a name in hundreds of proximities. A limit on the sizes of the lists would reveal the frequency of a word behind a wall.
 So each distinct proximity is charged to the operand that the query repeats least, a nested one 16 times, and a word or [phrase](bug-section-list-is-refused.md) may be charged 256 times. A name near 2,000 different words is charged nothing.
 
-**Limit.** The time of an allowed query still grows with the collection, and a read ends with 503 after 150 s. A [backtracking search](bug-undecided-proximity-is-refused-late.md) can take that long on little text.
+**Limit.** The time of an allowed query still grows with the collection, and a read ends with 503 after 150 s.
 
 **Tests.** `tests/resource_limits.rs` in `sealdex-text`, under limits of 256 MiB and 60 CPU seconds, and `nested_proximities_of_one_word_are_limited` in `sealdex-gateway`.

@@ -15,6 +15,6 @@ such a document, an exclusion hid it, and a hold with that exclusion did not cov
 
 **Rejected.** Failing in the matcher is simpler, but the matcher also sees hidden and deleted documents. No step limit at all lets one text block a thread for good.
 
-**Cost.** Such a query is refused instead of answered. The time until then [can be long](bug-undecided-proximity-is-refused-late.md).
+**Cost.** Such a query is refused instead of answered. A later fix made that [quick](bug-undecided-proximity-is-refused-late.md).
 
 **Test.** `undecided_proximity_is_refused_only_if_it_decides_about_a_visible_document` in `sealdex-gateway`.

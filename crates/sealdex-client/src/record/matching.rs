@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use foldhash::HashSet;
-use sealdex_text::query::{DocumentText, Query};
+use sealdex_text::query::{DocumentText, ExtraSteps, Query};
 use sealdex_text::term::can_match_prefix;
 
 use super::layout::Record;
@@ -34,17 +34,23 @@ impl Record {
 
     /// Returns `None` if the match depends on a nested proximity that exceeds its step limit.
     pub fn evaluate_query(&self, query: &Query) -> Option<bool> {
-        self.upgrade().evaluate_with_terms(query, |_| None)
+        self.evaluate_with_steps(query, ExtraSteps::PerPart)
+    }
+
+    /// Like [`Self::evaluate_query`], with another step limit.
+    pub fn evaluate_with_steps(&self, query: &Query, extra_steps: ExtraSteps) -> Option<bool> {
+        self.upgrade().evaluate_with_terms(query, extra_steps, |_| None)
     }
 
     /// Like [`Self::matches`] on an upgraded record. `find_term` may know which terms it has.
     pub fn matches_with(&self, query: &Query, find_term: impl Fn(&[u8]) -> Option<bool>) -> bool {
-        self.evaluate_with_terms(query, find_term) == Some(true)
+        self.evaluate_with_terms(query, ExtraSteps::PerPart, find_term) == Some(true)
     }
 
     fn evaluate_with_terms(
         &self,
         query: &Query,
+        extra_steps: ExtraSteps,
         find_term: impl Fn(&[u8]) -> Option<bool>,
     ) -> Option<bool> {
         let iter_terms = || self.get_header().iter_keywords();
@@ -74,12 +80,15 @@ impl Record {
                 Query::Date(days) => {
                     details.dates.first().is_some_and(|date| days.contains(&date.get_day()))
                 }
-                Query::Check(check) => check.evaluate_document(DocumentText {
-                    words: &words,
-                    stream: details.stream,
-                    dates: &details.dates,
-                    file_dates: &details.fields.dates,
-                })?,
+                Query::Check(check) => check.evaluate_with_steps(
+                    DocumentText {
+                        words: &words,
+                        stream: details.stream,
+                        dates: &details.dates,
+                        file_dates: &details.fields.dates,
+                    },
+                    extra_steps,
+                )?,
                 Query::All(_) | Query::Any(_) | Query::Not(_) => unreachable!("it is not a leaf"),
             })
         };

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 
 use super::cursor::SortOrder;
 use super::execute::{Executor, RunReplies};
+use super::matches::RunMatches;
 use super::plan::{PlannedSearch, SearchPlan};
 use super::request::{PreparedSearch, SearchRequest};
 use super::scope::Scope;
@@ -167,7 +168,7 @@ impl SearchContext {
         catalog: Arc<CatalogView>,
         run_indexes: Vec<usize>,
     ) -> Result<Vec<OrdinalSet>> {
-        let plan = SearchPlan::new(&self.snapshots.cluster.keys, formula, Scope::ALL, &catalog);
+        let plan = SearchPlan::for_candidates(&self.snapshots.cluster.keys, formula, &catalog);
         let executor = self.create_executor(vec![plan.clone()], Lane::Large, false);
         let mut fetched = Vec::from_iter(catalog.runs.iter().map(|_| FetchedLists::default()));
         for replies in executor.search_runs(&catalog, run_indexes.clone()).await? {
@@ -214,6 +215,30 @@ impl SearchContext {
                 return Ok(step);
             }
         }
+    }
+
+    /// Searches the text of the runs of `undecided` again up to `step`, with extra steps for those
+    /// documents. The reads do not depend on which these are, or on whether there are any.
+    pub(super) async fn decide_texts(
+        &self,
+        executed: &mut ExecutedSearch,
+        step: Scope,
+        undecided: Vec<RunMatches>,
+    ) -> Result<()> {
+        let ExecutedSearch { plan, snapshot: SnapshotView { catalog, fetched, .. }, trace } =
+            executed;
+        let budget = Arc::default();
+        let run_indexes = Vec::from_iter(undecided.iter().map(|run| run.run_index));
+        for RunMatches { run_index, ordinals } in undecided {
+            let search = fetched[run_index].text.as_mut().expect("the run has an undecided text");
+            search.restart_search(Arc::clone(&budget), ordinals);
+        }
+        let executor = self.create_executor(vec![plan.clone()], Lane::Large, !trace.is_empty());
+        search_text(&executor, catalog, run_indexes, Some(step), fetched).await?;
+        if let Some(messages) = &executor.trace {
+            append_later_rounds(trace, messages.lock().split_off(0));
+        }
+        Ok(())
     }
 
     fn create_executor(

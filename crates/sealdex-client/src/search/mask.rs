@@ -86,14 +86,15 @@ impl WallCache {
     }
 }
 
-/// Returns the matches of `executed` in `scope` that the caller of `search` may see.
+/// Returns the matches of `executed` in `scope` that the caller of `search` may see. Also returns
+/// each run with an undecided text, and those of the matches in it that depend on one.
 pub(super) async fn mask_matches(
     context: &Arc<SearchContext>,
     cache: &WallCache,
     search: &PreparedSearch,
     executed: &ExecutedSearch,
     scope: Scope,
-) -> Result<Matches> {
+) -> Result<(Matches, Vec<RunMatches>)> {
     let ExecutedSearch { plan, snapshot, trace } = executed;
     let SnapshotView { catalog, hidden, tail, fetched, .. } = snapshot;
     let walls = search.restriction.get_walls(&context.snapshots.cluster.keys);
@@ -105,6 +106,7 @@ pub(super) async fn mask_matches(
     let tail = tail.iter().filter(|hashed| scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
     let tail = tail.cloned().collect();
     let mut runs = smallvec::SmallVec::new();
+    let mut undecided = Vec::new();
     for (run_index, run) in catalog.runs.iter().enumerate() {
         if !scope.overlaps_shard(run.run.shard) {
             continue;
@@ -113,7 +115,9 @@ pub(super) async fn mask_matches(
             tokio::task::yield_now().await;
         }
         let mut possible = plan.evaluate_run(run, fetched.get(run_index));
-        if possible.is_empty() {
+        let text = fetched.get(run_index).and_then(|fetched| fetched.text.as_ref());
+        let has_undecided = text.is_some_and(|text| text.has_undecided());
+        if possible.is_empty() && !has_undecided {
             continue;
         }
         possible.remove_bits(&hidden[run_index]);
@@ -134,9 +138,12 @@ pub(super) async fn mask_matches(
         for (_, denied) in denied_sets.iter().filter(|(index, _)| *index == run_index) {
             possible.remove_set(denied);
         }
-        // This follows the walls, so that a hidden document cannot cause the refusal.
-        plan.check_decided(run, fetched.get(run_index), &possible)?;
+        if has_undecided {
+            // This follows the walls, so that a hidden document cannot cause a refusal.
+            let ordinals = plan.list_undecided(run, fetched.get(run_index), &possible);
+            undecided.push(RunMatches { run_index, ordinals });
+        }
         runs.push(RunMatches { run_index, ordinals: possible });
     }
-    Ok(Matches { catalog: catalog.clone(), runs, tail, trace: trace.clone() })
+    Ok((Matches { catalog: catalog.clone(), runs, tail, trace: trace.clone() }, undecided))
 }

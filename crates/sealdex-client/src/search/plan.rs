@@ -12,7 +12,6 @@ use super::scope::Scope;
 use super::text_plan::TextPlan;
 use crate::formula::Condition;
 use crate::snapshot::{CatalogView, RunView};
-use crate::{Error, Result};
 
 /// Evaluating more candidates takes so long that it would delay small searches.
 const MAX_FOREGROUND_CANDIDATES: u64 = 1 << 17;
@@ -35,17 +34,37 @@ impl SearchPlan {
     /// `catalog` must be loaded. It affects only the cost: the plan is right for any other.
     pub fn new(
         keys: &LookupKeys,
-        mut formula: Formula<Condition>,
+        formula: Formula<Condition>,
         scope: Scope,
         catalog: &CatalogView,
     ) -> Arc<Self> {
-        Arc::new(Self {
+        let mut plan = Self::create_plan(keys, formula, scope, catalog);
+        plan.text.defers_extra_steps = true;
+        Arc::new(plan)
+    }
+
+    /// Like [`Self::new`], for all documents. Each text gets its extra steps at once.
+    pub fn for_candidates(
+        keys: &LookupKeys,
+        formula: Formula<Condition>,
+        catalog: &CatalogView,
+    ) -> Arc<Self> {
+        Arc::new(Self::create_plan(keys, formula, Scope::ALL, catalog))
+    }
+
+    fn create_plan(
+        keys: &LookupKeys,
+        mut formula: Formula<Condition>,
+        scope: Scope,
+        catalog: &CatalogView,
+    ) -> Self {
+        Self {
             text: TextPlan::new(keys, &mut formula),
             formula: Plan::new(formula, |keyword| catalog.estimate_count(keyword)),
             scope,
             is_too_large: false.into(),
             has_used_servers: false.into(),
-        })
+        }
     }
 
     pub fn estimate_candidates(&self, catalog: &CatalogView) -> u64 {
@@ -64,21 +83,16 @@ impl SearchPlan {
         self.list_matches(run, fetched, true)
     }
 
-    /// Fails unless each of the `possible` matches in `run` is one whatever the undecided patterns are.
-    #[inline]
-    pub fn check_decided(
+    /// Returns those `possible` matches in `run` that depend on an undecided pattern.
+    pub fn list_undecided(
         &self,
         run: &RunView,
         fetched: Option<&FetchedLists>,
         possible: &OrdinalSet,
-    ) -> Result<()> {
-        let text = fetched.and_then(|fetched| fetched.text.as_ref());
-        if !text.is_some_and(|text| text.has_undecided()) {
-            return Ok(());
-        }
+    ) -> OrdinalSet {
         let mut undecided = possible.clone();
         undecided.remove_set(&self.list_matches(run, fetched, false));
-        if undecided.is_empty() { Ok(()) } else { Err(Error::from_undecided_query()) }
+        undecided
     }
 
     #[inline]

@@ -13,6 +13,7 @@ use super::batch::{ExecutedSearch, SearchContext};
 use super::cursor::SortOrder;
 use super::dispatch::{BatchOutcomes, QueuedSearches, dispatch_batches};
 use super::mask::{WallCache, mask_matches};
+use super::matches::Matches;
 use super::page::select_page;
 use super::plan::SearchPlan;
 use super::request::PreparedSearch;
@@ -198,8 +199,7 @@ impl Searcher {
                 step =
                     Box::pin(self.context.search_next_step(&mut executed, previous_step)).await?;
             }
-            let mut matches =
-                mask_matches(&self.context, &self.walls, search, &executed, step).await?;
+            let mut matches = self.decide_matches(search, &mut executed, step).await?;
             check_tail_candidates(search, &mut matches.tail).await?;
             let results = match search.page {
                 Some(page) => {
@@ -217,6 +217,28 @@ impl Searcher {
                 return Ok(ScopeOutcome { results, next_scope, has_used_servers });
             }
             previous_step = Some(step);
+        }
+    }
+
+    /// Returns the matches in the runs. Only once the walls have left a document does its text get
+    /// extra steps, and the search fails if those do not suffice.
+    async fn decide_matches(
+        &self,
+        search: &PreparedSearch,
+        executed: &mut ExecutedSearch,
+        step: Scope,
+    ) -> Result<Matches> {
+        let Self { context, walls, .. } = self;
+        let (matches, undecided) = mask_matches(context, walls, search, executed, step).await?;
+        if undecided.is_empty() {
+            return Ok(matches);
+        }
+        Box::pin(context.decide_texts(executed, step, undecided)).await?;
+        let (matches, undecided) =
+            Box::pin(mask_matches(context, walls, search, executed, step)).await?;
+        match undecided.iter().all(|run| run.ordinals.is_empty()) {
+            true => Ok(matches),
+            false => Err(Error::from_undecided_query()),
         }
     }
 }

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use sealdex_text::query::Query;
+use sealdex_text::query::{ExtraSteps, Query, StepBudget};
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::sync::oneshot;
 
 use super::request::PreparedSearch;
 use super::scope::Scope;
-use crate::Result;
 use crate::record::Record;
 use crate::snapshot::{HashedRecord, Snapshot, get_hash_prefix};
+use crate::{Error, Result};
 
 /// Runs under the snapshot's lock, so it leaves phrases and prefixes to [`check_tail_candidates`].
 pub(super) fn find_tail_candidates(
@@ -52,8 +52,10 @@ pub(super) async fn check_tail_candidates(
     let (sender, receiver) = oneshot::channel();
     get_large_runtime().spawn_blocking(move || {
         let records = records.into_iter().take_while(|_| !sender.is_closed());
+        let extra_steps = ExtraSteps::Shared(&StepBudget::default(), &|_| true);
         let matches = records.filter_map(|hashed| {
-            let is_match = hashed.record.decide_match(&search.query);
+            let is_match = hashed.record.evaluate_with_steps(&search.query, extra_steps);
+            let is_match = is_match.ok_or_else(Error::from_undecided_query);
             is_match.map(|is_match| is_match.then_some(hashed)).transpose()
         });
         let matches: Result<_> = matches.collect();

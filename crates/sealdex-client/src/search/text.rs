@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::future::{Either, try_join, try_join_all};
 use sealdex_scheme::search::{FetchedLists, RunSearch};
-use sealdex_scheme::segment::TextSearch;
+use sealdex_scheme::segment::{StepLimit, TextSearch};
 use sealdex_transport::{Lane, TransferWindow};
 
 use super::execute::{Executor, RunGroup};
@@ -182,6 +182,8 @@ async fn search_records(
     let records =
         candidates.iter().flatten().map(|&ordinal| &run.get_resident_records()[ordinal as usize]);
     let record_bytes: usize = records.map(|record| record.0.len()).sum();
+    let is_small = record_bytes <= MAX_FOREGROUND_RECORD_BYTES
+        && matches!(search.step_limit, StepLimit::Deferred);
     let plan = plan.clone();
     let catalog = catalog.clone();
     let check_records = async move {
@@ -191,7 +193,11 @@ async fn search_records(
             let [mut matches, mut undecided] = [Vec::new(), Vec::new()];
             for ordinal in ordinals {
                 tokio::task::coop::consume_budget().await;
-                match records[ordinal as usize].evaluate_query(leaf) {
+                let outcome = search.step_limit.run_matcher(
+                    |_| ordinal,
+                    |extra_steps| records[ordinal as usize].evaluate_with_steps(leaf, extra_steps),
+                );
+                match outcome {
                     Some(is_match) => matches.extend(is_match.then_some(ordinal)),
                     None => undecided.push(ordinal),
                 }
@@ -201,7 +207,7 @@ async fn search_records(
         }
         Ok((run_index, search))
     };
-    match record_bytes <= MAX_FOREGROUND_RECORD_BYTES {
+    match is_small {
         true => check_records.await,
         false => run_on_large_runtime(check_records).await,
     }

@@ -39,3 +39,32 @@ async fn undecided_proximity_is_refused_only_if_it_decides_about_a_visible_docum
         api.request("DELETE /v1/documents/match").expect_json().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expensive_texts_share_a_step_limit_that_hidden_ones_do_not_use() {
+    // Each text of 8 occurrences is decided by itself, after the permutations of these.
+    let query = format!("({}) w/99 ({})", ["aa"; 5].join(" w/99 "), ["aa"; 4].join(" w/99 "));
+    for min_segment_pairs in [0, 1 << 20] {
+        let system = TestSystem::start(1).await;
+        let mut config = system.build_config("gateway");
+        config.client.indexer.min_segment_pairs = min_segment_pairs;
+        let api = system.start_gateway_with(config).await;
+        for index in 0..200 {
+            let label = if index < 3 { "open" } else { "walled" };
+            let document = json!({"text": "aa ".repeat(8), "keywords": ["all", label]});
+            api.put_document(&format!("miss-{index:03}"), document).await;
+        }
+        api.put_document("match", json!({"text": "aa ".repeat(9), "keywords": ["all"]})).await;
+        let clerk = json!({"name": "clerk", "scope": "read", "deny": ["walled"]});
+        let clerk = api.create_key(clerk).await;
+        for _ in ["tail", "run"] {
+            let search = api.request("POST /v1/search").json(&json!({"query": query}));
+            search.expect_error(400, "step limit").await;
+            assert_eq!(clerk.search_ids(&query).await, ["match"]);
+            let mut others = clerk.search_ids(&format!("all -({query})")).await;
+            others.sort();
+            assert_eq!(others, ["miss-000", "miss-001", "miss-002"]);
+            api.request("POST /v1/compact").expect_json().await;
+        }
+    }
+}

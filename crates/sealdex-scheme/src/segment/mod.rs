@@ -23,4 +23,4 @@ pub use build::{
 };
 pub use error::{FailedCheck, SchemeError};
 pub use reader::{Operation, POSTINGS_PER_PROBE, PendingOperation, Postings, SegmentReader};
-pub use text::{BlockRequest, Blocks, DateKind, TextIndex, TextQuery, TextSearch};
+pub use text::{BlockRequest, Blocks, DateKind, StepLimit, TextIndex, TextQuery, TextSearch};

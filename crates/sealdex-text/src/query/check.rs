@@ -9,6 +9,7 @@ use foldhash::{HashMap, HashSet};
 use super::nested_proximity::NestedProximity;
 use super::pattern::Pattern;
 use super::proximity::{PART_DISTANCE, Proximity, Span, retain_outermost_spans};
+use super::steps::ExtraSteps;
 use crate::date::DocumentDate;
 use crate::extracted::FileDate;
 use crate::stream::{Symbol, iter_selected_symbols};
@@ -46,9 +47,20 @@ impl Check {
     /// Whether the condition holds for `document`. `None` means that a nested proximity has exceeded
     /// its step limit.
     pub fn evaluate_document(&self, document: DocumentText) -> Option<bool> {
+        self.evaluate_with_steps(document, ExtraSteps::PerPart)
+    }
+
+    /// Like [`Self::evaluate_document`], with another step limit.
+    pub fn evaluate_with_steps(
+        &self,
+        document: DocumentText,
+        extra_steps: ExtraSteps,
+    ) -> Option<bool> {
         Some(match &self.0 {
             Condition::Pattern(pattern) => {
-                let parts = Occurrences::collect(pattern, document).classify_parts(pattern);
+                let occurrences =
+                    Occurrences { extra_steps, ..Occurrences::collect(pattern, document) };
+                let parts = occurrences.classify_parts(pattern);
                 if parts.matching.is_empty() && !parts.undecided.is_empty() {
                     return None;
                 }
@@ -87,9 +99,14 @@ const MAX_UNPRUNED_PROXIMITIES: usize = 16;
 impl Pattern {
     /// Returns the parts with a match among some occurrences of `words`,
     /// which may repeat. `gaps` are the positions among them that follow a [`Symbol::Gap`].
-    pub fn find_parts(&self, words: Vec<(&str, Vec<Span>)>, mut gaps: Vec<u64>) -> PartMatches {
+    pub fn find_parts(
+        &self,
+        words: Vec<(&str, Vec<Span>)>,
+        mut gaps: Vec<u64>,
+        extra_steps: ExtraSteps,
+    ) -> PartMatches {
         gaps.sort_unstable();
-        let mut occurrences = Occurrences { gaps, ..Occurrences::default() };
+        let mut occurrences = Occurrences { gaps, extra_steps, ..Occurrences::default() };
         occurrences.register_pattern(self);
         for (word, spans) in words {
             let list_index = occurrences.register_word(word.as_bytes());
@@ -115,6 +132,7 @@ struct Occurrences<'a> {
     spans: Vec<Vec<Span>>,
     /// The positions that follow a [`Symbol::Gap`], ascending.
     gaps: Vec<u64>,
+    extra_steps: ExtraSteps<'a>,
     undecided_parts: RefCell<Vec<usize>>,
 }
 
@@ -235,7 +253,7 @@ impl<'a> Occurrences<'a> {
     fn find_nested_spans(&self, pattern: &Pattern, is_first_only: bool) -> Vec<Span> {
         let breaks = self.get_word_spans(WORD_BREAK);
         let nested = NestedProximity::new(pattern, breaks, |leaf| self.find_spans(leaf));
-        nested.find_spans(is_first_only, &mut self.undecided_parts.borrow_mut())
+        nested.find_spans(is_first_only, self.extra_steps, &mut self.undecided_parts.borrow_mut())
     }
 
     /// Returns the distinct matches of any of `parts`, ascending. Its memory is linear in the text,

@@ -23,6 +23,7 @@ mod repetition;
 mod rule;
 mod spaced_terms;
 mod spellings;
+mod steps;
 mod symbols;
 mod text;
 mod tree;
@@ -41,6 +42,7 @@ pub use pattern::Pattern;
 pub use proximity::{PART_DISTANCE, Span};
 pub use repetition::RepetitionError;
 pub use rule::{RuleError, check_denied_keyword, parse_denied_keyword, parse_required_keyword};
+pub use steps::{ExtraSteps, StepBudget};
 pub use tree::Query;
 
 pub use crate::term::Term;

@@ -11,10 +11,9 @@ use foldhash::HashMap;
 
 use super::pattern::Pattern;
 use super::proximity::{Proximity, Span, count_breaks, retain_outermost_spans};
+use super::steps::ExtraSteps;
 
-/// The search is exponential in the operands that compete for the same tokens. After this many steps
-/// in one part of a text, and [`MAX_STEPS_PER_WINDOW`] more for each window, the part is undecided.
-const MAX_STEPS: u64 = 1 << 22;
+/// A part of a text may take this many steps for each of its windows, and its [`ExtraSteps`].
 const MAX_STEPS_PER_WINDOW: u64 = 1 << 10;
 
 /// A word, prefix or phrase of the pattern.
@@ -109,18 +108,26 @@ impl<'a> NestedProximity<'a> {
 
     /// Returns the ascending windows that have a match, or if `is_first_only` the first of each part.
     /// Appends to `undecided_parts` each part whose search exceeds its steps.
-    pub fn find_spans(&self, is_first_only: bool, undecided_parts: &mut Vec<usize>) -> Vec<Span> {
+    pub fn find_spans(
+        &self,
+        is_first_only: bool,
+        extra_steps: ExtraSteps,
+        undecided_parts: &mut Vec<usize>,
+    ) -> Vec<Span> {
         let mut spans = Vec::new();
         let windows = self.find_windows(&self.root);
         for part in windows.chunk_by(|left, right| left.get_part_index() == right.get_part_index())
         {
-            self.remaining_steps.set(Some(MAX_STEPS + MAX_STEPS_PER_WINDOW * part.len() as u64));
+            let extra_count = extra_steps.get_limit(part[0].get_part_index());
+            self.remaining_steps.set(Some(extra_count + MAX_STEPS_PER_WINDOW * part.len() as u64));
             let matches = part.iter().filter(|window| {
                 let bounds = Bounds::from_window(window.start, window.end);
                 self.visit_matches(&self.root, &bounds, &mut |_| true)
             });
             let matches = matches.take_while(|_| self.remaining_steps.get().is_some());
             spans.extend(matches.take(if is_first_only { 1 } else { part.len() }));
+            extra_steps
+                .spend_steps(extra_count.saturating_sub(self.remaining_steps.get().unwrap_or(0)));
             if self.remaining_steps.get().is_none() {
                 undecided_parts.push(part[0].get_part_index());
             }

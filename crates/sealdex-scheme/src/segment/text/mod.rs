@@ -18,9 +18,11 @@ pub(super) mod postings;
 mod query;
 mod search;
 mod step;
+mod step_limit;
 
 pub use self::blocks::{BlockRequest, Blocks};
 pub use self::directory::DateKind;
 pub use self::index::TextIndex;
 pub use self::query::TextQuery;
 pub use self::search::TextSearch;
+pub use self::step_limit::StepLimit;

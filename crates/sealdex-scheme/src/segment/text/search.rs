@@ -4,15 +4,18 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 use std::task::Poll;
 
 use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
+use sealdex_text::query::StepBudget;
 
 use super::blocks::{BlockCache, BlockRequest, Blocks};
 use super::index::TextIndex;
 use super::operands::{Operand, OperandFinder, PrefixLookups, Role, count_bytes};
 use super::query::TextQuery;
 use super::step::{CONFIRMING_BYTES_PER_BYTE, Progress, Step};
+use super::step_limit::StepLimit;
 use crate::ordinals::OrdinalSet;
 
 /// Documents are searched in steps that read about this much, which bounds a search's memory.
@@ -40,6 +43,8 @@ pub struct TextSearch {
     /// The first document that was neither searched nor skipped.
     next_ordinal: u32,
     step: Option<StepState>,
+    /// Applies to the documents that are searched next.
+    pub step_limit: StepLimit,
 }
 
 #[derive(Default)]
@@ -74,7 +79,19 @@ impl TextSearch {
             candidates: None,
             next_ordinal: 0,
             step: None,
+            step_limit: StepLimit::default(),
         }
+    }
+
+    /// Forgets the matches, so that the documents are searched again. `ordinals`, and those of earlier
+    /// calls, then take extra steps from `budget`.
+    pub fn restart_search(&mut self, budget: Arc<StepBudget>, mut ordinals: OrdinalSet) {
+        if let StepLimit::Selected(_, earlier) = &self.step_limit {
+            ordinals = OrdinalSet::from_union([&ordinals, earlier], self.document_count);
+        }
+        let step_limit = StepLimit::Selected(budget, ordinals);
+        let initial = Self::new(self.queries.len(), self.document_count);
+        *self = Self { candidates: self.candidates.take(), step_limit, ..initial };
     }
 
     /// Lets the search skip the documents outside `candidates`, which servers may roughly learn.
@@ -153,8 +170,14 @@ impl TextSearch {
         }
         loop {
             if let Some(StepState { ordinals, candidates, positions }) = &self.step {
-                let mut step =
-                    Step { index, cache: &mut self.cache, ordinals, candidates, positions };
+                let mut step = Step {
+                    index,
+                    cache: &mut self.cache,
+                    ordinals,
+                    candidates,
+                    positions,
+                    step_limit: &self.step_limit,
+                };
                 for (state, query) in self.queries.iter_mut().zip(queries) {
                     let QueryState { operands, progress, undecided, .. } = state;
                     let operands = operands.as_mut().expect("the lists were found");

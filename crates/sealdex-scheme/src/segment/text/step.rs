@@ -14,6 +14,7 @@ use super::list::{ListSource, Ranges};
 use super::operands::{Operand, Role, count_bytes};
 use super::postings::{Posting, Postings};
 use super::query::{Form, TextQuery};
+use super::step_limit::StepLimit;
 
 /// For each byte of a selecting list, about this many bytes of a much longer list are read.
 pub(super) const CONFIRMING_BYTES_PER_BYTE: usize = 128;
@@ -38,6 +39,7 @@ pub(super) struct Step<'a> {
     /// The candidates among `ordinals`, and their positions.
     pub candidates: &'a Ranges,
     pub positions: &'a Ranges,
+    pub step_limit: &'a StepLimit,
 }
 
 impl<'a> Step<'a> {
@@ -217,7 +219,10 @@ impl<'a> Step<'a> {
             });
         }
         let ordinals = &self.index.directory.part_ordinals;
-        let parts = pattern.find_parts(occurrences, gaps);
+        let parts = self.step_limit.run_matcher(
+            |index| ordinals[index],
+            |extra_steps| pattern.find_parts(occurrences, gaps, extra_steps),
+        );
         matches.extend(parts.matching.into_iter().map(|index| ordinals[index]));
         undecided.extend(parts.undecided.into_iter().map(|index| ordinals[index]));
     }
