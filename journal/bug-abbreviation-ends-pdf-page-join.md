@@ -8,4 +8,9 @@ Found by a model tester.
 
 **Fix.** Only a word of four or more lowercase letters counts as the end of a sentence there. After any other, both joins are indexed.
 
-**Test.** `test_phrase_continues_on_the_next_page_after_an_abbreviation` in `tests/known_bugs/test_files.py`.
+That still lost `"cert. denied"`, as a second model tester found. A sentence now ends only if the next line in the same size begins with a capital,
+and the word is not in a short list of abbreviations that a capital can follow, such as `excl.`. Without the condition on the size,
+a smaller paragraph that continued in lower case was also joined to the sentence before it.
+
+**Test.** `test_phrase_continues_on_the_next_page_after_an_abbreviation` in `tests/known_bugs/test_files.py`,
+and `phrase_spans_a_page_break_after_a_long_abbreviation` in `crates/sealdex-text/tests/extract/reading_order.rs`.

@@ -7,7 +7,7 @@ use flate2::read::ZlibDecoder;
 use super::error::{ExtractError, Result};
 use super::format::OfficeFormat;
 use super::mail::outlook;
-use super::office::{doc, document, object, records};
+use super::office::{doc, document, object, records, rich_cells};
 use super::output::Output;
 use super::storage::Storages;
 use crate::PART_SEPARATOR;
@@ -71,7 +71,10 @@ fn find_omitted_text(
     };
     let mut parts = Vec::from_iter(records::find_word_art(stream));
     match format {
-        OfficeFormat::Xls => parts.extend(records::find_sheet_text(stream, output)),
+        OfficeFormat::Xls => {
+            parts.extend(records::find_sheet_text(stream, output));
+            parts.extend(rich_cells::list_xls_readings(stream));
+        }
         OfficeFormat::Ppt => {
             parts.extend(records::find_slide_text(stream, output));
             parts.extend(records::find_slide_comments(stream));

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use regex::Regex;
 use serde::{Deserialize, Serialize};
 
+use super::load_file::count_control_delimiters;
 use super::mail_syntax::{find_headers, has_mail_headers, starts_with_separator};
 use super::plain_text::decode_file;
 
@@ -237,6 +238,7 @@ fn is_html(prolog: &str, root: &str, extension: &str) -> bool {
 fn is_binary(text: &str) -> bool {
     let text = text.trim_end_matches(['\0', '\x1a']);
     let control_count =
-        text.bytes().filter(|byte| matches!(byte, 0..=8 | 14..=26 | 28..=31)).count();
+        text.bytes().filter(|byte| matches!(byte, 0..=8 | 14..=26 | 28..=31)).count()
+            - count_control_delimiters(text);
     control_count > 1 && control_count * 50 > text.chars().count()
 }

@@ -7,6 +7,7 @@ use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer, naive_next_state};
 use mail_parser::decoders::base64::base64_decode;
 use regex::bytes::Regex;
 
+use super::appearance::{Appearance, hash_color};
 use super::charset::{Charset, parse_charset};
 use super::error::Result;
 use super::output::Output;
@@ -18,6 +19,9 @@ const INLINE_ELEMENTS: [&str; 21] = [
     "a", "abbr", "b", "big", "cite", "code", "em", "font", "i", "mark", "nobr", "rb", "ruby",
     "small", "span", "strong", "time", "tspan", "tt", "u", "wbr",
 ];
+
+/// The open elements among which an end tag is matched.
+const MAX_UNCLOSED_ELEMENTS: usize = 32;
 
 static CHARSET_DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
     let pattern =
@@ -72,7 +76,7 @@ pub(super) fn extract_text(html: &str, output: &mut Output) {
     let page = render_page(&unwrapped, false);
     output.add_readings(&page.readings);
     let mut add_rendering = |html: &str, resolves_changes| {
-        let Readings { primary, alternative } = render_page(html, resolves_changes).readings;
+        let Readings { primary, alternative, .. } = render_page(html, resolves_changes).readings;
         let [primary, alternative] = [primary, alternative].map(|text| text.replace('\n', " "));
         output.add_new_passages(&page.readings.primary, &[&primary, &alternative]);
     };
@@ -118,6 +122,8 @@ fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
     let mut is_hidden = false;
     // The numbers of open `del` and `ins` elements.
     let mut change_depths = [0_usize; 2];
+    // The name of each open inline element, and the appearance outside it.
+    let mut open_elements = Vec::new();
     while let Some(Ok(token)) = tokenizer.next() {
         let (name, is_open) = match token {
             Token::StartTag(tag) => {
@@ -133,13 +139,29 @@ fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
                 if let Some(value) = get_visible_value(&tag) {
                     text.current.push_text(&format!(" {value}"));
                 }
+                let name = str::from_utf8(&tag.name).unwrap_or_default();
+                if (INLINE_ELEMENTS.contains(&name) || matches!(name, "s" | "strike"))
+                    && !tag.self_closing
+                    && name != "wbr"
+                {
+                    open_elements.push((tag.name.clone(), style.appearance));
+                    apply_appearance(&tag, &mut style.appearance);
+                }
                 let result = (tag.name.clone(), !tag.self_closing);
                 if matches!(&tag.name[..], b"img" | b"image" | b"iframe") {
                     embedding_tags.push(tag);
                 }
                 result
             }
-            Token::EndTag(tag) => (tag.name, false),
+            Token::EndTag(tag) => {
+                let mut nearest =
+                    open_elements.iter().enumerate().rev().take(MAX_UNCLOSED_ELEMENTS);
+                if let Some((index, &(_, outer))) = nearest.find(|(_, open)| open.0 == tag.name) {
+                    open_elements.truncate(index);
+                    style.appearance = outer;
+                }
+                (tag.name, false)
+            }
             Token::String(content) if !is_hidden => {
                 let content = String::from_utf8_lossy(&content).replace(['\r', '\n'], " ");
                 text.push_run(&content, style);
@@ -148,7 +170,7 @@ fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
             _ => continue,
         };
         is_hidden = is_open && matches!(name.as_slice(), b"script" | b"style");
-        has_changes |= matches!(name.as_slice(), b"del" | b"ins");
+        has_changes |= matches!(name.as_slice(), b"del" | b"ins" | b"s" | b"strike");
         match str::from_utf8(&name).unwrap_or_default() {
             "sup" | "sub" => style.is_script = is_open,
             "del" | "ins" if resolves_changes => {
@@ -157,6 +179,7 @@ fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
                 [style.is_deleted, style.is_inserted] = change_depths.map(|depth| depth > 0);
                 text.current.push_choice("", " ");
             }
+            "s" | "strike" if resolves_changes => text.current.push_choice("", " "),
             "rt" | "rp" | "ruby" if !is_open => text.end_aside(),
             "rt" | "rp" => {
                 text.end_aside();
@@ -174,6 +197,24 @@ fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
         embedding_tags,
         has_changes,
         is_end_hidden: is_hidden,
+    }
+}
+
+/// Applies the name, the `color` attribute and the inline style of `tag`.
+fn apply_appearance(tag: &StartTag<()>, appearance: &mut Appearance) {
+    appearance.is_struck |= matches!(&tag.name[..], b"s" | b"strike");
+    appearance.is_underlined |= tag.name.as_slice() == b"u";
+    appearance.color = get_attribute(tag, "color").map_or(appearance.color, hash_color);
+    let style = get_attribute(tag, "style").unwrap_or_default().to_ascii_lowercase();
+    for (name, value) in style.split(';').filter_map(|declaration| declaration.split_once(':')) {
+        match name.trim() {
+            "color" => appearance.color = hash_color(value),
+            "text-decoration" | "text-decoration-line" => {
+                appearance.is_struck |= value.contains("line-through");
+                appearance.is_underlined |= value.contains("underline");
+            }
+            _ => {}
+        }
     }
 }
 

@@ -17,19 +17,31 @@ static LINE_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is valid")
 });
 
+/// The time of day at the end of a line of a video transcript. Without seconds, it is padded.
+static TRAILING_TIME: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern =
+        r"(?:[\s·]+[0-9]{1,2}:[0-9]{2}:[0-9]{2}|(?:[\s·]{2,}|\t)[0-9]{1,2}:[0-9]{2})(?:\s?[AP]M)?$";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
 struct NumberedLine<'a> {
     index: usize,
     number: usize,
     text: &'a str,
 }
 
-/// Returns the lines of `text` without line numbers, and without the footer and header between two
+/// Returns the lines of `text` without line numbers and times, and without the footer and header between two
 /// numbered pages, or `None` if it has no line numbers.
 pub(super) fn remove_line_numbers(text: &str) -> Option<String> {
     let lines = text.split(['\n', '\r', '\x0c']);
     let lines =
         lines.map(|line| line.trim_matches(|item: char| item.is_whitespace() || item == '·'));
     let mut lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
+    let find_time =
+        |line: &str| Some(line.contains(':').then(|| TRAILING_TIME.find(line))??.start());
+    if lines.iter().filter_map(|line| find_time(line)).nth(MIN_NUMBERED_LINES - 1).is_some() {
+        lines.iter_mut().for_each(|line| *line = &line[..find_time(line).unwrap_or(line.len())]);
+    }
     let numbered = Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
         // A row of a table also begins with a number.
         let is_candidate = line.starts_with(|character: char| character.is_ascii_digit());

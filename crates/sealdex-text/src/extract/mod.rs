@@ -4,6 +4,7 @@
 //! a parser through `dispatch`. Parsers write to an `output`, and their events return through `ocr`
 //! to the `collector`.
 
+mod appearance;
 mod archive;
 mod binary;
 mod charset;
@@ -19,6 +20,7 @@ mod html;
 mod input;
 mod limits;
 mod line_numbers;
+mod load_file;
 mod mail;
 mod mail_syntax;
 mod members;

@@ -12,6 +12,7 @@ use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
 use indexmap::IndexSet;
 
+use super::appearance::{Appearance, Spans};
 use crate::PART_SEPARATOR;
 
 /// Words kept on each side of a difference.
@@ -32,6 +33,8 @@ const CHANGE_MARKERS: [char; 4] = [INSERTION_START, DELETION_START, SUPERSEDED_S
 pub(super) struct Readings {
     pub primary: String,
     pub alternative: String,
+    /// The formatting of `primary`.
+    pub spans: Spans,
 }
 
 impl Readings {
@@ -42,6 +45,30 @@ impl Readings {
     pub(super) fn push_choice(&mut self, primary: &str, alternative: &str) {
         self.primary.push_str(primary);
         self.alternative.push_str(alternative);
+    }
+
+    pub(super) fn push_formatted(&mut self, text: &str, appearance: Appearance) {
+        self.spans.push_span(self.primary.len()..self.primary.len() + text.len(), appearance);
+        self.push_text(text);
+    }
+
+    pub(super) fn push_readings(&mut self, other: &Self) {
+        self.spans.append_spans(&other.spans, self.primary.len() as isize);
+        self.push_choice(&other.primary, &other.alternative);
+    }
+
+    /// Reduces each reading to the suffix that `trim` returns.
+    pub(super) fn trim_readings(&mut self, trim: impl Fn(&str) -> &str) {
+        let [primary, alternative] =
+            [&self.primary, &self.alternative].map(|reading| trim(reading).to_owned());
+        let mut spans = Spans::default();
+        spans.append_spans(&self.spans, primary.len() as isize - self.primary.len() as isize);
+        *self = Self { primary, alternative, spans };
+    }
+
+    /// See [`Spans::list_readings`].
+    pub(super) fn list_format_readings(&self) -> Vec<String> {
+        self.spans.list_readings(&self.primary)
     }
 
     /// Precedes `next`, which begins or ends a superscript or subscript. A note mark is a word of
@@ -64,7 +91,7 @@ pub(super) struct TextBuilder {
     asides: Readings,
 }
 
-#[derive(Default, Clone, Copy)]
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
 pub(super) struct RunStyle {
     /// A superscript or subscript.
     pub is_script: bool,
@@ -73,6 +100,7 @@ pub(super) struct RunStyle {
     pub is_deleted: bool,
     /// Differs between deletions that may be of different versions, such as those of two authors.
     pub deletion_group: u64,
+    pub appearance: Appearance,
 }
 
 impl TextBuilder {
@@ -105,6 +133,7 @@ impl TextBuilder {
             _ => None,
         };
         let current = &mut self.current;
+        let start = current.primary.len();
         for (reading, text) in
             [(&mut current.primary, primary), (&mut current.alternative, alternative)]
         {
@@ -112,6 +141,7 @@ impl TextBuilder {
             reading.extend(text.split(CHANGE_MARKERS));
             reading.extend(marker.and(Some(CHANGE_END)));
         }
+        current.spans.push_span(start..current.primary.len(), style.appearance);
     }
 
     pub(super) fn begin_aside(&mut self) {
@@ -127,19 +157,27 @@ impl TextBuilder {
     pub(super) fn end_aside(&mut self) {
         let Some(aside) = self.take_aside() else { return };
         self.asides.push_text(PART_SEPARATOR.encode_utf8(&mut [0; 4]));
-        self.asides.push_choice(&aside.primary, &aside.alternative);
+        self.asides.push_readings(&aside);
+    }
+
+    pub(super) fn has_format_readings(&self) -> bool {
+        [&self.current, &self.asides].iter().any(|text| !text.list_format_readings().is_empty())
     }
 
     pub(super) fn into_readings(mut self) -> Readings {
         while !self.suspended.is_empty() {
             self.end_aside();
         }
-        self.current.push_choice(&self.asides.primary, &self.asides.alternative);
+        self.current.push_readings(&self.asides);
+        let format_readings = self.current.list_format_readings();
         if !self.current.alternative.contains(CHANGE_END) {
+            for reading in format_readings {
+                self.current.push_choice("", &format!("{PART_SEPARATOR}{reading}"));
+            }
             return self.current;
         }
         // Each version of the text has both readings.
-        let Readings { primary, alternative } = &self.current;
+        let Readings { primary, alternative, .. } = &self.current;
         let mut alternatives = IndexSet::from([
             omit_changes(primary, INSERTION_START),
             omit_changes(alternative, INSERTION_START),
@@ -148,7 +186,13 @@ impl TextBuilder {
         if primary.contains(SUPERSEDED_START) {
             alternatives.extend([false, true].map(|flag| restore_superseded(primary, flag)));
         }
+        for reading in &format_readings {
+            alternatives.extend(
+                [DELETION_START, INSERTION_START].map(|start| omit_changes(reading, start)),
+            );
+        }
         Readings {
+            spans: Spans::default(),
             primary: omit_changes(primary, DELETION_START),
             alternative: Vec::from_iter(alternatives).join(&PART_SEPARATOR.to_string()),
         }

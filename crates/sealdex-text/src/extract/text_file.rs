@@ -10,6 +10,7 @@ use super::delimited::separate_fields;
 use super::error::Result;
 use super::escapes::decode_entities;
 use super::line_numbers::remove_line_numbers;
+use super::load_file::remove_qualifiers;
 use super::output::Output;
 use super::pagination::{join_text_pages, join_wrapped_lines};
 use super::plain_text::{decode_alternative, decode_stream, decode_utf16, is_truncated_utf8};
@@ -110,6 +111,7 @@ fn list_readings(text: &str) -> Vec<String> {
     if decoded != text {
         readings.push(decoded.to_string());
     }
+    readings.extend(remove_qualifiers(&decoded));
     readings.extend(remove_line_numbers(&decoded).iter().flat_map(|text| join_wrapped_lines(text)));
     let joins = decoded.split(PART_SEPARATOR).flat_map(join_text_pages);
     readings.push(Vec::from_iter(joins).join(&PART_SEPARATOR.to_string()));

@@ -1,4 +1,4 @@
-//! Text extraction. LibreOffice wrote the `clauses`, `drop-cap`, `lease`, `redline`, `rent` and `hearing` fixtures, and
+//! Text extraction. LibreOffice wrote the `clauses`, `compared`, `drop-cap`, `lease`, `redline`, `rent` and `hearing` fixtures, and
 //! ReportLab and qpdf the other PDF files. The tests build all other inputs.
 
 mod archives;
@@ -7,6 +7,7 @@ mod clause_numbers;
 mod displayed_text;
 mod exported_mail;
 mod files;
+mod formatted_runs;
 mod guessed_formats;
 mod helpers;
 mod interruptions;
@@ -20,6 +21,7 @@ mod office;
 mod pdf;
 mod pdf_layout;
 mod quoted_mail;
+mod reading_order;
 mod records;
 mod size_limits;
 mod text_files;

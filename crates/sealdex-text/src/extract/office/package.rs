@@ -6,12 +6,14 @@ use zip::ZipArchive;
 use zip::result::ZipError;
 
 use super::xml::{Dialect, XmlText};
-use super::{cells, document, object};
+use super::{cells, document, object, rich_cells};
+use crate::PART_SEPARATOR;
 use crate::extract::error::{ExtractError, Result};
+use crate::extract::escapes::decode_cell_escapes;
 use crate::extract::format::{Format, OfficeFormat};
 use crate::extract::html;
-use crate::extract::limits::MAX_WORKBOOK_BYTES;
-use crate::extract::output::{Output, format_label};
+use crate::extract::limits::{MAX_MEMBER_BYTES, MAX_WORKBOOK_BYTES};
+use crate::extract::output::{Output, format_label, read_limited};
 use crate::extract::plain_text::decode_file;
 use crate::extract::readings::Readings;
 
@@ -232,6 +234,7 @@ pub(in crate::extract) fn extract_text(
             output.add_readings(&readings);
             extract_cell_values(&mut archive, names, &sheet_indexes, output);
         }
+        extract_rich_cells(&mut archive, &sheet_indexes, output);
     }
 
     for (index, name) in members {
@@ -321,6 +324,22 @@ fn verify_checksums(
             let mut member = open_member(archive, index)?.take(MAX_WORKBOOK_BYTES);
             Ok(std::io::copy(&mut member, &mut std::io::sink()).map(drop)?)
         });
+    }
+}
+
+/// Adds the other readings of the cells whose text has several formats.
+fn extract_rich_cells(archive: &mut Archive, sheet_indexes: &[usize], output: &mut Output) {
+    let mut remaining_bytes = MAX_WORKBOOK_BYTES + MAX_MEMBER_BYTES;
+    for &index in sheet_indexes {
+        let mut xml = Vec::new();
+        // The reading of the values has reported any damage or excess.
+        let _ = open_member(archive, index).and_then(|member| {
+            read_limited(member, remaining_bytes.min(MAX_WORKBOOK_BYTES), &mut xml)
+        });
+        remaining_bytes = remaining_bytes.saturating_sub(xml.len() as u64);
+        let readings = Vec::from_iter(rich_cells::list_xlsx_readings(&xml));
+        let text = readings.join(&PART_SEPARATOR.to_string());
+        output.add_new_passages("", &[&decode_cell_escapes(&text)]);
     }
 }
 

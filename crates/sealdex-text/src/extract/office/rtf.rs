@@ -208,6 +208,12 @@ impl Parser {
             "plain" => (self.group.style, self.group.font) = (RunStyle::default(), None),
             "super" | "sub" | "up" | "dn" => self.group.style.is_script = value != 0,
             "nosupersub" => self.group.style.is_script = false,
+            "strike" | "striked" => self.group.style.appearance.is_struck = value != 0,
+            "cf" => self.group.style.appearance.color = value as u32,
+            // Each kind of underline has a control word. `\ulc` is its color.
+            _ if name.starts_with("ul") && name != "ulc" && !is_optional => {
+                self.group.style.appearance.is_underlined = value != 0 && name != "ulnone"
+            }
             "revised" => self.group.style.is_inserted = value != 0,
             "revauthdel" => self.group.style.deletion_group = value as u64,
             "deleted" => self.group.style.is_deleted = value != 0,

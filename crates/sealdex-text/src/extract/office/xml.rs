@@ -17,7 +17,9 @@ use super::lists::{OpenDocumentLists, SlideList};
 use super::numbering::{Label, ListItem, Numbering};
 use super::paragraphs::{APPROXIMATE_NUMBERS_WARNING, Paragraph, ParagraphCounter};
 use super::records::decode_header_codes;
+use super::run_styles::RunStyles;
 use super::spreadsheet::UNCALCULATED_FORMULA_WARNING;
+use crate::extract::appearance::Appearance;
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::output::Output;
 use crate::extract::plain_text::decode_file;
@@ -57,9 +59,12 @@ struct Scope {
     is_in_changes: bool,
     has_symbol_style: bool,
     is_aside: bool,
+    is_in_run: bool,
     /// The properties of a paragraph, and those before a tracked change of them.
     is_in_properties: bool,
     is_in_earlier_properties: bool,
+    /// The properties of a content control.
+    is_in_control_properties: bool,
     /// Whether this is in a tracked deletion of OpenDocument, but not in one of its paragraphs.
     is_in_deletion: bool,
     /// Whether the aside is such a paragraph.
@@ -86,6 +91,8 @@ pub(in crate::extract) struct XmlText {
     /// The properties of the current paragraph, run and drop-down field of a DOCX.
     paragraph: Paragraph,
     is_script: bool,
+    appearance: Appearance,
+    run_styles: RunStyles,
     has_symbol_font: bool,
     entries_before_selection: Option<u32>,
     /// The paragraphs that contain the current aside.
@@ -143,6 +150,7 @@ impl XmlText {
     pub(super) fn read_numbering(&mut self, xml: &[u8]) -> Result {
         self.numbering
             .read_definitions(&decode_file(xml)?, |element| {
+                self.run_styles.read_definition(element);
                 self.open_document_lists.read_definition(element)
             })
             .map_err(|error| ExtractError::damaged("XML", error))
@@ -217,7 +225,7 @@ impl XmlText {
             "p" | "h" if self.dialect == Dialect::OpenDocument => {
                 self.end_odf_paragraph(self.changes.apply_style(scope.style))
             }
-            "r" => self.has_symbol_font = false,
+            "r" => (self.has_symbol_font, self.appearance) = (false, Appearance::default()),
             "fldSimple" => self.end_field(scope.style),
             "table-cell" => {
                 self.has_uncalculated_formula |= std::mem::take(&mut self.is_result_missing)
@@ -234,7 +242,11 @@ impl XmlText {
         self.field_text.take_if(|_| !content.trim().is_empty());
         let style = self.changes.apply_style(style);
         self.push_paragraph_label(style);
-        self.text.push_run(content, RunStyle { is_script: self.is_script, ..style });
+        let appearance = match self.dialect {
+            Dialect::Ooxml => self.appearance,
+            _ => style.appearance,
+        };
+        self.text.push_run(content, RunStyle { is_script: self.is_script, appearance, ..style });
     }
 
     fn push_paragraph_label(&mut self, style: RunStyle) {
@@ -378,7 +390,13 @@ impl XmlText {
         let label = self.slide_list.read_element(element);
         self.push_label(label);
         self.open_field_element(element, scope);
+        if scope.is_in_run {
+            self.run_styles.read_property(element, &mut self.appearance);
+        }
         match element.local_name().into_inner() {
+            "sdtPr" => scope.is_in_control_properties = true,
+            // The type of a control, which can be a field of its own or continue a word.
+            "text" if scope.is_in_control_properties => self.text.current.push_choice("", " "),
             "pPr" => scope.is_in_properties = true,
             "pPrChange" => {
                 scope.is_in_earlier_properties = true;
@@ -410,7 +428,7 @@ impl XmlText {
             "t" | "delText" => scope.content = Content::Text,
             // A value in a chart, and a comment on a slide or a cell.
             "v" | "text" => (scope.content, scope.suffix) = (Content::Text, ("\n", "\n")),
-            "p" => scope.suffix = ("\n", "\n"),
+            "p" => (scope.suffix, scope.is_in_run) = (("\n", "\n"), false),
             "tbl" | "br" | "cr" => self.text.current.push_text("\n"),
             "tab" | "ptab" | "sym" => self.text.current.push_text(" "),
             "noBreakHyphen" => self.push_run("-", scope.style),
@@ -427,7 +445,10 @@ impl XmlText {
             // A copy for old readers, and the properties before a tracked change.
             "Fallback" | "rPrChange" => scope.content = Content::Skipped,
             "pStyle" | "numId" | "ilvl" => self.paragraph.reference.read_property(element),
-            "r" => (self.is_script, self.has_symbol_font) = (false, false),
+            "r" => {
+                (self.is_script, self.has_symbol_font) = (false, false);
+                (self.appearance, scope.is_in_run) = (Appearance::default(), true);
+            }
             "vertAlign" => {
                 self.is_script =
                     get_attribute(element, "val").is_some_and(|value| value != "baseline")
@@ -460,6 +481,16 @@ impl XmlText {
             false => &mut self.open_document_lists,
         };
         let item = lists.read_element(element, scope.list_depth);
+        if scope.content != Content::Text {
+            self.run_styles.read_definition(element);
+        }
+        if matches!(element.local_name().into_inner(), "p" | "h" | "span") {
+            let name = get_attribute(element, "style-name").unwrap_or_default();
+            let appearance = self.run_styles.get_appearance(&name);
+            if appearance != Appearance::default() || element.local_name().into_inner() != "span" {
+                scope.style.appearance = appearance;
+            }
+        }
         if let Some((paragraphs, is_inserted)) = self.changes.read_element(element) {
             self.push_deletion(paragraphs, is_inserted);
         }

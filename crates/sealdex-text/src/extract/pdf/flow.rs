@@ -9,9 +9,11 @@ use foldhash::HashSet;
 use hayro_interpret::kurbo::Rect;
 use indexmap::IndexSet;
 
+use super::columns::{LinePair, order_by_row, pair_columns};
 use super::footnotes::{FootnoteFinder, TextSizes};
 use super::lines::{Line, is_unspaced};
 use super::margins::{list_footer_cuts, list_header_cuts, remove_margin_lines};
+use super::numbered_rows::NumberedRows;
 use crate::PART_SEPARATOR;
 use crate::extract::output::Output;
 use crate::extract::pagination::ends_sentence;
@@ -25,6 +27,14 @@ const MAX_INTERVENING_LINES: usize = 6;
 /// Lines whose sizes differ by less are in one font size.
 const SIZE_TOLERANCE_POINTS: f64 = 0.2;
 
+/// The lines in the header row of a table.
+const MAX_HEADER_CELLS: usize = 40;
+/// In lower case and of four or more letters, these resemble the last word of a sentence.
+const ABBREVIATIONS: [&str; 12] = [
+    "approx", "attn", "cert", "dept", "excl", "incl", "para", "paras", "subd", "subpara", "subsec",
+    "supp",
+];
+
 const MIN_DROP_CAPITAL_POINTS: f64 = 20.0;
 
 #[derive(Default)]
@@ -37,6 +47,9 @@ pub(super) struct TextFlow {
     previous_signatures: [HashSet<(String, i64)>; 2],
     /// The previous page's body, without and with the lines that may be headers, footers or notes.
     previous_bodies: [Vec<Line>; 4],
+    /// The same without the lines in its margins, in drawing order.
+    previous_drawn_body: Vec<Line>,
+    numbered_rows: NumberedRows,
     previous_footnotes: Vec<Line>,
     /// See [`TextSizes::has_unmarked_footnotes`].
     has_unmarked_footnotes: bool,
@@ -67,22 +80,17 @@ impl TextFlow {
         ];
         let [inner_large, inner] =
             [&large, &all].map(|body| remove_margin_lines(body, page_height));
+        let drawn_body = inner.clone();
         let bodies = [inner_large, large, inner, all].map(order_by_column);
         // A line that recurs at the same height on a nearby page is a running header or footer.
         let nearby_signatures = [&signatures, &self.previous_signatures[1]];
         let mut tails =
             self.previous_bodies.each_ref().map(|body| remove_footer(body, &nearby_signatures));
-        let heads = bodies.each_ref().map(|body| {
-            let is_header = |line: &&Line| {
-                self.previous_signatures.iter().any(|others| others.contains(&get_signature(line)))
-            };
-            &body[body.iter().take_while(is_header).count()..]
-        });
+        let heads = bodies.each_ref().map(|body| self.remove_header(body));
         let mut other_joins = IndexSet::new();
         let mut add_join = |tail: &[Line], head: &[Line]| {
             let lines = [get_last_lines(tail), &head[..head.len().min(CARRIED_LINES)]].concat();
-            let join = self.join_lines(&lines);
-            other_joins.extend([join.primary.replace('\n', " "), join.alternative]);
+            other_joins.extend(self.list_joins(&lines));
         };
         // Smaller text that continues in the body of this page was no footnote.
         let small_tail = remove_footer(&self.previous_footnotes, &nearby_signatures);
@@ -91,7 +99,8 @@ impl TextFlow {
             self.has_unmarked_footnotes && have_same_size(small_tail.first(), head.first())
         };
         let is_complete = |tail: &[Line]| {
-            tail.last().is_some_and(|line| certainly_ends_sentence(&line.text.primary))
+            let next = heads[0].first().filter(|&next| have_same_size(tail.last(), Some(next)));
+            is_sentence_boundary(tail.last(), next)
         };
         for head in small_heads.filter(is_continuation) {
             add_join(&self.previous_bodies[2], small_tail);
@@ -119,13 +128,18 @@ impl TextFlow {
             add_join(small_tail, &footnotes);
         }
         // Line numbers can interrupt these too.
-        for lines in [&footnotes[..], heads[2]] {
-            let join = self.join_lines(lines);
-            other_joins.extend([join.primary.replace('\n', " "), join.alternative]);
+        let other_orders =
+            self.join_other_orders(&drawn_body, &bodies[2], &nearby_signatures, page_height);
+        for lines in
+            [&footnotes, heads[2]].into_iter().chain(other_orders.iter().map(Vec::as_slice))
+        {
+            other_joins.extend(self.list_joins(lines));
         }
 
         let drawn = self.join_parts(&lines, &sizes);
         let reordered = self.join_lines(&[get_last_lines(tails[0]), heads[0]].concat());
+        other_joins.extend(drawn.list_format_readings().iter().map(|text| text.replace('\n', " ")));
+        other_joins.extend(self.numbered_rows.add_page(&lines, &sizes).into_iter().flatten());
         self.carried_lines.extend(lines);
         let distant = join_distant_halves(&self.carried_lines);
         let alternatives = [
@@ -142,6 +156,7 @@ impl TextFlow {
         self.carried_lines.drain(..self.carried_lines.len().saturating_sub(MAX_INTERVENING_LINES));
         self.previous_signatures = [signatures, mem::take(&mut self.previous_signatures[0])];
         self.previous_bodies = bodies;
+        self.previous_drawn_body = drawn_body;
         self.previous_footnotes = footnotes;
         self.has_unmarked_footnotes = sizes.has_unmarked_footnotes;
     }
@@ -152,6 +167,69 @@ impl TextFlow {
         Vec::from_iter(lines).join("\n")
     }
 
+    /// Returns `body` without the running header at its start.
+    fn remove_header<'a>(&self, body: &'a [Line]) -> &'a [Line] {
+        let is_header = |line: &&Line| {
+            self.previous_signatures.iter().any(|others| others.contains(&get_signature(line)))
+        };
+        &body[body.iter().take_while(is_header).count()..]
+    }
+
+    /// Returns each reading of `lines` as one line.
+    fn list_joins(&self, lines: &[Line]) -> Vec<String> {
+        let join = self.join_lines(lines);
+        let format_readings = join.list_format_readings();
+        let readings = [join.primary, join.alternative].into_iter().chain(format_readings);
+        readings.map(|reading| reading.replace('\n', " ")).collect()
+    }
+
+    /// Returns the lines around the page break in drawing order and in each cell of a table, if either
+    /// page has columns. `ordered_body` is `drawn_body` in the order of its columns.
+    fn join_other_orders(
+        &self,
+        drawn_body: &[Line],
+        ordered_body: &[Line],
+        footer_signatures: &[&HashSet<(String, i64)>],
+        page_height: f64,
+    ) -> Vec<Vec<Line>> {
+        let is_one_column = |lines: &[Line]| {
+            lines.is_sorted_by(|upper, lower| upper.bounds.baseline < lower.bounds.baseline)
+        };
+        let mut joins = Vec::new();
+        if is_one_column(&self.previous_bodies[2]) && is_one_column(ordered_body) {
+            return joins;
+        }
+        let previous_body = &self.previous_drawn_body;
+        let mut visit_cuts =
+            |tail: &[Line], head: &[Line], join: fn(&[Line], &[Line]) -> Vec<LinePair>| {
+                for tail in list_footer_cuts(remove_footer(tail, footer_signatures), page_height) {
+                    let head = self.remove_header(head);
+                    // A table repeats its header row, which is elsewhere on the page where it begins.
+                    let is_repeated = |line: &&Line| {
+                        previous_body.iter().any(|other| other.text.primary == line.text.primary)
+                    };
+                    let header_count =
+                        head.iter().take(MAX_HEADER_CELLS).take_while(is_repeated).count();
+                    let mut cuts = list_header_cuts(head, tail, page_height);
+                    cuts.extend((header_count > 0).then(|| &head[header_count..]));
+                    let pairs = cuts.into_iter().flat_map(|head| join(tail, head));
+                    let pairs = pairs
+                        .filter(|[tail, head]| !is_sentence_boundary(tail.last(), head.first()));
+                    joins.extend(pairs.map(|pair| pair.concat()));
+                }
+            };
+        visit_cuts(previous_body, drawn_body, |tail, head| {
+            vec![
+                [get_last_lines(tail), &head[..head.len().min(CARRIED_LINES)]]
+                    .map(<[Line]>::to_vec),
+            ]
+        });
+        visit_cuts(&order_by_row(previous_body), &order_by_row(drawn_body), |tail, head| {
+            pair_columns(tail, head, CARRIED_LINES)
+        });
+        joins
+    }
+
     /// Like [`Self::join_lines`], with the footnotes as a part of their own.
     fn join_parts(&self, lines: &[Line], sizes: &TextSizes) -> Readings {
         let mut text = Readings::default();
@@ -160,9 +238,8 @@ impl TextFlow {
         {
             let separator =
                 String::from_iter(sizes.is_footnote(&part[0]).then_some(PART_SEPARATOR));
-            let Readings { primary, alternative } = self.join_lines(part);
             text.push_text(&separator);
-            text.push_choice(&primary, &alternative);
+            text.push_readings(&self.join_lines(part));
             text.push_text(&separator);
         }
         text
@@ -188,6 +265,7 @@ impl TextFlow {
                 get_broken_word(previous).filter(|_| tail.starts_with(char::is_alphabetic))
             {
                 text.primary.pop();
+                text.spans.truncate_spans(text.primary.len());
                 text.alternative.truncate(text.alternative.trim_end_matches(HYPHENS).len());
                 match self.is_compound(head, tail) {
                     true => text.push_choice("-", ""),
@@ -202,7 +280,7 @@ impl TextFlow {
             } else if !previous.is_empty() {
                 text.push_choice("\n", " ");
             }
-            text.push_choice(&line.primary, &line.alternative);
+            text.push_readings(line);
             previous = &line.primary;
         }
         text
@@ -233,21 +311,31 @@ fn attach_drop_capitals(lines: &mut Vec<Line>) {
         };
         if let Some(first) = lines.iter().position(is_beside) {
             let mut text = lines[index].text.clone();
-            text.push_choice(
-                &lines[first].text.primary,
-                &format!(" {}", lines[first].text.alternative),
-            );
+            text.push_choice("", " ");
+            text.push_readings(&lines[first].text);
             lines[first].text = text;
             lines.remove(index);
         }
     }
 }
 
+/// Whether a sentence certainly ends with `last`, and another begins with `next`.
+fn is_sentence_boundary(last: Option<&Line>, next: Option<&Line>) -> bool {
+    let starts_sentence = |line: &Line| {
+        line.text.primary.trim_start_matches(['"', '“']).starts_with(char::is_uppercase)
+    };
+    last.is_some_and(|line| certainly_ends_sentence(&line.text.primary))
+        && next.is_none_or(starts_sentence)
+}
+
 /// A phrase can continue after an abbreviation, which is short or has a capital or another period.
 fn certainly_ends_sentence(line: &str) -> bool {
     let last_word = line.split_whitespace().next_back().unwrap_or_default();
     let letters = last_word.trim_matches(|character: char| !character.is_alphanumeric());
-    ends_sentence(line) && letters.chars().all(char::is_lowercase) && letters.chars().count() > 3
+    ends_sentence(line)
+        && letters.chars().all(char::is_lowercase)
+        && letters.chars().count() > 3
+        && !ABBREVIATIONS.contains(&letters)
 }
 
 fn have_same_size(left: Option<&Line>, right: Option<&Line>) -> bool {
@@ -316,9 +404,7 @@ fn remove_numbers(lines: &[Line]) -> Vec<Line> {
     let mut body = lines.to_vec();
     body.retain_mut(|line| {
         if is_numbered && parse_number(line).is_some() {
-            for reading in [&mut line.text.primary, &mut line.text.alternative] {
-                *reading = reading.trim_start_matches(char::is_numeric).trim_start().to_owned();
-            }
+            line.text.trim_readings(|text| text.trim_start_matches(char::is_numeric).trim_start());
         }
         let is_number = line
             .text

@@ -4,12 +4,15 @@
 //! [`lines`] groups the glyphs into lines, and [`flow`] joins the lines. A page with text that is
 //! not in its text layer is rendered for OCR. [`objects`] reads what is stored outside the pages.
 
+mod columns;
 mod dates;
+mod decorations;
 mod flow;
 mod footnotes;
 mod integrity;
 mod lines;
 mod margins;
+mod numbered_rows;
 mod objects;
 mod ocr_layer;
 mod outlines;

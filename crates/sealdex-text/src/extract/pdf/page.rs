@@ -15,11 +15,13 @@ use hayro_interpret::{
     InterpreterCache, InterpreterSettings, Paint, SoftMask, interpret_page,
 };
 
+use super::decorations::Decorations;
 use super::lines::build_lines;
 use super::objects::decode_string;
 use super::ocr_layer::OcrLayer;
 use super::outlines::Outlines;
 use super::words::Glyph;
+use crate::extract::appearance::Appearance;
 use crate::extract::limits::MIN_PICTURE_PIXELS;
 use crate::extract::scan::is_legible;
 
@@ -54,6 +56,7 @@ pub(super) struct PageContent {
     /// Horizontal lines.
     pub rules: Vec<Rect>,
     pub outlines: Outlines,
+    decorations: Decorations,
     pictures: Vec<Picture>,
     /// For each tiling pattern, the pixels of the pictures in its cell, if that may show a word.
     pattern_pixels: HashMap<u128, Option<u64>>,
@@ -82,6 +85,7 @@ impl PageContent {
         let mut context = Context::new(transform, bounds, cache, page.xref(), settings.clone());
         let mut content = Self { page_area: bounds.area(), ..Self::default() };
         interpret_page(page, &mut context, &mut content);
+        mem::take(&mut content.decorations).mark_glyphs(&mut content.glyphs);
         if content.curve_count >= MIN_OUTLINE_CURVES {
             content.layer.add_graphic(bounds);
         }
@@ -220,6 +224,12 @@ impl Device<'_> for PageContent {
             is_stretched |= is_comparable && (previous - self.previous_aspect_ratio).abs() > 1e-4;
         }
         let is_vertical = run.writing_mode() == WritingMode::Vertical;
+        let color = match &properties.paint {
+            Paint::Color(color) if !is_invisible => {
+                u32::from_be_bytes(color.to_rgba().to_rgba8()) >> 8
+            }
+            _ => 0,
+        };
         for glyph in run.glyphs() {
             let transform = properties.transform * glyph.transform();
             let (horizontal, vertical) = get_scales(transform);
@@ -253,6 +263,7 @@ impl Device<'_> for PageContent {
                     width * 0.9
                 }),
                 follows_space: false,
+                appearance: Appearance { color, ..Appearance::default() },
             });
         }
     }
@@ -281,6 +292,7 @@ impl Device<'_> for PageContent {
     fn draw_path(&mut self, path: &BezPath, properties: DrawProps, mode: &DrawMode) {
         let page_path = properties.transform * path;
         let bounds = page_path.bounding_box();
+        self.decorations.add_path(bounds);
         if let Paint::Pattern(pattern) = &properties.paint
             && let Pattern::Tiling(pattern) = &**pattern
         {

@@ -3,6 +3,7 @@
 use icu_normalizer::ComposingNormalizer;
 use unicode_bidi::{BidiClass, Level, ParagraphBidiInfo, bidi_class};
 
+use crate::extract::appearance::Appearance;
 use crate::extract::readings::Readings;
 
 // Distances as fractions of the font size.
@@ -40,6 +41,7 @@ pub(super) struct Glyph {
     pub baseline: f64,
     pub size: f64,
     pub follows_space: bool,
+    pub appearance: Appearance,
 }
 
 impl Glyph {
@@ -84,6 +86,7 @@ pub(super) fn join_glyphs(mut glyphs: Vec<Glyph>) -> Readings {
     let gaps: Vec<f64> = glyphs.windows(2).map(|pair| pair[0].measure_gap(&pair[1])).collect();
     let mut text = Readings::default();
     for (index, glyph) in glyphs.iter().enumerate() {
+        let gap_start = text.primary.len();
         if let Some(gap_index) = index.checked_sub(1) {
             let previous = &glyphs[gap_index];
             let offset = (glyph.baseline - previous.baseline).abs() / glyph.size.max(previous.size);
@@ -100,8 +103,11 @@ pub(super) fn join_glyphs(mut glyphs: Vec<Glyph>) -> Readings {
             } else if offset > MIN_SCRIPT_OFFSET {
                 text.push_script_boundary(&glyph.text);
             }
+            if previous.appearance == glyph.appearance {
+                text.spans.push_span(gap_start..text.primary.len(), glyph.appearance);
+            }
         }
-        text.push_text(&glyph.text);
+        text.push_formatted(&glyph.text, glyph.appearance);
     }
     text
 }
@@ -175,24 +181,25 @@ fn join_bidirectional_glyphs(mut glyphs: Vec<Glyph>) -> Readings {
             && (glyphs[index - 1].measure_gap(glyph) > MIN_WORD_GAP
                 || is_visual_order && glyph.follows_space)
         {
-            clusters.push(" ");
+            clusters.push((" ", Appearance::default()));
         }
-        clusters.push(&glyph.text);
+        clusters.push((&glyph.text, glyph.appearance));
     }
-    clusters.retain(|cluster| !cluster.is_empty());
-    let initials: String = clusters.iter().filter_map(|cluster| cluster.chars().next()).collect();
+    clusters.retain(|cluster| !cluster.0.is_empty());
+    let initials: String = clusters.iter().filter_map(|cluster| cluster.0.chars().next()).collect();
     let reorder = |is_right_to_left| {
         let level = if is_right_to_left { Level::rtl() } else { Level::ltr() };
         let levels = ParagraphBidiInfo::new(&initials, Some(level))
             .reordered_levels_per_char(0..initials.len());
-        ParagraphBidiInfo::reorder_visual(&levels)
-            .into_iter()
-            .map(|index| clusters[index])
-            .collect()
+        let mut text = Readings::default();
+        for index in ParagraphBidiInfo::reorder_visual(&levels) {
+            text.push_formatted(clusters[index].0, clusters[index].1);
+        }
+        text
     };
     let left_to_right_count =
         glyphs.iter().filter(|glyph| glyph.get_bidi_class() == BidiClass::L).count();
     let is_right_to_left =
         glyphs.iter().filter(|glyph| glyph.is_right_to_left()).count() >= left_to_right_count;
-    Readings { primary: reorder(is_right_to_left), alternative: reorder(!is_right_to_left) }
+    Readings { alternative: reorder(!is_right_to_left).primary, ..reorder(is_right_to_left) }
 }

@@ -20,6 +20,16 @@ pub(super) const LIST_INDEX: usize = 0x460b;
 /// `sprmPNLvlAnm`: the level in a list of Word 95.
 pub(super) const OLD_LIST_LEVEL: usize = 0x260d;
 pub(super) const DROP_CAP: usize = 0x442c;
+pub(super) const CHARACTER_STYLE: usize = 0x4a30;
+pub(super) const STRIKE: usize = 0x0837;
+pub(super) const DOUBLE_STRIKE: usize = 0x2a53;
+pub(super) const UNDERLINE: usize = 0x2a3e;
+pub(super) const COLOR_INDEX: usize = 0x2a42;
+pub(super) const COLOR: usize = 0x6870;
+/// `sprmCHpsPos`: a raised or lowered baseline.
+pub(super) const POSITION: usize = 0x4845;
+/// `sprmCIss`: a superscript or subscript.
+pub(super) const SCRIPT: usize = 0x2a48;
 const TABLE_DEFINITION: usize = 0xd608;
 
 /// The operand sizes of the properties 0 to 13 and 65 to 110 of Word 95. `*` is a counted operand.
@@ -41,6 +51,15 @@ pub(super) struct Piece {
     pub is_wide: bool,
     /// What a fast save changed.
     pub properties: Vec<u8>,
+}
+
+/// An entry of the style sheet.
+pub(super) struct Style<'a> {
+    pub index: usize,
+    pub kind: usize,
+    pub parent_index: usize,
+    /// Those of the paragraph in a paragraph style, and of the characters in a character style.
+    pub properties: &'a [u8],
 }
 
 /// The properties of ranges of the main stream, in order.
@@ -114,6 +133,26 @@ impl<'a> WordFile<'a> {
         (0..count).map(read_piece).collect()
     }
 
+    /// Reads the style sheet (`STSH`), up to any damage.
+    pub(super) fn list_styles(&self) -> Option<Vec<Style<'a>>> {
+        let mut sheet = self.read_table(self.select_offset(0xa2, 0x60))?;
+        let mut take_entry = || Some(&sheet.split_off(..2 + read_u16(sheet, 0)?)?[2..]);
+        let header = take_entry()?;
+        let name_offset = read_u16(header, 2)?;
+        let read_style = |(index, style): (usize, &'a [u8])| {
+            let field = read_u16(style, 2)?;
+            let name_bytes = match self.is_old {
+                true => 2 + usize::from(*style.get(name_offset)?),
+                false => 4 + 2 * read_u16(style, name_offset)?,
+            };
+            let offset = (name_offset + name_bytes).next_multiple_of(2);
+            let properties = read_slice(style, offset + 2, read_u16(style, offset)?)?;
+            Some(Style { index, kind: field & 15, parent_index: field >> 4, properties })
+        };
+        let entries = iter::from_fn(take_entry).take(read_u16(header, 0)?);
+        Some(entries.enumerate().filter_map(read_style).collect())
+    }
+
     pub(super) fn read_character_runs(&self) -> PropertyRuns<'a> {
         self.read_runs(self.select_offset(0xfa, 0xb8), 0x18a, 1, |entry| {
             read_slice(entry, 1, (*entry.first()?).into())
@@ -184,7 +223,17 @@ impl<'a> WordFile<'a> {
                     Some(index) => OLD_CHARACTER_OPERANDS.get(index),
                     None => OLD_PARAGRAPH_OPERANDS.get(code),
                 };
-                let aliases = [(13, OLD_LIST_LEVEL), (65, DELETION), (66, INSERTION)];
+                let aliases = [
+                    (13, OLD_LIST_LEVEL),
+                    (65, DELETION),
+                    (66, INSERTION),
+                    (80, CHARACTER_STYLE),
+                    (87, STRIKE),
+                    (94, UNDERLINE),
+                    (98, COLOR_INDEX),
+                    (101, POSITION),
+                    (104, SCRIPT),
+                ];
                 (aliases.iter().find(|alias| alias.0 == code).map_or(0, |alias| alias.1), *size?)
             } else {
                 // The highest three bits select the size of the operand.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::file::{LIST_INDEX, LIST_LEVEL, OLD_LIST_LEVEL, WordFile};
-use crate::extract::binary::{read_slice, read_u16, read_u32};
+use crate::extract::binary::{read_u16, read_u32};
 use crate::extract::office::numbering::{
     LEVEL_COUNT, Level, ListReference, MAX_PATTERN_BYTES, Numbering,
 };
@@ -34,28 +34,12 @@ pub(super) fn read_reference(file: &WordFile, properties: &[u8], reference: &mut
     }
 }
 
-/// Reads the style sheet (`STSH`), up to any damage.
 pub(super) fn read_styles(file: &WordFile, numbering: &mut Numbering) -> Option<()> {
-    let mut sheet = file.read_table(file.select_offset(0xa2, 0x60))?;
-    let mut take_entry = || Some(&sheet.split_off(..2 + read_u16(sheet, 0)?)?[2..]);
-    let header = take_entry()?;
-    let name_offset = read_u16(header, 2)?;
-    let read_style = |style: &[u8]| {
-        let parent = read_u16(style, 2).filter(|field| field & 15 == PARAGRAPH_STYLE)? >> 4;
-        let name_bytes = match file.is_old {
-            true => 2 + usize::from(*style.get(name_offset)?),
-            false => 4 + 2 * read_u16(style, name_offset)?,
-        };
-        let offset = (name_offset + name_bytes).next_multiple_of(2);
-        let properties = read_slice(style, offset + 2, read_u16(style, offset)?)?;
-        let mut reference = ListReference { style: Some(parent.to_string()), ..Default::default() };
-        read_reference(file, properties.get(2..).unwrap_or_default(), &mut reference);
-        Some(reference)
-    };
-    for index in 0..read_u16(header, 0)? {
-        if let Some(reference) = read_style(take_entry()?) {
-            numbering.define_style(index.to_string(), reference);
-        }
+    for style in file.list_styles()?.iter().filter(|style| style.kind == PARAGRAPH_STYLE) {
+        let parent = Some(style.parent_index.to_string());
+        let mut reference = ListReference { style: parent, ..Default::default() };
+        read_reference(file, style.properties.get(2..).unwrap_or_default(), &mut reference);
+        numbering.define_style(style.index.to_string(), reference);
     }
     Some(())
 }

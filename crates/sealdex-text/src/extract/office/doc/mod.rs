@@ -1,9 +1,11 @@
 //! A reading of a DOC with what `office_oxide` omits: list numbers, the captions of button fields,
-//! words that begin with a drop cap, and the tracked changes of Word 95.
+//! words that begin with a drop cap, the tracked changes of Word 95, and the readings of formatted runs.
 
+mod characters;
 mod file;
 mod lists;
 
+use self::characters::CharacterStyles;
 use self::file::{DELETION, DROP_CAP, INSERTION, Piece, PropertyRuns, WordFile};
 use super::code_page::decode_code_page;
 use super::fields::get_displayed_text;
@@ -24,6 +26,7 @@ const STORY_COUNT: usize = 8;
 struct Renderer<'a> {
     file: &'a WordFile<'a>,
     paragraph_runs: PropertyRuns<'a>,
+    character_styles: CharacterStyles,
     numbering: Numbering,
     text: TextBuilder,
     paragraph: Paragraph,
@@ -52,6 +55,7 @@ pub(in crate::extract) fn render_text(
     let mut renderer = Renderer {
         file: &file,
         paragraph_runs: file.read_paragraph_runs(),
+        character_styles: CharacterStyles::read_styles(&file),
         numbering: Numbering::default(),
         text: TextBuilder::default(),
         paragraph: Paragraph::default(),
@@ -70,6 +74,7 @@ pub(in crate::extract) fn render_text(
     if renderer.has_approximate_numbers {
         output.add_warning(APPROXIMATE_NUMBERS_WARNING);
     }
+    renderer.has_additions |= renderer.text.has_format_readings();
     let readings = renderer.text.into_readings();
     let versions = [readings.primary, readings.alternative];
     // A difference can span a paragraph end.
@@ -130,7 +135,7 @@ impl Renderer<'_> {
             match property {
                 (DELETION, [operand]) => style.is_deleted = operand & 1 == 1,
                 (INSERTION, [operand]) => style.is_inserted = operand & 1 == 1,
-                _ => {}
+                _ => self.character_styles.apply_property(property, &mut style.appearance),
             }
         }
         let is_changed = style.is_deleted || style.is_inserted;
@@ -172,11 +177,7 @@ impl Renderer<'_> {
     fn push_text(&mut self, text: &str, style: RunStyle) {
         self.field_text.take_if(|_| !text.trim().is_empty());
         match self.runs.last_mut() {
-            Some((run, last))
-                if (last.is_deleted, last.is_inserted) == (style.is_deleted, style.is_inserted) =>
-            {
-                run.push_str(text)
-            }
+            Some((run, last)) if *last == style => run.push_str(text),
             _ => self.runs.push((text.to_owned(), style)),
         }
     }

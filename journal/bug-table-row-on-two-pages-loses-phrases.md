@@ -1,0 +1,14 @@
+# A table row that continues on the next page of a PDF loses its phrases
+
+Found by a model tester.
+
+**How it showed.** In each cell of the row, the phrase across the page break was missed without a warning.
+
+**Cause.** Only the last column of a page was joined with the first column of the next.
+
+**Fix.** `pdf/columns.rs` also joins each column that reaches the bottom of the body with the one that overlaps it horizontally at the top of the next page,
+with and without a repeated header row. It skips columns without letters, and those that certainly end a sentence.
+
+**Cost.** Geometry does not tell such a row from prose in two columns, whose left columns are now joined too. That can add a phrase which the text lacks.
+
+**Tests.** `phrases_span_a_page_break_in_each_cell_of_a_row` in `crates/sealdex-text/tests/extract/reading_order.rs`.
