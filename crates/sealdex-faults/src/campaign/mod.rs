@@ -3,8 +3,11 @@
 //! Each round injects overlapping faults into a minority of the servers and into any gateways,
 //! heals them, and waits for progress. The minority changes only once the cluster is repaired.
 
+mod lost_writes;
+mod recovery;
 mod resizing;
 mod rotation;
+mod scenario_name;
 mod scenarios;
 
 use std::collections::BTreeMap;
@@ -17,6 +20,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use self::rotation::KeyRotator;
+pub use self::scenario_name::Scenario;
 use crate::checker::ViolationKind;
 use crate::cluster::{Cluster, ClusterOptions, NodeId, Setting};
 use crate::faults::{Fault, FaultKind};
@@ -28,8 +32,8 @@ use crate::workload::{Workload, WorkloadOptions};
 /// Longer than the timeouts after which sessions expire and a server's files are re-replicated.
 const LONG_FAULT_MILLIS: u64 = 25_000;
 const SCENARIO_COUNT: usize = 3;
-/// The cluster is resized after this many faults, each time.
-const RESIZING_INTERVAL: usize = 60;
+/// The next group of scenarios runs after this many faults, each time.
+const SCENARIO_GROUP_INTERVAL: usize = 30;
 
 /// Which faults to inject, and how many.
 #[derive(Clone, Debug, clap::Args)]
@@ -40,6 +44,9 @@ pub struct CampaignOptions {
     /// Inject only these faults, comma-separated, and none that affect the whole cluster
     #[arg(long = "only", value_delimiter = ',')]
     pub selected_kinds: Vec<FaultKind>,
+    /// Run only these scenarios, comma-separated, once each and in this order
+    #[arg(long = "scenarios", value_delimiter = ',', conflicts_with_all = ["selected_kinds", "fault_count"])]
+    pub selected_scenarios: Vec<Scenario>,
     /// Further clients, which use labels, holds, walls, changes by query and restores
     #[arg(long = "matters", default_value_t = 4)]
     pub matter_count: usize,
@@ -110,7 +117,10 @@ async fn run_workloads(
         generator: SmallRng::seed_from_u64(!options.workload.seed),
         fault_counts: BTreeMap::new(),
     };
-    let schedule_result = campaign.run_rounds().await;
+    let schedule_result = match &options.selected_scenarios[..] {
+        [] => campaign.run_rounds().await,
+        scenarios => campaign.run_scenarios(scenarios).await,
+    };
     let Campaign { fault_counts, rotator, rotation_fault_count, .. } = campaign;
     let mut other_report = matters.finish().await;
     if let Some(heavy) = heavy {
@@ -149,17 +159,16 @@ struct Campaign<'a> {
 
 impl Campaign<'_> {
     async fn run_rounds(&mut self) -> Result<()> {
-        let mut resizing_count = 0;
+        let mut group_count = 0;
         while self.count_faults() < self.options.fault_count
             && !self.heavy.is_some_and(HeavyWorkload::has_failed)
         {
-            if self.count_faults() / RESIZING_INTERVAL > resizing_count
+            if self.count_faults() / SCENARIO_GROUP_INTERVAL > group_count
                 && self.heavy.is_none()
                 && self.options.selected_kinds.is_empty()
             {
-                resizing_count += 1;
-                self.run_resizing_scenario().await?;
-                self.cluster.wait_until_healthy().await?;
+                self.run_scenario_group(group_count).await?;
+                group_count += 1;
             }
             self.advance_rotation(false).await?;
             let mut servers = self.list_servers_from_leader().await?;

@@ -16,22 +16,21 @@ use crate::retry::retry_until_success;
 const ELECTION_DURATION: Duration = Duration::from_secs(3);
 
 impl Campaign<'_> {
-    /// The cluster must be healthy. It has its first size afterwards, or 5 servers if that is more.
-    pub(super) async fn run_resizing_scenario(&mut self) -> Result<()> {
-        while self.cluster.members.len() > 1 {
+    /// Removes random servers, or adds new ones, until a healthy cluster has `server_count`.
+    pub(super) async fn resize_cluster(&mut self, server_count: usize) -> Result<()> {
+        while self.cluster.members.len() > server_count {
             let member = self.cluster.members.choose(&mut self.generator);
             let number = member.expect("a cluster has a server").number;
             self.count_fault("RemoveServer", &NodeId::Server(number).to_string());
             self.cluster.remove_server(number).await?;
         }
-        self.cluster.wait_until_healthy().await?;
-        self.restore_disk_from_before_growth().await?;
-        self.restart_majority_that_missed_growth().await?;
-        self.add_servers(self.founder_count.saturating_sub(self.cluster.members.len())).await
+        self.add_servers(server_count - self.cluster.members.len()).await?;
+        self.cluster.wait_until_healthy().await
     }
 
     /// Grows from 1 server to 3. The first one alone is a majority of the configuration on its old disk.
-    async fn restore_disk_from_before_growth(&mut self) -> Result<()> {
+    pub(super) async fn restore_disk_from_before_growth(&mut self) -> Result<()> {
+        self.resize_cluster(1).await?;
         let founder = NodeId::Server(self.cluster.members[0].number);
         let fault = Fault::inject(self.cluster, FaultKind::OldDisk, founder, &mut self.generator)?;
         self.add_servers(2).await?;
@@ -44,12 +43,12 @@ impl Campaign<'_> {
         self.count_fault("NewGateway", &gateway.to_string());
         let fault =
             Fault::inject(self.cluster, FaultKind::EmptyDisk, gateway, &mut self.generator)?;
-        fault.heal(self.cluster)?;
-        self.cluster.wait_until_healthy().await
+        fault.heal(self.cluster)
     }
 
     /// Grows from 3 servers to 5 while one is down. It returns when the other two of the 3 are down.
-    async fn restart_majority_that_missed_growth(&mut self) -> Result<()> {
+    pub(super) async fn restart_majority_that_missed_growth(&mut self) -> Result<()> {
+        self.resize_cluster(3).await?;
         let servers = self.list_servers_from_leader().await?.into_iter().map(NodeId::Server);
         let mut servers = Vec::from_iter(servers);
         let lagging = servers.swap_remove(self.generator.random_range(0..servers.len()));

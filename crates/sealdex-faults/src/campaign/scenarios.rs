@@ -13,9 +13,9 @@ use crate::cluster::{Link, NodeId};
 use crate::faults::{Fault, FaultKind};
 
 /// Longer than a gateway's timeout for an operation, and than an election after a restart.
-const STALL_DURATION: Duration = Duration::from_secs(6);
+pub(super) const STALL_DURATION: Duration = Duration::from_secs(6);
 /// Long enough for every server to learn the others' write counts.
-const EVIDENCE_DURATION: Duration = Duration::from_secs(2);
+pub(super) const EVIDENCE_DURATION: Duration = Duration::from_secs(2);
 const BRIEF_PAUSE_COUNT: usize = 12;
 
 impl Campaign<'_> {
@@ -75,9 +75,8 @@ impl Campaign<'_> {
 
     /// Runs a schedule that independent faults seldom produce. The cluster must be healthy.
     pub(super) async fn run_directed_scenario(&mut self) -> Result<()> {
-        let servers =
-            Vec::from_iter(self.list_servers_from_leader().await?.into_iter().map(NodeId::Server));
-        let (majority, minority) = servers.split_at(servers.len() / 2 + 1);
+        let (majority, minority) = self.split_servers().await?;
+        let servers = [&majority[..], &minority].concat();
         let gateway =
             NodeId::Gateway(self.generator.random_range(1..=self.cluster.gateways.len() as u16));
         self.scenario_count += 1;
@@ -90,7 +89,7 @@ impl Campaign<'_> {
                 self.cluster.network.unblock_links(&links);
             }
             2 if !minority.is_empty() => {
-                self.roll_back_committed_writes(majority, minority).await?
+                self.roll_back_committed_writes(&majority, &minority).await?
             }
             _ => {
                 self.count_fault("WithholdReplies", "");
@@ -134,7 +133,7 @@ impl Campaign<'_> {
     }
 
     /// Blocks the links between `side` and all other processes, and returns them.
-    fn partition_nodes(&self, side: &[NodeId]) -> Vec<Link> {
+    pub(super) fn partition_nodes(&self, side: &[NodeId]) -> Vec<Link> {
         let others = self.cluster.list_nodes().into_iter().filter(|node| !side.contains(node));
         let links =
             Vec::from_iter(others.flat_map(|other| {

@@ -68,6 +68,14 @@ impl Disk {
         Ok(fs::remove_dir_all(copy)?)
     }
 
+    /// Like [`Self::restore_copy`], but the directory's present contents become the saved copy.
+    pub fn swap_with_copy(&self) -> Result<()> {
+        let [latest, copy] = ["latest", "old"].map(|name| self.directory.with_extension(name));
+        copy_directory(&self.directory, &latest)?;
+        self.restore_copy()?;
+        Ok(fs::rename(latest, copy)?)
+    }
+
     /// Flips up to `count` random bytes. They are all in one subdirectory, because a server that
     /// finds a damaged identity file reads no further.
     pub fn flip_bytes(&self, count: usize, generator: &mut impl Rng) -> Result<()> {

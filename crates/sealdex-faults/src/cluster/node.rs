@@ -11,7 +11,7 @@ use sealdex_transport::ReservedPort;
 use sealdex_transport::tls::TlsIdentity;
 use serde_json::Value;
 
-use super::{ClusterOptions, Disk};
+use super::{ClusterOptions, Disk, Setting};
 
 /// Where Debian, Fedora and a build from source install libfaketime.
 const FAKETIME_DIRECTORIES: [&str; 4] =
@@ -77,7 +77,7 @@ impl Node {
         command.args(["--threads", "2", "--listen", &port.address.to_string()]);
         let disk = Disk::create(bundle_directory.join("data"))?;
 
-        let settings_file = bundle_directory.join(id.get_subcommand()).with_extension("json");
+        let settings_file = get_settings_file(&bundle_directory, id);
         let mut settings: Value = serde_json::from_slice(&fs::read(&settings_file)?)?;
         if id.is_server() {
             options.server_settings.iter().for_each(|setting| setting.apply_to(&mut settings));
@@ -105,6 +105,24 @@ impl Node {
             self.child = Some(child.with_context(|| format!("cannot start {}", self.id))?);
         }
         Ok(())
+    }
+
+    /// Starts the process with `setting`, until [`Self::restart_with_original_settings`].
+    pub fn start_with_setting(&mut self, setting: &Setting) -> Result<()> {
+        let file = get_settings_file(&self.bundle_directory, self.id);
+        fs::copy(&file, file.with_extension("original"))?;
+        let mut settings: Value = serde_json::from_slice(&fs::read(&file)?)?;
+        setting.apply_to(&mut settings);
+        fs::write(file, settings.to_string())?;
+        self.start_process()
+    }
+
+    /// Reverts [`Self::start_with_setting`].
+    pub fn restart_with_original_settings(&mut self) -> Result<()> {
+        self.kill_running_process()?;
+        let file = get_settings_file(&self.bundle_directory, self.id);
+        fs::rename(file.with_extension("original"), file)?;
+        self.start_process()
     }
 
     /// Sends SIGKILL and waits for the exit.
@@ -182,4 +200,8 @@ impl Drop for Node {
             eprintln!("cannot kill {}: {error:#}", self.id);
         }
     }
+}
+
+fn get_settings_file(bundle_directory: &Path, id: NodeId) -> PathBuf {
+    bundle_directory.join(id.get_subcommand()).with_extension("json")
 }

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::gateway_client::{GatewayClient, RequestError};
 use crate::history::{Operation, Outcome, RequestKind};
 use crate::model::{Filter, GROUP_SIZE, Namespace};
-use crate::retry::retry_until_success;
+use crate::retry::{RECOVERY_TIMEOUT, retry_until_success};
 
 /// Updates of one group that are in flight or of unknown outcome. The checker tries their orders.
 const MAX_UNRESOLVED_UPDATES: usize = 4;
@@ -208,6 +208,23 @@ impl Workload {
             Ok(())
         })
         .await
+    }
+
+    /// Returns within a few milliseconds after any gateway has acknowledged a put that starts from now.
+    pub async fn wait_for_update(&self) -> Result<()> {
+        let first_index = self.context.history.lock().len();
+        let start_micros = self.context.start_time.elapsed().as_micros() as u64;
+        let is_acknowledged = |operation: &Operation| {
+            operation.kind == RequestKind::Put
+                && operation.outcome == Outcome::Succeeded
+                && operation.start_micros > start_micros
+        };
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while !self.context.history.lock()[first_index..].iter().any(is_acknowledged) {
+            ensure!(Instant::now() < deadline, "no put succeeded within {RECOVERY_TIMEOUT:?}");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
     }
 
     /// Stops the clients and reads everything back. Returns the history, and an error if the cluster is not live.

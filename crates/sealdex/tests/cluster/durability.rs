@@ -188,6 +188,7 @@ async fn short_fault_campaign_breaks_no_promise() -> Result<()> {
     let options = CampaignOptions {
         fault_count: 20,
         selected_kinds: Vec::new(),
+        selected_scenarios: Vec::new(),
         matter_count: 0,
         rotates_key: false,
         workload: WORKLOAD_OPTIONS,
@@ -214,6 +215,7 @@ async fn short_campaign_with_default_settings_keeps_walls_and_holds() -> Result<
     let options = CampaignOptions {
         fault_count: 8,
         selected_kinds: Vec::new(),
+        selected_scenarios: Vec::new(),
         matter_count: 2,
         rotates_key: false,
         workload: WORKLOAD_OPTIONS,
@@ -231,6 +233,7 @@ async fn short_campaign_with_key_rotations_needs_only_the_last_key() -> Result<(
     let options = CampaignOptions {
         fault_count: 8,
         selected_kinds: vec![FaultKind::Kill, FaultKind::Pause, FaultKind::OldDisk],
+        selected_scenarios: Vec::new(),
         matter_count: 1,
         rotates_key: true,
         workload: WORKLOAD_OPTIONS,
@@ -246,6 +249,7 @@ async fn one_round_of_a_small_heavy_campaign_keeps_every_promise() -> Result<()>
     let options = CampaignOptions {
         fault_count: 1,
         selected_kinds,
+        selected_scenarios: Vec::new(),
         matter_count: 0,
         rotates_key: false,
         workload: WORKLOAD_OPTIONS,

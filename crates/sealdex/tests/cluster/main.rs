@@ -7,4 +7,5 @@ mod old_disks;
 mod privacy;
 mod resources;
 mod retries;
+mod scenarios;
 mod support;

@@ -1,0 +1,20 @@
+//! The names of the long scenarios.
+
+/// A schedule that starts and ends with a healthy cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// After a growth from 1 server to 3, the first returns with an old disk, and a gateway with an empty one
+    OldFounder,
+    /// A server that was down during a growth from 3 servers to 5 is needed for the majority
+    MissedGrowth,
+    /// Only servers that campaign late have the last acknowledged update
+    LostLastWrite,
+    /// Only a gateway that was cut off from the servers knows of the lost updates
+    ReceivedHead,
+    /// Every server is rolled back, and a gateway cannot read its head file
+    UnreadableHead,
+    /// Every server is rolled back after a gateway's last writes of its head file have failed
+    UnwritableHead,
+    /// A minority is destroyed just after another one was cut off
+    DestroyedHolders,
+}
