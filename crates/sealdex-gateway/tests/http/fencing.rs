@@ -9,14 +9,16 @@ use parking_lot::{Condvar, Mutex};
 use reqwest::RequestBuilder;
 use sealdex_protocol::command::{Command, MembershipCommand, Task};
 use sealdex_protocol::ids::RequestId;
-use sealdex_protocol::message::{Request, Response};
+use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_testkit::ResultEditor;
 use sealdex_transport::ReservedPort;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::harness::{Api, ExpectResponse, TestSystem, start_single_server, wait_until};
+use crate::harness::{
+    Api, ExpectResponse, TestSystem, generate_bytes, start_single_server, wait_until,
+};
 use crate::provider::{sign_in, start_provider};
 
 /// The operations, other than `GET`, that change nothing which a user can read.
@@ -240,6 +242,10 @@ struct BreakpointState {
 impl Breakpoint {
     fn intercept_request(self: Arc<Self>, request: &Request) -> ResultEditor {
         use MembershipCommand::{PinServerKeys, RegisterGateway};
+        // This keeps the removal of a voter pending, so that it can be cancelled.
+        if matches!(request, Request::ReportCheckedObjects { .. }) {
+            return Box::new(|result| *result = Err(ServerError::Overloaded));
+        }
         let Request::Propose(proposal) = request else { return Box::new(|_| ()) };
         let is_change = match &*proposal.command {
             Command::RenewSession(_)
@@ -511,6 +517,38 @@ async fn no_route_applies_after_a_wait_during_which_its_retry_finished() {
     let check_wait =
         async |(scenario, wait, key): (&Scenario, _, _)| scenario.check_wait(wait, key).await;
     futures::stream::iter(cases).for_each_concurrent(6, check_wait).await;
+}
+
+/// The scenario of `remove_node` removes a learner, which is final. A voter's removal can be undone.
+#[tokio::test(flavor = "multi_thread")]
+async fn late_removal_does_not_undo_the_cancellation_of_its_retry() {
+    for key in [Some("key"), None] {
+        let mut system = TestSystem::start(1).await;
+        let paused = system.start_gateway_with(build_config(&system, "paused")).await;
+        let other = system.start_gateway_with(build_config(&system, "other")).await;
+        let node = json!({"number": 2, "address": system.cluster.add_server().await.address});
+        let get_state = async || {
+            other.request("GET /v1/status").expect_json().await["servers"][1]["state"].take()
+        };
+        other.request("POST /v1/nodes").json(&node).expect_json().await;
+        wait_until(async || get_state().await == "active").await;
+        other.upload_file("a.bin", &generate_bytes(200_000), "all").expect_json().await;
+        let build_removal = |api: &Api| {
+            let request = api.request("DELETE /v1/nodes/2");
+            key.iter().fold(request, |request, key| request.header("idempotency-key", *key))
+        };
+
+        let pause = Pause::start(&system, 0);
+        let first_attempt = tokio::spawn(build_removal(&paused).send());
+        wait_until(async || pause.0.state.lock().is_reached).await;
+        build_removal(&other).expect_json().await;
+        assert_eq!(get_state().await, "leaving");
+        other.request("POST /v1/nodes").json(&node).expect_json().await;
+        assert_eq!(get_state().await, "active");
+        drop(pause);
+        assert_ne!(first_attempt.await.unwrap().unwrap().status(), 500);
+        assert_eq!(get_state().await, "active", "with the key {key:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -147,6 +147,16 @@ mod tests {
         (root, directory, file, fragment)
     }
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn file_is_not_durable_if_only_its_fsync_fails() {
+        let (_root, directory, file, _) = store_fragment();
+        directory.sync_file(&directory.open_file(file.key, true).unwrap()).unwrap();
+        // This device accepts every write and no fsync.
+        let device = std::fs::File::options().write(true).open("/dev/null").unwrap();
+        assert!(directory.sync_file(&device).is_err());
+    }
+
     #[test]
     fn ranges_are_readable_after_reopening() {
         let (root, _, file, fragment) = store_fragment();

@@ -257,3 +257,16 @@ fn directory_lock_ends_although_a_forked_process_has_its_descriptor() {
     drop(directory);
     assert!(super::LogDirectory::lock(path.path()).is_ok());
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn snapshot_is_not_replaced_if_only_its_fsync_fails() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("snapshot");
+    file::write_file(&path, b"first").unwrap();
+    let expected = fs::read(&path).unwrap();
+    // This device accepts every write and no fsync.
+    std::os::unix::fs::symlink("/dev/null", path.with_extension("new")).unwrap();
+    let error = file::write_file(&path, b"second").unwrap_err();
+    assert_eq!((error.kind(), fs::read(&path).unwrap()), (io::ErrorKind::InvalidInput, expected));
+}
