@@ -84,7 +84,7 @@ pub use record::build_source_query;
 pub use reindex::Reindexing;
 pub use restriction::{KeywordSet, Restriction, SharedSets, WallLabels};
 pub use sealdex_scheme::keys::MasterKey;
-pub use search::{IdBatch, SearchRequest, SearchResults, SortOrder, TraceMessage};
+pub use search::{IdBatch, MatchedVersion, SearchRequest, SearchResults, SortOrder, TraceMessage};
 pub use settings::{Setting, SettingsSnapshot};
 pub use status::{ClusterStatus, PendingRepairs, ServerSummary};
 pub use tombstones::Tombstone;

@@ -88,6 +88,15 @@ impl StoredDocument {
         self.record.restore_extracted_text()
     }
 
+    /// Returns the document of `record`, whose content the scan `session` keeps.
+    pub(crate) fn decode_pinned(
+        cluster: &Cluster,
+        record: Record,
+        session: Arc<SessionGuard>,
+    ) -> Self {
+        Self { _scan: Some(session), ..Self::decode(cluster, record) }
+    }
+
     fn decode(cluster: &Cluster, record: Record) -> Self {
         let details = record.get_details().unwrap_or_default();
         let words = record.list_words().into_iter().filter(|word| !is_internal(word.as_bytes()));
@@ -238,10 +247,7 @@ impl Client {
                 }
             });
             let documents = stream::iter(tail).chain(sealed.try_flatten()).map_ok(move |record| {
-                StoredDocument {
-                    _scan: Some(session.clone()),
-                    ..StoredDocument::decode(&client.0.cluster, record)
-                }
+                StoredDocument::decode_pinned(&client.0.cluster, record, session.clone())
             });
             Ok((settings, documents.boxed()))
         };

@@ -7,7 +7,7 @@
 //! 4. [`mask`] evaluates the plan, and drops deleted and walled documents.
 //! 5. [`tail`] checks the phrases of unsealed documents, which completes the [`matches`](mod@matches).
 //! 6. [`page`] selects a page.
-//! 7. [`results`] looks up the IDs.
+//! 7. [`results`] looks up the IDs, or [`versions`] reads the records.
 //!
 //! [`searcher`] calls them. Concurrent searches share a barrier and all messages: [`dispatch`] forms
 //! their batches, and [`batch`] gives each batch its snapshot.
@@ -32,6 +32,7 @@ mod tail;
 mod text;
 mod text_plan;
 mod trace;
+mod versions;
 
 use std::sync::Arc;
 
@@ -42,6 +43,7 @@ pub use request::SearchRequest;
 pub use results::{IdBatch, SearchResults};
 pub(crate) use searcher::Searcher;
 pub use trace::TraceMessage;
+pub use versions::MatchedVersion;
 
 use crate::{Client, Result};
 
@@ -54,7 +56,11 @@ impl Client {
     /// Finds exactly the documents that match `request` after every update that was acknowledged
     /// before the call.
     pub async fn search(&self, request: SearchRequest) -> Result<SearchResults> {
-        let search = Arc::new(PreparedSearch::new(&self.0.cluster.keys, request)?);
+        self.run_prepared_search(PreparedSearch::new(&self.0.cluster.keys, request)?).await
+    }
+
+    async fn run_prepared_search(&self, search: PreparedSearch) -> Result<SearchResults> {
+        let search = Arc::new(search);
         let epoch = self.0.snapshots.get_current_epoch();
         let first_attempt = self.0.searcher.run_search(&search);
         outdated::search_current_documents(self, &search, epoch, first_attempt).await

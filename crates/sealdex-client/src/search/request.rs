@@ -57,6 +57,8 @@ pub(super) struct PreparedSearch {
     /// Whether the shape of the search, which servers see anyway, lets it join a batch.
     pub is_batchable: bool,
     pub is_traced: bool,
+    /// Whether the results of a search without a page have the matches instead of their IDs.
+    pub keeps_matches: bool,
     pub caller_permits: Option<Arc<Semaphore>>,
 }
 
@@ -116,6 +118,7 @@ impl PreparedSearch {
             allows_outdated: request.allow_outdated,
             is_batchable: leaf_count <= MAX_BATCHED_TERMS && !request.trace,
             is_traced: request.trace,
+            keeps_matches: false,
             caller_permits: request.caller_permits,
             query,
         })

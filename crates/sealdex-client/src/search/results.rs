@@ -1,5 +1,7 @@
 //! Stage 7: turns matches into IDs, all at once or as the caller reads them.
 
+use std::sync::Arc;
+
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use smallvec::SmallVec;
@@ -68,6 +70,7 @@ pub struct SearchResults {
     trace: Vec<TraceMessage>,
     first_ids: Option<IdBatch>,
     remaining_ids: Option<BoxStream<'static, Result<IdBatch>>>,
+    pub(super) matches: Option<Arc<Matches>>,
 }
 
 impl SearchResults {
@@ -134,7 +137,14 @@ impl SearchResults {
             trace: matches.trace,
             first_ids,
             remaining_ids: None,
+            matches: None,
         })
+    }
+
+    pub(super) fn keep_matches(matches: Matches) -> Self {
+        let (cursor, trace, first_ids, remaining_ids) = Default::default();
+        let count = matches.count_candidates() as u64;
+        Self { count, cursor, trace, first_ids, remaining_ids, matches: Some(Arc::new(matches)) }
     }
 
     /// Returns every match.
@@ -159,6 +169,7 @@ impl SearchResults {
             trace,
             first_ids: None,
             remaining_ids: Some(batches.boxed()),
+            matches: None,
         })
     }
 }

@@ -206,6 +206,7 @@ impl Searcher {
                     let keys = &self.context.snapshots.cluster.keys;
                     select_page(keys, page, matches, &executed.snapshot)?
                 }
+                None if search.keeps_matches => SearchResults::keep_matches(matches),
                 None => SearchResults::from_matches(matches)?,
             };
             let ExecutedSearch { plan, snapshot, .. } = &executed;

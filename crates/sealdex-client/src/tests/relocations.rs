@@ -152,3 +152,29 @@ async fn deadline_removes_the_relabeled_copy_of_an_earlier_merge() {
     let _scheduler = Client::connect(config).await.unwrap();
     change_labels_during(&client, wait_until(async || !has_object(&client, copy))).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn matched_versions_outlive_their_deletion_and_a_merge() {
+    let (_servers, client) = start_cluster(1).await;
+    let object = store_shared_object(&client).await;
+    let unsealed = Document {
+        body: Body::Text(create_text("unsealed")),
+        ..create_document("unsealed", "all")
+    };
+    client.put_document(unsealed).await.unwrap();
+    let request = SearchRequest { keywords: vec!["all".into()], ..SearchRequest::default() };
+    let versions = Vec::from_iter(client.search_versions(request).await.unwrap());
+    assert_eq!(versions.len(), 3);
+    for id in ["deleted", "unsealed"] {
+        client.delete_document(id).await.unwrap();
+    }
+    client.seal().await.unwrap();
+    merge_runs(&client, 0).await;
+    assert!(has_object(&client, object));
+    for version in versions {
+        let document = client.read_version(&version).await.unwrap();
+        let expected = create_text(version.get_id().unwrap());
+        assert!(read_bytes(&client, &document).await == expected.as_bytes());
+    }
+    wait_until(async || !has_object(&client, object)).await;
+}

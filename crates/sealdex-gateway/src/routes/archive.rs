@@ -13,14 +13,16 @@ use parking_lot::Mutex;
 use rawzip::time::UtcDateTime;
 use rawzip::{CompressionMethod, ZipArchiveWriter};
 use sealdex_api::{ExportByQueryBody, MANIFEST_FILE_NAME};
+use sealdex_client::MatchedVersion;
 use sealdex_text::DocumentDate;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::manifest::Manifest;
-use super::matches::find_matches;
+use super::matches::prepare_search;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
+use crate::limits::MEMORY_PER_QUERY_REQUEST;
 use crate::request::read_json;
 use crate::response::{BodyWriter, respond_with_body, stream_body};
 use crate::scan::{ContentStream, start_content_read};
@@ -103,6 +105,24 @@ fn compute_modification_time(date: Option<DocumentDate>) -> UtcDateTime {
     })
 }
 
+/// Returns the matches of `query_text` in one snapshot, in the order of their IDs.
+async fn list_versions(
+    context: &mut RequestContext,
+    query_text: &str,
+) -> Result<Vec<(String, MatchedVersion)>, ApiError> {
+    let search = prepare_search(context, query_text).await?;
+    let (mut versions, mut memory_bytes) = (Vec::new(), MEMORY_PER_QUERY_REQUEST);
+    for version in context.state.client.search_versions(search).await? {
+        let id = version.get_id()?.to_owned();
+        memory_bytes += MEMORY_PER_DOCUMENT + 3 * id.len();
+        context.get_permit().reserve_memory(memory_bytes)?;
+        versions.push((id, version));
+        tokio::task::consume_budget().await;
+    }
+    versions.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
+    Ok(versions)
+}
+
 /// Get the content of every match of a query, with a CSV manifest
 #[utoipa::path(post, path = "/v1/export-by-query", request_body = ExportByQueryBody,
     responses((status = 200, description = "A ZIP archive", content_type = "application/zip")))]
@@ -112,29 +132,24 @@ pub(crate) async fn export_by_query(
 ) -> HandlerResult {
     let body: ExportByQueryBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&body);
-    let (query, mut ids) =
-        find_matches(context, &body.query, |id| MEMORY_PER_DOCUMENT + 3 * id.len()).await?;
-    ids.sort_unstable();
-    let restriction = context.caller.restriction.clone();
-    let selection = Arc::new((context.state.clone(), context.caller.clone(), query, restriction));
-    let reads = futures::stream::iter(ids).map(move |id| {
+    let versions = list_versions(context, &body.query).await?;
+    let selection = Arc::new((context.state.clone(), context.caller.clone()));
+    let reads = futures::stream::iter(versions).map(move |(id, version)| {
         let selection = selection.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
-            let (state, caller, query, restriction) = &*selection;
-            let document = state.client.get_document(&id).await?;
-            state.access.check_not_revoked(caller)?;
-            let document = match document {
-                Some(document)
-                    if restriction.allows_document(&document)?
-                        && document.decide_match(query)? =>
-                {
-                    Some(document)
-                }
-                _ => None,
+            let (state, caller) = &*selection;
+            let document = state.client.read_version(&version).await?;
+            let restriction = &caller.restriction;
+            // A label that hides the document also hides its earlier version.
+            let current = match restriction.is_empty() {
+                true => None,
+                false => state.client.get_document(&id).await?,
             };
-            let content =
-                document.as_ref().map(|document| start_content_read(&state.client, document));
-            Ok::<_, ApiError>((id, document, content))
+            state.access.check_not_revoked(caller)?;
+            let is_allowed = restriction.allows_document(&document)?
+                && restriction.allows_document(current.as_ref().unwrap_or(&document))?;
+            let content = is_allowed.then(|| start_content_read(&state.client, &document));
+            Ok::<_, ApiError>((id, is_allowed.then_some(document), content))
         }))
     });
     let produce = async move |writer: BodyWriter| {

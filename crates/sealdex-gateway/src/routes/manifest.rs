@@ -24,11 +24,11 @@ impl Manifest {
     }
 
     /// Returns the path for the content, if there is one. `document` is `None` for a match that
-    /// has changed since the search.
+    /// the caller may no longer read.
     pub fn add_row(&mut self, id: &str, document: Option<&StoredDocument>) -> Option<String> {
         self.row_count += 1;
         let Some(document) = document else {
-            let warning = "not exported: it was deleted or stopped matching during the export";
+            let warning = "not exported: it was hidden from the caller during the export";
             self.write_row([id, "", "", "", "", "", "", "", warning]);
             return None;
         };

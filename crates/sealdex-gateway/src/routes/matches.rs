@@ -1,6 +1,7 @@
 //! Finds all matches of a query, for a request that then acts on each.
 
 use sealdex_api::SearchBody;
+use sealdex_client::SearchRequest;
 use sealdex_text::query::Query;
 
 use super::query_parsing::QueryParser;
@@ -16,13 +17,7 @@ pub(super) async fn find_matches(
     query_text: &str,
     estimate_memory: fn(&str) -> usize,
 ) -> Result<(Query, Vec<String>), ApiError> {
-    let body = SearchBody { query: Some(query_text.to_owned()), ..SearchBody::default() };
-    let caller = context.caller.clone();
-    let parse = move || build_search_request(body, &caller);
-    let mut search = QueryParser::new(context)
-        .parse_and_charge(context, query_text.len(), parse, |search| search.query.as_ref())
-        .await?;
-    context.admit_search(&mut search).await?;
+    let search = prepare_search(context, query_text).await?;
     let query = search.query.clone().expect("a search without keywords has a query");
     let mut results = context.state.client.search(search).await?;
     let mut ids = Vec::new();
@@ -33,4 +28,19 @@ pub(super) async fn find_matches(
         ids.extend(batch.iter().map(str::to_owned));
     }
     Ok((query, ids))
+}
+
+/// Returns the admitted search for the matches of `query_text` that the caller may read.
+pub(super) async fn prepare_search(
+    context: &mut RequestContext,
+    query_text: &str,
+) -> Result<SearchRequest, ApiError> {
+    let body = SearchBody { query: Some(query_text.to_owned()), ..SearchBody::default() };
+    let caller = context.caller.clone();
+    let parse = move || build_search_request(body, &caller);
+    let mut search = QueryParser::new(context)
+        .parse_and_charge(context, query_text.len(), parse, |search| search.query.as_ref())
+        .await?;
+    context.admit_search(&mut search).await?;
+    Ok(search)
 }

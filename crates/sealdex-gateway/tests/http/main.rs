@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "a test that writes through a client is no request")]
 
 mod access;
+mod archives;
 mod connections;
 mod copies;
 mod credentials;
