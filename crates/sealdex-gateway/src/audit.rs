@@ -1,10 +1,9 @@
 //! The audit log: a JSON line for each request, in a file for each UTC day.
 //!
-//! A request only appends to a buffer. One thread writes the buffer out and another syncs the
-//! files, so no search waits for the disk.
+//! A request appends to a buffer, and its reply waits until one thread has written and synced that
+//! buffer. Concurrent requests share the fsync.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -14,7 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
 
 use crate::data_directory::recreate_directory;
 use crate::error::{ApiError, ErrorCode};
@@ -23,8 +23,9 @@ use crate::response::append_json;
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_RETAINED_LINE_BYTES: usize = 4 << 10;
-const FLUSH_INTERVAL: Duration = Duration::from_millis(200);
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// The delay after a failed write, and how long the thread may outlive the log.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct AuditRecord<'a> {
     /// The name of the API key, unless the person signed in or was not authenticated.
@@ -40,56 +41,63 @@ pub(crate) struct AuditRecord<'a> {
 pub(crate) struct AuditLog {
     directory: PathBuf,
     pending: Mutex<PendingRecords>,
-    /// Lines that were taken from `pending`, and stay here until a write succeeds.
+    has_pending_lines: Condvar,
+    /// Lines that were taken from `pending`, and stay here until they are durable.
     unwritten_lines: Mutex<Vec<u8>>,
-    /// Whether `pending` has reached [`MAX_AUDIT_BUFFER_BYTES`].
-    is_full: AtomicBool,
-    /// The files, and the directory of a new one, that were written since their last fsync.
-    unsynced_paths: Mutex<BTreeSet<PathBuf>>,
-    /// Held while paths that were taken from `unsynced_paths` are synced.
-    sync_lock: Mutex<()>,
+    /// Whether the last write failed, or `pending` has reached [`MAX_AUDIT_BUFFER_BYTES`].
+    is_refusing: AtomicBool,
 }
 
 #[derive(Default)]
 struct PendingRecords {
     lines: Vec<u8>,
     refused_count: u64,
+    /// Becomes true once `lines` are durable, and is dropped if their first write fails.
+    is_durable: watch::Sender<bool>,
 }
 
 impl AuditLog {
-    /// Starts the threads that write and sync, which end when the log is dropped.
+    /// Starts the thread that writes and syncs, which ends when the log is dropped.
     pub fn start(directory: PathBuf) -> Arc<Self> {
         let log = Arc::new(Self::new(directory));
-        for run_step in [Self::write_records, Self::sync_files] {
-            let weak_log = Arc::downgrade(&log);
-            std::thread::spawn(move || {
-                loop {
-                    std::thread::sleep(FLUSH_INTERVAL);
-                    let Some(log) = weak_log.upgrade() else { return };
-                    run_step(&log);
+        let weak_log = Arc::downgrade(&log);
+        std::thread::spawn(move || {
+            while let Some(log) = weak_log.upgrade() {
+                let is_idle = |pending: &mut PendingRecords| pending.lines.is_empty();
+                log.has_pending_lines.wait_while_for(
+                    &mut log.pending.lock(),
+                    is_idle,
+                    RETRY_INTERVAL,
+                );
+                if !log.flush() {
+                    std::thread::sleep(RETRY_INTERVAL);
                 }
-            });
-        }
+            }
+        });
         log
     }
 
     fn new(directory: PathBuf) -> Self {
-        let (pending, unwritten_lines, is_full, unsynced_paths, sync_lock) = Default::default();
-        Self { directory, pending, unwritten_lines, is_full, unsynced_paths, sync_lock }
+        let (pending, has_pending_lines, unwritten_lines, is_refusing) = Default::default();
+        Self { directory, pending, has_pending_lines, unwritten_lines, is_refusing }
     }
 
-    /// Refuses and counts a new request while the buffer is full, so that none is served unrecorded.
+    /// Fails while records cannot be written.
+    pub fn check_health(&self) -> Result<(), ApiError> {
+        if self.is_refusing.load(Relaxed) { Err(build_write_error()) } else { Ok(()) }
+    }
+
+    /// Refuses and counts a new request while records cannot be written, so that none runs unrecorded.
     pub fn check_capacity(&self) -> Result<(), ApiError> {
-        if !self.is_full.load(Relaxed) {
-            return Ok(());
-        }
-        self.pending.lock().refused_count += 1;
-        let message =
-            "the gateway cannot write its audit log; check the disk of its data directory";
-        Err(ApiError::new(ErrorCode::Unavailable, message))
+        self.check_health().inspect_err(|_| self.pending.lock().refused_count += 1)
     }
 
-    pub fn append_record(&self, record: &AuditRecord) {
+    /// Appends `record` at once, and returns the wait until it is durable. After an error of that
+    /// wait, the request's reply must not be sent.
+    pub fn append_record(
+        &self,
+        record: &AuditRecord,
+    ) -> impl Future<Output = Result<(), ApiError>> + use<> {
         thread_local! {
             static SPARE_LINE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
         }
@@ -112,59 +120,54 @@ impl AuditLog {
         let mut pending = self.pending.lock();
         pending.lines.extend_from_slice(&line);
         if pending.lines.len() >= MAX_AUDIT_BUFFER_BYTES {
-            self.is_full.store(true, Relaxed);
+            self.is_refusing.store(true, Relaxed);
         }
+        let mut is_durable = pending.is_durable.subscribe();
+        drop(pending);
+        self.has_pending_lines.notify_one();
         if line.capacity() <= MAX_RETAINED_LINE_BYTES {
             SPARE_LINE.set(line);
         }
-    }
-
-    /// Makes the buffered records durable.
-    pub fn flush(&self) {
-        self.write_records();
-        self.sync_files();
-    }
-
-    /// Like [`Self::flush`], but leaves the records to the threads if the disk is stalled.
-    pub async fn wait_for_flush(self: &Arc<Self>) {
-        let log = self.clone();
-        _ = tokio::time::timeout(FLUSH_TIMEOUT, tokio::task::spawn_blocking(move || log.flush()))
-            .await;
-    }
-
-    fn sync_files(&self) {
-        let _guard = self.sync_lock.lock();
-        let paths = std::mem::take(&mut *self.unsynced_paths.lock());
-        for path in paths {
-            if let Err(error) = File::open(&path).and_then(|file| file.sync_all()) {
-                tracing::error!(%error, ?path, "cannot sync the audit log");
+        async move {
+            match tokio::time::timeout(FLUSH_TIMEOUT, is_durable.wait_for(|&value| value)).await {
+                Ok(Ok(_)) => Ok(()),
+                _ => Err(build_write_error()),
             }
         }
     }
 
-    /// Writes the buffered records. After an I/O error they are kept for the next call.
-    fn write_records(&self) {
+    /// Makes the buffered records durable. After an I/O error, returns `false` and keeps them for
+    /// the next call.
+    pub fn flush(&self) -> bool {
         let mut lines = self.unwritten_lines.lock();
-        let result = self.write_lines(&mut lines).and_then(|()| {
-            self.take_pending_lines(&mut lines);
-            self.write_lines(&mut lines)
-        });
-        if let Err(error) = result {
-            tracing::error!(%error, directory = ?self.directory, "cannot write the audit log");
+        let is_durable = self.take_pending_lines(&mut lines);
+        let result = self.write_lines(&mut lines);
+        let pending = self.pending.lock();
+        let is_full = pending.lines.len() >= MAX_AUDIT_BUFFER_BYTES;
+        self.is_refusing.store(result.is_err() || is_full, Relaxed);
+        drop(pending);
+        match &result {
+            Ok(()) => _ = is_durable.send(true),
+            Err(error) => {
+                tracing::error!(%error, directory = ?self.directory, "cannot write the audit log");
+            }
         }
+        result.is_ok()
     }
 
-    fn take_pending_lines(&self, lines: &mut Vec<u8>) {
+    /// Appends the pending records to `lines`, and returns the sender for which they wait.
+    fn take_pending_lines(&self, lines: &mut Vec<u8>) -> watch::Sender<bool> {
         let mut pending = self.pending.lock();
-        std::mem::swap(&mut pending.lines, lines);
-        let refused_count = std::mem::take(&mut pending.refused_count);
-        self.is_full.store(false, Relaxed);
-        drop(pending);
+        let is_retry = !lines.is_empty();
+        lines.append(&mut pending.lines);
+        // A line for each failed attempt would grow without bound.
+        let refused_count = if is_retry { 0 } else { std::mem::take(&mut pending.refused_count) };
         if refused_count > 0 {
             begin_line(lines);
             append_field(lines, br#","dropped_records":"#, &refused_count);
             lines.extend_from_slice(b"}\n");
         }
+        std::mem::take(&mut pending.is_durable)
     }
 
     fn write_lines(&self, lines: &mut Vec<u8>) -> io::Result<()> {
@@ -177,16 +180,24 @@ impl AuditLog {
         recreate_directory(&self.directory);
         let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
         let complete_length = file.metadata()?.len();
-        if let Err(error) = file.write_all(lines) {
+        if complete_length == 0 {
+            for directory in [&self.directory, &self.directory.join("..")] {
+                File::open(directory)?.sync_all()?;
+            }
+        }
+        if let Err(error) = file.write_all(lines).and_then(|()| file.sync_data()) {
             // Removes the partial write, which the retry would duplicate.
             file.set_len(complete_length)?;
             return Err(error);
         }
         lines.clear();
-        let directory = (complete_length == 0).then(|| self.directory.clone());
-        self.unsynced_paths.lock().extend([path].into_iter().chain(directory));
         Ok(())
     }
+}
+
+fn build_write_error() -> ApiError {
+    let message = "the gateway cannot write its audit log; check the disk of its data directory";
+    ApiError::new(ErrorCode::Unavailable, message)
 }
 
 fn begin_line(line: &mut Vec<u8>) {
@@ -203,8 +214,8 @@ fn append_field(line: &mut Vec<u8>, prefix: &[u8], value: &impl serde::Serialize
 mod tests {
     use super::*;
 
-    #[test]
-    fn records_survive_a_write_error_and_a_full_buffer_refuses_requests() {
+    #[tokio::test]
+    async fn records_survive_a_write_error_and_a_full_buffer_refuses_requests() {
         let root = tempfile::tempdir().unwrap();
         let log = AuditLog::new(root.path().join("audit"));
         std::fs::write(&log.directory, "not a directory").unwrap();
@@ -218,17 +229,18 @@ mod tests {
                 operation,
                 status: 200,
                 target_json,
-            });
+            })
         };
-        append(b"1");
-        log.flush();
-        append(b"2");
-        assert!(log.check_capacity().is_ok());
-        append(format!("\"{}\"", "3".repeat(MAX_AUDIT_BUFFER_BYTES)).as_bytes());
-        log.flush();
+        let first_write = append(b"1");
+        assert!(!log.flush() && first_write.await.is_err());
         assert!(log.check_capacity().is_err());
+        let second_write = append(b"2");
         std::fs::remove_file(&log.directory).unwrap();
-        log.flush();
+        assert!(log.flush() && second_write.await.is_ok());
+        assert!(log.check_capacity().is_ok());
+        let third_write = append(format!("\"{}\"", "3".repeat(MAX_AUDIT_BUFFER_BYTES)).as_bytes());
+        assert!(log.check_capacity().is_err());
+        assert!(log.flush() && third_write.await.is_ok());
         assert!(log.check_capacity().is_ok());
 
         let file = std::fs::read_dir(&log.directory).unwrap().next().unwrap().unwrap();
@@ -240,6 +252,6 @@ mod tests {
         assert_eq!(records[0]["target"], 1);
         assert_eq!(records[1]["target"], 2);
         assert_eq!(records[2]["target"].as_str().map(str::len), Some(MAX_AUDIT_BUFFER_BYTES));
-        assert_eq!(records[3]["dropped_records"], 1);
+        assert_eq!(records[3]["dropped_records"], 2);
     }
 }

@@ -12,7 +12,6 @@ use axum::routing::{MethodFilter, get, on, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use sealdex_api::LOG_INDEX_HEADER;
-use sealdex_api::access::Permission;
 use sealdex_client::Arrival;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tower_service::Service;
@@ -114,6 +113,7 @@ async fn serve_request(
     if let Err(error) = state.audit_log.check_capacity() {
         return error.into_response();
     }
+    let is_safe = request.method().is_safe();
     let reports_log_index =
         !endpoint.class.is_read() && request.headers().contains_key(LOG_INDEX_HEADER);
     let (result, context) = match authenticate_request(&state, endpoint, request.headers()).await {
@@ -135,7 +135,7 @@ async fn serve_request(
     }
     let status = response.status().as_u16();
     state.metrics.record_request(endpoint.operation, status, start_time.elapsed());
-    state.audit_log.append_record(&AuditRecord {
+    let audit_write = state.audit_log.append_record(&AuditRecord {
         api_key: context.as_ref().and_then(|context| context.caller.get_key_name()),
         person: context.as_ref().and_then(|context| context.caller.person.as_deref()),
         peer: peer.ip(),
@@ -143,11 +143,12 @@ async fn serve_request(
         status,
         target_json: context.as_ref().map_or(&[], |context| &context.audit_target),
     });
-    if matches!(endpoint.permission, Permission::Admin | Permission::Export) && context.is_some() {
-        drop(context);
-        state.audit_log.wait_for_flush().await;
+    let may_have_applied = !is_safe && !endpoint.class.is_read() && context.is_some();
+    drop(context);
+    match audit_write.await {
+        Ok(()) => response,
+        Err(error) => error.qualify(may_have_applied).into_response(),
     }
-    response
 }
 
 async fn authenticate_request(

@@ -36,6 +36,7 @@ fn get_key_status(client: &Client) -> KeyStatusResponse {
 #[utoipa::path(get, path = "/health", security(()),
     responses((status = 200, description = "The gateway can serve", body = Object)))]
 pub(crate) async fn get_health(State(state): State<Arc<GatewayState>>) -> HandlerResult {
+    state.audit_log.check_health()?;
     match timeout(MONITORING_TIMEOUT, state.health_barrier.synchronize(&state.client)).await {
         Ok(Ok(_)) => Ok(respond_with_json(&json!({ "status": "ok" }))),
         // The caller is not authenticated, so the cause, which can name servers, is left out.

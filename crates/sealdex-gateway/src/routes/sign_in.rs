@@ -81,7 +81,7 @@ pub(crate) async fn finish_sign_in(
     let mut request = BrowserRequest::new(&state, &headers, arrival);
     let response =
         request.issue_token(&uri).await.unwrap_or_else(|error| render_failure(error, &headers));
-    request.audit_response(peer, "finish_sign_in", response)
+    request.audit_response(peer, "finish_sign_in", response).await
 }
 
 /// Revoke all sign-in tokens of this browser, and make its next sign-in ask for a login
@@ -105,7 +105,9 @@ pub(crate) async fn sign_out(
                 ID_TOKEN_COOKIE.build_header(&settings, ""),
             ]
         });
-        request.audit_response(peer, "sign_out", (AppendHeaders(cookies), result).into_response())
+        let cookies = Vec::from_iter(cookies);
+        let response = request.audit_response(peer, "sign_out", result.into_response()).await;
+        (AppendHeaders(cookies), response).into_response()
     });
     task.await.map_err(ApiError::from).into_response()
 }
@@ -240,13 +242,14 @@ impl<'a> BrowserRequest<'a> {
         provider.build_end_session_url(id_token.as_deref()).map(String::from)
     }
 
-    fn audit_response(
+    /// Returns `response` once its record is durable.
+    async fn audit_response(
         self,
         peer: SocketAddr,
         operation: &'static str,
         response: Response,
     ) -> Response {
-        self.state.audit_log.append_record(&AuditRecord {
+        let audit_write = self.state.audit_log.append_record(&AuditRecord {
             api_key: None,
             person: self.person.as_deref(),
             peer: peer.ip(),
@@ -254,7 +257,7 @@ impl<'a> BrowserRequest<'a> {
             status: response.status().as_u16(),
             target_json: &[],
         });
-        response
+        audit_write.await.map_err(|error| error.qualify(true)).map(|()| response).into_response()
     }
 }
 
