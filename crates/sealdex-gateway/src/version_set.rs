@@ -45,10 +45,19 @@ impl VersionSet {
 
     /// Returns whether the sorted set had `version`.
     pub fn remove_version(&mut self, version: VersionHash) -> bool {
+        self.find_index(version).inspect(|&index| self.versions[index].1 = true).is_some()
+    }
+
+    /// Whether the sorted set has `version`.
+    pub fn contains_version(&self, version: VersionHash) -> bool {
+        self.find_index(version).is_some()
+    }
+
+    fn find_index(&self, version: VersionHash) -> Option<usize> {
         let key = u128::from_le_bytes(version);
         let found =
             self.versions.binary_search_by_key(&key, |&(other, _)| u128::from_le_bytes(other));
-        found.is_ok_and(|index| !std::mem::replace(&mut self.versions[index].1, true))
+        found.ok().filter(|&index| !self.versions[index].1)
     }
 
     /// Takes up to `count` of the versions that were added, unless none is left.

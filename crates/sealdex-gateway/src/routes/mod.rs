@@ -3,6 +3,7 @@
 pub(crate) mod archive;
 pub(crate) mod backup;
 mod backup_base;
+mod backup_lineage;
 pub(crate) mod by_query;
 pub(crate) mod cluster;
 pub(crate) mod conditions;

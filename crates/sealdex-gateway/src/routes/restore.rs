@@ -17,6 +17,7 @@ use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::backup_lineage::LineageCheck;
 use super::restored_settings::RestoredSettings;
 use crate::access::DirectoryEntry;
 use crate::admission::UserShare;
@@ -28,6 +29,7 @@ use crate::drives::ProtectedLabels;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::limits::{MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_FILE_BYTE, MEMORY_PER_TEXT_BYTE};
+use crate::request::read_boolean_parameter;
 use crate::reservation::resize_reservation;
 use crate::response::respond_with_json;
 use crate::version_set::VersionSet;
@@ -61,7 +63,9 @@ struct Restore {
 }
 
 /// Add the documents, holds and access rules of a backup that has one of this gateway's master keys
-#[utoipa::path(post, path = "/v1/restore", params(("Idempotency-Key" = Option<String>, Header)),
+#[utoipa::path(post, path = "/v1/restore",
+    params(("assume_order" = Option<bool>, Query, description = "Accept backups of formats 2 and 3 that are not one chain, because the first is the newest"),
+        ("Idempotency-Key" = Option<String>, Header)),
     request_body(description = "The backup file. An incremental one is followed by its bases. The manifests of all, in the same order, may precede them",
         content(("application/octet-stream"))),
     responses((status = 200, description = "All is durable and searchable", body = RestoreResponse)))]
@@ -70,14 +74,16 @@ pub(crate) async fn restore_backup(
     request: Request,
 ) -> HandlerResult {
     context.caller.check_unrestricted("restore")?;
+    let assumes_order = read_boolean_parameter(&request, "assume_order")?;
     let state = context.state.clone();
     let account = context.get_permit().get_memory_account().clone();
-    let reader =
-        BackupReader::open(state.client.list_master_keys(), request.into_body(), &account).await?;
     // A user who runs the command again sends a new key.
     context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
     context.get_attempt().synchronize().await?;
+    // Deletes are tracked from here, which must precede the `100 Continue` of the first read.
     let mut importer = context.begin_import().await?;
+    let reader =
+        BackupReader::open(state.client.list_master_keys(), request.into_body(), &account).await?;
     let label_state = state.clone();
     importer.keep_labels(move || list_protected_labels(&label_state));
     let mut restore = Restore {
@@ -99,7 +105,7 @@ pub(crate) async fn restore_backup(
         state,
         account,
     };
-    let result = restore.store_all().await;
+    let result = restore.store_all(assumes_order).await;
     let has_changes = restore.settings.has_changes || restore.importer.may_have_published();
     result.map_err(|error| error.qualify(has_changes))?;
     let restored = restore.importer.finish().await;
@@ -127,14 +133,24 @@ fn list_protected_labels(state: &GatewayState) -> sealdex_client::Result<LabelSe
 }
 
 impl Restore {
-    async fn store_all(&mut self) -> Result<(), ApiError> {
-        let (newest, mut missing) = self.read_newest_backup().await?;
+    async fn store_all(&mut self, assumes_order: bool) -> Result<(), ApiError> {
+        let (newest, included, mut missing) = self.read_newest_backup().await?;
+        let mut lineage = None;
+        if let Some(included) =
+            Some(included).filter(|_| newest.snapshot_time == 0 && !assumes_order)
+        {
+            lineage = Some(LineageCheck::new(&self.account, newest.generation, included).await?);
+        }
         if newest.generation == 0 {
             self.reader.expect_end().await?;
         }
         while self.reader.open_next_file().await? {
-            self.read_base_backup(&newest, &mut missing).await?;
+            let generation = self.read_base_backup(&newest, &mut missing, &mut lineage).await?;
+            if let Some(check) = lineage {
+                lineage = Some(check.finish_base(generation, &missing).await?);
+            }
         }
+        drop(lineage);
         let missing_count = missing.iter_versions().count();
         if missing_count > 0 {
             return Err(build_error(format!(
@@ -149,8 +165,10 @@ impl Restore {
         Ok(())
     }
 
-    /// Returns the backup's position, and the versions that its bases must supply.
-    async fn read_newest_backup(&mut self) -> Result<(ChainPosition, VersionSet), ApiError> {
+    /// Returns the backup's position, the versions that it includes, and those that its bases must supply.
+    async fn read_newest_backup(
+        &mut self,
+    ) -> Result<(ChainPosition, VersionSet, VersionSet), ApiError> {
         let mut position = ChainPosition::default();
         let mut included = VersionSet::new(&self.account)?;
         let mut manifest = VersionSet::new(&self.account)?;
@@ -178,21 +196,27 @@ impl Restore {
         let mut missing = manifest.into_sorted().await?;
         let subtract = move || {
             included.iter_versions().for_each(|version| _ = missing.remove_version(version));
-            (position, missing)
+            (position, included, missing)
         };
         self.user.run_blocking(subtract).await
     }
 
+    /// Returns the generation of the base.
     async fn read_base_backup(
         &mut self,
         newest: &ChainPosition,
         missing: &mut VersionSet,
-    ) -> Result<(), ApiError> {
+        lineage: &mut Option<LineageCheck>,
+    ) -> Result<u32, ApiError> {
         self.version_bytes = missing.get_reserved_bytes();
         let (mut position, mut is_needed) = (ChainPosition::default(), false);
         while let Some(entries) = self.reader.read_entries().await? {
             for entry in entries {
                 position.apply_entry(&entry);
+                if let Some(check) = lineage {
+                    check.apply_entry(&entry, position.generation, missing).await?;
+                    self.version_bytes = missing.get_reserved_bytes() + check.get_reserved_bytes();
+                }
                 match entry {
                     Entry::Generation(_) | Entry::SnapshotTime(_) => {
                         newest.check_base(&position)?
@@ -205,7 +229,7 @@ impl Restore {
             self.encode_documents().await?;
         }
         self.import_encoded(0).await?;
-        Ok(())
+        Ok(position.generation)
     }
 
     /// Ignores an entry that is not a part of a document.

@@ -51,7 +51,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/added-files/remove", Write, Administration, drives::remove_added_files),
     endpoint!(GET "/v1/backup", Admin, Backup, backup::create_backup),
     endpoint!(POST "/v1/backup", Admin, Backup, backup::create_incremental_backup),
-    endpoint!(POST "/v1/restore", Admin, Backup, restore::restore_backup),
+    endpoint!(POST "/v1/restore", Admin, Backup, restore::restore_backup, reads_query_string),
     endpoint!(GET "/v1/holds", Admin, Administration, holds::list_holds),
     endpoint!(POST "/v1/holds", Admin, Administration, holds::create_hold),
     endpoint!(DELETE "/v1/holds/{name}", Admin, Administration, holds::release_hold),

@@ -4,6 +4,7 @@
 
 mod access;
 mod archives;
+mod audit;
 mod connections;
 mod copies;
 mod credentials;
@@ -27,6 +28,7 @@ mod provider;
 mod queries;
 mod query_model;
 mod removed_directories;
+mod restore_deletes;
 mod restore_limits;
 mod restored_access;
 mod restores;

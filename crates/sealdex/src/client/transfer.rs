@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -21,6 +23,11 @@ use super::download::{
     write_download,
 };
 use super::output::{format_count, start_progress, write_output};
+
+/// Copies of a chain that are made together can differ by this much in their modification times.
+const MAX_COPY_DURATION: Duration = Duration::from_secs(600);
+/// How the manifests of the formats without a snapshot time begin.
+const UNTIMED_MANIFEST_HEADERS: [[u8; 9]; 2] = [*b"SEALDEXM\x02", *b"SEALDEXM\x03"];
 
 #[derive(clap::Args)]
 pub struct BackupArguments {
@@ -50,6 +57,9 @@ pub struct RestoreArguments {
     /// A full backup, then its incremental backups, oldest first; `-` is standard input
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// Confirm that the last file is the newest, if the files are of a release that recorded no time
+    #[arg(long)]
+    assume_order: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -86,12 +96,37 @@ pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
 /// Returns the manifests of the backups in the directory of `base` that were written after it. They
 /// may have replaced files that it needs.
 fn list_later_manifests(base: &Path) -> Vec<FileSuffix> {
-    let get_time = |path: &Path| fs::metadata(path).and_then(|metadata| metadata.modified()).ok();
-    let (entries, base_time) = (fs::read_dir(base.with_file_name(".")), get_time(base));
+    let (entries, base_time) =
+        (fs::read_dir(base.with_file_name(".")), get_modification_time(base));
     let mut paths = Vec::from_iter(entries.into_iter().flatten().flatten().map(|next| next.path()));
-    paths.retain(|path| get_time(path) > base_time);
+    paths.retain(|path| get_modification_time(path) > base_time);
     paths.sort();
     paths.iter().filter_map(|path| find_manifest(path).ok()).collect()
+}
+
+fn get_modification_time(path: &Path) -> Option<SystemTime> {
+    fs::metadata(path).and_then(|metadata| metadata.modified()).ok()
+}
+
+/// Fails if the first of `manifests` records no time, and another's file was written after it. The
+/// gateway cannot tell an older backup without new documents from one that follows their deletion.
+fn check_modification_times(manifests: &[FileSuffix]) -> Result<()> {
+    let Some((last, bases)) = manifests.split_first() else { return Ok(()) };
+    let mut header = [0; 9];
+    File::open(&last.path)?.read_exact_at(&mut header, last.offset)?;
+    let newest = bases.iter().max_by_key(|base| get_modification_time(&base.path));
+    if let Some(newest) = newest.filter(|_| UNTIMED_MANIFEST_HEADERS.contains(&header))
+        && let Some(last_time) = get_modification_time(&last.path)
+    {
+        ensure!(
+            get_modification_time(&newest.path) <= Some(last_time + MAX_COPY_DURATION),
+            "{} was modified after {}, and their format does not record which backup is newer\n\
+             hint: end the list with the newest backup. If it is the last already, pass --assume-order",
+            newest.path.display(),
+            last.path.display()
+        );
+    }
+    Ok(())
 }
 
 /// Returns the manifest and the trailer of the backup at `path`.
@@ -128,6 +163,11 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     // With the manifests first, the gateway checks the order before it installs anything.
     let manifests = paths.iter().map(|path| find_manifest(path.as_ref()?).ok());
     let manifests = manifests.collect::<Option<Vec<_>>>().filter(|all| all.len() > 1);
+    let mut route = "/v1/restore?assume_order=true";
+    if !arguments.assume_order {
+        route = "/v1/restore";
+        check_modification_times(manifests.as_deref().unwrap_or_default())?;
+    }
     let progress = start_progress(length);
     if length.is_none() {
         // The reply has the log index, without which the only attempt could be refused.
@@ -152,7 +192,7 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
         request.body(Body::wrap_stream(manifests.chain(chunks)))
     };
     let reply: RestoreResponse =
-        gateway.send_request(0, Method::POST, "/v1/restore", attach_body, Response::json).await?;
+        gateway.send_request(0, Method::POST, route, attach_body, Response::json).await?;
     progress.finish_and_clear();
     for warning in &reply.warnings {
         eprintln!("warning: {warning}");
