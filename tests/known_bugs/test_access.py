@@ -139,7 +139,6 @@ def test_servers_do_not_see_whether_a_delete_hit_a_document(start_cluster):
     check_behavior(observations[0] == observations[1], observations)
 
 
-@known_bug("segment-size-reveals-keyword-count")
 def test_segment_size_does_not_depend_on_the_count_of_distinct_keywords(start_cluster):
     sizes = []
     for value_count in [20, 5000]:
@@ -147,7 +146,7 @@ def test_segment_size_does_not_depend_on_the_count_of_distinct_keywords(start_cl
         import_labeled_documents(cluster, value_count)
         sizes.append(sum(path.stat().st_size for path in cluster.list_files("segment")))
     assert all(sizes)
-    check_behavior(max(sizes) < 1.2 * min(sizes), sizes)
+    check_behavior(sizes[0] == sizes[1], sizes)
 
 
 def search_and_stop_gateway(cluster, signal_number):
@@ -164,6 +163,5 @@ def test_audit_log_has_the_last_search_after_sighup(cluster):
     check_behavior(search_and_stop_gateway(cluster, signal.SIGHUP), "the record is lost")
 
 
-@known_bug("audit-records-can-be-lost", is_race=True)
 def test_audit_log_has_the_last_search_after_sigkill(cluster):
     check_behavior(search_and_stop_gateway(cluster, signal.SIGKILL), "the record is lost")

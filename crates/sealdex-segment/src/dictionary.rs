@@ -72,9 +72,9 @@ impl DictionaryReader {
         for &(index, offset) in headers.iter() {
             let [_, header_mask] = masks[index];
             let header = decode_header(file.read_integer(offset, LIST_HEADER_BYTES)?, header_mask);
-            if let Some(length) = header {
-                let shape = ListShape::new(length, view.layout.column_count);
-                if length == 0 || offset + shape.locate_postings().end > view.layout.heap.end {
+            if let Some(shape) = header {
+                if shape.length == 0 || offset + shape.locate_postings().end > view.layout.heap.end
+                {
                     return Err(IndexError::Corrupt { reason: "a list length is invalid" });
                 }
                 lists[index] = Some(List { shape, offset });

@@ -108,11 +108,10 @@ fn compare_options(
         }
         println!(
             "{resident_keyword_count} resident: {:.1} bytes/pair, build {:.0} CPU ns/pair, \
-             {wall_time:.1?}, peak memory +{} MiB, {} columns, {} MiB resident",
+             {wall_time:.1?}, peak memory +{} MiB, {} MiB resident",
             file_bytes as f64 / pair_count,
             cpu_time.as_nanos() as f64 / pair_count,
             peak_memory.unwrap_or(0),
-            searchers[0].segment.header().column_count,
             searchers[0].reader.count_resident_bytes() >> 20,
         );
         for mix in mixes {

@@ -5,7 +5,7 @@ use sealdex_protocol::limits::OBJECT_BYTES;
 use crate::snapshot::RunView;
 
 /// Bytes that a segment build allocates for each unit of weight, its output included.
-pub(super) const BUILD_BYTES_PER_WEIGHT: u64 = 56;
+pub(super) const BUILD_BYTES_PER_WEIGHT: u64 = 74;
 /// Bytes of the vectors that refer to one record.
 const BYTES_PER_DOCUMENT: u64 = 256;
 /// The objects that a task is reading, filling, encoding or sending.

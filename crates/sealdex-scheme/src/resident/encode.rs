@@ -34,6 +34,11 @@ pub(super) struct Directory<'a> {
 
 type FieldSections = [[u32; 2]; SECTION_COUNT];
 
+/// Returns the most bytes that the label fields of a run take.
+pub(crate) fn get_max_field_bytes(document_count: usize) -> usize {
+    FIELD_BYTES_PER_RUN + FIELD_BYTES_PER_DOCUMENT * document_count
+}
+
 /// Encodes the index of a run with the keywords `lists`, of which the first `resident_count` keep
 /// their lists.
 pub fn encode_resident_index<'a>(
@@ -56,7 +61,7 @@ pub fn encode_resident_index<'a>(
     let samples = append_section(KeywordSamples::encode(lists.clone().skip(resident_count)));
 
     let labels_by_field = group_labels(lists);
-    let mut free_bytes = FIELD_BYTES_PER_RUN + FIELD_BYTES_PER_DOCUMENT * document_count as usize;
+    let mut free_bytes = get_max_field_bytes(document_count as usize);
     let mut encode_field = |labels: &[KeywordList]| {
         free_bytes.checked_sub(LabelField::count_min_bytes(labels.len(), document_count))?;
         let resident_count =

@@ -14,3 +14,4 @@ pub use self::field::KeywordList;
 pub(crate) use self::field::{FieldName, LabelField, get_field_name};
 pub(crate) use self::index::FieldCoverage;
 pub use self::index::ResidentIndex;
+pub(crate) use encode::get_max_field_bytes;

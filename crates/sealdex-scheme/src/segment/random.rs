@@ -10,6 +10,7 @@ pub(super) enum Domain {
     HeapFiller,
     DictionaryFiller,
     ListPadding,
+    CrossTagFiller,
 }
 
 /// Returns the AES input of block `counter` of the stream (`domain`, `stream_index`).

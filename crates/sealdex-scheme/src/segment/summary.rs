@@ -23,7 +23,7 @@ pub(super) struct Summary {
     pub unpadded_resident_bytes: usize,
 }
 
-/// The padded sizes of a file. [`Header`] describes them.
+/// The padded sizes of a file. [`Header`] shows all but the columns and `table`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Dimensions {
     pub entry_count: u32,
@@ -32,6 +32,8 @@ pub(super) struct Dimensions {
     /// Whether the columns hold resident x-terms too.
     pub has_resident_columns: bool,
     pub table: TableShape,
+    /// The buckets of `table`, and filler that no probe reads.
+    pub bucket_count: u32,
     /// The size of the resident index before its encryption.
     pub resident_bytes: u32,
     pub text_block_count: u32,
@@ -44,8 +46,7 @@ impl Dimensions {
             summary_bytes: get_message_length(SUMMARY_BYTES) as u32,
             entry_count: self.entry_count,
             heap_pages: self.heap_pages,
-            column_count: self.column_count,
-            bucket_count: self.table.bucket_count,
+            bucket_count: self.bucket_count,
             attachment_bytes: count_encrypted_bytes(self.resident_bytes as usize) as u32,
             text_block_count: self.text_block_count,
         }

@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 
+use sealdex_scheme::segment::BuildOptions;
 use sealdex_segment::Segment;
 use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
-use sealdex_segment::format::layout::{Header, Layout, PAGE_BYTES};
+use sealdex_segment::format::layout::{Header, Layout};
 use sealdex_segment::format::table::{BUCKET_BYTES, encode_bucket};
 
 use crate::corpus::{Corpus, contains_plaintext, create_keys, format_keyword};
@@ -79,28 +80,52 @@ fn is_uniform(counts: &[u32]) -> bool {
 }
 
 #[test]
-fn files_are_random_data_in_regions_of_padded_sizes() {
-    const STEP: u32 = 32_768 / 16;
-    for (number, corpus) in (1..).zip(&create_corpora()) {
-        let (header, payload) = build_payload(corpus, number);
-        assert_eq!(find_structure(&header, &payload), None);
-        assert!(header.entry_count >= STEP && header.entry_count.is_power_of_two());
-        assert!(header.heap_pages * PAGE_BYTES as u32 % (32 * STEP) < PAGE_BYTES as u32);
+fn equal_padded_sizes_give_indistinguishable_files() {
+    for resident_count in [0, 10, BuildOptions::default().resident_keyword_count] {
+        let files: Vec<_> = (1..)
+            .zip(&create_corpora())
+            .map(|(number, corpus)| split_file(corpus.build_file(number, resident_count)))
+            .collect();
+        for (header, payload) in &files {
+            assert_eq!((header, payload.len()), (&files[0].0, files[0].1.len()));
+            if resident_count > 0 {
+                assert_eq!(find_structure(header, payload), None);
+            }
+        }
     }
 }
 
 #[test]
-fn keywords_of_one_document_change_the_sizes_only_at_a_padding_step() {
-    let changes_sizes = |&seed: &u64| {
+fn sizes_do_not_depend_on_the_length_of_the_lists() {
+    for resident_count in [0, BuildOptions::default().resident_keyword_count] {
+        let headers = [1, 2, 3, 4, 5, 8, 64, 1024].map(|length| {
+            let corpus = Corpus::from_fn(1024, |number| {
+                (0..64).map(|index| number / length * 64 + index).collect()
+            });
+            split_file(corpus.build_file(1, resident_count)).0
+        });
+        assert_eq!(headers, [headers[0]; 8]);
+    }
+}
+
+#[test]
+fn sizes_do_not_reveal_the_exact_document_count() {
+    let [few, many] = [(17, 512), (32, 272)].map(|(document_count, keyword_count)| {
+        build_payload(&Corpus::from_fn(document_count, |_| (0..keyword_count).collect()), 1).0
+    });
+    assert_eq!(few, many);
+}
+
+#[test]
+fn keywords_of_one_document_never_change_the_sizes() {
+    for seed in 0..30 {
         let [common, unique] = [0..30, 90_000..90_030].map(|injected| {
             let mut corpus = Corpus::generate(seed, 3000 + 100 * seed as u32, 6000, 40);
             corpus.0.extend(Corpus::from_fn(1, |_| injected.clone().collect()).0);
             build_payload(&corpus, 1).0
         });
-        common != unique
-    };
-    let changed_count = (0..30).filter(changes_sizes).count();
-    assert!(changed_count <= 6, "the sizes changed for {changed_count} of 30 corpora");
+        assert_eq!(common, unique, "seed = {seed}");
+    }
 }
 
 #[test]

@@ -3,21 +3,21 @@
 use std::ops::Range;
 
 use super::blocks::{PAYLOAD_BYTES, get_file_length};
-use super::list::{COLUMN_COUNT_STEP, LIST_HEADER_BYTES, MAX_COLUMN_COUNT, decode_dictionary_cell};
+use super::list::{LIST_HEADER_BYTES, decode_dictionary_cell};
 use super::modular::TAG_BYTES;
 use super::table::HashTable;
 use super::wire::{take_array, take_u32};
 use crate::IndexError;
 
 /// The version of the file format, and of the requests and replies for such a file.
-pub const FORMAT_VERSION: u32 = 7;
+pub const FORMAT_VERSION: u32 = 8;
 /// The size of each of [`Layout::pages`].
 pub const PAGE_BYTES: usize = 480;
 /// The size of each of [`Layout::text_blocks`].
 pub const TEXT_BLOCK_BYTES: usize = 256;
 
 const MAGIC: [u8; 8] = *b"SDXSEGMT";
-pub(crate) const HEADER_BYTES: usize = 56;
+pub(crate) const HEADER_BYTES: usize = 52;
 
 /// Everything that a segment stores in the clear.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,9 +30,7 @@ pub struct Header {
     pub entry_count: u32,
     /// The minimum size of the heap, which holds the posting lists, in pages.
     pub heap_pages: u32,
-    /// The number of filter columns in a list.
-    pub column_count: u32,
-    /// The number of buckets in the cross-tag table.
+    /// The number of buckets in the cross-tag table, filler included.
     pub bucket_count: u32,
     /// The size of the attachment.
     pub attachment_bytes: u32,
@@ -47,7 +45,6 @@ impl Header {
             self.summary_bytes,
             self.entry_count,
             self.heap_pages,
-            self.column_count,
             self.bucket_count,
             self.attachment_bytes,
             self.text_block_count,
@@ -65,22 +62,15 @@ impl Header {
         if version != FORMAT_VERSION {
             return Err(IndexError::UnsupportedVersion(version));
         }
-        let header = Self {
+        Ok(Self {
             segment_id: take_array(input)?,
             summary_bytes: take_u32(input)?,
             entry_count: take_u32(input)?,
             heap_pages: take_u32(input)?,
-            column_count: take_u32(input)?,
             bucket_count: take_u32(input)?,
             attachment_bytes: take_u32(input)?,
             text_block_count: take_u32(input)?,
-        };
-        if header.column_count > MAX_COLUMN_COUNT
-            || !header.column_count.is_multiple_of(COLUMN_COUNT_STEP)
-        {
-            return Err(IndexError::Corrupt { reason: "column_count is invalid" });
-        }
-        Ok(header)
+        })
     }
 }
 
@@ -103,8 +93,6 @@ pub struct Layout {
     pub attachment: Range<usize>,
     /// The text lists, which clients read by block, and authenticate themselves.
     pub text_blocks: Range<usize>,
-    /// The number of filter columns in a list.
-    pub column_count: u32,
 }
 
 impl Layout {
@@ -121,18 +109,7 @@ impl Layout {
         let attachment = cross_tags.end..cross_tags.end + header.attachment_bytes as usize;
         let text_blocks =
             attachment.end..attachment.end + header.text_block_count as usize * TEXT_BLOCK_BYTES;
-        let column_count = header.column_count;
-        Self {
-            summary,
-            dictionary,
-            heap,
-            pages,
-            page_tags,
-            cross_tags,
-            attachment,
-            text_blocks,
-            column_count,
-        }
+        Self { summary, dictionary, heap, pages, page_tags, cross_tags, attachment, text_blocks }
     }
 
     /// Returns the size of the payload.

@@ -5,7 +5,7 @@
 //! | Counter | Use |
 //! |---|---|
 //! | 0 | the locator: a dictionary bucket, a fingerprint and the mask of the heap offset |
-//! | 1 | the mask of the list header: 8 zero bytes, then the list length |
+//! | 1 | the mask of the list header: 8 zero bytes, then the list length and the column count |
 //! | 2.. | for a column token, the mask of that column |
 //!
 //! After its header, a list has the tag of its length, its filter columns and its postings.
@@ -37,6 +37,8 @@ pub const MAX_COLUMN_COUNT: u32 = 1024;
 
 /// With the fingerprint, a token opens a wrong list with probability below 2^-66.
 const CHECK_BYTES: usize = 8;
+/// The bits of a list's length in its header. Padding at most doubles its 2^23 documents.
+const LENGTH_BITS: u32 = 26;
 /// Smaller chunks shorten replies, and need more tags in the file.
 const MIN_CHUNK_BYTES: usize = 16;
 
@@ -138,18 +140,21 @@ pub(crate) fn decode_dictionary_cell(locator: u128, cell: u128) -> usize {
     (cell ^ locator >> (8 * DICTIONARY_CELL_START)) as u32 as usize * LIST_ALIGNMENT
 }
 
-/// Returns the header of a list of `length` postings under `mask`.
+/// Returns the header of a list of `shape` under `mask`.
 #[inline]
-pub fn encode_header(mask: u128, length: u32) -> [u8; LIST_HEADER_BYTES] {
-    let header = mask ^ u128::from(length) << (8 * CHECK_BYTES);
+pub fn encode_header(mask: u128, shape: ListShape) -> [u8; LIST_HEADER_BYTES] {
+    let fields = shape.length | (shape.column_count / COLUMN_COUNT_STEP) << LENGTH_BITS;
+    let header = mask ^ u128::from(fields) << (8 * CHECK_BYTES);
     *header.to_le_bytes().first_chunk().expect("a header fits a block")
 }
 
-/// Returns the list length, if `masked` starts with a header under `mask`.
+/// Returns the shape of the list, if `masked` starts with a header under `mask`.
 #[inline]
-pub(crate) fn decode_header(masked: u128, mask: u128) -> Option<u32> {
+pub(crate) fn decode_header(masked: u128, mask: u128) -> Option<ListShape> {
     let header = masked ^ mask;
-    (header as u64 == 0).then_some((header >> (8 * CHECK_BYTES)) as u32)
+    let fields = (header >> (8 * CHECK_BYTES)) as u32;
+    let column_count = (fields >> LENGTH_BITS) * COLUMN_COUNT_STEP;
+    (header as u64 == 0).then(|| ListShape::new(fields % (1 << LENGTH_BITS), column_count))
 }
 
 /// Returns the hash input for block `block_index` of the mask of a column.

@@ -242,7 +242,6 @@ pub fn generate_bytes(length: usize) -> Bytes {
 pub fn create_segment(id: SegmentId, heap_bytes: u32) -> Bytes {
     let header = Header {
         segment_id: id.0,
-        column_count: 32,
         entry_count: 16,
         heap_pages: heap_bytes.div_ceil(480),
         attachment_bytes: 0,

@@ -113,12 +113,11 @@ async fn check_recorded_tokens(resident_keyword_count: usize, match_count: usize
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn object_sizes_do_not_reveal_keyword_frequencies() -> Result<()> {
-    // The padded sizes of a segment do depend on them, as `docs/internals/scheme.md` states.
+async fn file_sizes_do_not_reveal_keyword_frequencies() -> Result<()> {
     // Both corpora have 1,000 documents of 8 keywords, out of 800 distinct ones.
     let uniform = measure_files(|document| document % 100, false).await?;
     let skewed = measure_files(|document| document.min(99), false).await?;
-    assert!(uniform.iter().any(|(extension, _)| extension == "fragment"));
+    assert!(uniform.iter().any(|(extension, _)| extension == "segment"));
     assert_eq!(uniform, skewed);
 
     // The planted leak is an unpadded pair list for every two frequent keywords.
@@ -143,7 +142,7 @@ async fn measure_files(choose_value: fn(u32) -> u32, has_leak: bool) -> Result<V
     let mut sizes = Vec::from_iter(
         files.filter_map(|(path, length)| Some((path.extension()?.to_str()?.to_owned(), length))),
     );
-    sizes.retain(|(extension, _)| extension == "fragment");
+    sizes.retain(|(extension, _)| extension == "segment" || extension == "fragment");
     sizes.sort();
     Ok(sizes)
 }

@@ -9,6 +9,7 @@ use super::mapped_array::MappedArray;
 use crate::resident::ResidentIndex;
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::cross_tags::{Bucket, CrossTag, TableShape, apply_bucket_pads};
+use crate::segment::random::{Domain, RandomStream};
 use crate::segment::tags::TagSum;
 
 const BATCH_PAIRS: usize = 4096;
@@ -58,8 +59,10 @@ impl CrossTagTable {
         (Self(bytes), overflow_list.into_flattened())
     }
 
-    /// Fills `output` with the encrypted buckets and their tags.
+    /// Fills `output` with the encrypted buckets and their tags, and then with filler.
     pub fn write_buckets(self, ciphers: &SegmentCiphers, output: &mut [u8]) {
+        let (output, filler) = output.split_at_mut(self.0.len());
+        RandomStream::new(&ciphers.randomness, Domain::CrossTagFiller, 0).fill_bytes(filler);
         let outputs = output.as_chunks_mut().0.par_chunks_mut(TASK_BUCKETS);
         let tasks = outputs.zip(self.0.as_chunks().0.par_chunks(TASK_BUCKETS));
         tasks.enumerate().for_each(|(task, (buckets, plaintext))| {

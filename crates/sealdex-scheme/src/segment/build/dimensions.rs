@@ -1,6 +1,7 @@
 //! Chooses the padded list lengths, the column count and the padded sizes of a file.
 //!
-//! Each size is a multiple of a fixed share of the padded pair count.
+//! Each size is a multiple of a fixed share of the padded pair count. Without text, the sizes depend
+//! only on the padded counts of pairs and documents (`journal/bug-segment-size-reveals-keyword-count.md`).
 
 use sealdex_segment::format::layout::PAGE_BYTES;
 use sealdex_segment::format::list::{
@@ -8,6 +9,7 @@ use sealdex_segment::format::list::{
 };
 
 use super::inverted_index::InvertedIndex;
+use crate::resident::get_max_field_bytes;
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::cross_tags::{self, TableShape};
 use crate::segment::random::{Domain, RandomStream};
@@ -25,6 +27,16 @@ pub(super) const DEFAULT_RESIDENT_COUNT: usize = 4096;
 /// With fewer, each pair that is stored instead adds this to the budget. Otherwise the columns would
 /// pass most postings, and their probes reveal which lists overlap.
 const BYTES_PER_DEMOTED_PAIR: usize = 100;
+/// The heap's bytes for each pair of a label. The lists of distinct labels need 41.
+const HEAP_BYTES_PER_PAIR: usize = 44;
+/// The same with fewer than [`DEFAULT_RESIDENT_COUNT`] resident keywords.
+const HEAP_BYTES_PER_DEMOTED_PAIR: usize = 120;
+/// Bounds a resident index's bytes for 4 pairs: each may have a sample, and its cross-tag may overflow.
+const RESIDENT_BYTES_PER_FOUR_PAIRS: usize = 53;
+/// Bounds the bytes of the resident index's directory, with the names of the fields.
+const RESIDENT_DIRECTORY_BYTES: usize = 320 << 10;
+/// In a small segment, this bounds the bytes of the directory and the fields for each pair.
+const MAX_DIRECTORY_BYTES_PER_PAIR: usize = 32;
 /// The 30-bit indexes of page tags cover 12 GiB, which the heap shares with the dictionary.
 const MAX_HEAP_BYTES: usize = 11 << 30;
 
@@ -58,9 +70,17 @@ pub(super) fn choose_table_shape(index: &InvertedIndex) -> TableShape {
     TableShape::new(stored_pair_count as u32, keyword_count, index.count_documents())
 }
 
+pub(super) fn get_heap_bytes_per_pair(resident_keyword_count: usize) -> usize {
+    match resident_keyword_count {
+        ..DEFAULT_RESIDENT_COUNT => HEAP_BYTES_PER_DEMOTED_PAIR,
+        _ => HEAP_BYTES_PER_PAIR,
+    }
+}
+
 pub(super) fn choose_dimensions(
     index: &InvertedIndex,
     list_lengths: &[u32],
+    heap_bytes_per_pair: usize,
     resident_bytes: usize,
     text_block_count: usize,
 ) -> Dimensions {
@@ -82,6 +102,7 @@ pub(super) fn choose_dimensions(
     let max_heap_bytes = max_pair_bytes * pair_count
         + BYTES_PER_DEMOTED_PAIR * demoted_pair_count.next_multiple_of(step)
         - cross_tags::BYTES_PER_PAIR * stored_pair_count;
+    let max_heap_bytes = max_heap_bytes.min(heap_bytes_per_pair * pair_count);
     let column_counts = Vec::from_iter(
         (1..=MAX_COLUMN_COUNT / COLUMN_COUNT_STEP).map(|step| step * COLUMN_COUNT_STEP),
     );
@@ -100,18 +121,46 @@ pub(super) fn choose_dimensions(
     let column_count = ((COLUMNS_PER_KEYWORD * covered_count) as u32)
         .next_multiple_of(COLUMN_COUNT_STEP)
         .min(max_column_count);
+    let table = choose_table_shape(index);
     Dimensions {
         entry_count: (list_lengths.len().div_ceil(step).next_power_of_two() * step) as u32,
         heap_pages: count_heap_bytes(column_count).div_ceil(PAGE_BYTES) as u32,
         column_count,
         has_resident_columns,
-        table: choose_table_shape(index),
+        table,
+        bucket_count: table.bucket_count,
         resident_bytes: resident_bytes.next_multiple_of(step.max(4096)) as u32,
         text_block_count: if text_block_count == 0 {
             0
         } else {
             pad_count(text_block_count, 64) as u32
         },
+    }
+}
+
+/// Grows each region to the most that the pairs which are not of words can need, so that its size
+/// does not show how many labels are distinct. The text lists would show that of words regardless.
+pub(super) fn pad_for_distinct_labels(
+    dimensions: &mut Dimensions,
+    index: &InvertedIndex,
+    word_pair_count: usize,
+    heap_bytes_per_pair: usize,
+) {
+    let (all_pair_count, _) = pad_pair_counts(index);
+    let step = all_pair_count / 16;
+    let pair_count = all_pair_count.saturating_sub(word_pair_count / step * step);
+    let heap_bytes = (heap_bytes_per_pair * pair_count).next_multiple_of(2 * all_pair_count);
+    let document_count = pad_count(index.count_documents() as usize, 256);
+    let directory_bytes = RESIDENT_DIRECTORY_BYTES + get_max_field_bytes(document_count);
+    let resident_bytes = RESIDENT_BYTES_PER_FOUR_PAIRS * pair_count / 4
+        + directory_bytes.min(MAX_DIRECTORY_BYTES_PER_PAIR * pair_count);
+    for (size, min_size) in [
+        (&mut dimensions.entry_count, pair_count.div_ceil(step).next_power_of_two() * step),
+        (&mut dimensions.heap_pages, heap_bytes.min(MAX_HEAP_BYTES).div_ceil(PAGE_BYTES)),
+        (&mut dimensions.bucket_count, pair_count.div_ceil(cross_tags::MEAN_BUCKET_PAIRS as usize)),
+        (&mut dimensions.resident_bytes, resident_bytes.next_multiple_of(step.max(4096))),
+    ] {
+        *size = (*size).max(min_size as u32);
     }
 }
 

@@ -34,10 +34,11 @@ pub(super) fn write_lists(
     index: &InvertedIndex,
     classes: &Rows<u16>,
     lengths: &[u32],
+    column_count: u32,
     layout: &Layout,
     payload: &mut [u8],
 ) {
-    let lists = place_lists(ciphers, index, lengths, layout);
+    let lists = place_lists(ciphers, index, lengths, column_count, layout);
     let mut entries = MappedArray::<u128>::zeroed(lists.len());
     let get_offset = |list_index| {
         lists.get(list_index).map_or(layout.heap.len(), |list: &PlacedList| list.offset)
@@ -53,7 +54,7 @@ pub(super) fn write_lists(
             let mut filler = RandomStream::new(&ciphers.randomness, Domain::HeapFiller, 1 + task);
             for (list_index, entry) in (task * TASK_LISTS..).zip(entries) {
                 let PlacedList { offset, rank, length } = lists[list_index];
-                let shape = ListShape::new(length, layout.column_count);
+                let shape = ListShape::new(length, column_count);
                 let space = part
                     .split_off_mut(..get_offset(list_index + 1) - offset)
                     .expect("offsets ascend");
@@ -101,6 +102,7 @@ fn place_lists(
     ciphers: &SegmentCiphers,
     index: &InvertedIndex,
     lengths: &[u32],
+    column_count: u32,
     layout: &Layout,
 ) -> Vec<PlacedList> {
     let mut random = RandomStream::new(&ciphers.randomness, Domain::HeapOrder, 0);
@@ -108,7 +110,7 @@ fn place_lists(
         PlacedList { offset: random.generate_word() as usize, rank: rank as u32, length }
     }));
     lists.par_sort_unstable_by_key(|list| list.offset);
-    let count_bytes = |list: &PlacedList| count_list_bytes(list.length, layout.column_count);
+    let count_bytes = |list: &PlacedList| count_list_bytes(list.length, column_count);
     let free_bytes = layout.heap.len() - lists.iter().map(count_bytes).sum::<usize>();
     let mut preceding_bytes = 0;
     for list in &mut lists {

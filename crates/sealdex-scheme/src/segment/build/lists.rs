@@ -69,7 +69,7 @@ impl<'a> ListWriter<'a> {
         self.draw_postings(rank, shape.length as usize);
         let token = ciphers.token.encrypt_block(keyword.get_list_input());
         let [locator, header_mask] = expand_token(&ciphers.public_hash, token);
-        output[..LIST_HEADER_BYTES].copy_from_slice(&encode_header(header_mask, shape.length));
+        output[..LIST_HEADER_BYTES].copy_from_slice(&encode_header(header_mask, shape));
         let mut tags = TagSum::new(&ciphers.tag);
         tags.add_length(keyword, shape.length);
         output[LIST_HEADER_BYTES..][..TAG_BYTES].copy_from_slice(&tags.take_tag().to_le_bytes());

@@ -89,11 +89,21 @@ pub fn build_segment(
     let text_directory_start = resident.len();
     resident.extend(text_directory);
     let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
-    let dimensions = dimensions::choose_dimensions(
+    let heap_bytes_per_pair = dimensions::get_heap_bytes_per_pair(options.resident_keyword_count);
+    let mut dimensions = dimensions::choose_dimensions(
         &index,
         &list_lengths,
+        heap_bytes_per_pair,
         resident.len(),
         text_lists.count_blocks(),
+    );
+    let word_counts = (0..document_count).filter_map(|ordinal| source.get_text(ordinal));
+    let word_pair_count = word_counts.map(|text| text.word_count as usize).sum();
+    dimensions::pad_for_distinct_labels(
+        &mut dimensions,
+        &index,
+        word_pair_count,
+        heap_bytes_per_pair,
     );
     let classes = index.take_classes(dimensions.has_resident_columns);
     let header = dimensions.create_header(segment_id);
@@ -105,10 +115,19 @@ pub fn build_segment(
     text_lists.write_blocks(text_ciphers, &mut file[layout.text_blocks.clone()]);
     cross_tags.write_buckets(ciphers, &mut file[layout.cross_tags.clone()]);
     let unpadded_resident_bytes = resident.len();
+    resident.reserve_exact(dimensions.resident_bytes as usize - resident.len());
     resident.resize(dimensions.resident_bytes as usize, 0);
     encrypt_parts(keys, &segment_id, &resident, &mut file[layout.attachment.clone()]);
     drop(resident);
-    heap::write_lists(ciphers, &index, &classes, &list_lengths, &layout, &mut file);
+    heap::write_lists(
+        ciphers,
+        &index,
+        &classes,
+        &list_lengths,
+        dimensions.column_count,
+        &layout,
+        &mut file,
+    );
     drop((classes, index));
 
     let summary = Summary {

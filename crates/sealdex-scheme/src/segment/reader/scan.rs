@@ -79,7 +79,7 @@ impl SegmentReader {
         x_terms: &[(u16, bool)],
         selectors: &mut SmallVec<[Selector; 4]>,
     ) -> u128 {
-        let column_count = self.layout.column_count;
+        let column_count = self.summary.dimensions.column_count;
         with_scratch_blocks(2 + 2 * x_terms.len(), |blocks| {
             let (columns, tokens) = blocks.split_at_mut(x_terms.len());
             for (block, &(class, _)) in columns.iter_mut().zip(x_terms) {
@@ -118,7 +118,7 @@ impl SegmentReader {
         } else if length > 2 * self.summary.document_count + 8 {
             return Err(MalformedMessage("a list length exceeds that of any padded list").into());
         }
-        let shape = ListShape::new(length, self.layout.column_count);
+        let shape = ListShape::new(length, self.summary.dimensions.column_count);
         let selectors = shape.get_applied_selectors(&scan.selectors).iter().map(Selector::decode);
         let mut tags = TagSum::new(&self.ciphers.tag);
         tags.add_length(scan.s_term, length);
