@@ -83,14 +83,33 @@ def test_export_under_nohup_survives_a_hangup(cluster, directory):
     assert processes[0].wait() == 0
 
 
-def test_add_waits_for_the_index_rebuild(start_cluster, directory):
+def start_pending_rebuild(start_cluster, directory):
     unpack_fixture("fab3d6f", directory)
-    # This only keeps the rebuild pending.
     update_gateway_settings(directory / "cluster/gateway-1", {"indexer": {"enabled": False}})
-    cluster = start_cluster()
+    return start_cluster()
+
+
+def test_source_listing_is_complete_and_restricted_during_the_rebuild(start_cluster, directory):
+    cluster = start_pending_rebuild(start_cluster, directory)
+    api_key = cluster.create_api_key("associate-2", "--scope=read", "--deny=client:orion")
+    for name, label in [("a/open", "x:y"), ("a/b/walled", "client:orion"), ("ab/other", "x:y")]:
+        form = {"keyword": label, "source": f"host:/{name}"}
+        files = {"file": ("lease.txt", b"lease")}
+        path = "/v1/documents/" + name.rpartition("/")[2]
+        cluster.request_json("PUT", path, data=form, files=files)
+    assert cluster.get_status_code("POST", "/v1/search", {"query": "x:y"}) == 503
+    assert cluster.search_ids({"source": "host:/a"}) == {"open", "walled"}
+    assert cluster.search_ids({"source": "host:/a/"}, api_key=api_key) == {"open"}
+
+
+def test_add_waits_for_the_index_rebuild(start_cluster, directory):
+    # The fixture has a wall, so `add` also searches for the labels of the directory.
+    cluster = start_pending_rebuild(start_cluster, directory)
     cluster.put_document("note", "rent")
     write_file(directory / "drive/lease.txt", "lease")
-    command = [BINARY, "add", directory / "drive", "--retry-seconds=2"]
+    result = cluster.try_cli("add", directory / "drive", "--retry-seconds=1", timeout=60)
+    assert result.returncode == 1 and "being rebuilt" in result.stderr, result.stderr
+    command = [BINARY, "add", directory / "drive"]
     variables = os.environ | cluster.build_variables()
     process = cluster.spawn_child(command, env=variables, stderr=subprocess.PIPE)
     assert b"waiting: " in process.stderr.readline()
@@ -133,15 +152,37 @@ def test_restore_finishes_while_documents_gain_a_walled_label(cluster):
     check_behavior(labelled_ids <= cluster.search_ids("client:acme"), "a label was lost")
 
 
-@known_bug("restore-ignores-newer-files")
-def test_restore_notices_newer_files_of_the_third_release(start_cluster, directory):
-    # Five nightly backups of one more document each, under three names.
+def unpack_reused_names(start_cluster, directory):
+    """Five nightly backups of one more document each: Sunday to Tuesday, Sunday and Monday."""
     unpack_fixture("b6d62bf-reused-names", directory)
-    cluster = start_cluster(1, options=["--master-key", directory / "master.key"])
     paths = [directory / f"{day}.backup" for day in ("sunday", "monday", "tuesday")]
+    for path in paths:
+        os.utime(path, (0, 0))
+    return start_cluster(1, options=["--master-key", directory / "master.key"]), paths
+
+
+def count_memos(cluster):
+    return len(cluster.search_ids({"query": "memo", "allow_outdated": True}))
+
+
+def test_restore_notices_newer_files_of_the_third_release(start_cluster, directory):
+    cluster, paths = unpack_reused_names(start_cluster, directory)
     result = cluster.try_cli("restore", *paths)
-    ids = cluster.search_ids({"query": "memo", "allow_outdated": True})
-    check_behavior(result.returncode != 0 or len(ids) == 5, ids)
+    assert result.returncode == 1 and "generation 2 was not taken since" in result.stderr
+    assert count_memos(cluster) == 0
+    cluster.run_cli("restore", "--assume-order", *paths)
+    assert count_memos(cluster) == 3
+    cluster.run_cli("restore", *paths[:2])
+    assert count_memos(cluster) == 5
+
+
+def test_restore_notices_a_later_modification_of_an_untimed_base(start_cluster, directory):
+    cluster, paths = unpack_reused_names(start_cluster, directory)
+    os.utime(paths[0], (0, 24 * 3600))
+    result = cluster.try_cli("restore", *paths[:2])
+    assert result.returncode == 1 and "sunday.backup was modified after" in result.stderr
+    cluster.run_cli("restore", "--assume-order", *paths[:2])
+    assert count_memos(cluster) == 5
 
 
 @known_bug("old-backup-revives-released-hold")

@@ -179,6 +179,13 @@ impl Client {
     pub async fn load_index(&self) -> Result<()> {
         self.0.snapshots.load_current_runs().await
     }
+
+    /// Returns the number of pairs in runs, if searches fail because the index is rebuilt after an upgrade.
+    pub fn count_pairs_during_upgrade(&self) -> Option<u64> {
+        let runs = &self.0.snapshots.get_cached_catalog().runs;
+        let is_upgrading = runs.iter().any(|run| run.is_outdated());
+        is_upgrading.then(|| runs.iter().map(|run| run.descriptor.pair_count).sum())
+    }
 }
 
 fn start_clock(cluster: &Arc<Cluster>) -> Arc<ArrivalClock> {

@@ -31,6 +31,7 @@ mod search_reply;
 mod search_request;
 pub(crate) mod sign_in;
 pub(crate) mod sign_on;
+mod source_scan;
 pub(crate) mod table;
 pub(crate) mod text;
 pub(crate) mod updates;

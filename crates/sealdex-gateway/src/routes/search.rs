@@ -6,11 +6,13 @@ use sealdex_api::{SearchBody, SearchResponse, prefers_zstd};
 
 use super::query_parsing::QueryParser;
 use super::search_reply::{MAX_INLINE_IDS, SearchReply, prepare_search};
+use super::source_scan::{get_listed_directory, scan_source};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::request::read_json;
 use crate::response::{
-    BodyWriter, JSON_MEDIA_TYPE, compress_streamed_response, respond_with_body, stream_body,
+    BodyWriter, JSON_MEDIA_TYPE, compress_streamed_response, respond_with_body, respond_with_json,
+    stream_body,
 };
 
 /// Find the documents that match all conditions
@@ -23,8 +25,14 @@ pub(crate) async fn search_documents(
     let (head, body) = request.into_parts();
     let body: SearchBody = read_json(context, body).await?;
     context.set_audit_target(&body);
+    let listed_directory = get_listed_directory(&body);
     let mut parser = QueryParser::new(context);
     let (mut search, options) = prepare_search(context, &mut parser, body).await?;
+    if let Some(directory) = &listed_directory
+        && let Some(reply) = Box::pin(scan_source(context, directory)).await?
+    {
+        return Ok(respond_with_json(&reply));
+    }
     context.admit_search(&mut search).await?;
     let client = &context.state.client;
     let mut reply = SearchReply::new(client, client.search(search).await?, options).await?;

@@ -8,15 +8,18 @@ use super::query_parsing::parse_query_field;
 use crate::access::Caller;
 use crate::error::ApiError;
 
+/// Returns `directory` with one final `/`.
+pub(super) fn complete_directory(directory: &str) -> String {
+    format!("{}/", directory.strip_suffix('/').unwrap_or(directory))
+}
+
 /// Returns the search, restricted to the documents that `caller` may read.
 pub(crate) fn build_search_request(
     body: SearchBody,
     caller: &Caller,
 ) -> Result<SearchRequest, ApiError> {
     let typed = parse_query_field(body.query.as_deref())?;
-    let source = body.source.map(|directory| {
-        build_source_query(&format!("{}/", directory.strip_suffix('/').unwrap_or(&directory)))
-    });
+    let source = body.source.map(|directory| build_source_query(&complete_directory(&directory)));
     let search = SearchRequest {
         keywords: body.keywords.unwrap_or_default(),
         any_of: body.any_of.unwrap_or_default(),

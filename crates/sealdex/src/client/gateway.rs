@@ -240,7 +240,7 @@ impl GatewayClient {
         retries: &mut RetryState,
         error: RequestError,
     ) -> Result<(), RequestError> {
-        if self.waits_for_upgrade && error.is_upgrade_pending() {
+        if self.waits_for_upgrade && self.retry_timeout.is_none() && error.is_upgrade_pending() {
             if !self.has_reported_upgrade.swap(true, Relaxed) {
                 eprintln!("waiting: {error}");
             }

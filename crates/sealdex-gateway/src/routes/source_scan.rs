@@ -1,0 +1,58 @@
+//! Lists the files of a directory from their records, while the index is rebuilt after an upgrade.
+//!
+//! `sealdex add` is an update, so it must work then, and it needs that list to find moved files.
+
+use futures::TryStreamExt;
+use sealdex_api::{ReplySummary, SearchBody, SearchResponse};
+
+use super::search_request::complete_directory;
+use crate::context::RequestContext;
+use crate::error::ApiError;
+
+/// With more pairs, a scan for each directory would delay the rebuild that it replaces.
+const MAX_SCANNED_PAIRS: u64 = 1_000_000;
+
+/// Returns the directory, with its last `/`, if `body` asks for all files under it and nothing else.
+pub(super) fn get_listed_directory(body: &SearchBody) -> Option<String> {
+    let is_listing = matches!(
+        body,
+        SearchBody {
+            source: Some(_),
+            allow_outdated: _,
+            keywords: None,
+            any_of: None,
+            exclude: None,
+            query: None,
+            limit: None,
+            cursor: None,
+            count: None,
+            sort: None,
+            explain: None,
+            trace: None,
+        }
+    );
+    body.source.as_deref().filter(|_| is_listing).map(complete_directory)
+}
+
+/// Lists the caller's files under `directory`, unless the index is usable or the cluster is large.
+pub(super) async fn scan_source(
+    context: &mut RequestContext,
+    directory: &str,
+) -> Result<Option<SearchResponse>, ApiError> {
+    let client = context.state.client.clone();
+    if client.count_pairs_during_upgrade().is_none_or(|count| count > MAX_SCANNED_PAIRS) {
+        return Ok(None);
+    }
+    let permit = context.get_permit();
+    permit.reserve_memory(permit.get_reserved_bytes() + client.estimate_scan_memory())?;
+    let (mut ids, mut documents) = (Vec::new(), client.scan_documents());
+    while let Some(document) = documents.try_next().await? {
+        if document.source.as_ref().is_some_and(|source| source.starts_with(directory))
+            && context.caller.restriction.allows_document(&document)?
+        {
+            ids.push(document.id);
+        }
+    }
+    let summary = ReplySummary { count: Some(ids.len() as u64), ..ReplySummary::default() };
+    Ok(Some(SearchResponse { ids, summary }))
+}
