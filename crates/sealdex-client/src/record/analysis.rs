@@ -8,6 +8,9 @@ use sealdex_text::{ANALYZER_VERSION, Analyzer, ExtractedText};
 
 use crate::limits::MAX_TEXT_TERMS;
 
+/// The last analyzer whose release exported and backed up a rebuilt text.
+const LAST_REBUILT_TEXT_VERSION: u8 = 3;
+
 pub(super) struct Analysis<'a> {
     pub analyzer: Analyzer,
     pub analyzer_version: u8,
@@ -69,7 +72,7 @@ impl<'a> Analysis<'a> {
     pub fn from_rebuilt_text(name: &str, words: &[String], extracted: &'a ExtractedText) -> Self {
         let stored = HashSet::from_iter(words.iter().map(String::as_str));
         let is_genuine = |word: &str| !may_be_artifact(word) || stored.contains(word);
-        let mut rebuilt = Analyzer::default();
+        let mut rebuilt = Analyzer::default().with_version(LAST_REBUILT_TEXT_VERSION);
         rebuilt.add_text(Field::Text, &extracted.text);
         let rebuilt_words = Vec::from_iter(rebuilt.iter_words());
         let symbols = iter_symbols(rebuilt.get_stream()).filter(|symbol| match *symbol {
@@ -78,7 +81,7 @@ impl<'a> Analysis<'a> {
             }
             Symbol::Gap | Symbol::PartEnd => true,
         });
-        let mut analyzer = Analyzer::default();
+        let mut analyzer = Analyzer::default().with_version(LAST_REBUILT_TEXT_VERSION);
         analyzer.add_stored_symbols(&rebuilt_words, symbols);
         let genuine = rebuilt_words.iter().filter(|word| is_genuine(word));
         genuine.for_each(|word| analyzer.add_stored_word(word));

@@ -147,6 +147,19 @@ mod tests {
     }
 
     #[test]
+    fn earlier_export_has_the_words_of_its_own_analyzer() {
+        let extracted = ExtractedText { text: "hawaiʻi lease".into(), ..ExtractedText::default() };
+        let mut body = create_file(["hawaiʻi", "lease"].map(String::from).into(), extracted);
+        let Body::File { name, .. } = &mut body else { unreachable!() };
+        *name = "Oʻahu.txt".into();
+        let copy = encode_body(body).unwrap();
+        assert!(copy.is_outdated() && copy.matches(&parse_query("lease").unwrap()));
+        for query in ["hawai", "name:ahu"] {
+            assert!(!copy.matches(&parse_query(query).unwrap()), "{query}");
+        }
+    }
+
+    #[test]
     fn reindexed_text_is_copied_with_the_words_that_it_kept() {
         let text = "Pay part-\na.b.c.d";
         let earlier = encode_body(Body::Text(text.into())).unwrap();
