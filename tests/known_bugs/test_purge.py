@@ -39,6 +39,17 @@ def open_export(cluster):
         yield response.read
 
 
+def test_compact_purges_the_copy_of_a_deduplicated_retry(start_cluster):
+    cluster = start_cluster(3, 2)
+    for index in range(2):
+        headers = {"Idempotency-Key": "retried"}
+        cluster.put_document("memo", "word " * 600_000, headers=headers, gateway_index=index)
+    assert cluster.list_files("fragment", 800_000)
+    cluster.request_json("DELETE", "/v1/documents/memo")
+    cluster.run_cli("compact")
+    assert not cluster.list_files("fragment", 800_000)
+
+
 def test_compact_purges_while_labels_of_another_document_change(cluster):
     cluster.upload_file("kept", b"\0\0" + os.urandom(200_000))
     fragments = store_large_file(cluster)

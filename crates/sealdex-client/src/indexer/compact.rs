@@ -1,17 +1,22 @@
 //! Seals and compactions on request.
 
+use std::time::Duration;
+
 use foldhash::HashSet;
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::{ObjectId, SessionId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Indexer, MergePlan, Repacking};
 use crate::attempt::proposal::Maintenance;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_concurrently};
 use crate::snapshot::CatalogView;
 use crate::{Client, Result};
+
+/// Exceeds the `SESSION_LIFETIME` of a shared upload session by the time to close it.
+const UPLOAD_SESSION_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Client {
     /// Moves every update that was acknowledged before the call from the tail into runs.
@@ -27,9 +32,18 @@ impl Client {
         self.seal().await?;
         self.synchronize().await?;
         let version = self.0.cluster.read_state(|state| state.catalog.version);
+        let uploads = indexer.list_sessions(|task| *task == Task::Upload);
+        let upload_deadline = Instant::now() + UPLOAD_SESSION_TIMEOUT;
         let (objects, ()) =
             tokio::try_join!(indexer.list_objects_after_merges(), indexer.merge_shards(version))?;
         self.remove_objects(objects, version).await?;
+        // A retry that was deduplicated leaves its copy of a content in a shared session. A session
+        // that outlasts the deadline belongs to a single upload that is still running.
+        for session in uploads {
+            timeout_at(upload_deadline, indexer.wait_for_session_end(session))
+                .await
+                .unwrap_or(Ok(()))?;
+        }
         indexer.snapshots.wait_for_transition().await?;
         indexer.purge_servers().await
     }
@@ -89,16 +103,18 @@ impl Indexer {
     /// Lists the catalog's objects once the current merges and relocations have ended. Those may
     /// have copied a content before its deletion, into an object that is not in the catalog yet.
     async fn list_objects_after_merges(&self) -> Result<HashSet<ObjectId>> {
-        let merges = self.cluster.read_state(|state| {
-            let sessions = state.sessions.iter();
-            let merges = sessions.filter(|(_, open)| matches!(open.task, Task::Merge(_)));
-            Vec::from_iter(merges.map(|(&id, _)| id))
-        });
-        for session in merges {
+        for session in self.list_sessions(|task| matches!(task, Task::Merge(_))) {
             self.wait_for_session_end(session).await?;
         }
         let cluster = &self.cluster;
         Ok(cluster.read_state(|state| state.objects.iter_range(..).map(|(id, _)| id).collect()))
+    }
+
+    fn list_sessions(&self, is_selected: impl Fn(&Task) -> bool) -> Vec<SessionId> {
+        self.cluster.read_state(|state| {
+            let sessions = state.sessions.iter().filter(|(_, open)| is_selected(&open.task));
+            sessions.map(|(&id, _)| id).collect()
+        })
     }
 
     async fn wait_for_session_end(&self, session: SessionId) -> Result<()> {
