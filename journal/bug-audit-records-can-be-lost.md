@@ -1,20 +1,21 @@
-# The audit log can lose its last records
+# The audit log could lose its last records
 
-Found by a model review. **This is still open for searches, gets and updates**.
+Found by a model review.
 
 **How it showed.** SIGHUP lost the last records, and a power failure all that the kernel had not written. While the disk failed, requests beyond 64 MiB
 of records were served and only counted.
 
 **Cause.** `audit.rs` wrote in the background without fsync, and the gateway did not handle SIGHUP.
 
-**Fixed.** A second thread syncs the files every 200 ms, so that a slow fsync does not stop the writes. SIGHUP shuts a process down like SIGTERM, unless
-`nohup` ignores it. An admin request or an export is answered after its record is synced, or after 5 seconds. With a full buffer, new requests get 503.
+**Fix.** Every reply waits until its record is written and synced, and concurrent requests share one fsync. If the write fails, or takes 30 s, a read gets 503 and an update 504
+instead of its reply. Until a write succeeds, new requests and `/health` get 503. SIGHUP shuts a process down like SIGTERM, unless `nohup` ignores it.
 
-**Cost.** An fsync for each admin request and export. A gateway whose disk keeps failing stops serving after about 350,000 requests.
+A first fix synced every 200 ms and made only admin requests and exports wait, so a crash still lost searches, gets and updates. Waiting for the write without the fsync would survive a crash but no power failure.
 
-**What remains.** A crash loses the other requests of the last 200 ms, and a power failure those of about 400 ms. The only fix is to make each of them wait for
-a group fsync, as the admin requests do. That puts the gateway's disk on the path of every search, which otherwise touches none. I did not try it.
+**Cost.** The gateway's disk is now on the path of every request, which waits for one or two fsyncs. On the shared test machine an append with its fsync took 0.4 ms at the median and 4 ms at the 90th percentile.
+A gateway whose disk is full or fails serves nothing, where it served about 350,000 further requests.
 
-**Tests.** `records_survive_a_write_error_and_a_full_buffer_refuses_requests` in `audit.rs`, `an_admin_request_and_an_export_are_in_the_audit_log_before_their_reply`,
-and `test_audit_log_has_the_last_search_after_sighup` in `tests/known_bugs/test_access.py`. There, `test_audit_log_has_the_last_search_after_sigkill` is marked as expected to fail.
+A request that a crash interrupts has no record, and no reply. An update among those may have applied.
+
+**Tests.** `audit.rs` in `crates/sealdex-gateway/tests/http`, `records_survive_a_write_error_and_a_full_buffer_refuses_requests`, and the tests with SIGHUP and SIGKILL in `tests/known_bugs/test_access.py`.
 No test shows the fsync, which needs a real power loss.

@@ -10,6 +10,10 @@ writer stores an edited copy under a new ID. In the other, they store a document
 receives the same requests, and must accept the second. So it accepts the first, which discloses as much as the delete and the put. Only a rule on the writer's own
 puts stops this, and it exists: a key with `--require`, or a group with `--grant`, stores nothing without its label.
 
+**Why refusing is wrong too.** Refusing only the same ID, the same bytes or similar text leaves the first history with a new ID and reworded text. The writer can read the document, so any function of it may be in a put.
+The gateway would have to refuse every put without the walled label from everyone who may read one walled document. Then no lawyer of a walled matter could store a document of any other matter, which is the ordinary use.
+The put is also no disclosure by the product: its content comes from the request, and the stored document stayed hidden until it was deleted.
+
 **Rules that stop only the two requests,** considered and not built:
 
 | Rule | Why not |

@@ -9,6 +9,9 @@ a prefix search also grows with hidden words.
 document, so the put would replace the hidden one, which loses it. If the put is acknowledged and dropped, confirmed data is lost, and the get shows that. Two documents under one
 ID would need a namespace for each set of walls, and one of them would be lost when a wall is lifted.
 
+**Why refusing is wrong too.** Take two clusters that differ only in a hidden document `x`, and the same caller's put of `x`. The replies must be equal. Two successes fail as above. Two refusals mean that
+the put of an unknown ID is refused, and since any ID may be hidden in some such pair, that a caller behind a wall can never create a document. The read scope offers exactly that.
+
 **Rejected.** Answering only the delete with 200. Every caller who may delete may put, so it hides nothing, and it would acknowledge a delete that did not happen.
 
 **The time of a prefix search.** Text lists belong to a segment and not to a caller, so hidden documents' words are read and then removed. Hiding that needs lists for each

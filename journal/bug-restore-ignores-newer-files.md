@@ -1,6 +1,6 @@
 # Weekday files in weekday order restored the previous week
 
-Found by a model tester. Fixed for new backups, and **still open** for chains whose files all have format 2 or 3.
+Found by a model tester.
 
 **How it showed.** On the second Tuesday, `restore sunday ... saturday` exited with 0 and gave last Saturday's state, without this week's documents, wall and hold.
 
@@ -12,9 +12,15 @@ its bases whatever the clock says, so a wrong clock cannot make a chain unrestor
 Refusing files with different chain IDs was rejected, because [the files after a failed night](bug-failed-night-breaks-later-backups.md) need just that mix.
 The log's index was rejected, because a chain can continue in another cluster.
 
-**What remains.** Formats 2 and 3 record no time. Their manifests can show that two files are of different chains, but not which is newer: a document that one lacks may have been
-added or deleted in between. Refusing every such mix would make those after a failed night unrestorable, and copying changes modification times.
+**Formats 2 and 3** record no time, and nothing in two such files shows which is newer: a document that one lacks may have been added or deleted in between.
+So the restore refuses where there is evidence against the given order, and the message has both readings: end the list earlier, or pass `--assume-order`.
 
-**Cost.** Format 4 has one more entry.
+- An incremental backup includes exactly those of its versions that its base lacks. The gateway checks that for each two adjacent files.
+- If last Saturday added nothing, its file passes that check, as a day that deleted this week's documents would. So the command also refuses a base that was modified over 10 minutes after the last file.
+  Without that tolerance, nearly every copied chain would be refused.
 
-**Test.** `restore_refuses_a_base_that_is_newer_than_the_last_file`. `test_restore_notices_newer_files_of_the_third_release` in `tests/known_bugs/test_backups.py` is marked as expected to fail.
+An earlier attempt rejected refusing, because the files after a failed night are such a mix. They now need the option. A list passes unnoticed only if it is a valid chain in its contents and has lost its modification times.
+
+**Cost.** Format 4 has one more entry. For an old chain, the gateway holds the versions of two incremental files, and finds a mismatch only after it has installed the last file's walls and holds.
+
+**Tests.** `restore_refuses_a_base_that_is_newer_than_the_last_file`; `test_restore_notices_newer_files_of_the_third_release` and `test_restore_notices_a_later_modification_of_an_untimed_base` in `tests/known_bugs/test_backups.py`.

@@ -1,11 +1,11 @@
-# A segment's size reveals its number of distinct keywords
+# A segment's size revealed its number of distinct keywords
 
-Found by a model review. **This is still open.**
+Found by a model review.
 
-**How it shows.** Three collections with equal numbers of pairs gave 26.6, 60.6 and 88.7 MB. The second release gave 64.5 MB for
+**How it showed.** Three collections with equal numbers of pairs gave 26.6, 60.6 and 88.7 MB. The second release gave 64.5 MB for
 all three.
 
-**Cause.** Four regions are sized by their contents, and the header shows each. I built segments of 50,000 documents with 20 keywords each:
+**Cause.** Four regions were sized by their contents, and the header showed each, and the column count. I built segments of 50,000 documents with 20 keywords each:
 
 | Keywords | Dictionary entries | Heap, MB | Cross-tag buckets | Resident index, MB | File, MB |
 |---|--:|--:|--:|--:|--:|
@@ -14,10 +14,23 @@ all three.
 | 20,000, evenly | 63,488 | 34.5 | 58,954 | 1.1 | 42.9 |
 | each one unique | 1,015,808 | 40.6 | 72,558 | 12.6 | 68.8 |
 
-**The fix, and why it is not made.** Padding the file's total hides nothing, and neither does padding the dictionary, because the resident index has about 12 bytes for each
-distinct keyword. Every region needs at least the last row's size: 69 bytes a pair, three times the Zipf file, and above the target of 60. Each gateway must read the whole padded
-resident index, 12.6 bytes a pair instead of about 1, which is 12 GB at each start for a billion pairs. The estimates of a build's memory would need new measurements.
-Even then the column count and the text lists would depend on the vocabulary, and law firms' documents have text. I computed these sizes, and did not build that design.
+**Fix.** Each region has the size that its pairs would need if every label were distinct: a dictionary entry, 44 bytes of heap, a share of a bucket and 13.25 bytes of resident index for each pair.
+The column count moved into the masked header of each list, which makes segment format 8. So the files of collections without text depend only on the padded counts of pairs and documents.
 
-**Test.** `test_segment_size_does_not_depend_on_the_count_of_distinct_keywords` in `tests/known_bugs/test_access.py`, marked as
-expected to fail.
+| Option | Why not |
+|---|---|
+| Pad only the total, or only the dictionary | The header shows each region, and the resident index has 12 bytes for each distinct keyword |
+| A column count that fits any vocabulary | Lists of 3 or 4 postings would allow only 32 columns, and the further probes reveal overlaps |
+| Spread the cross-tags over all buckets | A repeated address would more surely be the same pair. The spare buckets are filler instead |
+| Gateways skip the padding of the resident index | Servers would see its size at the first read |
+| Pad for the pairs of words too | By calculation a segment of text grows 2.5 times, and hides nothing more: its text lists still depend on the vocabulary |
+| Pad the text lists | By estimate a distinct word needs over 200 bytes, against 13 for a word of real text. A full segment would exceed its format's limits |
+
+So a segment with text still shows roughly how varied its words are. The second release showed that too, by the size of each run's vocabulary, and said so. Searches show the column count, and the addresses of probes the share of pairs that is not resident.
+
+**Cost.** @@SIZE@@ That misses the target of 60, and by calculation that of 200 on all disks. Segments of long texts keep their size.
+A gateway reads 13 bytes for each pair of a label instead of about 1 when it loads a segment that is not in its cache: 40 GB for 3 billion pairs, and searches wait for that at its first start.
+The estimate of a build's memory grew by the same bytes, and was not measured again. With fewer than 4,096 resident keywords the heap is 120 bytes a pair, which is also its limit.
+
+**Tests.** `privacy_at_rest.rs` again requires equal headers and lengths for equal padded counts, and no change by one document's keywords. `file_sizes_do_not_reveal_keyword_frequencies` compares segments again,
+and `test_segment_size_does_not_depend_on_the_count_of_distinct_keywords` requires equal sizes. The bound on a file in `model.rs` rose from 60 to 76 bytes a pair.

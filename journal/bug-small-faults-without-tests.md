@@ -1,11 +1,10 @@
-# Three small faults that have no test yet
+# Small faults that have no test yet
 
 Found by model testers and a model review. **These are still open.**
 
 | How it shows | Cause |
 |---|---|
 | `update-by-query` on a record above 128 MiB changes all its documents and then returns 504, in 2 of 2 runs | Its own update has filled the tail |
-| A document that is deleted between a restore's `100 Continue` and the first bytes of its body returns | The restore tracks deletes only once its import has begun |
 | By reading, closing an upload report on the page after a sign-in has expired cancels running downloads | That reload does not wait for them |
 
 **Test.** None has been written.

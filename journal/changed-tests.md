@@ -18,7 +18,7 @@ Four show bugs that are still open, one is that of `add` below, and one had [ran
 | Two tests of reused server numbers | The test of the refusal is stricter: both passed at once if the number was refused |
 | A terminated export | **Weaker:** it accepted a partial file under the final name. It now counts the lines |
 | The history checker: a delete wins from an import's start | It accepts one more order, which the guarantees allow: the delete wins, and a later put of another document loses. Its new test rejects the converse |
-| `add` waits for the index rebuild | The old test was wrong. `add` needs a search for the documents of its directories, or moved files lose their walls. Only a scan of all records could replace that search, and the rebuild is such a scan, spread over all gateways |
+| `add` waits for the index rebuild | It does so only [if a scan of the records cannot replace its searches](bug-add-fails-during-index-rebuild.md), and then for at most `--retry-seconds` |
 
 ## Earlier changes and gaps
 
@@ -31,7 +31,7 @@ Four show bugs that are still open, one is that of `add` below, and one had [ran
 | The slow leader; the wait for a known leader; the refusal of `GetCommands`; the waits before a replica is destroyed | By reading, as strict: they establish preconditions, and change no assertion |
 | All servers lie | As strict: a cached answer must be exact, and a client without a cache must fail |
 | The text mix of 1,500 documents | Right: 200 searches a second without a segment need 2.4 cores, and 429 is the promised reply |
-| Segment sizes are not compared | Weaker, as the product is. [An expected-failure test](bug-segment-size-reveals-keyword-count.md) has the stronger claim |
+| Segment sizes were not compared | They are again, [with padding](bug-segment-size-reveals-keyword-count.md) |
 | Token replay ran only without resident keywords | It also runs with the default count |
 | No server holds the whole index, at some time | Right: a substitute's copy is surplus until repair drops it |
 | Churn with a snapshot every 1 MiB | As strict for garbage collection. No test bounds the disk use with the default interval |
