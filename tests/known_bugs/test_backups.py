@@ -83,14 +83,7 @@ def test_export_under_nohup_survives_a_hangup(cluster, directory):
     assert processes[0].wait() == 0
 
 
-def start_pending_rebuild(start_cluster, directory):
-    unpack_fixture("fab3d6f", directory)
-    update_gateway_settings(directory / "cluster/gateway-1", {"indexer": {"enabled": False}})
-    return start_cluster()
-
-
-def test_source_listing_is_complete_and_restricted_during_the_rebuild(start_cluster, directory):
-    cluster = start_pending_rebuild(start_cluster, directory)
+def check_source_listing(cluster):
     api_key = cluster.create_api_key("associate-2", "--scope=read", "--deny=client:orion")
     for name, label in [("a/open", "x:y"), ("a/b/walled", "client:orion"), ("ab/other", "x:y")]:
         form = {"keyword": label, "source": f"host:/{name}"}
@@ -100,11 +93,16 @@ def test_source_listing_is_complete_and_restricted_during_the_rebuild(start_clus
     assert cluster.get_status_code("POST", "/v1/search", {"query": "x:y"}) == 503
     assert cluster.search_ids({"source": "host:/a"}) == {"open", "walled"}
     assert cluster.search_ids({"source": "host:/a/"}, api_key=api_key) == {"open"}
+    assert cluster.search_ids({"source": "host:/ab", "limit": 1, "count": False}) == {"other"}
 
 
 def test_add_waits_for_the_index_rebuild(start_cluster, directory):
+    unpack_fixture("fab3d6f", directory)
+    # This only keeps the rebuild pending.
+    update_gateway_settings(directory / "cluster/gateway-1", {"indexer": {"enabled": False}})
+    cluster = start_cluster()
+    check_source_listing(cluster)
     # The fixture has a wall, so `add` also searches for the labels of the directory.
-    cluster = start_pending_rebuild(start_cluster, directory)
     cluster.put_document("note", "rent")
     write_file(directory / "drive/lease.txt", "lease")
     result = cluster.try_cli("add", directory / "drive", "--retry-seconds=1", timeout=60)

@@ -29,7 +29,7 @@ pub(crate) async fn search_documents(
     let mut parser = QueryParser::new(context);
     let (mut search, options) = prepare_search(context, &mut parser, body).await?;
     if let Some(directory) = &listed_directory
-        && let Some(reply) = Box::pin(scan_source(context, directory)).await?
+        && let Some(reply) = Box::pin(scan_source(context, directory, &search)).await?
     {
         return Ok(respond_with_json(&reply));
     }

@@ -4,6 +4,7 @@
 
 use futures::TryStreamExt;
 use sealdex_api::{ReplySummary, SearchBody, SearchResponse};
+use sealdex_client::SearchRequest;
 
 use super::search_request::complete_directory;
 use crate::context::RequestContext;
@@ -12,7 +13,7 @@ use crate::error::ApiError;
 /// With more pairs, a scan for each directory would delay the rebuild that it replaces.
 const MAX_SCANNED_PAIRS: u64 = 1_000_000;
 
-/// Returns the directory, with its last `/`, if `body` asks for all files under it and nothing else.
+/// Returns the directory, with its last `/`, if `body` has no other condition, and no cursor or order.
 pub(super) fn get_listed_directory(body: &SearchBody) -> Option<String> {
     let is_listing = matches!(
         body,
@@ -23,9 +24,9 @@ pub(super) fn get_listed_directory(body: &SearchBody) -> Option<String> {
             any_of: None,
             exclude: None,
             query: None,
-            limit: None,
+            limit: _,
             cursor: None,
-            count: None,
+            count: _,
             sort: None,
             explain: None,
             trace: None,
@@ -34,10 +35,12 @@ pub(super) fn get_listed_directory(body: &SearchBody) -> Option<String> {
     body.source.as_deref().filter(|_| is_listing).map(complete_directory)
 }
 
-/// Lists the caller's files under `directory`, unless the index is usable or the cluster is large.
+/// Lists the caller's files under `directory`, unless the index is usable, the cluster is large,
+/// or the `search` would need a cursor.
 pub(super) async fn scan_source(
     context: &mut RequestContext,
     directory: &str,
+    search: &SearchRequest,
 ) -> Result<Option<SearchResponse>, ApiError> {
     let client = context.state.client.clone();
     if client.count_pairs_during_upgrade().is_none_or(|count| count > MAX_SCANNED_PAIRS) {
@@ -48,11 +51,17 @@ pub(super) async fn scan_source(
     let (mut ids, mut documents) = (Vec::new(), client.scan_documents());
     while let Some(document) = documents.try_next().await? {
         if document.source.as_ref().is_some_and(|source| source.starts_with(directory))
-            && context.caller.restriction.allows_document(&document)?
+            && search.restriction.allows_document(&document)?
         {
             ids.push(document.id);
         }
     }
-    let summary = ReplySummary { count: Some(ids.len() as u64), ..ReplySummary::default() };
+    if search.limit.is_some_and(|limit| ids.len() > limit) {
+        return Ok(None);
+    }
+    let summary = ReplySummary {
+        count: (!search.skip_count).then_some(ids.len() as u64),
+        ..ReplySummary::default()
+    };
     Ok(Some(SearchResponse { ids, summary }))
 }
