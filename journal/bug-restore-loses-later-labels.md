@@ -1,26 +1,45 @@
-# A restore lost a label that was added after the backup
+# A restore loses a label that was added after the backup
 
-Found by a model review.
+Found by a model review. Partly open.
 
 **A label that only an API key denies** was not kept, so the key read the restored document. A restore now keeps it like a wall's.
+Test: `restore_keeps_a_label_that_only_an_api_key_denies`.
 
-**A document that was labelled and then deleted** returned with the backup's labels, outside the wall.
+**A document that was labelled and then deleted** returns with the backup's labels, outside the wall. This is open, and
+`deleted_document_returns_with_a_walled_label_that_followed_the_backup` is expected to fail.
 
-**Cause.** Take a wall on `a:b`, a backup that has `brief` without that label, and two histories: `brief` gains `a:b` or `a:c`, is deleted, and `compact` returns. The purge has removed the only version with the label,
-so the restore has the same inputs after both, and must hide `brief` only after the first.
+## Why every fix breaks another guarantee
 
-**Fix.** The restore cannot tell whether it discloses a document, so it refuses. It gets 400 before it stores a document that the cluster lacks, if the cluster has a wall or a key with `--deny`, and has had
-any update besides imports and restores. `--allow-missing-labels` records the admin's decision. A new cluster, a standby and a restore over existing documents need no option.
+Take a wall on `a:b`, a backup that has the document `brief` without that label, and two histories that follow it:
 
-An earlier analysis rejected refusing, because the admin would know no more than the restore. That was wrong: the audit log has every change of labels, and the firm knows its matters.
+1. `brief` gains `a:b`, is deleted, and `compact` returns.
+2. `brief` gains `a:c`, which no wall denies, is deleted, and `compact` returns.
 
-| Other option | Flaw |
+A restore must hide `brief` from the walled people after the first. After the second it must show it to them, or their searches miss a document.
+Its inputs are the backup, which is the same file in both, and the cluster. The label was only ever in a version that was deleted, and the purge guarantees that
+such a version has left the servers' files. A gateway may lose its disk at any time, so it cannot keep the label either. So the restore cannot tell the histories apart, and
+one of three things must happen: it discloses the document in the first, it hides or refuses it in the second, or the cluster keeps the matter of a deleted document past its purge.
+
+Even the third is no whole fix. If the wall is created after the deletion, the cluster needs every label of every document that it ever deleted.
+And a restore into a new cluster, after the loss of the old one, has nothing but the backup.
+
+These options were compared by reasoning, and none was built:
+
+| Option | Flaw |
 |---|---|
-| Keep the ID and the protected labels of each deleted document | They outlive the purge and grow with each deletion. Every deletion must read its record, and a wall that follows the deletion needs all labels |
-| Copy the labels of a deleted version that no merge has dropped yet | The result depends on the time of a merge |
+| Write a tombstone of the ID and each protected label before a deletion | It outlives the purge, so the master key confirms that a guessed document was in a walled matter. Servers learn which deletions concern walled documents, and the settings grow with each |
+| Log the protected labels in the deletion itself, and keep that record through seals and merges | It outlives the purge too, and every deletion must read its record, which shows servers the deleted document |
+| Copy the labels of a deleted version that no merge has dropped yet | The result depends on the time of a merge. A version that is labelled and deleted between two seals is in no run, as in the test. And the version in a run may have a label that an admin removed before the deletion |
 | Hide the restored documents from all walled callers | Their searches would miss documents without any error |
 
-**Cost.** In a firm with walls, undoing a deletion and adding another cluster's backup need the option. A refused restore has installed the backup's walls and holds, and may have replaced some documents.
-The restores of the fault workload pass the option.
+## Why refusing is wrong too
 
-**Tests.** `restore_keeps_a_label_that_only_an_api_key_denies` and `deleted_document_that_may_lack_a_denied_label_returns_only_if_the_admin_allows_it`.
+The restore must answer both histories alike, so a refusal of the first also refuses the second. That is the ordinary undoing of a deletion, in any firm that has a wall, and "every backup restores" promises it.
+
+I built that refusal, with an option to override it, for clusters that have a denied keyword and have had any update. It stopped the disclosure, and I removed it again: the restores of the fault workload needed the option, as would
+every program that undoes a deletion under an earlier release. With the option, the document returns outside the wall as before.
+
+A refusal only on evidence needs a record that a walled document was deleted, which is the first option without the ID. It was not built. It would show servers such deletions, or need a field in every seal, and a firm that deletes a walled document each day would again
+get a refusal for each restore.
+
+A backup that is taken after the labelling has the label, so that is the remedy in the README.

@@ -5,7 +5,9 @@ use sealdex_protocol::limits::OBJECT_BYTES;
 use crate::snapshot::RunView;
 
 /// Bytes that a segment build allocates for each unit of weight, its output included.
-pub(super) const BUILD_BYTES_PER_WEIGHT: u64 = 74;
+pub(super) const BUILD_BYTES_PER_WEIGHT: u64 = 56;
+/// Further bytes of a segment that is padded for distinct labels.
+const PADDING_BYTES_PER_WEIGHT: u64 = 18;
 /// Bytes of the vectors that refer to one record.
 const BYTES_PER_DOCUMENT: u64 = 256;
 /// The objects that a task is reading, filling, encoding or sending.
@@ -42,7 +44,7 @@ impl InputSize {
     pub fn estimate_build_memory(self) -> u64 {
         self.estimate_record_memory()
             + self.record_bytes
-            + BUILD_BYTES_PER_WEIGHT * self.weight
+            + (BUILD_BYTES_PER_WEIGHT + PADDING_BYTES_PER_WEIGHT) * self.weight
             + MAX_CONTENT_BYTES.min(3 * self.content_bytes)
     }
 }

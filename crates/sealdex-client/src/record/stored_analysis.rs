@@ -148,7 +148,8 @@ mod tests {
 
     #[test]
     fn earlier_export_has_the_words_of_its_own_analyzer() {
-        let extracted = ExtractedText { text: "hawaiʻi lease".into(), ..ExtractedText::default() };
+        let extracted =
+            ExtractedText { text: "hawaiʻi lease ".into(), ..ExtractedText::default() };
         let mut body = create_file(["hawaiʻi", "lease"].map(String::from).into(), extracted);
         let Body::File { name, .. } = &mut body else { unreachable!() };
         *name = "Oʻahu.txt".into();
