@@ -28,9 +28,9 @@ The column count moved into the masked header of each list, which makes segment 
 
 So a segment with text still shows roughly how varied its words are. The second release showed that too, by the size of each run's vocabulary, and said so. Searches show the column count, and the addresses of probes the share of pairs that is not resident.
 
-**Cost.** @@SIZE@@ That misses the target of 60, and by calculation that of 200 on all disks. Segments of long texts keep their size.
+**Cost.** For 500,000 documents of the benchmark on 6 servers, the index grew from 50.9 to 74.4 bytes a pair, and all disks from 181 to 253. That misses the targets of 60 and 200. Segments of long texts keep their size.
 A gateway reads 13 bytes for each pair of a label instead of about 1 when it loads a segment that is not in its cache: 40 GB for 3 billion pairs, and searches wait for that at its first start.
-The memory that a build reserves grew by the same bytes. The weight at which a run is split did not, so a build of labels can exceed its share by a third; I calculated both. With fewer than 4,096 resident keywords the heap is 120 bytes a pair, which is also its limit.
+The memory that a build reserves grew by the same bytes. The weight at which a run is split did not, so a build of labels can exceed its share by a third; I calculated both. With fewer than 4,096 resident keywords the heap is 112 bytes a pair, which is also its limit.
 
 **Tests.** `privacy_at_rest.rs` again requires equal headers and lengths for equal padded counts, and no change by one document's keywords. `file_sizes_do_not_reveal_keyword_frequencies` compares segments again,
-and `test_segment_size_does_not_depend_on_the_count_of_distinct_keywords` requires equal sizes. The bound on a file in `model.rs` rose from 60 to 76 bytes a pair.
+and `test_segment_size_does_not_depend_on_the_count_of_distinct_keywords` requires equal sizes. The bound on a file in `model.rs` rose from 60 to 80 bytes a pair.

@@ -113,7 +113,8 @@ fn addresses_of_the_only_stored_keyword_show_neither_ordinals_nor_that_it_is_sto
     // Keywords 0 to 63 are resident, 64 is stored, and 100 is absent.
     let corpus = Corpus::from_fn(DOCUMENT_COUNT, |number| (0..64 + number % 2).collect());
     let searcher = corpus.open_searcher(1, 64);
-    let bucket_count = searcher.segment.header().bucket_count;
+    // The stored pairs pad to a sixteenth of all pairs, and the other buckets are filler.
+    let bucket_count = searcher.segment.header().bucket_count.div_ceil(16);
     let expected_collisions = (DOCUMENT_COUNT.pow(2) / 2 / bucket_count) as usize;
     for keyword in [100, 64] {
         let mut addresses = decode_addresses(&probe_singly(&searcher, keyword).0);

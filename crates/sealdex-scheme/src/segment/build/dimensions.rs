@@ -30,7 +30,7 @@ const BYTES_PER_DEMOTED_PAIR: usize = 100;
 /// The heap's bytes for each pair of a label. The lists of distinct labels need 41.
 const HEAP_BYTES_PER_PAIR: usize = 44;
 /// The same with fewer than [`DEFAULT_RESIDENT_COUNT`] resident keywords.
-const HEAP_BYTES_PER_DEMOTED_PAIR: usize = 120;
+const HEAP_BYTES_PER_DEMOTED_PAIR: usize = 112;
 /// Bounds a resident index's bytes for 4 pairs: each may have a sample, and its cross-tag may overflow.
 const RESIDENT_BYTES_PER_FOUR_PAIRS: usize = 53;
 /// Bounds the bytes of the resident index's directory, with the names of the fields.
