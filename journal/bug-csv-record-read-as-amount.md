@@ -9,4 +9,6 @@ Found by a model tester.
 **Fix.** The first record under a header that begins the text has only its fields. A later such line may be a record or a total, and has both readings.
 A sentence that follows no record and ends with a word keeps only its amount.
 
-**Test.** `a_record_that_resembles_a_sentence_has_its_fields` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+Variants of that file then showed that a line end in a quoted field ended the table, so later records kept their numbers joined. Such a field now continues its record.
+
+**Tests.** `only_the_fields_of_a_record_are_separated` in `delimited.rs`, and `a_record_that_resembles_a_sentence_has_its_fields` in `crates/sealdex-text/tests/extract/two_readings.rs`.

@@ -25,7 +25,8 @@ pub(super) fn separate_fields(text: &str) -> (Cow<'_, str>, Vec<Cow<'_, str>>) {
     let mut previous_record = None;
     let mut starts_with_header = false;
     let mut other_readings = Vec::new();
-    for line in text.split_inclusive(['\n', '\r']) {
+    while line_start < text.len() {
+        let line = take_line(&text[line_start..], expected_count.is_some());
         let mut is_quoted = false;
         let commas = Vec::from_iter(line.bytes().enumerate().filter_map(|(index, byte)| {
             is_quoted ^= byte == b'"';
@@ -83,6 +84,23 @@ pub(super) fn separate_fields(text: &str) -> (Cow<'_, str>, Vec<Cow<'_, str>>) {
     (separated, other_readings)
 }
 
+/// Returns the first line of `text`. In a table, it continues to the end of a quoted field.
+fn take_line(text: &str, is_in_table: bool) -> &str {
+    let mut lines = text.split_inclusive(['\n', '\r']);
+    let first = lines.next().unwrap_or_default();
+    let has_odd_quotes = |line: &str| line.matches('"').count() % 2 == 1;
+    if is_in_table && has_odd_quotes(first) && (first.starts_with('"') || first.contains(",\"")) {
+        let mut end = first.len();
+        for line in lines {
+            end += line.len();
+            if has_odd_quotes(line) {
+                return &text[..end];
+            }
+        }
+    }
+    first
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -93,6 +111,8 @@ mod tests {
             "Loans\r\n\r\nloan,months,rate,fee\r\n\r\nAcme,36,5%,\"$1,500\"\r\nBo,$40,250,x";
         let expected = table.replace("36,5", "36, 5").replace("40,250", "40, 250");
         assert_eq!(separate_fields(table).0, expected);
+        let table = "note,fee,units\n\"Paid,\nin part\",$40,250\nDue,$7,100\n";
+        assert_eq!(separate_fields(table).0, table.replace("0,2", "0, 2").replace("7,1", "7, 1"));
         for text in [
             "payee,amount,date\nAcme,$1,500,2031-03-04\n",
             "payee;rate;fee\nAcme;36,5%;1,50\n",
