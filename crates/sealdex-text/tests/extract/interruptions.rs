@@ -74,3 +74,11 @@ fn pause_of_this_process_does_not_count_toward_the_timeout() {
     let extraction = extract_with_command(&format!(r#"{pause}; echo '{{"Text":"lease"}}'"#));
     assert_eq!((extraction.text.as_str(), extraction.warning), ("lease", None));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn waiting_for_a_cpu_between_events_does_not_count_toward_the_timeout() {
+    let worker = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/starved-worker.sh");
+    let extraction = extract_with_command(&format!("exec '{worker}' events"));
+    assert_eq!((extraction.text.trim(), extraction.warning), ("finished", None));
+}
