@@ -1,32 +1,32 @@
 # Pages in date order repeated a document whose date changes
 
-Found by a model tester.
+Found by a model tester. Others found the faults of the earlier fixes.
 
-**How it showed.** A document of the first page gets an earlier date, and is on a later page too. One that gets a later date can
-be on none.
+**How it showed.** A document of the first page gets an earlier date, and is on a later page too.
 
-**Cause.** The cursor is only a position in the current order (`search/page.rs`).
+**Cause.** The cursor was only a position in the current order (`search/page.rs`).
 
-**Fix.** Each gateway keeps the last 262,144 dates that updates replaced, with their log indexes (`snapshot/date_history.rs`). The cursor has the
-index of the first page, and a later page leaves out each document that was before the cursor under such a date. A document that moves before the
-cursor is on no page, which the guarantee allows.
+**Fix.** Each table has a *date stamp* for each document: the update or import since which it has existed with its date (`snapshot/date_stamps.rs`).
+A seal, a merge and an import keep the stamp of a version with the same date, so a change of labels or text keeps it. The tail's stamps follow from its updates.
+The cursor has the index and the catalog version of the first page, and a later page leaves out each document with a later stamp. That needs no state
+in the gateway, so no cursor expires.
 
-A gateway often learns of a seal before it has read the last updates. It then takes them from the replica's feed (`snapshot/date_changes.rs`), and looks up
-their former dates in its previous snapshot. An import has no updates. There it takes the dates of the newly deleted ordinals, and of the runs that a merge
-has replaced meanwhile.
+- The cursor also has checksums of the listed and of the remaining matches. If either set is unchanged, no document has crossed the cursor, and none is left out.
+- An import is built before its version is known, so its new stamps stand for that version. If a date changes between its build and its publication, all of that run's do.
+- An update overrides a later import's version, which then never was visible. It does not take that version's stamp.
 
-The history still has a gap after a restart, if the replica is replaced by a whole state, if those updates or a needed table take over a second to load, or if
-an import follows, between the same two snapshots, a publication without a remaining run: one that is merged already, or a seal of only deletes. For that case the cursor has checksums of the
-listed and of the remaining matches. If either set is unchanged, no document has crossed the cursor. Otherwise the cursor is refused.
+**What failed.** Three versions kept the replaced dates in each gateway's memory instead, and refused a cursor with 400 where that history had a gap, as after a restart.
 
-**What failed.** A first version called each missed seal a gap. The second took the seal's deleted ordinals instead of its updates, and a model tester found that a
-merge in the same interval, which is usual, still made a gap: at 5 new documents a second, up to 40 of 45 cursors of 15 seconds got 400. It also could not see a
-version that was created, listed by another gateway and replaced between two snapshots, so that document could repeat.
+1. The first called each missed seal a gap.
+2. The second inferred the changes from a seal's deleted ordinals. A merge in the same interval still made a gap: at 5 new documents a second, up to 40 of 45 cursors of 15 seconds got 400.
+3. The third read the missed updates from the replica, and inferred those of imports from the runs. It took long-replaced versions for recent ones, so beside an import 37 of 152 passes
+   silently lacked unchanged documents. After a partly merged import it repeated one, and after a gap it left out one that was only labeled.
 
-**Rejected.** Leaving out every version written after the first page would drop the documents that a review only labels. A column with the index of each
-date in the tables would need no refusal, but changes the format of every run, and each seal, merge and import. A list of the listed documents makes the cursor
+**Rejected.** Leaving out every version written after the first page would drop the documents that a review only labels. A list of the listed documents makes the cursor
 grow without bound.
 
-**Cost.** Up to 8 MiB in each gateway, a second pass over the matches of a page in date order, and that refusal. A gateway reads the updates that it used to skip, which can delay a snapshot by up to a second. Date cursors of earlier releases are invalid.
+**Cost.** About 4 bytes a document in each table, and so in each gateway. Their width follows from the public log index, so it reveals nothing. Each seal, merge and import looks its documents
+up in the tables once more. A page in date order takes a second pass over its matches. If both sides of a cursor change, a document that is new or has a new date is on no page, which the guarantee
+allows. Date cursors of earlier releases are invalid.
 
-**Test.** `crates/sealdex-client/src/tests/date_pages.rs`, and `test_document_whose_date_changes_is_on_one_page` in `tests/known_bugs/test_queries.py`.
+**Test.** `crates/sealdex-client/src/tests/date_pages.rs`, `date_page_model.rs` beside it, and `test_document_whose_date_changes_is_on_one_page` in `tests/known_bugs/test_queries.py`.

@@ -14,9 +14,10 @@ use super::contents::{Repacking, RunRecords, pack_contents};
 use super::vocabulary::{WeighedShard, split_into_shards};
 use super::{Indexer, policy};
 use crate::Result;
-use crate::cluster::{ObjectWriter, run_blocking};
+use crate::cluster::{ObjectWriter, retry_operation, run_blocking};
 use crate::snapshot::{
-    HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunSections, RunTable,
+    DateStamp, HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunSections,
+    RunTable, UpdatedDates,
 };
 
 const MAX_CONCURRENT_RUNS: usize = 10;
@@ -33,6 +34,7 @@ pub(super) struct BuiltRun {
     pub segment: SegmentLayout,
     /// By ordinal.
     pub records: Vec<HashedRecord>,
+    pub date_stamps: Vec<DateStamp>,
     /// Every object that the run references.
     pub objects: Vec<ObjectId>,
     /// The new ones among them.
@@ -86,7 +88,26 @@ impl Indexer {
     pub(super) async fn build_runs(
         &self,
         session: SessionId,
-        mut records: Vec<HashedRecord>,
+        records: Vec<HashedRecord>,
+        depth: u8,
+        repacking: Repacking,
+        purged: PurgePoint,
+    ) -> Result<Vec<BuiltRun>> {
+        self.build_updated_runs(
+            session,
+            (records, &UpdatedDates::default()),
+            depth,
+            repacking,
+            purged,
+        )
+        .await
+    }
+
+    /// Like [`Self::build_runs`], for records that the updates of `updated` may have written.
+    pub(super) async fn build_updated_runs(
+        &self,
+        session: SessionId,
+        (mut records, updated): (Vec<HashedRecord>, &UpdatedDates),
         depth: u8,
         repacking: Repacking,
         purged: PurgePoint,
@@ -111,9 +132,9 @@ impl Indexer {
         let mut runs = Vec::from_iter(shards.into_iter().zip(runs));
         // In shard order, concurrent imports would all upload to the same servers at once.
         runs.shuffle(&mut rand::rng());
-        let builds = runs
-            .into_iter()
-            .map(|(shard, run)| self.build_run(session, shard, run, purged, needs_segments));
+        let builds = runs.into_iter().map(|(shard, run)| {
+            self.build_run(session, shard, (run, updated), purged, needs_segments)
+        });
         // Unordered, so that one slow replica group does not hold up the builds behind it.
         futures::stream::iter(Vec::from_iter(builds))
             .buffer_unordered(MAX_CONCURRENT_RUNS)
@@ -138,13 +159,22 @@ impl Indexer {
         &self,
         session: SessionId,
         WeighedShard { shard, weighted_pair_count }: WeighedShard,
-        run: RunRecords,
+        (run, updated): (RunRecords, &UpdatedDates),
         purged: PurgePoint,
         needs_segment: bool,
     ) -> Result<BuiltRun> {
         let RunRecords { records, mut uploads, has_foreign_content } = run;
         let (id, document_count) = (RunId::generate(), records.len() as u32);
         let key_epoch = self.cluster.keys.get_data_keys().current.get_epoch();
+        // A merge may remove a run before its table is read.
+        let date_stamps = retry_operation(|| async {
+            self.load_latest_catalog()
+                .await?
+                .list_date_stamps(&self.cluster, &records, updated)
+                .await
+        })
+        .await?;
+        let stamps = (date_stamps.clone(), self.cluster.get_index());
         let (pair_count, mut objects, (data, sections, located)) =
             run_blocking(usize::MAX, move || {
                 let extents =
@@ -154,7 +184,7 @@ impl Indexer {
                 (
                     count_pairs(&records),
                     Vec::from_iter(objects),
-                    serialize_records(records, key_epoch, weighted_pair_count),
+                    serialize_records(records, stamps, key_epoch, weighted_pair_count),
                 )
             })
             .await?;
@@ -183,9 +213,16 @@ impl Indexer {
         objects.extend(data.iter_objects());
         uploads.extend(data_uploads);
         let format = RunFormat::Segment7(sections);
-        let descriptor =
-            RunDescriptor { document_count, pair_count, data, has_foreign_content, purged, format };
-        Ok(BuiltRun { id, shard, descriptor, segment, records, objects, uploads })
+        let descriptor = RunDescriptor {
+            document_count,
+            pair_count,
+            data,
+            has_foreign_content,
+            purged,
+            format,
+            has_stale_date_stamps: false,
+        };
+        Ok(BuiltRun { id, shard, descriptor, segment, records, date_stamps, objects, uploads })
     }
 
     /// Builds the segment of `records` under a new ID and stores `replica_count` replicas.
@@ -222,6 +259,7 @@ impl Indexer {
 /// says nothing about the document's hash.
 fn serialize_records(
     records: Vec<HashedRecord>,
+    (date_stamps, log_index): (Vec<DateStamp>, u64),
     key_epoch: u32,
     weighted_pair_count: u64,
 ) -> (Bytes, RunSections, LocatedRecords) {
@@ -235,7 +273,7 @@ fn serialize_records(
         *location = RecordLocation { offset, length: record.0.len() as u32 };
         offset += u64::from(location.length);
     }
-    let mut data = RunTable::encode(&located);
+    let mut data = RunTable::encode(&located, &date_stamps, log_index);
     let records = located.iter().map(|(hashed, _)| hashed);
     let records_start = data.len();
     let sections = RunSections {

@@ -22,7 +22,7 @@ use crate::cluster::{
 use crate::holds::ImportHoldCheck;
 use crate::record::Record;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
-use crate::snapshot::{encode_run_identity, find_ordinals};
+use crate::snapshot::{DateStamp, UpdatedDates, encode_run_identity, find_ordinals};
 
 /// After this many deltas, the next one is cumulative and replaces them.
 const MAX_DELTAS: usize = 64;
@@ -130,6 +130,9 @@ impl Indexer {
                 required_setting = Some(check.await?);
                 deletions.extend(find_built_ordinals(&pending.runs, &omitted));
             }
+            if pending.fence.is_some() {
+                self.check_date_stamps(&catalog, &mut pending.runs).await?;
+            }
             let publication = self.create_publication(&pending, &catalog, deletions).await?;
             if pending.fence.is_some()
                 && !std::mem::replace(&mut pending.excludes_conditional_updates, true)
@@ -153,6 +156,22 @@ impl Indexer {
             _ = self.cluster.run_barrier().await;
             return Ok(());
         }
+    }
+
+    /// Marks each of the imported `runs` that has kept the date stamp of a version which `catalog`
+    /// no longer has.
+    async fn check_date_stamps(&self, catalog: &CatalogView, runs: &mut [BuiltRun]) -> Result<()> {
+        for run in runs {
+            if run.date_stamps.iter().any(|&stamp| stamp != DateStamp::PUBLICATION) {
+                let stamps = catalog
+                    .list_date_stamps(&self.cluster, &run.records, &UpdatedDates::default())
+                    .await?;
+                let mut pairs = run.date_stamps.iter().zip(stamps);
+                run.descriptor.has_stale_date_stamps = pairs
+                    .any(|(&built, current)| built != current && built != DateStamp::PUBLICATION);
+            }
+        }
+        Ok(())
     }
 
     /// The tail overrides every run, which orders its updates after an import. That is wrong for a

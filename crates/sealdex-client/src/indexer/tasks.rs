@@ -22,7 +22,7 @@ use crate::cluster::{
     POLL_INTERVAL, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
 use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, PurgePoint, RunView};
-use crate::snapshot::{clear_refused_updates, load_updates, record_refusals};
+use crate::snapshot::{UpdatedDates, clear_refused_updates, load_updates, record_refusals};
 
 impl Indexer {
     /// Builds runs from the updates that precede the seal's session.
@@ -44,7 +44,7 @@ impl Indexer {
         .await?;
         clear_refused_updates(&LatestVersions::default(), &mut updates);
         record_refusals(&self.cluster, &updates).await?;
-        let (hashes, records) = run_blocking(usize::MAX, move || {
+        let (hashes, records, updated) = run_blocking(usize::MAX, move || {
             let mut versions = LatestVersions::default();
             updates.iter().for_each(|(index, update)| versions.apply_update(*index, update));
             let mut versions = Vec::from_iter(versions.0);
@@ -53,10 +53,10 @@ impl Indexer {
             let puts = versions
                 .into_iter()
                 .filter_map(|(hash, (_, record))| Some(HashedRecord { hash, record: record? }));
-            (hashes, puts.collect())
+            (hashes, puts.collect(), UpdatedDates::new(&updates))
         })
         .await?;
-        self.prepare_new_versions(session, hashes, records, None).await.map(Some)
+        self.prepare_new_versions(session, hashes, (records, &updated), None).await.map(Some)
     }
 
     /// Builds runs from the ascending `records`, which replace the documents with `hashes`.
@@ -65,7 +65,7 @@ impl Indexer {
         &self,
         session: SessionGuard,
         hashes: Vec<DocumentHash>,
-        records: Vec<HashedRecord>,
+        (records, updated): (Vec<HashedRecord>, &UpdatedDates),
         depth: Option<u8>,
     ) -> Result<PendingPublication> {
         let catalog = self.load_latest_catalog().await?;
@@ -78,8 +78,9 @@ impl Indexer {
             policy::choose_initial_depth(weight, existing_weight, self.count_servers())
         });
         let purged = get_purge_point(&catalog);
-        let mut runs =
-            self.build_runs(session.id, records, depth, Repacking::Never, purged).await?;
+        let mut runs = self
+            .build_updated_runs(session.id, (records, updated), depth, Repacking::Never, purged)
+            .await?;
         // A relabeled document keeps an older run's object, and with it that run's deleted contents.
         let mut retired = self.retired_objects.lock();
         retired.apply_catalog(&catalog);

@@ -24,7 +24,7 @@ use super::text::{count_matches, search_text, select_step};
 use super::trace::{TraceMessage, append_later_rounds};
 use crate::Result;
 use crate::formula::{Condition, convert_query};
-use crate::snapshot::{CatalogView, DateHistory, HashedRecord, RunView, Snapshots};
+use crate::snapshot::{CatalogView, HashedRecord, RunView, Snapshots, UpdatedDates};
 
 /// What all searches of a client share.
 pub(crate) struct SearchContext {
@@ -36,7 +36,7 @@ pub(crate) struct SearchContext {
 pub(super) struct SnapshotView {
     pub index: u64,
     /// Only for a page in date order.
-    pub date_history: Option<Arc<parking_lot::RwLock<DateHistory>>>,
+    pub tail_dates: Option<UpdatedDates>,
     pub catalog: Arc<CatalogView>,
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
     pub tail: Vec<HashedRecord>,
@@ -263,10 +263,10 @@ impl SearchContext {
         let snapshot = self.snapshots.lock_snapshot().await?;
         let views = searches.into_iter().map(|(search, scope)| SnapshotView {
             index: snapshot.index,
-            date_history: search
+            tail_dates: search
                 .page
                 .filter(|page| page.order == SortOrder::Date)
-                .map(|_| snapshot.date_history.clone()),
+                .map(|_| snapshot.tail.list_updated_dates()),
             catalog: snapshot.catalog.clone(),
             hidden: snapshot.hidden.clone(),
             tail: find_tail_candidates(&snapshot, search, scope),

@@ -32,6 +32,8 @@ pub(super) struct Position {
 pub(super) struct Progress {
     /// The index of the first page's snapshot.
     pub first_index: u64,
+    /// The version of its catalog.
+    pub first_version: u64,
     /// A checksum of the documents on all pages so far.
     pub listed_sum: u64,
     /// A checksum of the matches that remain.
@@ -50,8 +52,12 @@ impl Position {
         let mut bytes = self.hash.0.to_be_bytes().to_vec();
         if order == SortOrder::Date {
             bytes.extend(self.date.0.map_or(NO_DATE_BITS, DocumentDate::to_bits).to_be_bytes());
-            let Progress { first_index, listed_sum, remaining_sum } = self.progress;
-            bytes.extend([first_index, listed_sum, remaining_sum].map(u64::to_be_bytes).concat());
+            let Progress { first_index, first_version, listed_sum, remaining_sum } = self.progress;
+            bytes.extend(
+                [first_index, first_version, listed_sum, remaining_sum]
+                    .map(u64::to_be_bytes)
+                    .concat(),
+            );
         }
         let check = keys.derive_request_key(Purpose::Cursor, &bytes);
         bytes.extend(&check.as_bytes()[..CHECK_BYTES]);
@@ -67,10 +73,10 @@ impl Position {
             if order == SortOrder::Hash {
                 return Some(Self { date: Reverse(None), hash, progress: Progress::default() });
             }
-            let [bits, first_index, listed_sum, remaining_sum] =
+            let [bits, first_index, first_version, listed_sum, remaining_sum] =
                 rest.as_chunks().0.first_chunk()?.map(u64::from_be_bytes);
             let date = (bits as i64 != NO_DATE_BITS).then(|| DocumentDate::from_bits(bits as i64));
-            let progress = Progress { first_index, listed_sum, remaining_sum };
+            let progress = Progress { first_index, first_version, listed_sum, remaining_sum };
             Some(Self { date: Reverse(date), hash, progress })
         });
         let position = position.filter(|position| position.format_cursor(keys, order) == cursor);

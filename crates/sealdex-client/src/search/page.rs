@@ -2,10 +2,10 @@
 
 use std::cmp::Reverse;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use itertools::{Either, Itertools};
 use sealdex_protocol::limits::MAX_PAGE_IDS;
-use sealdex_scheme::keys::{DocumentHash, LookupKeys};
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::DocumentDate;
 
 use super::batch::SnapshotView;
@@ -13,7 +13,7 @@ use super::cursor::{Position, Progress, SortOrder};
 use super::matches::{Candidate, Matches};
 use super::request::Page;
 use super::results::SearchResults;
-use crate::snapshot::{DateHistory, get_hash_prefix};
+use crate::snapshot::{UpdatedDates, get_hash_prefix};
 use crate::{Error, Result};
 
 /// A candidate with the part of its [`Position`] that needs no hashing.
@@ -46,11 +46,15 @@ pub(super) fn select_page(
 
     matches.tail.sort_unstable_by_key(|hashed| hashed.hash);
     let mut progress = page.after.map_or_else(
-        || Progress { first_index: snapshot.index, ..Progress::default() },
+        || Progress {
+            first_index: snapshot.index,
+            first_version: snapshot.catalog.source.version,
+            ..Progress::default()
+        },
         |after| after.progress,
     );
-    let moved = match snapshot.date_history.as_ref().filter(|_| page.limit > 0) {
-        Some(history) => find_moved_candidates(keys, page, &matches, history, &mut progress)?,
+    let moved = match snapshot.tail_dates.as_ref().filter(|_| page.limit > 0) {
+        Some(tail_dates) => find_moved_candidates(keys, page, &matches, tail_dates, &mut progress),
         None => HashSet::default(),
     };
     let mut selected = match page.limit {
@@ -75,54 +79,48 @@ pub(super) fn select_page(
     SearchResults::from_page(matches, &selected, count, cursor)
 }
 
-/// Returns the candidates after the cursor that were before it under an earlier date, and sets the
-/// checksum of the others in `progress`. Fails if `history` may lack one.
+/// Returns the candidates after the cursor that an earlier page may have listed, because they got their
+/// dates after the first one. Sets the checksum of the others in `progress`.
 fn find_moved_candidates(
     keys: &LookupKeys,
     page: Page,
     matches: &Matches,
-    history: &parking_lot::RwLock<DateHistory>,
+    tail_dates: &UpdatedDates,
     progress: &mut Progress,
-) -> Result<HashSet<Candidate>> {
-    let mut passed = HashMap::<u32, Vec<DocumentHash>>::default();
-    let mut is_complete = true;
-    if let Some(after) = page.after {
-        let former_dates;
-        (former_dates, is_complete) = history.read().list_former_dates(progress.first_index);
-        for (hash, date) in former_dates {
-            if (Reverse(Some(date)), hash) <= (after.date, after.hash) {
-                passed.entry(get_hash_prefix(hash)).or_default().push(hash);
+) -> HashSet<Candidate> {
+    let has_new_date = |Candidate { source, ordinal }| {
+        let stamp = match matches.get_run(source) {
+            Some(run) => run.get_date_stamp(ordinal),
+            None => {
+                matches.catalog.find_date_stamp(keys, &matches.tail[ordinal as usize], tail_dates)
             }
-        }
-    }
+        };
+        stamp.follows_snapshot(progress.first_index, progress.first_version)
+    };
     let mut moved = HashSet::default();
-    let [mut earlier_sum, mut remaining_sum] = [0_u64; 2];
+    let [mut earlier_sum, mut later_sum, mut moved_sum] = [0_u64; 3];
     for source in 0..=matches.runs.len() {
         let first_later_hash = find_first_later_hash(keys, page, matches, source);
         for ordinal in matches.iter_ordinals(source, 0) {
             let candidate = Candidate { source, ordinal };
             let entry = get_entry(matches, page.order, candidate);
-            let has_hash = |hashes: &Vec<DocumentHash>| {
-                hashes.contains(&keys.hash_document_id(matches.get_id(candidate)))
-            };
             if !follows_cursor(entry, page, first_later_hash) {
                 earlier_sum = earlier_sum.wrapping_add(entry.get_summand());
-            } else if passed.get(&entry.key.1).is_some_and(has_hash) {
+                continue;
+            }
+            later_sum = later_sum.wrapping_add(entry.get_summand());
+            if page.after.is_some() && has_new_date(candidate) {
                 moved.insert(candidate);
-            } else {
-                remaining_sum = remaining_sum.wrapping_add(entry.get_summand());
+                moved_sum = moved_sum.wrapping_add(entry.get_summand());
             }
         }
     }
     // No document has crossed the cursor if the matches on one side of it are the same.
-    if !is_complete && earlier_sum != progress.listed_sum && remaining_sum != progress.remaining_sum
-    {
-        let reason = "has expired, because the matches on both sides of it have changed and this \
-                      gateway does not know their former dates; request the first page again";
-        return Err(Error::from_input("cursor", reason));
+    if earlier_sum == progress.listed_sum || later_sum == progress.remaining_sum {
+        (moved, moved_sum) = Default::default();
     }
-    progress.remaining_sum = remaining_sum;
-    Ok(moved)
+    progress.remaining_sum = later_sum.wrapping_sub(moved_sum);
+    moved
 }
 
 /// Returns the first ordinal of `source` whose hash is above that of the cursor.

@@ -3,12 +3,10 @@
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
-use parking_lot::RwLock;
 use sealdex_protocol::RunId;
 use sealdex_protocol::state::ClusterState;
 use sealdex_scheme::keys::DocumentHash;
 
-use super::date_history::{DateChanges, DateHistory};
 use super::refusals::get_refusals;
 use super::tail::Tail;
 use super::{CatalogView, LoggedOperation, LoggedUpdate};
@@ -25,8 +23,6 @@ pub(crate) struct Snapshot {
     /// For each run, its deletion set and the ordinals that the tail supersedes.
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
     pub tail: Tail,
-    /// Shared with later snapshots, which append to it.
-    pub date_history: Arc<RwLock<DateHistory>>,
 }
 
 impl Snapshot {
@@ -70,9 +66,7 @@ impl Snapshot {
         catalog: Arc<CatalogView>,
         updates: Vec<(u64, LoggedUpdate)>,
         superseded: Vec<(RunId, u32)>,
-        date_changes: DateChanges,
     ) {
-        self.date_history.write().add_changes(index, date_changes);
         if catalog.source.version != self.catalog.source.version {
             let hidden = catalog.runs.iter().map(|run| {
                 let mut hidden = run.deleted.clone();

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use sealdex_protocol::{RunId, Shard};
-use sealdex_scheme::keys::DocumentHash;
+use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 
 use super::catalog::CatalogView;
+use super::date_stamps::{DateStamp, UpdatedDates};
 use super::run::{MAX_CONCURRENT_LOADS, RunView};
 use super::run_table::HashedRecord;
 use crate::Result;
@@ -47,6 +48,44 @@ impl CatalogView {
             live.extend(versions.into_iter().map(|(hash, ordinal)| (hash, (run, ordinal))));
         }
         Ok(live)
+    }
+
+    /// Returns the stamp of each of the ascending `records`, which replace their live versions after
+    /// the updates of `updated`. An outdated run has no stamps, and no cursor is older than its merge.
+    pub async fn list_date_stamps(
+        &self,
+        cluster: &Arc<Cluster>,
+        records: &[HashedRecord],
+        updated: &UpdatedDates,
+    ) -> Result<Vec<DateStamp>> {
+        let runs = Vec::from_iter(self.runs.iter().filter(|run| !run.is_outdated()));
+        let hashes = records.iter().map(|record| record.hash).collect();
+        let mut stamps =
+            Vec::from_iter(records.iter().map(|record| updated.get_stamp(record.hash, None, None)));
+        for (index, run, ordinal) in find_replaced_versions(cluster, &runs, records, hashes).await?
+        {
+            tokio::task::coop::consume_budget().await;
+            let HashedRecord { hash, record } = &records[index];
+            let former = (run.get_table().get_date(ordinal), run.get_date_stamp(ordinal));
+            stamps[index] = updated.get_stamp(*hash, record.get_date(), Some(former));
+        }
+        Ok(stamps)
+    }
+
+    /// Like [`Self::list_date_stamps`], for one record of the tail. All runs must be loaded.
+    pub fn find_date_stamp(
+        &self,
+        keys: &LookupKeys,
+        HashedRecord { hash, record }: &HashedRecord,
+        updated: &UpdatedDates,
+    ) -> DateStamp {
+        let mut runs = self.runs.iter().filter(|run| run.run.shard.contains_hash(hash.0));
+        let former = runs.find_map(|run| {
+            let ordinal = run.get_table().find_ordinal(keys, *hash).ok()?;
+            let is_live = !run.deleted.contains(ordinal as usize);
+            is_live.then(|| (run.get_table().get_date(ordinal), run.get_date_stamp(ordinal)))
+        });
+        updated.get_stamp(*hash, record.get_date(), former)
     }
 }
 

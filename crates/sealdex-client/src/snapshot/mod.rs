@@ -2,8 +2,7 @@
 
 mod advance;
 mod catalog;
-mod date_changes;
-mod date_history;
+mod date_stamps;
 mod deletions;
 mod disk_cache;
 mod lookup;
@@ -26,7 +25,7 @@ use std::time::{Duration, Instant};
 pub(crate) use advance::Snapshot;
 use advance::can_keep_catalog;
 pub(crate) use catalog::CatalogView;
-pub(crate) use date_history::DateHistory;
+pub(crate) use date_stamps::{DateStamp, UpdatedDates};
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals, find_replaced_versions};
 pub(crate) use own_updates::{OwnUpdates, load_updates};
@@ -44,7 +43,6 @@ pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedRule, LoggedUpda
 
 use crate::Result;
 use crate::cluster::{Cluster, POLL_INTERVAL};
-use crate::log::Backlog;
 
 /// For this long after a batch of searches, large builds use fewer threads.
 const SEARCH_ACTIVITY_PERIOD: Duration = Duration::from_millis(50);
@@ -55,8 +53,6 @@ pub(crate) struct Snapshots {
     /// When a batch last succeeded. Failed searches do not count, because they may need a rebuild.
     last_search: parking_lot::Mutex<Option<Instant>>,
     pub own_updates: OwnUpdates,
-    /// The updates after `current`, including those that have left the tail.
-    backlog: Arc<parking_lot::Mutex<Backlog>>,
     table_store: Arc<TableStore>,
     /// Held while a transition to a new catalog runs.
     pub transition: Arc<Mutex<()>>,
@@ -82,7 +78,6 @@ impl Snapshots {
         let max_table_bytes = cluster.memory.get_share_bytes(crate::MemoryShare::Tables);
         Self {
             table_store: Arc::new(TableStore::new(table_directory, max_table_bytes)),
-            backlog: cluster.read_state(|state| cluster.log.update_feed.subscribe(state)),
             cluster,
             last_search: parking_lot::Mutex::default(),
             own_updates: OwnUpdates::default(),
@@ -106,7 +101,6 @@ impl Snapshots {
                     tracing::debug!(%error, "failed to follow the log");
                 }
                 follower.own_updates.remove_expired();
-                follower.trim_backlog(follower.current.read().await.index);
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         });
@@ -251,10 +245,8 @@ impl Snapshots {
         }
         let superseded = self.current.read().await.prepare_updates(&catalog, &mut updates);
         let superseded = superseded.resolve_ordinals(&self.cluster, &catalog).await?;
-        let date_changes =
-            Box::pin(self.find_date_changes(index, &catalog, &updates, &superseded)).await;
         let mut snapshot = self.current.write().await;
-        snapshot.apply_updates(index, catalog.clone(), updates, superseded, date_changes);
+        snapshot.apply_updates(index, catalog.clone(), updates, superseded);
         self.update_epoch(&snapshot);
         *self.cached_catalog.lock() = catalog;
         Ok(())

@@ -16,6 +16,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::date_stamps::DateStamp;
 use super::run_index::{IndexSource, RunIndex};
 use super::run_table::{HashedRecord, RecordLocation, RunTable};
 use super::table_store::TableStore;
@@ -41,6 +42,9 @@ pub(crate) struct RunDescriptor {
     pub purged: PurgePoint,
     #[serde(deserialize_with = "deserialize_format")]
     pub format: RunFormat,
+    /// Whether a date changed between the build of this import and its publication.
+    #[serde(deserialize_with = "deserialize_flag")]
+    pub has_stale_date_stamps: bool,
 }
 
 /// Named by the format of the run's segment. A merge rewrites a run of an earlier one, and searches
@@ -132,6 +136,11 @@ fn deserialize_format<'a, D: Deserializer<'a>>(deserializer: D) -> Result<RunFor
     Ok(RunFormat::deserialize(deserializer).unwrap_or(RunFormat::Segment5))
 }
 
+/// The descriptor of an earlier release has nothing or the zeros of its padding here.
+fn deserialize_flag<'a, D: Deserializer<'a>>(deserializer: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(deserializer).unwrap_or(false))
+}
+
 /// A moment, as a catalog version and by the clock.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct PurgePoint {
@@ -198,9 +207,14 @@ impl RunView {
         Some(&self.index.get().filter(|_| !self.is_outdated())?.resident)
     }
 
-    /// Returns the table if it is loaded.
-    pub(super) fn find_table(&self) -> Option<&RunTable> {
-        self.table.get().map(|table| &**table)
+    /// Returns when the document at `ordinal` got its date. The table must be loaded.
+    pub fn get_date_stamp(&self, ordinal: u32) -> DateStamp {
+        match self.get_table().get_date_stamp(ordinal) {
+            stamp if stamp != DateStamp::PUBLICATION && !self.descriptor.has_stale_date_stamps => {
+                stamp
+            }
+            _ => DateStamp::from_import(self.run.version),
+        }
     }
 
     pub(super) fn is_loaded(&self) -> bool {
@@ -270,7 +284,7 @@ impl RunView {
                 return self.read_data(&cluster, 0, table_bytes, Lane::Large).await;
             }
             let records = self.read_records(&cluster).await?;
-            run_blocking(usize::MAX, move || RunTable::encode(&records).into()).await
+            run_blocking(usize::MAX, move || RunTable::encode(&records, &[], 0).into()).await
         };
         let bytes = self.table_store.load_table(&cluster, self.run.id.0, read_from_servers).await?;
         RunTable::open(&bytes).map(Arc::new)

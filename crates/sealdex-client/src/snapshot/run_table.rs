@@ -1,7 +1,7 @@
-//! A run's table: the ID, hash prefix, date and record location of each ordinal.
+//! A run's table: the ID, hash prefix, date, date stamp and record location of each ordinal.
 //!
 //! The stored form is also the form in memory. Each integer column has the width of its largest
-//! value, so a document takes about 14 bytes besides its ID (`journal/ids-on-the-gateway.md`).
+//! value, so a document takes about 18 bytes besides its ID (`journal/ids-on-the-gateway.md`).
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
@@ -9,6 +9,7 @@ use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use sealdex_text::DocumentDate;
 
+use super::date_stamps::DateStamp;
 use crate::Result;
 use crate::record::Record;
 
@@ -36,6 +37,8 @@ pub(crate) struct RunTable {
     record_lengths: Column,
     /// The bits of each date with the highest inverted, which leaves 0 for no date.
     dates: Column,
+    /// Absent from the tables of earlier releases.
+    date_stamps: Option<Column>,
 }
 
 /// Little-endian integers of `width` bytes each, followed by 8 bytes of padding.
@@ -50,8 +53,13 @@ pub(crate) fn get_hash_prefix(hash: DocumentHash) -> u32 {
 }
 
 impl RunTable {
-    /// Encodes and pads the table of `records`, which are ordered by hash.
-    pub fn encode(records: &[(HashedRecord, RecordLocation)]) -> Vec<u8> {
+    /// Encodes and pads the table of `records`, which are ordered by hash, and their `date_stamps`.
+    /// The public `log_index`, which no stamp exceeds, determines the size of those.
+    pub fn encode(
+        records: &[(HashedRecord, RecordLocation)],
+        date_stamps: &[DateStamp],
+        log_index: u64,
+    ) -> Vec<u8> {
         let mut hash_prefixes = Vec::with_capacity(4 * records.len());
         let mut ids = Vec::new();
         let mut id_offsets = vec![0];
@@ -69,6 +77,13 @@ impl RunTable {
             Column::encode(records.iter().map(|(_, location)| location.offset)),
             Column::encode(records.iter().map(|(_, location)| location.length.into())),
             Column::encode(dates.iter().copied()),
+            match date_stamps {
+                [] => Vec::new(),
+                _ => Column::encode_with_max(
+                    date_stamps.iter().map(|stamp| stamp.0),
+                    DateStamp::from_import(log_index).0,
+                ),
+            },
         ];
         let mut bytes = codec::encode(&sections.map(Bytes::from));
         bytes.resize(pad_length(bytes.len()), 0);
@@ -77,7 +92,11 @@ impl RunTable {
 
     /// Opens the authenticated output of [`Self::encode`] without copying it.
     pub fn open(bytes: &Bytes) -> Result<Self> {
-        let sections: [&[u8]; _] = codec::decode(bytes)?;
+        let mut remainder = &bytes[..];
+        let sections: [&[u8]; _] = codec::decode_next(&mut remainder)?;
+        // Nothing or the zeros of the padding follow in the table of an earlier release.
+        let date_stamps =
+            codec::decode::<&[u8]>(remainder).ok().filter(|section| !section.is_empty());
         let [hash_prefixes, id_offsets, ids, record_offsets, record_lengths, dates] =
             sections.map(|section| bytes.slice_ref(section));
         Ok(Self {
@@ -87,6 +106,7 @@ impl RunTable {
             record_offsets: Column::open(record_offsets),
             record_lengths: Column::open(record_lengths),
             dates: Column::open(dates),
+            date_stamps: date_stamps.map(|section| Column::open(bytes.slice_ref(section))),
         })
     }
 
@@ -105,6 +125,10 @@ impl RunTable {
     pub fn get_date(&self, ordinal: u32) -> Option<DocumentDate> {
         let value = self.dates.get_value(ordinal);
         (value != 0).then(|| DocumentDate::from_bits(value as i64 ^ i64::MIN))
+    }
+
+    pub(super) fn get_date_stamp(&self, ordinal: u32) -> DateStamp {
+        DateStamp(self.date_stamps.as_ref().map_or(0, |stamps| stamps.get_value(ordinal)))
     }
 
     pub fn get_location(&self, ordinal: u32) -> RecordLocation {
@@ -138,7 +162,12 @@ impl RunTable {
 impl Column {
     /// Returns the width in one byte, and then the column.
     fn encode(values: impl Iterator<Item = u64> + Clone) -> Vec<u8> {
-        let width = 8 - values.clone().max().unwrap_or(0).leading_zeros() as usize / 8;
+        Self::encode_with_max(values.clone(), values.max().unwrap_or(0))
+    }
+
+    /// Like [`Self::encode`], with the width of `max_value`, which no value exceeds.
+    fn encode_with_max(values: impl Iterator<Item = u64>, max_value: u64) -> Vec<u8> {
+        let width = 8 - max_value.leading_zeros() as usize / 8;
         let mut bytes = vec![width as u8];
         values.for_each(|value| bytes.extend_from_slice(&value.to_le_bytes()[..width]));
         bytes.extend([0; 8]);
@@ -181,7 +210,7 @@ mod tests {
                 RecordLocation { offset: u64::from(ordinal) << 20, length: ordinal % 300 };
             (HashedRecord { hash: *hash, record: Record::encode(&document).unwrap() }, location)
         }));
-        let table = RunTable::open(&RunTable::encode(&records).into()).unwrap();
+        let table = RunTable::open(&RunTable::encode(&records, &[], 0).into()).unwrap();
         for ((hash, id), rank) in hashed_ids.iter().zip(0..) {
             let ordinal = rank - rank / 3;
             if rank % 3 == 2 {

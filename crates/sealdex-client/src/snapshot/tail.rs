@@ -4,6 +4,7 @@ use foldhash::fast::RandomState;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 
+use super::date_stamps::UpdatedDates;
 use super::tail_index::{MAX_INDEX_WEIGHT, Put, TailIndex};
 use super::updates::{LatestVersions, LoggedUpdate};
 use crate::record::Record;
@@ -85,6 +86,10 @@ impl Tail {
                 }
             });
         }
+    }
+
+    pub fn list_updated_dates(&self) -> UpdatedDates {
+        UpdatedDates::new(&self.updates)
     }
 
     /// Returns the documents that conditional updates wrote.

@@ -1,5 +1,7 @@
 //! Pages in date order while dates change.
 
+use sealdex_protocol::command::Task;
+
 use super::*;
 
 fn create_memo(year: u32, dated_year: u32, label: &str) -> Document {
@@ -49,11 +51,11 @@ async fn document_whose_date_changes_is_on_at_most_one_page() {
     assert_eq!(ids, "2004 2003");
     seal_tail(&writer).await;
     let last_page = read_page(&reader, cursor.as_deref(), 10).await.unwrap();
-    assert_eq!(last_page, ("2002 2001 2000".into(), None));
+    assert_eq!(last_page, ("2002 2001".into(), None));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn cursor_expires_only_if_an_unknown_change_may_repeat_a_document() {
+async fn gateway_without_the_former_dates_repeats_no_document() {
     let (servers, writer) = start_cluster(3).await;
     import_documents(&writer, (2001..=2004).map(|year| create_memo(year, year, "old")).collect())
         .await;
@@ -64,12 +66,11 @@ async fn cursor_expires_only_if_an_unknown_change_may_repeat_a_document() {
     let restarted = connect_client(&servers).await;
     assert_eq!(read_page(&restarted, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
 
-    // The writer sees which version the import replaces, but a later gateway does not.
+    // Now a listed document has crossed the cursor, and the new one cannot be told from it.
     import_documents(&writer, vec![create_memo(2004, 1994, "new")]).await;
-    assert_eq!(read_page(&writer, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
-    let error =
-        read_page(&connect_client(&servers).await, cursor.as_deref(), 10).await.unwrap_err();
-    assert!(error.to_string().contains("has expired"), "{error}");
+    assert_eq!(read_page(&writer, cursor.as_deref(), 10).await.unwrap().0, "2002 2001");
+    let page = read_page(&connect_client(&servers).await, cursor.as_deref(), 10).await;
+    assert_eq!(page.unwrap().0, "2002 2001");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -88,7 +89,7 @@ async fn gateway_that_misses_a_seal_repeats_no_document() {
     seal_tail(&writer).await;
     reader.0.cluster.run_barrier().await.unwrap();
     drop(pause);
-    assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
+    assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001");
 }
 
 /// Imports memos of 2001 to 2004 through `writer`, and returns another client that has loaded them.
@@ -116,7 +117,7 @@ async fn cursor_survives_new_documents_with_seals_and_merges_between_two_snapsho
     reader.0.cluster.run_barrier().await.unwrap();
     drop(pause);
     for cursor in [earlier_cursor, skipped_cursor] {
-        assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
+        assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001");
     }
 }
 
@@ -139,6 +140,88 @@ async fn version_that_lives_only_between_two_snapshots_is_not_repeated() {
         seal_tail(&writer).await;
         reader.0.cluster.run_barrier().await.unwrap();
         drop(pause);
-        assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001 2000");
+        assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_gateway_lists_each_document_that_kept_its_date_once() {
+    let (servers, writer) = start_cluster(3).await;
+    let import_memos = async |years: &[(u32, u32)]| {
+        let memos =
+            years.iter().map(|&(year, dated_year)| create_memo(year, dated_year, "imported"));
+        import_documents(&writer, memos.collect()).await;
+    };
+    import_memos(&Vec::from_iter((2001..=2010).map(|year| (year, year)))).await;
+    // These changes precede the first page, and one is sealed after it.
+    import_memos(&[(2001, 2000)]).await;
+    writer.put_document(create_memo(2002, 2001, "old")).await.unwrap();
+    let (ids, cursor) = read_page(&writer, None, 5).await.unwrap();
+    assert_eq!(ids, "2010 2009 2008 2007 2006");
+
+    // Each listed document but 2010 moves behind the cursor, and each other one is only labeled.
+    writer.delete_document("2009").await.unwrap();
+    for (year, dated_year) in [(2008, 1998), (2005, 2005), (2002, 2001)] {
+        writer.put_document(create_memo(year, dated_year, "new")).await.unwrap();
+    }
+    seal_tail(&writer).await;
+    import_memos(&[(2007, 1997), (2004, 2004), (2001, 2000)]).await;
+    for (year, dated_year) in [(2009, 1999), (2008, 1998), (2006, 1996), (2003, 2003)] {
+        writer.put_document(create_memo(year, dated_year, "newer")).await.unwrap();
+    }
+    for stage in ["tail", "sealed", "merged"] {
+        match stage {
+            "sealed" => seal_tail(&writer).await,
+            "merged" => merge_runs(&writer, 0).await,
+            _ => {}
+        }
+        let restarted = connect_client(&servers).await;
+        let (ids, cursor) = read_page(&restarted, cursor.as_deref(), 3).await.unwrap();
+        assert_eq!(ids, "2005 2004 2003", "{stage}");
+        let last_page = read_page(&restarted, cursor.as_deref(), 10).await.unwrap();
+        assert_eq!(last_page, ("2002 2001".into(), None), "{stage}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_hides_no_document_whose_date_changed_before_the_first_page() {
+    let (servers, writer) = start_cluster(3).await;
+    let reader = connect_reader(&servers, &writer).await;
+    for dated_year in [2020, 1990] {
+        writer.put_document(create_memo(2001, dated_year, "new")).await.unwrap();
+        seal_tail(&writer).await;
+    }
+    let (_, cursor) = read_page(&reader, None, 2).await.unwrap();
+    // The tail overrides the imported version of 2002, and both sides of the cursor change.
+    writer.put_document(create_memo(2002, 2002, "new")).await.unwrap();
+    import_documents(&writer, [2002, 2010, 1980].map(|year| create_memo(year, year, "new")).into())
+        .await;
+    for _ in ["tail", "merged"] {
+        assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2002 2001");
+        writer.put_document(create_memo(2011, 2011, "new")).await.unwrap();
+        seal_tail(&writer).await;
+        merge_runs(&writer, 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn date_that_changes_between_the_build_and_the_publication_of_an_import_is_noticed() {
+    let (servers, writer) = start_cluster(3).await;
+    let reader = connect_reader(&servers, &writer).await;
+    // An import waits for this session before it publishes.
+    let session = writer.0.cluster.open_session(Task::ConditionalUpdate).await.unwrap();
+    let read_first_page = async {
+        // The result is the same if the import has not been built by then.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        writer.put_document(create_memo(2001, 2020, "new")).await.unwrap();
+        seal_tail(&writer).await;
+        let page = read_page(&reader, None, 2).await.unwrap();
+        drop(session);
+        page
+    };
+    let import = import_documents(&writer, vec![create_memo(2001, 2001, "imported")]);
+    let ((ids, cursor), ()) = tokio::join!(read_first_page, import);
+    assert_eq!(ids, "2001 2004");
+    assert_eq!(search_ids(&reader, "imported").await, ["2001"]);
+    assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2003 2002");
 }

@@ -4,6 +4,7 @@ mod bulk_transfers;
 mod commits;
 mod conditional;
 mod contents;
+mod date_page_model;
 mod date_pages;
 mod deletes_during_imports;
 mod early_stopping;

@@ -118,10 +118,9 @@ pub(super) fn run_worker(
             uncharged_time += start.elapsed().min(MAX_CHARGED_WAIT);
             // The short waits between lines are charged together.
             let is_due = line.is_err() || uncharged_time >= SAMPLING_INTERVAL;
-            let mut elapsed = if is_due { std::mem::take(&mut uncharged_time) } else { Duration::ZERO };
-            if is_due
-                && let Some(sample) = read_process_sample(child.id())
-            {
+            let mut elapsed =
+                if is_due { std::mem::take(&mut uncharged_time) } else { Duration::ZERO };
+            if is_due && let Some(sample) = read_process_sample(child.id()) {
                 // A busy machine must not make a file unreadable, but a blocked process has to end.
                 match sample.state {
                     'R' => {

@@ -105,8 +105,10 @@ impl Chunk {
         }
         self.fence.load_holds()?.keep_held_analyses(cluster, &catalog, &mut records).await?;
         drop(catalog);
-        let mut pending =
-            self.indexer.prepare_new_versions(session, hashes, records, Some(part.depth)).await?;
+        let mut pending = self
+            .indexer
+            .prepare_new_versions(session, hashes, (records, &Default::default()), Some(part.depth))
+            .await?;
         pending.other_uploads = content_uploads;
         let objects = HashSet::from_iter(pending.runs.iter().flat_map(|run| &run.objects));
         let streamed = self.streamed.iter().flat_map(|stored| &stored.uploads);
