@@ -5,6 +5,8 @@ use foldhash::HashMap;
 use sealdex_text::ExtractedText;
 use sealdex_text::query::Query;
 
+use crate::cluster::run_blocking;
+use crate::record::Record;
 use crate::snapshot::LoggedOperation;
 use crate::update::{Dependency, Records, UpdateRequest};
 use crate::{Client, Restriction, Result, SearchRequest, SearchResults, StoredDocument};
@@ -17,6 +19,12 @@ pub struct Reindexing {
     pub content_hash: [u8; 32],
     /// Its text.
     pub extracted: ExtractedText,
+}
+
+impl Reindexing {
+    fn analyze_record(&self, record: &Record) -> Record {
+        record.replace_analysis(self.extracted.clone(), self.content_hash)
+    }
 }
 
 impl Client {
@@ -54,10 +62,15 @@ impl Client {
     /// Indexes each document by its new text, under the labels that it has by then. Skips those that
     /// were deleted, replaced or indexed since they were read, and returns the number of the others.
     pub async fn reindex_documents(&self, reindexings: Vec<Reindexing>) -> Result<usize> {
-        let keys = &self.0.cluster.keys;
-        let reindexings = HashMap::from_iter(reindexings.into_iter().map(|reindexing| {
-            (keys.hash_document_id(reindexing.document.id.as_bytes()), reindexing)
-        }));
+        let keys = self.0.cluster.keys.clone();
+        // Each seal that begins during a round repeats it, so the slow analysis precedes the rounds.
+        let reindexings = run_blocking(usize::MAX, move || {
+            HashMap::from_iter(reindexings.into_iter().map(|reindexing| {
+                let hash = keys.hash_document_id(reindexing.document.id.as_bytes());
+                (hash, (reindexing.analyze_record(&reindexing.document.record), reindexing))
+            }))
+        })
+        .await?;
         let attempt = self.begin_attempt(None, None);
         let update = UpdateRequest {
             hashes: &Vec::from_iter(reindexings.keys().copied()),
@@ -73,9 +86,12 @@ impl Client {
             // The update commits only under the holds of its read, so these are those or it fails.
             let holds = client.0.holds.load_table(&client.0.cluster)?;
             let operations = Vec::from_iter(records.iter().filter_map(|(hash, record)| {
-                let Reindexing { document, content_hash, extracted } = &reindexings[hash];
+                let (analyzed, reindexing @ Reindexing { document, .. }) = &reindexings[hash];
                 (record.is_outdated() && record.hash_content() == document.record.hash_content())
-                    .then(|| record.replace_analysis(extracted.clone(), *content_hash))
+                    .then(|| match record.0 == document.record.0 {
+                        true => analyzed.clone(),
+                        false => reindexing.analyze_record(record),
+                    })
                     .map(|new| {
                         LoggedOperation::new(*hash, Some(holds.kept.keep_coverage(record, new)))
                     })
