@@ -34,7 +34,7 @@ which large vectors fragment. These are the peaks in MiB of one run each, under 
 Without arenas, each page of small objects would be a mapping, so the last row was chosen. It applies only under `ulimit -v` or `ulimit -d`.
 Twice the resident size is still mapped, so the default budget now starts from half of such a limit. That halves the largest request of those gateways. With both changes the script sealed and merged all acknowledged files without a restart, at 2,223 MiB mapped.
 
-**What remains.** One document is never split, and a rebuild keeps its run whole (`bug-memory-budget-is-not-enforced.md`).
+**What remains.** One document is never split. `bug-memory-budget-is-not-enforced.md` removes the floor of 448 MB.
 
 **Tests.** `distinct_words_are_built_in_runs_that_fit_the_memory` and `runs_move_up_only_while_their_merge_fits_the_memory` in `sealdex-client`, and
 `large_allocation_is_unmapped_when_it_is_freed` in `sealdex-process`.

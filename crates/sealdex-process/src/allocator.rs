@@ -14,6 +14,8 @@ const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 const MAX_ARENA_OBJECT_OPTION: libmimalloc_sys::mi_option_t = 45;
 /// Under a limit on the address space, a larger allocation gets its own mapping.
 const MAX_ARENA_OBJECT_KIB: std::ffi::c_long = 4 << 10;
+/// With a smaller memory budget, free memory is returned at once, which costs page faults.
+const MIN_BUDGET_WITH_SLACK_BYTES: usize = 2 << 30;
 
 /// Keeps the mapped size near the allocated size if `ulimit -v` or `ulimit -d` limits it. Call it
 /// before the first thread starts.
@@ -34,6 +36,21 @@ fn restrict_arenas() {
     // SAFETY: no other thread allocates from glibc yet.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 2);
+    }
+}
+
+/// Makes the resident size follow the allocated size if `budget_bytes` is small. Otherwise freed memory
+/// and huge pages add hundreds of MiB (`journal/bug-memory-budget-is-not-enforced.md`).
+pub fn adapt_to_memory_budget(budget_bytes: usize) {
+    if budget_bytes >= MIN_BUDGET_WITH_SLACK_BYTES {
+        return;
+    }
+    // SAFETY: the option is initialized, so this stores one word. Other threads may use either value.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, 0) };
+    #[cfg(target_os = "linux")]
+    // SAFETY: the call has no preconditions. After a failure the process keeps its huge pages.
+    unsafe {
+        libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize);
     }
 }
 

@@ -13,6 +13,7 @@ pub mod supervisor_lock;
 pub mod threads;
 
 pub use address::Address;
+pub use allocator::adapt_to_memory_budget;
 pub use mimalloc::MiMalloc as Allocator;
 pub use service::{DATA_DIRECTORY, ServiceArguments};
 pub use startup::{is_hangup_fatal, run_main, watch_termination_signals};

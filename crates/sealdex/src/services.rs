@@ -35,6 +35,8 @@ pub async fn run_gateway(
     let key_names = [bundle::MASTER_KEY_FILE, bundle::NEXT_MASTER_KEY_FILE];
     let key_files = KeyFiles::record_files(key_names.map(|name| key_directory.join(name)));
     let client = read_client_config(bundle, key_directory)?;
+    let budget = sealdex_client::MemoryBudget::from_config(client.memory_budget_bytes)?;
+    sealdex_process::adapt_to_memory_budget(budget.get_total_bytes());
     let shutdown = arguments.watch_for_shutdown()?;
     let admin_api_key_time = read_api_key_time(bundle)?;
     let config = GatewayConfig {
