@@ -15,7 +15,7 @@ use crate::memory::MemoryBudget;
 use crate::search::Searcher;
 use crate::settings::{Setting, get_setting};
 use crate::snapshot::Snapshots;
-use crate::update::{ContendedDocuments, Uploader};
+use crate::update::{ContendedDocuments, TailReserve, Uploader};
 use crate::{ClientConfig, IndexerConfig, Result};
 
 /// What a long-running client adds to its [`ClientConfig`].
@@ -41,6 +41,7 @@ pub(crate) struct Components {
     pub uploader: Uploader,
     pub holds: HoldCache,
     pub contended_documents: ContendedDocuments,
+    pub tail_reserve: TailReserve,
     pub indexer: Arc<Indexer>,
     pub clock: Arc<ArrivalClock>,
     _shutdown: DropGuard,
@@ -89,6 +90,7 @@ impl Client {
             searcher: Searcher::start(snapshots.clone()),
             holds: HoldCache::default(),
             contended_documents: ContendedDocuments::default(),
+            tail_reserve: TailReserve::default(),
             uploader: Uploader::start(cluster.clone()),
             indexer: Indexer::start(snapshots.clone(), indexer)?,
             clock: start_clock(&cluster),

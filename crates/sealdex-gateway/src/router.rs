@@ -180,6 +180,7 @@ async fn run_handler(
     }
     if !endpoint.class.is_read() {
         context.begin_attempt(&request)?;
+        context.get_attempt().set_user(&context.caller.name);
     }
     context.permit =
         Some(context.state.admission.admit_request(&context.caller.name, endpoint.class).await?);

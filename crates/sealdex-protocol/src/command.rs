@@ -52,6 +52,8 @@ pub enum Command {
     FinishKeyRotation(u32),
     /// Records only its request ID, which can be the [`Proposal::cancellation_id`](crate::proposal::Proposal::cancellation_id) of another.
     Noop,
+    /// Like [`Self::Update`], but may use the reserve of a full tail.
+    ReserveUpdate(Update),
 }
 
 /// A gateway's statement that it has checked or written every fragment of `layout`.
@@ -103,6 +105,7 @@ impl Command {
         let is_gateway = role == Role::Gateway;
         match self {
             Self::Update(_)
+            | Self::ReserveUpdate(_)
             | Self::Publish(_)
             | Self::ReplaceSegment { .. }
             | Self::RequestPurge

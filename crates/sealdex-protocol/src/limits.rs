@@ -47,8 +47,12 @@ pub const MAX_OBJECT_BYTES: usize = OBJECT_BYTES + OBJECT_BYTES / 32;
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
 /// Bytes of commands in the reply to a barrier's sync, of which a gateway has many in flight.
 pub const MAX_SYNC_BYTES: usize = 512 << 10;
-/// Bytes of records in the tail, above which updates are refused until a seal.
+/// Bytes of records in the tail, above which only its reserve takes updates until a seal.
 pub const MAX_TAIL_BYTES: u64 = 96 << 20;
+/// The tail with its reserve, of which 32 MiB remain after the largest batch.
+pub const MAX_TAIL_WITH_RESERVE_BYTES: u64 = 256 << 20;
+/// Bytes of the reserve that one gateway grants one user between two seals.
+pub const MAX_USER_RESERVE_BYTES: u64 = 8 << 20;
 /// Sessions that are open at once.
 pub const MAX_SESSIONS: usize = 4096;
 /// Number of commands for which a request ID is remembered.

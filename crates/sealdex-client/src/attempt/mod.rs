@@ -78,6 +78,7 @@ struct Request {
     /// An index that the log had reached at that time.
     start_index: u64,
     is_disconnected: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    user: OnceLock<String>,
     arrival_bounds: OnceCell<ArrivalBounds>,
 }
 
@@ -134,6 +135,7 @@ impl Attempt {
             reception_time,
             start_index,
             is_disconnected: OnceLock::new(),
+            user: OnceLock::new(),
             arrival_bounds: OnceCell::new(),
         };
         Self {
@@ -178,6 +180,15 @@ impl Attempt {
     /// Makes `is_disconnected` tell whether the caller has closed its connection.
     pub fn monitor_connection(&self, is_disconnected: impl Fn() -> bool + Send + Sync + 'static) {
         _ = self.request.is_disconnected.set(Box::new(is_disconnected));
+    }
+
+    /// Names the user whose share of a full tail's reserve the request may use.
+    pub fn set_user(&self, user: &str) {
+        _ = self.request.user.set(user.to_owned());
+    }
+
+    pub(crate) fn get_user(&self) -> &str {
+        self.request.user.get().map_or("", String::as_str)
     }
 
     pub(crate) fn is_disconnected(&self) -> bool {

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use sealdex_protocol::command::{Command, Rejection};
+use sealdex_protocol::command::Rejection;
 use sealdex_protocol::proposal::Proposal;
 
 use crate::attempt::proposal::{FencedProposal, Maintenance};
@@ -32,10 +32,9 @@ impl Cluster {
                 error => error,
             })?;
         }
-        let Command::Update(update) = &*proposal.command else { return Ok(Ok(())) };
         let check_tail = || {
             let replica = self.log.replica.read();
-            match replica.check_tail_space(update) {
+            match replica.check_tail_space(&proposal.command) {
                 Err(full) if replica.find_gateway_index(proposal) == Ok(None) => Err(full),
                 _ => Ok(()),
             }

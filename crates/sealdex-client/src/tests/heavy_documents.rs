@@ -142,7 +142,9 @@ async fn run_of_a_larger_client_is_merged_in_passes_and_keeps_its_deletions() {
     assert_eq!(search_ids(&small, "all").await, Vec::from_iter(expected));
     assert_eq!(search_query(&small, "\"t5r77 t5r78\"").await, ["t5"]);
     assert_eq!(search_ids(&small, &format!("k{:x<249}", 19_999)).await, ["long"]);
-    assert!(indexer.plan_merges(&indexer.load_latest_catalog().await.unwrap(), 0).is_empty());
+    // A small run may be due for its deletions, but no merge would be split again.
+    let plans = indexer.plan_merges(&indexer.load_latest_catalog().await.unwrap(), 0);
+    assert!(plans.iter().all(|plan| plan.weight <= MAX_RUN_WEIGHT), "{plans:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,6 +10,7 @@ mod deletes_during_imports;
 mod early_stopping;
 mod error_causes;
 mod false_files;
+mod full_tails;
 mod gateways;
 mod grown_clusters;
 mod heavy_documents;

@@ -144,11 +144,24 @@ impl QueryUpdate {
             }
         }
         if !self.is_finished().await? {
-            self.client.record_completion(&self.attempt, self.digest).await?;
+            self.record_completion().await?;
         }
         let result = self.progress.lock().await.read_new_steps().await;
         result.map_err(|error| Error::OutcomeUnknown { reason: error.to_string() })?;
         Ok(())
+    }
+
+    /// Waits while the tail is full, which the request's own batches may have caused.
+    async fn record_completion(&self) -> Result<()> {
+        let deadline = Instant::now() + CONTENTION_TIMEOUT;
+        loop {
+            match self.client.record_completion(&self.attempt, self.digest).await {
+                Err(Error::Overloaded { .. }) if Instant::now() < deadline => {
+                    sleep(5 * POLL_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Whether another attempt of the request has finished.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Update};
+use sealdex_protocol::command::{Command, Rejection, Update};
 use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
@@ -21,6 +21,8 @@ use crate::{Attempt, Client, Result};
 
 /// An update goes into an object if the leader would send more than this to all servers together.
 const MAX_REPLICATED_BYTES: usize = 160 << 10;
+/// A client with a small memory budget takes the tail for full earlier than the log does.
+const BUDGET_BYTES_PER_TAIL_BYTE: usize = 8;
 /// After this long the writer leaves the lookup of earlier versions to the readers.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -121,7 +123,20 @@ impl Client {
         let update = Update { records, record_bytes, uploads, read_index };
         let setting = holds.map(HoldTable::get_required_setting);
         let guard = if read_index.is_some() { Guard::Present } else { Guard::Absent };
-        Ok(attempt.commit_command(Command::Update(update), (digest, guard), setting).await??)
+        let commit_command =
+            |command| attempt.commit_command(command, (digest, guard), setting.clone());
+        let max_tail_bytes = (cluster.memory.get_total_bytes() / BUDGET_BYTES_PER_TAIL_BYTE) as u64;
+        let mut result = match cluster.read_state(|state| state.tail_bytes < max_tail_bytes) {
+            true => commit_command(Command::Update(update.clone())).await?,
+            false => Err(Rejection::TailFull),
+        };
+        let (reserve, user) = (&self.0.tail_reserve, attempt.get_user());
+        if result == Err(Rejection::TailFull)
+            && cluster.read_state(|state| reserve.try_charge(state, user, record_bytes))
+        {
+            result = commit_command(Command::ReserveUpdate(update)).await?;
+        }
+        Ok(result?)
     }
 
     /// Looks up `hashes` in the runs. After a failure, version 0 leaves that to the readers.

@@ -10,6 +10,7 @@ mod labels;
 mod prepare;
 mod query_progress;
 mod request;
+mod tail_reserve;
 mod uploader;
 mod versions;
 
@@ -20,6 +21,7 @@ pub use labels::LabelChange;
 pub(crate) use prepare::{PreparedBatch, hash_document};
 pub(crate) use request::{Dependency, Records, UpdateRequest};
 use sealdex_protocol::codec;
+pub(crate) use tail_reserve::TailReserve;
 pub(crate) use uploader::{Uploaded, Uploader};
 
 use crate::document::validate_id;

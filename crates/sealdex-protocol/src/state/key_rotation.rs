@@ -67,7 +67,9 @@ impl ClusterState {
     /// Whether `command` would store an envelope under an earlier key.
     pub(super) fn has_outdated_envelope(&self, command: &Command) -> bool {
         self.get_key_rotation().is_some_and(|rotation| match command {
-            Command::Update(update) => rotation.is_outdated(&update.records),
+            Command::Update(update) | Command::ReserveUpdate(update) => {
+                rotation.is_outdated(&update.records)
+            }
             Command::Publish(publication) => {
                 let descriptors = publication.runs.iter().map(|run| &run.descriptor);
                 descriptors.chain([&publication.deletions]).any(|next| rotation.is_outdated(next))

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, Envelope, FileId, ObjectLayout};
 use crate::command::{Command, Rejection, Task, Update, Upload};
-use crate::limits::MAX_TAIL_BYTES;
+use crate::limits::{MAX_BATCH_RECORD_BYTES, MAX_TAIL_BYTES, MAX_TAIL_WITH_RESERVE_BYTES};
 use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal, SettingVersion};
 use crate::{ObjectId, SessionId};
@@ -119,7 +119,7 @@ impl ClusterState {
         required.is_some_and(|required| required.version < self.get_current_version(required))
             || self.has_outdated_envelope(&proposal.command)
             || match &*proposal.command {
-                Command::Update(update) => {
+                Command::Update(update) | Command::ReserveUpdate(update) => {
                     update.read_index.is_some_and(|index| index < self.min_read_index)
                 }
                 Command::Publish(publication) => publication.version <= self.catalog.version,
@@ -152,7 +152,10 @@ impl ClusterState {
         let index = self.index + 1;
         let mut removed = Vec::new();
         match command {
-            Command::Update(update) => self.append_update(index, update)?,
+            Command::Update(update) | Command::ReserveUpdate(update) => {
+                self.check_tail_space(command)?;
+                self.append_update(index, update)?
+            }
             Command::Publish(publication) => self.publish(index, publication, &mut removed)?,
             Command::ReplaceSegment { session, previous, segment } => {
                 self.check_session(*session)?;
@@ -191,6 +194,19 @@ impl ClusterState {
         self.tail.range(self.tail.partition_point(|entry| entry.index <= index)..)
     }
 
+    /// Returns the bytes that [`Command::ReserveUpdate`] may still add to a full tail.
+    pub fn count_free_reserve_bytes(&self) -> u64 {
+        let max_batch_bytes = MAX_BATCH_RECORD_BYTES as u64;
+        // The label change of an imported record can exceed a batch. A tail has at most one such entry.
+        let excess_bytes = match self.tail_bytes > MAX_TAIL_BYTES + max_batch_bytes {
+            true => self.tail.iter().find_map(|entry| {
+                (entry.record_bytes > max_batch_bytes).then(|| entry.record_bytes - max_batch_bytes)
+            }),
+            false => None,
+        };
+        MAX_TAIL_WITH_RESERVE_BYTES.saturating_sub(self.tail_bytes - excess_bytes.unwrap_or(0))
+    }
+
     fn put_setting(
         &mut self,
         name: &str,
@@ -212,16 +228,21 @@ impl ClusterState {
         Ok(())
     }
 
-    /// Fails with [`Rejection::TailFull`] if the tail has no space for `update`.
-    pub fn check_tail_space(&self, update: &Update) -> Result<(), Rejection> {
-        if self.tail_bytes >= MAX_TAIL_BYTES || update.record_bytes > u32::MAX.into() {
+    /// Fails with [`Rejection::TailFull`] if the tail has no space for `command`.
+    pub fn check_tail_space(&self, command: &Command) -> Result<(), Rejection> {
+        let (update, reserve_bytes) = match command {
+            Command::Update(update) => (update, 0),
+            Command::ReserveUpdate(update) => (update, self.count_free_reserve_bytes()),
+            _ => return Ok(()),
+        };
+        let is_full = self.tail_bytes >= MAX_TAIL_BYTES && update.record_bytes >= reserve_bytes;
+        if is_full || update.record_bytes > u32::MAX.into() {
             return Err(Rejection::TailFull);
         }
         Ok(())
     }
 
     fn append_update(&mut self, index: u64, update: &Update) -> Result<(), Rejection> {
-        self.check_tail_space(update)?;
         if update.read_index.is_some_and(|read_index| {
             read_index < self.min_read_index || self.has_task(&Task::PublishImport)
         }) {

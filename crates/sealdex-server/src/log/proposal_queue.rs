@@ -52,7 +52,7 @@ impl ProposalQueue {
             return Err(ServerError::InvalidRequest { reason });
         }
         let limit = match *proposal.command {
-            Command::Update(_) => MAX_QUEUED_UPDATE_BYTES,
+            Command::Update(_) | Command::ReserveUpdate(_) => MAX_QUEUED_UPDATE_BYTES,
             _ => 2 * MAX_QUEUED_UPDATE_BYTES,
         };
         let mut state = self.state.lock();

@@ -186,6 +186,7 @@ impl Applied {
 fn may_be_acknowledged(command: &Command) -> bool {
     match command {
         Command::Update(_)
+        | Command::ReserveUpdate(_)
         | Command::Publish(_)
         | Command::PutSetting { .. }
         | Command::PutLargeSetting { .. }
