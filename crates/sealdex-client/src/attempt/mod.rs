@@ -57,7 +57,7 @@ pub struct Attempt {
     /// The task that keeps a slow step's search for repeats within the deduplication window.
     _repeat_search: Option<Arc<AbortOnDropHandle<()>>>,
     /// What the next command records for [`Self::list_other_steps`].
-    step_record: Option<StepRecord>,
+    step_record: Option<u128>,
     precondition: Option<Precondition>,
     detects_repeats: bool,
     /// See [`Self::begin_optimistic_round`].
@@ -101,13 +101,13 @@ struct Step {
     digest: Option<RequestDigest>,
     /// No repeat applied at or before this index.
     checked_index: AtomicU64,
-    /// The IDs of this attempt's commands that have a [`StepRecord`].
+    /// The IDs of this attempt's commands that have a step record.
     own_ids: Mutex<BTreeSet<[u8; 16]>>,
 }
 
-pub(crate) struct LoggedStep {
+pub(crate) struct LoggedStep<R = StepRecord> {
     pub index: u64,
-    pub record: StepRecord,
+    pub record: R,
     /// Whether it applied after [`Attempt::synchronize`].
     pub is_concurrent: bool,
 }
@@ -262,27 +262,29 @@ impl Attempt {
     }
 
     /// Makes a step log `record` for [`Self::list_other_steps`].
-    pub(crate) fn with_step_record(&self, record: StepRecord) -> Self {
-        Self { step_record: Some(record), ..self.clone() }
+    pub(crate) fn with_step_record(&self, record: impl Into<u128>) -> Self {
+        Self { step_record: Some(record.into()), ..self.clone() }
     }
 
     /// Sets [`StepRecord::change_count`], if this step has a record.
     pub(crate) fn with_change_count(&self, change_count: u16) -> Self {
-        let step_record = self.step_record.map(|record| StepRecord { change_count, ..record });
+        let step_record =
+            self.step_record.map(|record| StepRecord { change_count, ..record.into() }.into());
         Self { step_record, ..self.clone() }
     }
 
     fn get_step_cipher(&self) -> Option<StepCipher> {
         let final_id = self.identity.as_ref()?.0.request_id;
-        Some(StepCipher { digest: self.step.as_ref()?.digest?, final_id })
+        let digest = self.step.as_ref()?.digest.unwrap_or_else(|| self.hash_request(&[]));
+        Some(StepCipher { digest, final_id })
     }
 
     /// Returns the steps that other attempts with this step's key have logged after `index`, or by
     /// default in the whole deduplication window. Also returns an index up to which that is complete.
-    pub(crate) async fn list_other_steps(
+    pub(crate) async fn list_other_steps<R: From<u128> + Send + 'static>(
         &self,
         index: Option<u64>,
-    ) -> Result<(Vec<LoggedStep>, u64)> {
+    ) -> Result<(Vec<LoggedStep<R>>, u64)> {
         let Some((cipher, step)) = self.get_step_cipher().zip(self.step.clone()) else {
             return Ok((Vec::new(), 0));
         };
@@ -292,7 +294,7 @@ impl Attempt {
             window.list_requests_after(index.unwrap_or(window.get_evicted_index()))
         })?;
         let decode_step = move |request: AppliedRequest| {
-            let (record, index) = (cipher.decrypt_record(&request)?, request.index);
+            let (record, index) = (cipher.decrypt_record(&request)?.into(), request.index);
             (index <= end_index && !step.own_ids.lock().contains(&request.id.0))
                 .then_some(LoggedStep { index, record, is_concurrent: index > max_index })
         };

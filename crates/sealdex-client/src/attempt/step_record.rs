@@ -1,4 +1,4 @@
-//! Encrypts what a step of a change by query did into its request ID and fingerprint, so that the
+//! Encrypts what a step of a request did into its request ID and fingerprint, so that the
 //! other attempts with the same idempotency key can read it from the log.
 
 use sealdex_protocol::chain::AppliedRequest;
@@ -16,7 +16,7 @@ const NONCE_BITS: u32 = 12;
 const TAG_BITS: u32 = 44;
 const _: () = assert!(MAX_MATCH_BATCH_DOCUMENTS < 1 << COUNT_BITS);
 
-/// The matches of one step, which are consecutive in the order of their hashes.
+/// The matches of one step of a change by query, which are consecutive in the order of their hashes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct StepRecord {
     /// See [`get_step_prefix`].
@@ -26,6 +26,36 @@ pub(crate) struct StepRecord {
     pub change_count: u16,
     /// Whether all matches before `first_prefix` were done before this step.
     pub follows_earlier_matches: bool,
+}
+
+impl From<StepRecord> for u128 {
+    fn from(record: StepRecord) -> Self {
+        let fields = [
+            (record.first_prefix, PREFIX_BITS),
+            (record.last_prefix, PREFIX_BITS),
+            (record.match_count.into(), COUNT_BITS),
+            (record.change_count.into(), COUNT_BITS),
+            (record.follows_earlier_matches.into(), 1),
+        ];
+        fields.iter().rfold(0, |high, &(value, bits)| high << bits | u128::from(value))
+    }
+}
+
+impl From<u128> for StepRecord {
+    fn from(mut plaintext: u128) -> Self {
+        let mut read_field = |bits: u32| {
+            let value = plaintext % (1 << bits);
+            plaintext >>= bits;
+            value as u64
+        };
+        Self {
+            first_prefix: read_field(PREFIX_BITS),
+            last_prefix: read_field(PREFIX_BITS),
+            match_count: read_field(COUNT_BITS) as u16,
+            change_count: read_field(COUNT_BITS) as u16,
+            follows_earlier_matches: read_field(1) == 1,
+        }
+    }
 }
 
 /// Returns the part of `hash` that a [`StepRecord`] holds.
@@ -42,16 +72,7 @@ pub(super) struct StepCipher {
 
 impl StepCipher {
     /// Returns a request ID and a fingerprint. The fingerprint is a synthetic IV.
-    pub fn encrypt_record(&self, record: StepRecord) -> (RequestId, u64) {
-        let fields = [
-            (record.first_prefix, PREFIX_BITS),
-            (record.last_prefix, PREFIX_BITS),
-            (record.match_count.into(), COUNT_BITS),
-            (record.change_count.into(), COUNT_BITS),
-            (record.follows_earlier_matches.into(), 1),
-        ];
-        let plaintext =
-            fields.iter().rfold(0, |high, &(value, bits)| high << bits | u128::from(value));
+    pub fn encrypt_record(&self, plaintext: u128) -> (RequestId, u64) {
         let nonce = rand::random_range(0..1 << NONCE_BITS);
         let header = u64::from(self.final_id.0[0]) << NONCE_BITS | nonce;
         let fingerprint = self.compute_fingerprint(header, plaintext);
@@ -59,28 +80,13 @@ impl StepCipher {
     }
 
     /// Returns `None` if `request` is not a step of this request.
-    pub fn decrypt_record(&self, request: &AppliedRequest) -> Option<StepRecord> {
+    pub fn decrypt_record(&self, request: &AppliedRequest) -> Option<u128> {
         let header = request.fingerprint >> TAG_BITS;
         if header >> NONCE_BITS != u64::from(self.final_id.0[0]) {
             return None;
         }
-        let mut plaintext =
-            u128::from_le_bytes(request.id.0) ^ self.compute_mask(request.fingerprint);
-        if self.compute_fingerprint(header, plaintext) != request.fingerprint {
-            return None;
-        }
-        let mut read_field = |bits: u32| {
-            let value = plaintext % (1 << bits);
-            plaintext >>= bits;
-            value as u64
-        };
-        Some(StepRecord {
-            first_prefix: read_field(PREFIX_BITS),
-            last_prefix: read_field(PREFIX_BITS),
-            match_count: read_field(COUNT_BITS) as u16,
-            change_count: read_field(COUNT_BITS) as u16,
-            follows_earlier_matches: read_field(1) == 1,
-        })
+        let plaintext = u128::from_le_bytes(request.id.0) ^ self.compute_mask(request.fingerprint);
+        (self.compute_fingerprint(header, plaintext) == request.fingerprint).then_some(plaintext)
     }
 
     fn compute_fingerprint(&self, header: u64, plaintext: u128) -> u64 {
@@ -113,9 +119,9 @@ mod tests {
             change_count: 1999,
             follows_earlier_matches: true,
         };
-        let (id, fingerprint) = cipher.encrypt_record(record);
+        let (id, fingerprint) = cipher.encrypt_record(record.into());
         let request = AppliedRequest { id, fingerprint, index: 1 };
-        assert_eq!(cipher.decrypt_record(&request), Some(record));
+        assert_eq!(cipher.decrypt_record(&request).map(StepRecord::from), Some(record));
         let other_request = StepCipher { digest: RequestDigest([3; 32]), ..cipher };
         assert_eq!(other_request.decrypt_record(&request), None);
     }

@@ -14,13 +14,13 @@ use super::Indexer;
 use super::build::BuiltRun;
 use super::import::fence::ImportFence;
 use super::import::label_keeper::LabelKeeper;
+use super::import::progress::PendingPart;
 use crate::Result;
 use crate::attempt::proposal::{Maintenance, Reorganization};
 use crate::cluster::{
     ObjectWriter, POLL_INTERVAL, Payload, SessionGuard, retry_operation, run_blocking,
 };
 use crate::holds::ImportHoldCheck;
-use crate::record::Record;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{DateStamp, UpdatedDates, encode_run_identity, find_ordinals};
 
@@ -36,7 +36,7 @@ pub(crate) struct PendingPublication {
     /// Objects that the runs reference and that were uploaded under other sessions.
     pub other_uploads: Vec<Upload>,
     pub(super) replaces: Replaced,
-    pub(super) fence: Option<Arc<ImportFence>>,
+    pub(super) fence: Option<(Arc<ImportFence>, PendingPart)>,
     pub(super) label_keeper: Option<LabelKeeper>,
     /// Whether [`Indexer::order_after_conditional_updates`] has run for `session`.
     pub(super) excludes_conditional_updates: bool,
@@ -78,12 +78,11 @@ impl Indexer {
         let imported_records = &pending.list_imported_records();
         loop {
             let catalog = self.load_latest_catalog().await?;
-            let holds = pending.fence.as_ref().map(|fence| fence.load_holds()).transpose()?;
+            let holds = pending.fence.as_ref().map(|(fence, _)| fence.load_holds()).transpose()?;
             let import = pending.fence.as_ref().zip(holds.as_ref());
             let mut omitted = Vec::new();
-            if let Some((fence, holds)) = import {
-                let records = imported_records.iter().map(get_hash_and_record);
-                omitted = fence.list_deleted(records, holds).await?;
+            if let Some(((fence, part), holds)) = import {
+                omitted = fence.list_omitted(part, imported_records, holds).await?;
             }
             let mut deletions = match &pending.replaces {
                 Replaced::Runs(inputs) => translate_deletions(&catalog, inputs, &pending.runs),
@@ -113,7 +112,7 @@ impl Indexer {
                 keeper.check_labels(&catalog, imported_records).await?;
             }
             let mut required_setting = None;
-            if let Some((fence, holds)) = import {
+            if let Some(((fence, _), holds)) = import {
                 if deletions.iter().any(|(_, ordinals)| !ordinals.is_empty()) {
                     fence.check_content(imported_records).await?;
                 } else {
@@ -140,7 +139,9 @@ impl Indexer {
                 self.order_after_conditional_updates(pending.session.id, imported_records).await?;
             }
             let result = match &pending.fence {
-                Some(fence) => fence.commit_publication(publication, required_setting).await?,
+                Some((fence, part)) => {
+                    fence.commit_publication(publication, part, required_setting).await?
+                }
                 None => {
                     let cluster = &self.cluster;
                     let checked =
@@ -286,10 +287,6 @@ fn translate_deletions(
         }
     }
     find_built_ordinals(outputs, &hashes)
-}
-
-fn get_hash_and_record(hashed: &HashedRecord) -> (DocumentHash, &Record) {
-    (hashed.hash, &hashed.record)
 }
 
 /// Returns for each of `outputs` the ordinals of those `hashes` that it has.

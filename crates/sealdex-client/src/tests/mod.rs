@@ -37,6 +37,7 @@ mod reindexing;
 mod relocations;
 mod residents;
 mod restores;
+mod resumed_imports;
 mod retries;
 mod rollback_evidence;
 mod safe_losses;

@@ -180,20 +180,26 @@ async fn chunk_of_an_import_that_its_retry_overtook_does_not_undo_a_later_delete
 
 #[tokio::test(flavor = "multi_thread")]
 async fn chunk_of_one_attempt_does_not_override_a_later_line_of_another() {
-    for (key, is_stale_attempt_first) in [(None, true), (Some("key"), true), (Some("key"), false)] {
+    let key = Some("key");
+    let cases = [(None, true, false), (key, true, false), (key, false, false), (key, false, true)];
+    for (key, is_stale_attempt_first, has_read_progress) in cases {
         let (servers, client) = start_cluster(1).await;
         let first = begin_chunked_import(&servers, key).await;
         let second = begin_chunked_import(&servers, key).await;
         let (mut stale, mut awaited) =
             if is_stale_attempt_first { (first, second) } else { (second, first) };
+        if has_read_progress {
+            stale.add_documents(EncodedDocuments::default()).await.unwrap();
+        }
         for keyword in ["old", "new"] {
             add_document(&mut awaited, "d", keyword).await.unwrap();
         }
         assert!(awaited.publish_documents().await.unwrap());
         _ = add_document(&mut stale, "d", "old").await;
         let is_acknowledged = awaited.finish().await.is_ok();
-        assert_eq!(is_acknowledged, search_ids(&client, "new").await == ["d"]);
-        assert_eq!(is_acknowledged, is_stale_attempt_first);
+        assert_eq!(search_ids(&client, "new").await, ["d"]);
+        // A later attempt that has begun to publish must not be made to skip its remaining chunks.
+        assert_eq!(is_acknowledged, !has_read_progress);
     }
 }
 

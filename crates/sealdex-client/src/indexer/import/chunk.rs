@@ -10,6 +10,7 @@ use sealdex_protocol::command::Task;
 use super::fence::ImportFence;
 use super::label_keeper::LabelKeeper;
 use super::plan::{Part, compute_max_shared_bytes, plan_parts};
+use super::progress::{InputPrefix, PartRecord, PendingPart};
 use super::spool::Spool;
 use crate::cluster::{ObjectWriter, run_blocking};
 use crate::indexer::Indexer;
@@ -30,6 +31,10 @@ pub(super) struct Chunk {
     pub streamed: Vec<Uploaded>,
     /// Whether the import has other chunks.
     pub is_bulk: bool,
+    /// The input up to the end of the chunk.
+    pub input: InputPrefix,
+    /// Up to this index, the publications of other attempts were left out of `spool`.
+    pub read_index: u64,
 }
 
 impl Chunk {
@@ -117,7 +122,10 @@ impl Chunk {
             .extend(streamed.filter(|upload| objects.contains(&upload.object)).cloned());
         pending.label_keeper = label_keeper;
         pending.excludes_conditional_updates = excludes_conditional_updates;
-        pending.fence = Some(self.fence.clone());
+        let buckets = part.buckets.start as u8..=(part.buckets.end - 1) as u8;
+        let record = PartRecord { buckets, input: self.input };
+        pending.fence =
+            Some((self.fence.clone(), PendingPart { record, read_index: self.read_index }));
         self.indexer.publish_runs(pending).await
     }
 

@@ -26,6 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::concurrent_deletes::ConcurrentDeletes;
 use super::input_summary::{Fingerprint, InputHasher};
 use super::label_keeper::LabelSource;
+use super::progress::{ImportProgress, PendingPart};
 use super::recent::{
     IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import, list_recent_imports,
 };
@@ -69,10 +70,12 @@ pub(in crate::indexer) struct ImportFence {
     pub(super) fingerprint: OnceLock<Fingerprint>,
     /// Set if the request has other steps than the import.
     request_step: OnceLock<(RequestDigest, Attempt)>,
+    /// Commits the publications.
+    publication_step: OnceLock<Attempt>,
     may_have_published: AtomicBool,
     /// Whether the whole input is one batch, which applies although its caller has disconnected.
     pub(super) is_atomic: AtomicBool,
-    /// Whether another attempt applied a batch before `session` started.
+    /// Whether another attempt applied a batch or a part before `session` started.
     is_resumed: AtomicBool,
     /// Set if documents without content must not erase content.
     pub(super) content_check: OnceLock<Arc<ContentCheck>>,
@@ -118,6 +121,7 @@ impl ImportFence {
             input,
             fingerprint: OnceLock::new(),
             request_step: OnceLock::new(),
+            publication_step: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
             is_atomic: AtomicBool::new(false),
             is_resumed: AtomicBool::new(false),
@@ -143,6 +147,40 @@ impl ImportFence {
             true => Ok(Vec::new()),
             false => self.deletes.list_deleted(records, holds).await,
         }
+    }
+
+    /// Returns the ascending hashes of those `records` of `part` that were deleted after the import
+    /// began, or that another attempt has published meanwhile.
+    pub async fn list_omitted(
+        &self,
+        part: &PendingPart,
+        records: &[HashedRecord],
+        holds: &HoldTable,
+    ) -> Result<Vec<DocumentHash>> {
+        let hashes = records.iter().map(|new| new.hash);
+        let mut omitted = match part.list_published(self.get_publication_step(), hashes).await {
+            // `commit_publication` will then commit nothing.
+            Err(Error::Superseded) if self.is_superseded().await? => Vec::new(),
+            result => result?,
+        };
+        let records = records.iter().map(|new| (new.hash, &new.record));
+        omitted.extend(self.list_deleted(records, holds).await?);
+        omitted.sort_unstable();
+        omitted.dedup();
+        Ok(omitted)
+    }
+
+    /// Reads what other attempts have published. Call it after [`Self::begin_step`].
+    pub(super) async fn load_progress(&self) -> Result<ImportProgress> {
+        let (steps, read_index) = self.get_publication_step().list_other_steps(None).await?;
+        steps.iter().for_each(|step| self.record_applied_batch(step.index));
+        Ok(ImportProgress::new(&steps, read_index))
+    }
+
+    fn get_publication_step(&self) -> &Attempt {
+        self.publication_step.get_or_init(|| {
+            self.request_step.get().map_or(&self.attempt, |(_, step)| step).begin_step(None)
+        })
     }
 
     /// Returns the held versions that a restore may replace.
@@ -227,7 +265,7 @@ impl ImportFence {
         }
     }
 
-    /// Notes that a batch of this request applied at `index`, possibly in another attempt.
+    /// Notes that a batch or a part of this request applied at `index`, possibly in another attempt.
     pub(super) fn record_applied_batch(&self, index: u64) {
         self.is_resumed.fetch_or(index < self.session.id.0, Relaxed);
     }
@@ -266,13 +304,14 @@ impl ImportFence {
     pub async fn commit_publication(
         &self,
         publication: Publication,
+        part: &PendingPart,
         required_setting: Option<SettingVersion>,
     ) -> Result<Result<(), Rejection>> {
         if self.is_superseded().await? {
             return Ok(Ok(()));
         }
         self.may_have_published.store(true, Relaxed);
-        let step = self.request_step.get().map_or(&self.attempt, |(_, step)| step).begin_step(None);
+        let step = self.get_publication_step().with_step_record(&part.record);
         let identity = (step.hash_request(&[]), Guard::Absent);
         match step.commit_command(Command::Publish(publication), identity, required_setting).await?
         {

@@ -7,6 +7,7 @@ pub(super) mod fence;
 mod input_summary;
 pub(super) mod label_keeper;
 mod plan;
+pub(super) mod progress;
 mod recent;
 mod spool;
 
@@ -20,6 +21,7 @@ pub use self::batches::BatchImporter;
 use self::chunk::Chunk;
 use self::fence::{ImportFence, hash_input_document};
 use self::input_summary::Fingerprint;
+use self::progress::ImportProgress;
 use self::spool::Spool;
 use super::{Indexer, check_build_memory};
 use crate::cluster::run_blocking;
@@ -74,6 +76,8 @@ pub struct Importer {
     /// `None` after a failed or cancelled call, so that `finish` cannot succeed then.
     spool: Option<Spool>,
     pending: EncodedDocuments,
+    /// Loaded at its first use.
+    progress: Option<Box<ImportProgress>>,
     document_count: u64,
     has_earlier_chunk: bool,
 }
@@ -84,7 +88,8 @@ impl Client {
         self.begin_import_attempt(self.begin_attempt(None, None), std::env::temp_dir()).await
     }
 
-    /// Starts an import that publishes nothing after another attempt of it has finished.
+    /// Starts an import that publishes nothing after another attempt of it has finished, and no
+    /// document that an attempt with the same key has published.
     pub async fn begin_import_attempt(
         &self,
         attempt: Attempt,
@@ -107,6 +112,7 @@ impl Client {
             )),
             spool_directory,
             pending: EncodedDocuments::default(),
+            progress: None,
             document_count: 0,
             has_earlier_chunk: false,
         })
@@ -152,7 +158,18 @@ impl Importer {
         .await??;
         self.document_count += documents.records.len() as u64;
         self.fence.input.lock().add_hashes(&documents.hashes);
-        self.pending.records.extend(documents.records);
+        let spool = self.spool.take();
+        let cluster = self.indexer.cluster.clone();
+        let progress = self.load_progress().await?;
+        let mut records = Vec::with_capacity(documents.records.len());
+        for (record, input_hash) in documents.records.into_iter().zip(documents.hashes.chunks(32)) {
+            let hash_id = || cluster.keys.hash_document_id(record.get_header().id);
+            if !progress.add_line(input_hash, hash_id)? {
+                records.push(record);
+            }
+        }
+        self.spool = spool;
+        self.pending.records.extend(records);
         self.pending.streamed.extend(documents.streamed);
         self.pending.byte_count += documents.byte_count;
         if self.pending.byte_count >= self.get_buffer_bytes() || self.has_many_sessions() {
@@ -206,7 +223,15 @@ impl Importer {
         Ok(self.document_count)
     }
 
+    async fn load_progress(&mut self) -> Result<&mut ImportProgress> {
+        Ok(match &mut self.progress {
+            Some(progress) => progress,
+            absent => absent.insert(self.fence.load_progress().await?.into()),
+        })
+    }
+
     async fn end_input(&mut self) -> Result<Fingerprint> {
+        self.load_progress().await?.check_end()?;
         let fingerprint = self.fence.input.lock().end_input();
         if self.fence.fingerprint.set(fingerprint).is_ok() || self.spool.is_none() {
             self.flush_records(true).await?;
@@ -241,7 +266,10 @@ impl Importer {
                 self.indexer.cluster.keys.get_data_keys().current.clone(),
                 self.spool_directory.clone(),
             );
+            let progress = self.load_progress().await?;
             let chunk = Chunk {
+                input: progress.get_prefix(),
+                read_index: progress.get_read_index(),
                 indexer: self.indexer.clone(),
                 fence: self.fence.clone(),
                 spool: Arc::new(std::mem::replace(&mut spool, empty)),

@@ -1,0 +1,137 @@
+//! Follows what the other attempts of an import have published, so that no line is stored twice.
+//!
+//! Each publication logs its buckets and the length of the input so far, under the idempotency key.
+//! Chunks are published in order, so every earlier line of those buckets is done.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use sealdex_protocol::Shard;
+use sealdex_scheme::keys::DocumentHash;
+
+use super::spool::{BUCKET_COUNT, BUCKET_DEPTH};
+use crate::attempt::LoggedStep;
+use crate::{Attempt, Error, Result};
+
+/// The first lines of an input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::indexer) struct InputPrefix {
+    line_count: u64,
+    digest: u64,
+}
+
+/// What one publication has done.
+#[derive(Clone, Debug, PartialEq)]
+pub(in crate::indexer) struct PartRecord {
+    pub buckets: RangeInclusive<u8>,
+    pub input: InputPrefix,
+}
+
+impl From<&PartRecord> for u128 {
+    fn from(PartRecord { buckets, input }: &PartRecord) -> Self {
+        let high = input.line_count << 16
+            | u64::from(u16::from_be_bytes([*buckets.start(), *buckets.end()]));
+        u128::from(high) << 64 | u128::from(input.digest)
+    }
+}
+
+impl From<u128> for PartRecord {
+    fn from(bits: u128) -> Self {
+        let [first_bucket, last_bucket] = ((bits >> 64) as u16).to_be_bytes();
+        let input = InputPrefix { line_count: (bits >> 80) as u64, digest: bits as u64 };
+        Self { buckets: first_bucket..=last_bucket, input }
+    }
+}
+
+fn get_bucket(hash: DocumentHash) -> u8 {
+    Shard::from_hash(hash.0, BUCKET_DEPTH).prefix as u8
+}
+
+/// The publications that preceded this attempt's input, and its position in that input.
+pub(super) struct ImportProgress {
+    /// For each bucket, the number of input lines that are done.
+    done_counts: [u64; BUCKET_COUNT],
+    /// The prefixes that other attempts have read, and this one has not reached.
+    expected: BTreeSet<InputPrefix>,
+    read_index: u64,
+    hasher: blake3::Hasher,
+    line_count: u64,
+}
+
+impl ImportProgress {
+    /// `steps` are all that the other attempts have logged up to `read_index`.
+    pub fn new(steps: &[LoggedStep<PartRecord>], read_index: u64) -> Self {
+        let mut done_counts = [0; BUCKET_COUNT];
+        for PartRecord { buckets, input } in steps.iter().map(|step| &step.record) {
+            for bucket in buckets.clone().map(usize::from) {
+                done_counts[bucket] = done_counts[bucket].max(input.line_count);
+            }
+        }
+        let expected = BTreeSet::from_iter(steps.iter().map(|step| step.record.input));
+        Self { done_counts, expected, read_index, hasher: Default::default(), line_count: 0 }
+    }
+
+    pub fn get_prefix(&self) -> InputPrefix {
+        let digest = u64::from_le_bytes(self.hasher.finalize().as_bytes().as_chunks().0[0]);
+        InputPrefix { line_count: self.line_count, digest }
+    }
+
+    /// Advances by one line, whose document has `input_hash`. Returns whether it is stored already.
+    /// Fails if the other attempts had another input.
+    pub fn add_line(
+        &mut self,
+        input_hash: &[u8],
+        hash_id: impl FnOnce() -> DocumentHash,
+    ) -> Result<bool> {
+        self.hasher.update(input_hash);
+        self.line_count += 1;
+        let is_done = !self.expected.is_empty()
+            && self.line_count <= self.done_counts[usize::from(get_bucket(hash_id()))];
+        while let Some(&prefix) = self.expected.first()
+            && prefix.line_count == self.line_count
+        {
+            if prefix != self.get_prefix() {
+                return Err(Error::IdempotencyKeyReused);
+            }
+            self.expected.pop_first();
+        }
+        Ok(is_done)
+    }
+
+    /// Fails if another attempt had a longer input.
+    pub fn check_end(&self) -> Result<()> {
+        if self.expected.is_empty() { Ok(()) } else { Err(Error::IdempotencyKeyReused) }
+    }
+
+    /// Returns the index up to which the log was read.
+    pub fn get_read_index(&self) -> u64 {
+        self.read_index
+    }
+}
+
+/// A part that this attempt is about to publish.
+pub(in crate::indexer) struct PendingPart {
+    pub record: PartRecord,
+    /// See [`ImportProgress::get_read_index`].
+    pub read_index: u64,
+}
+
+impl PendingPart {
+    /// Returns those `hashes` that another attempt has published since this one began to read its
+    /// input. Fails if that attempt divided the input in another way.
+    pub(super) async fn list_published(
+        &self,
+        step: &Attempt,
+        hashes: impl Iterator<Item = DocumentHash>,
+    ) -> Result<Vec<DocumentHash>> {
+        let (steps, _) = step.list_other_steps::<PartRecord>(None).await?;
+        let mut is_published = [false; BUCKET_COUNT];
+        for step in steps.into_iter().filter(|step| step.index > self.read_index) {
+            if step.record.input != self.record.input {
+                return Err(Error::Superseded);
+            }
+            step.record.buckets.for_each(|bucket| is_published[usize::from(bucket)] = true);
+        }
+        Ok(hashes.filter(|&hash| is_published[usize::from(get_bucket(hash))]).collect())
+    }
+}

@@ -1,0 +1,102 @@
+//! The retry of a bulk import stores no line that an attempt with the same key has stored.
+
+use super::*;
+
+/// Connects a client whose imports publish a chunk for each call of [`add_lines`].
+async fn connect_chunking_client(servers: &InProcessCluster) -> Client {
+    let mut config = create_config(servers);
+    config.indexer.import_chunk_bytes = 1;
+    Client::connect(config).await.unwrap()
+}
+
+async fn begin_keyed_import(client: &Client) -> Importer {
+    let attempt = client.begin_attempt(Some("key"), None);
+    client.begin_import_attempt(attempt, std::env::temp_dir()).await.unwrap()
+}
+
+/// Adds a document with the label `imported` and its line's text for each word of `lines`. Its ID
+/// is the word's first letter.
+async fn add_lines(importer: &mut Importer, lines: &str) -> Result<()> {
+    let mut encoded = EncodedDocuments::default();
+    for line in lines.split_whitespace() {
+        encoded.push(create_document(&line[..1], &format!("imported {line}")))?;
+    }
+    importer.add_documents(encoded).await
+}
+
+async fn add_label(client: &Client, id: &str) {
+    let change = LabelChange::new(&["privileged".into()], &[]).unwrap();
+    let (attempt, restriction) = (client.begin_attempt(None, None), Restriction::default());
+    client.change_labels(id, change, Condition::default(), &attempt, &restriction).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_keeps_the_changes_to_published_documents_however_it_is_divided() {
+    for chunks in [&["a1 b1 c1 d1 c2"][..], &["a1", "b1 c1 d1", "c2"], &["a1 b1 c1", "d1 c2"]] {
+        let (servers, client) = start_cluster(1).await;
+        let chunking = connect_chunking_client(&servers).await;
+        let mut failed = begin_keyed_import(&chunking).await;
+        add_lines(&mut failed, "a1 b1 c1").await.unwrap();
+        drop(failed);
+        add_label(&client, "a").await;
+        client.delete_document("b").await.unwrap();
+
+        let mut retry = begin_keyed_import(&chunking).await;
+        for chunk in chunks {
+            add_lines(&mut retry, chunk).await.unwrap();
+        }
+        assert_eq!(retry.finish().await.unwrap(), 5);
+        assert_eq!(search_ids(&client, "imported").await, ["a", "c", "d"]);
+        assert_eq!(search_ids(&client, "privileged").await, ["a"]);
+        assert_eq!(search_ids(&client, "c2").await, ["c"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_keeps_a_change_to_what_a_concurrent_attempt_has_published() {
+    let (_servers, client) = start_cluster(1).await;
+    let mut first = begin_keyed_import(&client).await;
+    let mut retry = begin_keyed_import(&client).await;
+    for importer in [&mut first, &mut retry] {
+        add_lines(importer, "a1 b1").await.unwrap();
+    }
+    assert!(first.publish_documents().await.unwrap());
+    drop(first);
+    add_label(&client, "a").await;
+    retry.finish().await.unwrap();
+    assert_eq!(search_ids(&client, "imported").await, ["a", "b"]);
+    assert_eq!(search_ids(&client, "privileged").await, ["a"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_input_under_the_key_of_an_unfinished_import_is_refused() {
+    let (servers, client) = start_cluster(1).await;
+    let mut failed = begin_keyed_import(&connect_chunking_client(&servers).await).await;
+    add_lines(&mut failed, "a1 b1").await.unwrap();
+    drop(failed);
+    for lines in ["a2 b1 c1", "a2"] {
+        let mut other = begin_keyed_import(&client).await;
+        let result = async {
+            add_lines(&mut other, lines).await?;
+            other.finish().await
+        };
+        assert!(matches!(result.await, Err(Error::IdempotencyKeyReused)), "{lines}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_does_not_adopt_a_retry_that_skipped_a_part() {
+    let (servers, client) = start_cluster(1).await;
+    let mut failed = begin_keyed_import(&connect_chunking_client(&servers).await).await;
+    add_lines(&mut failed, "a1").await.unwrap();
+    drop(failed);
+    client.put_document(create_document("a", "edited")).await.unwrap();
+
+    let mut running = client.begin_import().await.unwrap();
+    let mut retry = begin_keyed_import(&client).await;
+    add_lines(&mut retry, "a1 b1").await.unwrap();
+    retry.finish().await.unwrap();
+    assert_eq!(search_ids(&client, "edited").await, ["a"]);
+    add_lines(&mut running, "a1 b1").await.unwrap();
+    assert!(matches!(running.finish().await, Err(Error::Superseded)));
+}
