@@ -82,6 +82,16 @@ pub struct FileFingerprint(#[serde(with = "hex")] pub [u8; 16]);
 impl FileFingerprint {
     const PRIVATE_PREFIX: [u8; 3] = *b"prv";
 
+    /// This value states that the others of its key are hashes of labels. A caller with a restriction
+    /// finds only those that a wall denies or a hold selects.
+    pub const LABEL_MARKER: u64 = u64::from_be_bytes(*b"\0labels\0");
+
+    /// Returns the key and the value.
+    pub fn split_halves(&self) -> (u64, u64) {
+        let bits = u128::from_be_bytes(self.0);
+        ((bits >> 64) as u64, bits as u64)
+    }
+
     /// Returns a key with the last 40 bits of `hash`, whose fingerprints are private.
     pub fn build_private_key(hash: u64) -> u64 {
         let mut bytes = hash.to_be_bytes();
@@ -101,6 +111,20 @@ impl FileFingerprint {
 pub struct AddedFiles {
     pub bucket: u8,
     pub fingerprints: Vec<FileFingerprint>,
+}
+
+/// An `Idempotency-Key` with this start is not scoped to its caller, so that any writer can resume an
+/// interrupted `sealdex add`.
+pub const SHARED_KEY_PREFIX: &str = "sealdex-add-";
+
+/// The most items of [`SharedKeys`].
+pub const MAX_SHARED_KEYS_PER_REQUEST: usize = 1000;
+
+/// Values of `Idempotency-Key` that start with `sealdex-add-`.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SharedKeys {
+    pub keys: Vec<String>,
 }
 
 /// Returns one half of a [`FileFingerprint`].

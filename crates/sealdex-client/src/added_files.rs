@@ -41,6 +41,15 @@ impl Client {
         retry_operation(|| self.read_bucket(&name, settings.stored.get(&name))).await
     }
 
+    /// Returns those of `idempotency_keys` whose requests have applied, as far as the log remembers.
+    pub async fn find_applied_keys(&self, idempotency_keys: Vec<String>) -> Result<Vec<String>> {
+        let checks = idempotency_keys.into_iter().map(async |key| {
+            Ok(self.begin_attempt(Some(&key), None).is_applied().await?.then_some(key))
+        });
+        let keys: Result<Vec<_>> = futures::future::try_join_all(checks).await;
+        Ok(keys?.into_iter().flatten().collect())
+    }
+
     /// Applies `change` to `bucket` by compare-and-swap.
     pub async fn update_added_files(
         &self,

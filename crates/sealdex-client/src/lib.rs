@@ -29,6 +29,7 @@
 //! # }
 //! ```
 
+mod access_check;
 mod added_files;
 mod arrival;
 mod attempt;

@@ -141,13 +141,16 @@ impl RequestContext {
         Ok(())
     }
 
-    /// Returns the request's `Idempotency-Key`, scoped to the caller.
+    /// Returns the request's `Idempotency-Key`, scoped to the caller unless it is a shared one.
     pub fn read_idempotency_key(&self, request: &Request) -> Result<Option<String>, ApiError> {
         Ok(match request.headers().get("idempotency-key").map(|value| value.as_bytes()) {
             None => None,
             Some([]) => return Err(ApiError::invalid_input("Idempotency-Key must not be empty")),
             Some(key) if key.len() > MAX_IDEMPOTENCY_KEY_BYTES => {
                 return Err(ApiError::too_large("Idempotency-Key", MAX_IDEMPOTENCY_KEY_BYTES));
+            }
+            Some(key) if key.starts_with(sealdex_api::SHARED_KEY_PREFIX.as_bytes()) => {
+                Some(String::from_utf8_lossy(key).into_owned())
             }
             Some(key) => Some(self.caller.scope_idempotency_key(key)),
         })

@@ -7,6 +7,8 @@ use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
+use quick_cache::sync::Cache;
+use sealdex_protocol::RunId;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
@@ -20,6 +22,9 @@ use self::wall_labels::is_certain;
 use crate::formula::{Condition, Wall, convert_query};
 use crate::record::Record;
 use crate::{Error, Result};
+
+/// Enough for the documents that one caller has on several pages.
+const MAX_CACHED_DECISIONS: usize = 128;
 
 /// What one caller may access. The default allows everything. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -41,6 +46,8 @@ struct Rule {
     walls: OnceLock<RuleWalls>,
     /// See [`Restriction::depends_on_analysis`].
     depends_on_analysis: OnceLock<bool>,
+    /// See [`Restriction::load_decision`].
+    decisions: OnceLock<Arc<Cache<(RunId, u32), bool>>>,
 }
 
 /// How the walls of a rule differ from the `term_walls` of its [`SharedSets`].
@@ -106,6 +113,7 @@ impl Restriction {
         rule.walls.take();
         rule.depends_on_analysis.take();
         rule.requirement.take();
+        rule.decisions.take();
         rule
     }
 
@@ -238,6 +246,18 @@ impl Restriction {
             return Err(Error::Unavailable { reason: reason.into() });
         }
         Ok(is_allowed)
+    }
+
+    /// Returns whether the record at a run's ordinal is allowed, and awaits `decision` only if that is
+    /// not cached. A run never changes.
+    pub(crate) async fn load_decision(
+        &self,
+        location: (RunId, u32),
+        decision: impl Future<Output = Result<bool>>,
+    ) -> Result<bool> {
+        let Some(rule) = &self.0 else { return Ok(true) };
+        let cache = rule.decisions.get_or_init(|| Arc::new(Cache::new(MAX_CACHED_DECISIONS)));
+        cache.get_or_insert_async(&location, decision).await
     }
 
     /// Fails unless both versions of a document are allowed, and `new` keeps each protected label.

@@ -41,16 +41,20 @@ impl ProtectedLabels {
 
     /// Returns those of the hexadecimal `hashes` that are the [`hash_label`] of a protected label.
     pub fn select_hashes(&self, mut hashes: Vec<String>) -> Vec<String> {
+        let is_protected = self.build_hash_filter();
+        hashes.retain(|hash| u64::from_str_radix(hash, 16).is_ok_and(&is_protected));
+        hashes
+    }
+
+    /// Returns a function that tells whether the value of a label's fingerprint is protected.
+    pub fn build_hash_filter(&self) -> impl Fn(u64) -> bool {
         let protected = LazyCell::new(|| {
             self.0.terms.iter().map(|label| hash_label(label)).collect::<HashSet<_>>()
         });
-        hashes.retain(|hash| {
-            u64::from_str_radix(hash, 16).is_ok_and(|hash| {
-                protected.contains(&hash)
-                    || decode_day_hash(hash).is_some_and(|day| self.0.contains_day(day))
-            })
-        });
-        hashes
+        move |hash| {
+            protected.contains(&hash)
+                || decode_day_hash(hash).is_some_and(|day| self.0.contains_day(day))
+        }
     }
 
     pub fn contains_label(&self, label: &str) -> bool {

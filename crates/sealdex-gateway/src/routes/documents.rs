@@ -5,17 +5,19 @@ use axum::http::{HeaderValue, header};
 use futures::TryStreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sealdex_api::access::Permission;
-use sealdex_api::{DocumentKind, DocumentResponse};
+use sealdex_api::{DocumentIds, DocumentKind, DocumentResponse};
 use sealdex_client::{BodyKind, StoredDocument};
 
 use super::conditions::{attach_etag, check_read_condition, format_etag, read_condition};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_CONTENT_READ_MEMORY_BYTES;
-use crate::request::read_document_id;
+use crate::request::{read_document_id, read_json};
 use crate::response::{BodyWriter, respond_with_body, respond_with_json, stream_body};
 
+/// The web page shows 12 results and one open document.
+const MAX_POLLED_IDS: usize = 32;
 const FILE_NAME_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 
 /// Get a document's keywords and metadata
@@ -101,6 +103,25 @@ pub(crate) async fn get_content(context: &mut RequestContext, request: Request) 
         headers.insert(header::CONTENT_DISPOSITION, disposition.expect("the name is escaped"));
     }
     Ok(attach_etag(response, Some(&version)))
+}
+
+/// Tell which of these documents the caller may read. The audit log gets none of the IDs
+#[utoipa::path(post, path = "/v1/readable-documents", request_body = DocumentIds,
+    responses((status = 200, description = "Those that exist and are not hidden", body = DocumentIds)))]
+pub(crate) async fn find_readable_documents(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let DocumentIds { ids } = read_json(context, request.into_body()).await?;
+    if ids.len() > MAX_POLLED_IDS {
+        return Err(ApiError::new(
+            ErrorCode::TooLarge,
+            format!("ids exceeds the limit of {MAX_POLLED_IDS} items"),
+        ));
+    }
+    let RequestContext { state, caller, .. } = context;
+    let ids = state.client.find_allowed_ids(ids, &caller.restriction).await?;
+    Ok(respond_with_json(&DocumentIds { ids }))
 }
 
 /// A document outside the API key's rule gets the same error as an absent one.

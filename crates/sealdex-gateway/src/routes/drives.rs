@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use axum::extract::Request;
 use sealdex_api::{
     AddedFiles, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DirectoryRuleList,
-    FileFingerprint,
+    FileFingerprint, MAX_SHARED_KEYS_PER_REQUEST, SHARED_KEY_PREFIX, SharedKeys,
 };
 use sealdex_client::SetChange;
 use sealdex_text::normalize_keyword;
@@ -145,8 +145,51 @@ pub(crate) async fn find_added_files(
     files.fingerprints = matches.map(FileFingerprint).collect();
     if context.caller.check_unrestricted("a private fingerprint").is_err() {
         files.fingerprints.retain(|fingerprint| !fingerprint.is_private());
+        retain_protected_labels(context, &mut files.fingerprints).await?;
     }
     Ok(respond_with_json(&files))
+}
+
+/// Removes the hashes of labels that no wall denies and no hold selects. They may be those of a hidden
+/// document, and no check of `sealdex add` needs them.
+async fn retain_protected_labels(
+    context: &RequestContext,
+    fingerprints: &mut Vec<FileFingerprint>,
+) -> Result<(), ApiError> {
+    let pairs = || fingerprints.iter().map(FileFingerprint::split_halves);
+    let markers = pairs().filter(|&(_, value)| value == FileFingerprint::LABEL_MARKER);
+    let label_keys: HashSet<_> = markers.map(|(key, _)| key).collect();
+    if label_keys.is_empty() {
+        return Ok(());
+    }
+    let entries = context.state.access.directory.list_entries().await?;
+    let protected = ProtectedLabels::new(&entries, &context.state.client.get_hold_query()?);
+    let is_protected = protected.build_hash_filter();
+    fingerprints.retain(|fingerprint| {
+        let (key, value) = fingerprint.split_halves();
+        !label_keys.contains(&key) || value == FileFingerprint::LABEL_MARKER || is_protected(value)
+    });
+    Ok(())
+}
+
+/// Tell which requests of an interrupted `sealdex add` have applied
+#[utoipa::path(post, path = "/v1/added-files/applied", request_body = SharedKeys,
+    responses((status = 200, description = "Those that the log remembers", body = SharedKeys)))]
+pub(crate) async fn find_applied_keys(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let SharedKeys { keys } = read_json(context, request.into_body()).await?;
+    if keys.len() > MAX_SHARED_KEYS_PER_REQUEST {
+        let message = format!("keys exceeds the limit of {MAX_SHARED_KEYS_PER_REQUEST} items");
+        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    }
+    if let Some(index) = keys.iter().position(|key| !key.starts_with(SHARED_KEY_PREFIX)) {
+        let message = format!("keys[{index}] must start with {SHARED_KEY_PREFIX:?}");
+        return Err(ApiError::invalid_input(message));
+    }
+    let keys = context.state.client.find_applied_keys(keys).await?;
+    Ok(respond_with_json(&SharedKeys { keys }))
 }
 
 /// Record added files, so that `sealdex add --sync` does not store them again after a delete
@@ -174,8 +217,12 @@ async fn update_added_files(
     request: Request,
     change: SetChange,
 ) -> HandlerResult {
-    let AddedFiles { bucket, fingerprints } = read_json(context, request.into_body()).await?;
+    let AddedFiles { bucket, mut fingerprints } = read_json(context, request.into_body()).await?;
     context.set_audit_target(&json!({ "bucket": bucket, "count": fingerprints.len() }));
+    if matches!(change, SetChange::Remove) && context.caller.check_unrestricted("a marker").is_err()
+    {
+        fingerprints.retain(|item| item.split_halves().1 != FileFingerprint::LABEL_MARKER);
+    }
     let fingerprints = Vec::from_iter(fingerprints.iter().map(|fingerprint| fingerprint.0));
     let client = &context.state.client;
     client.update_added_files(bucket, change, &fingerprints, context.get_attempt()).await?;

@@ -24,16 +24,26 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                     anonymous.request(&route).expect_json().await;
                     continue;
                 }
-                "search_documents" | "search_many" | "get_document" | "get_content"
-                | "get_text" | "export_documents" | "get_status" | "get_metrics"
-                | "get_identity" | "sign_out" | "export_by_query" => &[],
+                "search_documents"
+                | "search_many"
+                | "get_document"
+                | "get_content"
+                | "get_text"
+                | "export_documents"
+                | "get_status"
+                | "get_metrics"
+                | "get_identity"
+                | "find_readable_documents"
+                | "sign_out"
+                | "export_by_query" => &[],
                 "put_document" | "delete_document" | "apply_batch" | "import_documents"
                 | "get_import_buckets" | "patch_document" | "update_by_query"
                 | "delete_by_query" => &[&reader],
                 "list_directory_rules" | "create_directory_rule" | "find_directory_labels" => {
                     &[&reader]
                 }
-                "find_added_files" | "insert_added_files" | "remove_added_files" => &[&reader],
+                "find_added_files" | "find_applied_keys" | "insert_added_files"
+                | "remove_added_files" => &[&reader],
                 _ => &[&reader, &writer],
             };
             anonymous.request(&route).expect_error(401, "Authorization").await;

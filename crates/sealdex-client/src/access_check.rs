@@ -1,0 +1,45 @@
+//! Tells whether a caller may still read some documents, cheaply enough for a page to poll it.
+
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_transport::Lane;
+
+use crate::read::TailLookup;
+use crate::{Client, Restriction, Result};
+
+impl Client {
+    /// Returns those of `ids` whose documents exist and `restriction` allows.
+    ///
+    /// Servers see a read only of a record about which the resident index cannot decide, and only
+    /// once for each run and rule.
+    pub async fn find_allowed_ids(
+        &self,
+        mut ids: Vec<String>,
+        restriction: &Restriction,
+    ) -> Result<Vec<String>> {
+        let cluster = &self.0.cluster;
+        let hash_id = |id: &String| cluster.keys.hash_document_id(id.as_bytes());
+        let hashes = Vec::from_iter(ids.iter().map(hash_id));
+        let find_allowed_hashes = || async {
+            let TailLookup { catalog, records, sealed, .. } = self.search_tail(&hashes).await?;
+            let mut allowed = Vec::new();
+            for (hash, record) in records {
+                allowed.extend(restriction.decide_access(&record)?.then_some(hash));
+            }
+            for (hash, (run, ordinal)) in catalog.find_live_documents(cluster, sealed).await? {
+                let ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
+                let index = run.get_resident_index();
+                let read_decision = async {
+                    restriction.decide_access(&run.read_record(cluster, ordinal, Lane::Bulk).await?)
+                };
+                let is_allowed =
+                    restriction.certainly_allows(&cluster.keys, index, &ordinals, None)
+                        || restriction.load_decision((run.run.id, ordinal), read_decision).await?;
+                allowed.extend(is_allowed.then_some(hash));
+            }
+            Ok(allowed)
+        };
+        let allowed = self.0.snapshots.retry_read(find_allowed_hashes).await?;
+        ids.retain(|id| allowed.contains(&hash_id(id)));
+        Ok(ids)
+    }
+}
