@@ -1,15 +1,19 @@
-# An open document stays on the page after it gains a walled label
+# An open document stayed on the page after it gained a walled label
 
-Left by the fix of `bug-page-keeps-walled-text.md`, which a model tester found. **Open.**
+Left by the fix of `bug-page-keeps-walled-text.md`, which a model tester found.
 
-**How it shows.** A document is open, or among the results, when someone gives it a label that a wall denies to the reader. Its text and its excerpt
-remain until the next search, or until it is opened again. The gateway refuses every new request for it, including the download.
+**How it showed.** A document was open, or among the results, when someone gave it a label that a wall denies to the reader. Its text and its excerpt
+remained until the next search, or until it was opened again.
 
-**Cause.** The page polls only the caller's rights, which have not changed.
+**Cause.** The page polled only the caller's rights, which had not changed.
 
-**Why it is not fixed.** No fix was built. Polling the displayed documents would put reads that nobody made in the audit log, and show servers which
-documents are on a screen and for how long. A log index in the reply of `/v1/identity` would show a restricted caller how many updates others make.
+**Fix.** With each poll, the page of a restricted caller asks `/v1/readable-documents` which of the displayed IDs it may still read, and loads the results or the
+document again if one is missing. The gateway decides from the tail and the resident index. Only if those cannot allow a document, as under a wall on a rare word, does it read
+the record, and it caches that decision until the run is merged (`access_check.rs`). A hidden and an absent ID get the same answer.
 
-**Plan.** A new request that tells from the gateway's snapshot alone whether the displayed versions are still current, so that the page reads only a changed one again.
+**Other options.** Getting the displayed documents would put reads that nobody made in the audit log, and show servers which documents are on a screen. A log index or a
+version stamp in the reply would show a restricted caller that others make updates, or that a hidden ID exists.
 
-**Test.** `test_walled_label_removes_the_open_document` in `crates/sealdex-gateway/web/tests/test_page.py`, expected to fail.
+**Cost.** One new route. One more request and one audit record without IDs every 3 seconds, for each visible tab of a restricted caller that shows documents.
+
+**Test.** `test_walled_label_removes_the_open_document` in `crates/sealdex-gateway/web/tests/test_page.py`, with a wall on a label and one on a word.

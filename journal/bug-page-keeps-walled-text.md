@@ -15,8 +15,8 @@ people.
 **Other options.** `restricted` alone misses a second wall. The version of the access directory changes at every sign-in. Reading
 the displayed documents again at each poll would fill the audit log with reads that nobody made, and show them to servers.
 
-**What it does not cover.** A change to a displayed document itself, such as a new label that a wall denies, shows at the next
-search or when it is opened again: see `bug-open-document-gains-walled-label.md`.
+**What it does not cover.** A change to a displayed document itself, such as a new label that a wall denies, needed its own
+fix: see `bug-open-document-gains-walled-label.md`.
 
 **Cost.** One request and one audit record every 3 seconds for each visible tab, which reach no server. A caller can tell when
 their own rules change.

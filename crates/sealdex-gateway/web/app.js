@@ -20,8 +20,8 @@ import {
   sleep,
 } from "./dom.js";
 import { showNotice } from "./notices.js";
-import { showDocument } from "./reader.js";
-import { searchDocuments } from "./results.js";
+import { getLoadedId, showDocument } from "./reader.js";
+import { listHitIds, searchDocuments } from "./results.js";
 import {
   clearSession,
   clearUnconfirmedSignOut,
@@ -130,6 +130,20 @@ function applyIdentity(identity) {
   }
 }
 
+/** Loads the results and the open document again if a change to a document has hidden it. */
+async function removeHiddenDocuments() {
+  const [hitIds, openId] = [listHitIds(), getLoadedId()];
+  const ids = openId ? [...hitIds, openId] : hitIds;
+  if (!ids.length) return;
+  /** @type {{ ids: string[] }} */
+  const reply = await requestJson("readable-documents", undefined, { ids });
+  /** @param {string} id */
+  const isHidden = (id) => ids.includes(id) && !reply.ids.includes(id);
+  if (!getCredential()) return;
+  if (listHitIds().some(isHidden)) searchDocuments();
+  if (isHidden(getLoadedId())) showDocument();
+}
+
 /** Shows the page once the caller is known, and again whenever their rights change. */
 async function showSearchPage() {
   getElement("sign-out").hidden = false;
@@ -144,6 +158,7 @@ async function showSearchPage() {
       const rights = identity?.rights_digest ?? null;
       if (getCredential() && rights !== shownRights) applyIdentity(identity);
       shownRights = rights;
+      if (identity?.restricted) await removeHiddenDocuments();
     } catch (error) {
       if (shownRights === undefined) setText("start-error", describeError(error));
     }

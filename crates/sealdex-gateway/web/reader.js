@@ -34,11 +34,15 @@ let matchIndex = 0;
 /** The IDs whose delete has no outcome yet. @type {Set<string>} */
 const deletingIds = new Set();
 let runningDownloadCount = 0;
+/** The document whose details the dialog shows, or "". */
+let loadedId = "";
+export const getLoadedId = () => loadedId;
 
 /** Opens the document of the current view, or closes the dialog if there is none. */
 export function showDocument() {
   const { documentId, query } = readView();
   const dialog = getDialog("document");
+  loadedId = "";
   setText("document-id", documentId);
   for (const part of ["summary", "keywords", "warning", "note", "content"])
     setText(`document-${part}`, "");
@@ -54,6 +58,7 @@ export function showDocument() {
 /** @param {string} id @param {string} query @param {AbortSignal} signal @returns {Promise<void>} */
 async function loadDocument(id, query, signal) {
   const stored = await fetchDocument(id, signal);
+  loadedId = id;
   const details = [
     formatDate(stored.date),
     listMailboxes("From", stored.from),

@@ -34,6 +34,10 @@ const SLOW_SEARCH_MS = 2000;
 /** The number of matches of the displayed search, once it is known. @type {number | undefined} */
 let matchCount;
 
+/** @type {string[]} */
+let hitIds = [];
+export const listHitIds = () => hitIds;
+
 /** Shows the search of the current view. */
 export function searchDocuments() {
   const view = readView();
@@ -45,6 +49,7 @@ export function searchDocuments() {
   for (const id of ["search-time", "results"]) setText(id, "");
   getElement("paging").hidden = true;
   matchCount = undefined;
+  hitIds = [];
   const link = /** @type {HTMLAnchorElement} */ (getElement("search-link"));
   link.hidden = !view.query;
   setLinkTarget(link, { documentId: "" });
@@ -171,6 +176,7 @@ function renderSummary({ ids, cursor, unmatched_terms = [], hints = [] }, { curs
 /** Lists the IDs at once, and then fills in each hit.
  * @param {string[]} ids @param {string} query @param {AbortSignal} signal */
 function renderHits(ids, query, signal) {
+  hitIds = ids;
   const loaders = ids.map((id) => appendHit(id, query, signal)).values();
   const runLoaders = async () => {
     for (const loadHit of loaders) {

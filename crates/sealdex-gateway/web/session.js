@@ -12,7 +12,7 @@ const PROVIDER_SESSION_ITEM = "sealdex-provider-session";
 /** Makes the next sign-in ask for a login. The gateway sets it too, and removes it after one. */
 const SIGNED_OUT_COOKIE = "sealdex-signed-out=1; Path=/; Max-Age=31536000; SameSite=Lax";
 export const SIGN_IN_ERROR_ITEM = "sealdex-sign-in-error";
-/** A listener that cancels this event must reload the page itself. */
+/** A listener that cancels this event must reload the page itself, or call `reloadAfterExpiry`. */
 export const EXPIRY_EVENT = "sealdex-expiry";
 
 export const getCredential = () => sessionStorage.getItem(CREDENTIAL_ITEM) ?? "";
@@ -61,6 +61,11 @@ export function expireCredential() {
     SIGN_IN_ERROR_ITEM,
     "Your sign-in has expired, or the API key is not valid.",
   );
+  reloadAfterExpiry();
+}
+
+/** Reloads the page, unless a listener of `EXPIRY_EVENT` has work that this would end. */
+export function reloadAfterExpiry() {
   if (dispatchEvent(new Event(EXPIRY_EVENT, { cancelable: true }))) location.reload();
 }
 

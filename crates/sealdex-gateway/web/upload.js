@@ -25,7 +25,7 @@ import {
   setText,
 } from "./dom.js";
 import { searchDocuments } from "./results.js";
-import { EXPIRY_EVENT, getCredential } from "./session.js";
+import { EXPIRY_EVENT, getCredential, reloadAfterExpiry } from "./session.js";
 
 /**
  * @typedef {object} Upload
@@ -41,6 +41,7 @@ const UPLOADING_ITEM_PREFIX = "sealdex-uploading-";
 const uploadingItem = UPLOADING_ITEM_PREFIX + generateId();
 
 let isUploading = false;
+let isExpiryReported = false;
 const batch = { fileCount: 0, savedCount: 0, sendingId: "" };
 
 const listUploadingItems = () =>
@@ -277,11 +278,14 @@ window.addEventListener("pagehide", () => localStorage.removeItem(uploadingItem)
 // A reload would erase the only record of which files were saved, so it waits for the dialog.
 window.addEventListener(EXPIRY_EVENT, (event) => {
   const dialog = getDialog("upload");
-  if (!getElement("upload-report").firstChild || !(isUploading || dialog.open)) return;
+  const hasReport = getElement("upload-report").firstChild && (isUploading || dialog.open);
+  if (!hasReport || isExpiryReported) return;
+  isExpiryReported = true;
   event.preventDefault();
   hideSignedInElements();
   setText("notices", "");
   setText("upload-error", "Your sign-in has expired. Close this report to sign in again.");
-  dialog.onclose = () => location.reload();
+  // Other work can delay the reload further.
+  dialog.addEventListener("close", () => reloadAfterExpiry(), { once: true });
   showDialog();
 });

@@ -12,10 +12,14 @@ class DownloadProxy(http.server.ThreadingHTTPServer):
 
     request_queue_size = 64
 
-    def __init__(self, gateway_url):
+    def __init__(self, gateway_url, tls_context=None):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
+        if tls_context:
+            self.socket = tls_context.wrap_socket(
+                self.socket, server_side=True, do_handshake_on_connect=False
+            )
         self.gateway_address = urlsplit(gateway_url).netloc
-        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.url = f"{'https' if tls_context else 'http'}://127.0.0.1:{self.server_port}"
         self.resumed = threading.Event()
         self.is_paused = False
         self.held_paths = []
@@ -50,4 +54,4 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
                 self.server.resumed.wait()
             self.wfile.write(body[1:])
 
-    do_GET = do_POST = forward_request
+    do_GET = do_POST = do_PUT = forward_request

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -520,30 +521,23 @@ def test_wall_removes_displayed_documents(page, cluster, client):
         page.click("#close-document")
 
 
-class TextIsDisplayedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    reason="journal/bug-open-document-gains-walled-label.md",
-    raises=TextIsDisplayedError,
-    strict=True,
-)
-def test_walled_label_removes_the_open_document(page, cluster, client):
-    client.put_document("offer", [], "tender price")
-    api_key = run_command(cluster, "api-key", "create", "trainee")
+@pytest.mark.parametrize("denied", ["client:lyra", "embargoed"])
+def test_walled_label_removes_the_open_document(page, cluster, client, denied):
+    name = f"deal{len(denied)}"
+    client.apply_batch(Put(f"{part}-{name}", [name], "tender price") for part in ["offer", "rest"])
+    run_command(cluster, "compact")
+    api_key = run_command(cluster, "api-key", "create", name)
     # A wall that is set after the sign-in would reload the document at the next identity poll.
-    client.access.put_wall("lyra", ["client:lyra"], people=["trainee"])
+    client.access.put_wall(name, [denied], people=[name])
     page.click("#sign-out")
     submit_api_key(page, api_key)
-    submit_search(page, "tender")
-    open_hit(page, "offer")
+    submit_search(page, f"tender {name}")
+    open_hit(page, f"offer-{name}")
     expect(page.locator("#document-content")).to_contain_text("tender")
-    client.change_labels("offer", ["client:lyra"])
-    try:
-        expect(page.locator("#document-content")).to_be_empty(timeout=7000)
-    except AssertionError as error:
-        raise TextIsDisplayedError from error
+    client.change_labels(f"offer-{name}", [denied])
+    expect(page.locator("#document-error")).to_contain_text("do not have access")
+    expect(page.locator("#document-content")).to_be_empty()
+    expect(page.locator("#results a")).to_have_text([f"rest-{name}"])
 
 
 def test_rights_digest_depends_only_on_the_callers_rules(cluster, client):
@@ -900,6 +894,47 @@ def test_sign_out_without_a_connection_warns_and_is_completed_later(browser, clu
         assert error.value.status == 401
 
 
+@pytest.fixture
+def https_url(cluster, tmp_path):
+    """Yield the URL of a TLS proxy with the certificate of a new deployment's gateway."""
+    addresses = ["--servers=s1.example:7800", "--gateways=g1.example:7700"]
+    run_command(cluster, "init", tmp_path / "firm", *addresses)
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    bundle = tmp_path / "firm/gateway-1"
+    tls_context.load_cert_chain(bundle / "https.crt", bundle / "https.key")
+    with DownloadProxy(cluster["url"], tls_context) as proxy:
+        yield proxy.url
+
+
+def test_sign_in_and_sign_out_work_with_the_cookies_of_https(browser, cluster, client, https_url):
+    with (
+        enable_sign_on(client, https_url),
+        browser.new_context(ignore_https_errors=True) as context,
+    ):
+        page = context.new_page()
+        page.goto(https_url)
+        token = sign_in_at_provider(page, "hanna")
+        page.evaluate("() => { window.fetch = () => Promise.reject(new TypeError()); }")
+        page.click("#sign-out")
+        expect(page.locator("body")).to_contain_text("could not confirm the sign-out")
+        cookies = [cookie for cookie in context.cookies() if "sealdex" in cookie["name"]]
+        assert "__Host-sealdex-signed-out" in [cookie["name"] for cookie in cookies]
+        assert all(cookie["name"].startswith("__Host-") and cookie["secure"] for cookie in cookies)
+        next_page = context.new_page()
+        page.close()
+        # Only the cookie that the page has set asks the provider for a login.
+        next_page.goto(f"{https_url}/v1/sign-on/start")
+        expect(next_page.locator("[name=login]")).to_be_visible()
+        # Only the gateway's cookie names the token to revoke.
+        next_page.goto(https_url)
+        expect(next_page.locator("#sign-on")).to_be_visible()
+        with Client(cluster["url"], token) as person, pytest.raises(SealdexError) as error:
+            person.access.get_identity()
+        assert error.value.status == 401
+        sign_in_at_provider(next_page, "ivan")
+        assert "__Host-sealdex-signed-out" not in [cookie["name"] for cookie in context.cookies()]
+
+
 def test_sign_out_revokes_the_token_of_a_person_without_a_group(browser, cluster, client):
     with enable_sign_on(client, cluster["url"]), browser.new_page() as page:
         page.goto(cluster["url"])
@@ -1073,6 +1108,29 @@ def test_download_outlasts_an_expiry(browser, cluster, proxy, download_directory
         expect(page.locator("#notices")).to_contain_text("expired")
         expect(page.locator("#document")).to_be_hidden()
         expect(page.locator("#results")).to_be_hidden()
+        proxy.resumed.set()
+        wait_for_download(page, download_directory, b"Litigation notes")
+        page.get_by_role("button", name="Dismiss").click()
+        expect(page.locator("#sign-in-error")).to_contain_text("expired")
+
+
+def test_download_outlasts_the_upload_report_of_an_expiry(
+    browser, cluster, proxy, download_directory
+):
+    with browser.new_context() as context:
+        page = context.new_page()
+        api_key = run_command(cluster, "api-key", "create", "uploader", "--scope=write")
+        start_downloads(page, proxy, api_key, 1)
+        for path in list_finished_downloads(download_directory):
+            path.unlink()
+        page.click("#close-document")
+        page.click("#show-upload")
+        upload_files(page, {"report.txt": b"minutes"})
+        expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
+        run_command(cluster, "api-key", "revoke", "uploader")
+        expect(page.locator("#upload-error")).to_contain_text("expired")
+        page.click("#close-upload")
+        expect(page.locator("#notices")).to_contain_text("When your downloads")
         proxy.resumed.set()
         wait_for_download(page, download_directory, b"Litigation notes")
         page.get_by_role("button", name="Dismiss").click()
