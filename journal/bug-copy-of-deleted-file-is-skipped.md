@@ -13,6 +13,6 @@ record of the time when it replaces or deletes a document, so that a copy that h
 
 **Rejected.** Forgetting the deletion at the first synchronization without a successor. It misses a delete and a copy on one day.
 
-**Cost.** One fingerprint for each replaced or deleted version. A deleted file that had copies returns if it moves to another volume.
+**Cost.** One fingerprint for each replaced or deleted version. A deleted file that had copies [returned if it moved to another volume](bug-deleted-copy-returns-on-another-volume.md).
 
 **Test.** `copy_and_returning_original_of_a_deleted_file_are_stored` in `crates/sealdex/tests/cli/sync_evidence.rs`.

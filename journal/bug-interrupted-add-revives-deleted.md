@@ -17,7 +17,7 @@ the interrupted command had not reached would fail. If the gateway recorded the 
 of up to megabytes, and a crash could still fall between the two commands.
 
 **Cost.** One temporary fingerprint for each upload. The uploads pause for a checkpoint, at most a twentieth of the time. [Another
-API key](bug-interrupted-add-is-resumed-with-another-key.md) does not recognize the last uploads.
+API key](bug-interrupted-add-is-resumed-with-another-key.md) did not recognize the last uploads, and that fix has replaced the repeated put with a query.
 
 **Test.** `document_of_an_interrupted_command_stays_deleted` and `file_of_an_interrupted_command_is_stored_when_it_returns` in
 `crates/sealdex/tests/cli/sync_evidence.rs`. The seeded model in `sync_model.rs` now also deletes after an interruption.

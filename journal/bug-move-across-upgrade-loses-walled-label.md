@@ -7,8 +7,9 @@ label. `add --sync --delete` deleted it with exit status 0, and the new document
 
 **Cause.** Label changes follow the links of a move (`add/move_links.rs`), and that release wrote none.
 
-**Fix.** `check_unlinked_moves` in `add/vanished.rs` refuses to delete a document that has neither a link nor a recorded modification time, if an
+**Fix.** `add/unlinked_moves.rs` refuses to delete a document that has neither a link nor a recorded modification time, if an
 identical file lacks one of its labels, and has no other of that name. The message has the command for a move and that for a duplicate.
+[A later fix](bug-pending-move-of-edited-file-loses-label.md) widened both conditions.
 
 **Rejected.** Copying the label would hide a public file whose walled duplicate was removed, which leaves the same state. Refusing without the test
 of the modification time would stop every later removal of such a duplicate. A first version compared only walled and held labels, and missed one that an API key denies.

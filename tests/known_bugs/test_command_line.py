@@ -1,5 +1,7 @@
 """`sealdex add`, `label`, `get` and `delete`."""
 
+import hashlib
+import json
 import os
 import socket
 import subprocess
@@ -61,24 +63,6 @@ def test_restricted_writer_stores_no_moved_and_edited_walled_file(cluster, drive
     check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
-@known_bug("interrupted-add-is-resumed-with-another-key")
-def test_another_key_keeps_a_document_deleted_after_an_interrupted_add(cluster, drive):
-    other_key = cluster.run_cli("api-key", "create", "nightly", "--scope=write").strip()
-    path = write_file(drive / "a.txt", "harbor lease")
-
-    def kill_gateway(method, request_path):
-        if method == "PUT" and "readme" in request_path:
-            cluster.kill_process(cluster.gateway)
-
-    url = start_http_proxy(cluster.gateway, kill_gateway)
-    assert cluster.try_cli("add", drive, "--jobs=1", "--retry-seconds=0", url=url).returncode
-    cluster.restart_process(cluster.gateway)
-    cluster.wait_until_ready()
-    cluster.run_cli("delete", path)
-    cluster.run_cli("add", drive, "--sync", f"--api-key={other_key}")
-    check_behavior(cluster.get_labels(path) is None, "the deleted document exists")
-
-
 @known_bug("rewritten-walled-file-leaves-no-evidence")
 def test_walled_file_that_is_saved_as_a_new_file_elsewhere_stays_hidden(cluster, drive, directory):
     walled_key = cluster.create_api_key("associate")
@@ -101,6 +85,27 @@ def test_writer_behind_a_wall_cannot_test_the_content_of_a_walled_file(cluster, 
     options = ["--dry-run", f"--api-key={walled_key}"]
     exit_codes = [cluster.try_cli("add", guess, *options).returncode for guess in guesses]
     check_behavior(exit_codes[0] == exit_codes[1], exit_codes)
+
+
+def test_writer_behind_a_wall_finds_only_the_walled_labels_of_a_guessed_path(cluster, directory):
+    def hash_text(text):
+        return hashlib.sha256(text.encode()).hexdigest()[:16]
+
+    walled_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
+    path = write_file(directory / "acme/offer.txt", "we offer 7")
+    cluster.run_cli("add", path.parent, "--keyword=client:acme", "--keyword=deal:vega")
+    source = json.loads(cluster.run_cli("get", "--json", path))["source"]
+    directory_source = source.removesuffix(path.name)
+    for identity in [f"labels of {source}", f"common labels of {directory_source}"]:
+        key = hash_text(identity)
+        marker = {"bucket": int(key[-2:], 16), "fingerprints": [key + b"\0labels\0".hex()]}
+        cluster.request_json("POST", "/v1/added-files/remove", marker, api_key=walled_key)
+        for api_key, expected in [(walled_key, [True, False]), (None, [True, True])]:
+            reply = cluster.request_json("POST", "/v1/added-files/find", marker, api_key=api_key)
+            endings = [fingerprint[-12:] for fingerprint in reply["fingerprints"]]
+            labels = ["client:acme", "deal:vega"]
+            assert [hash_text(label)[:12] in endings for label in labels] == expected
 
 
 def test_moved_empty_file_keeps_its_labels(cluster, drive):

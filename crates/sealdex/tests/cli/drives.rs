@@ -33,6 +33,12 @@ pub fn create_writer(cluster: &Cluster, arguments: &str) -> String {
     format!("--api-key {}", output.assert_success())
 }
 
+/// Returns the options with which a command in another cluster's directory reaches `cluster`.
+pub fn format_connection_options(cluster: &Cluster) -> String {
+    let key = fs::read_to_string(cluster.manifest["api_key_file"].as_str().unwrap()).unwrap();
+    format!("--url http://{} --api-key {key}", cluster.get_gateway_address(0))
+}
+
 #[test]
 fn rules_label_the_files_of_any_later_add_until_an_admin_removes_them() {
     let cluster =

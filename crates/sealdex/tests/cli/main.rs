@@ -22,6 +22,8 @@ mod request_proxy;
 mod retries;
 mod sync_deletions;
 mod sync_evidence;
+mod sync_interruptions;
 mod sync_model;
 mod sync_moves;
+mod sync_upgrades;
 mod sync_walls;

@@ -10,7 +10,7 @@ use crate::request_proxy::{run_through_proxy, run_with_action};
 const SET_WALL: &str = "wall set w --deny client:acme --person ann";
 
 /// Loses every request after the first upload, so that the command cannot record it.
-fn interrupt_after_first_upload(cluster: &Cluster, arguments: &str) {
+pub fn interrupt_after_first_upload(cluster: &Cluster, arguments: &str) {
     let mut has_uploaded = false;
     let output = run_through_proxy(cluster, &format!("{arguments} --jobs 1"), |request| {
         let is_forwarded = !has_uploaded;
@@ -260,4 +260,57 @@ fn file_that_is_created_again_in_an_empty_mount_point_does_not_end_the_refusal()
         cluster.run_command("add d --sync --delete").assert_failure(&["has lost all"]);
     }
     assert_eq!(cluster.search_ids("lease").len(), 4);
+}
+
+#[test]
+fn equal_file_on_another_volume_is_refused_if_a_deleted_copy_has_left() {
+    let cluster = start_with_files(&["d/fixed"]);
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    symlink(volume.path(), cluster.get_path("d/archive")).unwrap();
+    let write_copy = |path| {
+        cluster.write_file(path, "terms");
+        set_modification_time(&cluster, path, 1);
+    };
+    ["d/acme/form", "d/beta/form"].into_iter().for_each(write_copy);
+    run_commands(&cluster, &["add d", "delete d/beta/form"]);
+    // Between volumes, `mv` copies and removes.
+    write_copy("d/archive/beta/form");
+    fs::remove_file(cluster.get_path("d/beta/form")).unwrap();
+    for _ in 0..2 {
+        let expected = ["d/archive/beta/form: it is either a new copy"];
+        cluster.run_command("add d --sync --delete").assert_failure(&expected);
+        assert_eq!(cluster.search_ids("terms"), ["d/acme/form"]);
+    }
+    run_commands(&cluster, &["add d/archive/beta/form", "add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("terms"), ["d/acme/form", "d/archive/beta/form"]);
+}
+
+#[test]
+fn inode_outweighs_a_more_similar_path() {
+    let cluster = start_with_files(&["d/fixed"]);
+    for path in ["d/acme/form", "d/beta/form"] {
+        cluster.write_file(path, "terms");
+        set_modification_time(&cluster, path, 1);
+    }
+    run_commands(&cluster, &["add d", "delete d/acme/form"]);
+    move_path(&cluster, "d/beta/form", "d/closed/letter");
+    move_path(&cluster, "d/acme/form", "d/closed/beta/form");
+    run_commands(&cluster, &["add d --sync --delete --expected-count 1"]);
+    assert_eq!(cluster.search_ids("terms"), ["d/closed/letter"]);
+}
+
+#[test]
+fn deleted_file_with_an_unfinished_move_stays_deleted_when_it_moves_again() {
+    let cluster = start_with_files(&["d/first", "d/link-target"]);
+    fs::hard_link(cluster.get_path("d/link-target"), cluster.get_path("d/link")).unwrap();
+    run_commands(&cluster, &["add d"]);
+    move_path(&cluster, "d/first", "d/second");
+    run_commands(&cluster, &["add d --sync", "delete d/second d/link"]);
+    move_path(&cluster, "d/second", "d/third");
+    for name in ["link", "link-target"] {
+        move_path(&cluster, &format!("d/{name}"), &format!("d/closed/{name}"));
+    }
+    let output = cluster.run_command("add d --sync --delete --expected-count 2");
+    output.assert_failure(&["d/first: it has vanished, but \"d/third\""]);
+    assert_eq!(cluster.search_ids("lease"), ["d/closed/link-target", "d/first"]);
 }

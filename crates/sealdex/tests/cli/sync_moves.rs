@@ -112,3 +112,14 @@ fn interrupted_cycle_leaves_each_content_a_document() {
         }
     }
 }
+
+#[test]
+fn equal_files_keep_the_labels_of_their_inodes() {
+    let cluster = start_with_files(&["d/fixed"]);
+    ["d/draft", "d/final"].iter().for_each(|path| cluster.write_file(path, "terms"));
+    run_commands(&cluster, &[SYNC, "label d/final --add signed"]);
+    move_path(&cluster, "d/draft", "d/closed/final");
+    move_path(&cluster, "d/final", "d/closed/original");
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("signed"), ["d/closed/original"]);
+}

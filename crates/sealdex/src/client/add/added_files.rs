@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder, Response};
 use sealdex_api::{
     AddedFiles, FileFingerprint, encode_day_hash, hash_label, hash_text, iter_source_directories,
 };
@@ -252,7 +252,8 @@ impl FileSet {
     /// Records each meaning of `labels` that a wall could deny.
     pub fn add_labels(&mut self, identity: &str, labels: &[String]) {
         let key = build_label_key(identity);
-        hash_labels(labels).into_iter().for_each(|hash| self.add_value(key, hash));
+        let marker = (!labels.is_empty()).then_some(FileFingerprint::LABEL_MARKER);
+        marker.into_iter().chain(hash_labels(labels)).for_each(|value| self.add_value(key, value));
     }
 
     /// Records, for its name and for its bytes, that adding `directory` found the file `source`.
@@ -285,14 +286,31 @@ impl FileSet {
         let replies: Vec<AddedFiles> = self.send_buckets(gateway, "/v1/added-files/find").await?;
         let mut history = FileHistory::default();
         for fingerprint in replies.into_iter().flat_map(|reply| reply.fingerprints) {
-            let bits = u128::from_be_bytes(fingerprint.0);
-            history.0.entry((bits >> 64) as u64).or_default().insert(bits as u64);
+            let (key, value) = fingerprint.split_halves();
+            history.0.entry(key).or_default().insert(value);
         }
         Ok(history)
     }
 
     pub async fn insert_into_cluster(self, gateway: &GatewayClient) -> Result<()> {
         self.send_buckets::<IgnoredAny>(gateway, "/v1/added-files/insert").await.map(drop)
+    }
+
+    /// Inserts `key` with the value 0, in one request with `idempotency_key`.
+    pub async fn insert_key(
+        gateway: &GatewayClient,
+        key: u64,
+        idempotency_key: &str,
+    ) -> Result<()> {
+        for (bucket, fingerprints) in Self::from_keys([key]).0 {
+            let body = AddedFiles { bucket, fingerprints };
+            let attach_body = |request: RequestBuilder| request.json(&body);
+            let (method, path) = (Method::POST, "/v1/added-files/insert");
+            gateway
+                .send_keyed_request(idempotency_key, 0, method, path, attach_body, Response::bytes)
+                .await?;
+        }
+        Ok(())
     }
 
     pub async fn remove_from_cluster(self, gateway: &GatewayClient) -> Result<()> {

@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
-use sealdex_api::{get_source_directory, hash_text, iter_source_directories};
+use sealdex_api::{FileFingerprint, get_source_directory, hash_text, iter_source_directories};
 
 use super::added_files::{FileChanges, FileHistory, FileSet, RecordedLabels, hash_labels};
 use super::input::{Input, InputFile};
@@ -13,7 +13,7 @@ use super::labeler::find_protected_hashes;
 use crate::client::GatewayClient;
 
 /// Every recorded directory has this value, also if its files have no label in common.
-const MARKER_VALUE: u64 = 0;
+const MARKER_VALUE: u64 = FileFingerprint::LABEL_MARKER;
 
 fn build_directory_key(directory: &str) -> u64 {
     hash_text(&format!("common labels of {directory}"))

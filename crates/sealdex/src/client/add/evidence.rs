@@ -16,6 +16,7 @@ use super::file_states::build_inode_identity;
 use super::input::{Input, InputFile};
 use super::labeler::{find_protected_hashes, find_protected_labels, query_labels};
 use super::options::AddOptions;
+use super::pending_uploads::{EarlierUploads, PendingUploads};
 use super::stored::{StoredFile, StoredFiles, find_documents, search_ids};
 use crate::client::GatewayClient;
 use crate::client::error::has_error_code;
@@ -41,6 +42,8 @@ pub(super) struct Evidence<'a> {
     pub protected_labels: HashSet<String>,
     /// Whether any wall or hold names a label.
     pub has_protected_labels: bool,
+    /// Empty without `--sync`, which alone keeps a document deleted.
+    pub earlier_uploads: EarlierUploads<'a>,
 }
 
 impl<'a> Evidence<'a> {
@@ -50,7 +53,12 @@ impl<'a> Evidence<'a> {
         input: &'a Input,
         stored_files: &StoredFiles<'_>,
         changed_files: &[&InputFile],
+        pending_uploads: PendingUploads<'_>,
     ) -> Result<Self> {
+        let earlier_uploads = match options.sync {
+            true => pending_uploads.fetch_outcomes(gateway, input, stored_files).await?,
+            false => EarlierUploads::default(),
+        };
         let (history, mut label_history) = find_file_history(gateway, input, changed_files).await?;
         let directories = find_directory_labels(gateway, input, stored_files, options).await?;
         let vanished_rules = list_vanished_rules(gateway, input).await?;
@@ -92,6 +100,7 @@ impl<'a> Evidence<'a> {
             outside_documents,
             protected_labels,
             has_protected_labels,
+            earlier_uploads,
         })
     }
 }

@@ -1,13 +1,14 @@
-//! What identifies a stored file besides its path and its bytes: its modification time, its inode,
-//! and the nonce of an upload whose outcome is not recorded yet.
+//! What identifies a stored file besides its path and its bytes: its modification time, its inode
+//! and its volume.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use sealdex_api::{DocumentResponse, hash_text};
 
 use super::added_files::{FileChanges, FileHistory, FileSet, build_shared_identity, hash_source};
 use super::input::{Input, InputFile};
+use super::pending_uploads::PendingUploads;
 use super::stored::StoredFiles;
 use crate::client::GatewayClient;
 
@@ -26,8 +27,35 @@ fn build_inode_key(source: &str) -> u64 {
     hash_text(&format!("inode of {source}"))
 }
 
-fn build_nonce_key(id: &str) -> u64 {
-    hash_text(&format!("upload nonce of {id}"))
+/// These values are never removed. Each has a hash of a volume, and then the [`hash_source`] of a file
+/// that had the bytes `sha256` there.
+fn build_sighting_key(sha256: &str) -> u64 {
+    hash_text(&format!("sightings of {sha256}"))
+}
+
+fn build_sighting_value(volume_hash: u32, source_hash: u32) -> u64 {
+    u64::from(volume_hash) << 32 | u64::from(source_hash)
+}
+
+/// In place of a volume, this states that `add` has replaced the document of that source.
+const REPLACED_VOLUME_HASH: u32 = 0;
+
+/// Likewise, that this release has planned an upload of the file.
+const UPLOADED_VOLUME_HASH: u32 = 1;
+
+fn add_sighting_value(fingerprints: &mut FileSet, sha256: &str, volume_hash: u32, source: &str) {
+    let value = build_sighting_value(volume_hash, hash_source(source));
+    fingerprints.add_value(build_sighting_key(sha256), value);
+}
+
+/// Records that this release is about to store `file` as `source`.
+pub(super) fn add_upload_sighting(fingerprints: &mut FileSet, file: &InputFile, source: &str) {
+    add_sighting_value(fingerprints, &file.sha256, UPLOADED_VOLUME_HASH, source);
+}
+
+/// Records that the file at `source` may be an edited version of the bytes `sha256`.
+pub(super) fn add_replaced_source(fingerprints: &mut FileSet, sha256: &str, source: &str) {
+    add_sighting_value(fingerprints, sha256, REPLACED_VOLUME_HASH, source);
 }
 
 /// Returns the identity under which the labels and origins of an inode are recorded.
@@ -39,6 +67,8 @@ pub(super) struct FileStates {
     history: FileHistory,
     /// The hashes of the modification times, by their key and the [`hash_source`] of their file.
     times: HashMap<(u64, u32), Vec<u32>>,
+    /// The keys of the sightings of the vanished documents' bytes, each with a [`hash_source`].
+    sightings: HashSet<(u64, u32)>,
 }
 
 impl FileStates {
@@ -47,18 +77,24 @@ impl FileStates {
         input: &Input,
         stored_files: &StoredFiles<'_>,
     ) -> Result<Self> {
-        let (mut keys, mut time_keys) = (Vec::new(), Vec::new());
+        let mut keys = PendingUploads::list_keys(input, stored_files);
+        let (mut time_keys, mut sighting_keys) = (Vec::new(), Vec::new());
         for file in &input.files {
             keys.extend(file.iter_sources().map(build_inode_key));
-            keys.push(build_nonce_key(&file.id));
+            if !stored_files.contains_key(&file.id) {
+                keys.push(build_sighting_key(&file.sha256));
+            }
             time_keys.push(build_time_key(&file.sha256));
         }
         for stored in stored_files.values() {
-            let DocumentResponse { id, sha256, .. } = &stored.document;
-            keys.extend([build_inode_key(stored.get_source()), build_nonce_key(id)]);
-            time_keys.extend(sha256.as_deref().map(build_time_key));
+            let sha256 = stored.document.sha256.as_deref();
+            keys.push(build_inode_key(stored.get_source()));
+            time_keys.extend(sha256.map(build_time_key));
+            sighting_keys.extend(sha256.filter(|_| stored.has_vanished).map(build_sighting_key));
+            keys.extend(sha256.filter(|_| stored.is_second_id()).map(build_sighting_key));
         }
-        for list in [&mut keys, &mut time_keys] {
+        keys.extend(&sighting_keys);
+        for list in [&mut keys, &mut time_keys, &mut sighting_keys] {
             list.sort_unstable();
             list.dedup();
         }
@@ -74,7 +110,43 @@ impl FileStates {
                 times.entry((key, value as u32)).or_default().push((value >> 32) as u32);
             }
         }
-        Ok(Self { history, times })
+        let list_sightings = |key| history.iter_values(key).map(move |value| (key, value as u32));
+        let sightings = sighting_keys.into_iter().flat_map(list_sightings).collect();
+        Ok(Self { history, times, sightings })
+    }
+
+    pub fn get_pending_uploads(&self) -> PendingUploads<'_> {
+        PendingUploads(&self.history)
+    }
+
+    /// Whether this release has seen the file of the vanished `document` with its bytes.
+    pub fn was_seen(&self, document: &DocumentResponse) -> bool {
+        document.sha256.as_ref().zip(document.source.as_ref()).is_some_and(|(sha256, source)| {
+            self.sightings.contains(&(build_sighting_key(sha256), hash_source(source)))
+        })
+    }
+
+    /// Whether this release has uploaded the bytes and the source of `document`, under any ID. It must
+    /// be the second ID of a file.
+    pub fn was_uploaded(&self, document: &DocumentResponse) -> bool {
+        document.sha256.as_ref().zip(document.source.as_ref()).is_some_and(|(sha256, source)| {
+            let value = build_sighting_value(UPLOADED_VOLUME_HASH, hash_source(source));
+            self.history.has_value(build_sighting_key(sha256), value)
+        })
+    }
+
+    /// Whether the source `source_hash` had the bytes of the new `file` on the volume of that file.
+    pub fn was_on_volume(&self, file: &InputFile, source_hash: u32) -> bool {
+        let value = build_sighting_value(file.volume_hash, source_hash);
+        self.history.has_value(build_sighting_key(&file.sha256), value)
+    }
+
+    /// Iterates over the [`hash_source`] of each [`add_replaced_source`] of a vanished document's bytes.
+    pub fn iter_replaced_sources(&self, sha256: &str) -> impl Iterator<Item = u32> {
+        let values = self.history.iter_values(build_sighting_key(sha256));
+        values
+            .filter(|value| (value >> 32) as u32 == REPLACED_VOLUME_HASH)
+            .map(|value| value as u32)
     }
 
     /// Returns the modification times with which the source `source_hash` had the bytes `sha256`.
@@ -83,10 +155,10 @@ impl FileStates {
         self.times.get(&(build_time_key(sha256), source_hash)).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether more than one source has had the bytes and the modification time of `file`.
-    pub fn has_copies(&self, file: &InputFile) -> bool {
+    /// Returns how many sources have had the bytes and the modification time of `file`.
+    pub fn count_equal_sources(&self, file: &InputFile) -> usize {
         let values = self.history.iter_values(build_time_key(&file.sha256));
-        values.filter(|value| (value >> 32) as u32 == file.time_hash).nth(1).is_some()
+        values.filter(|value| (value >> 32) as u32 == file.time_hash).count()
     }
 
     pub fn get_document_times(&self, document: &DocumentResponse) -> &[u32] {
@@ -99,26 +171,7 @@ impl FileStates {
         self.history.has_version(identity, version)
     }
 
-    /// Returns the nonce of an upload to `id` that an earlier command may have sent.
-    pub fn find_nonce(&self, id: &str) -> Option<u64> {
-        self.history.iter_values(build_nonce_key(id)).min()
-    }
-
-    /// Puts `nonce` in place of the recorded nonces of `id`.
-    pub fn replace_nonce(&self, changes: &mut FileChanges, id: &str, nonce: Option<u64>) {
-        let key = build_nonce_key(id);
-        let others = self.history.iter_values(key).filter(|&other| Some(other) != nonce);
-        others.for_each(|other| changes.removed.add_value(key, other));
-        nonce.inspect(|&nonce| changes.inserted.add_value(key, nonce));
-    }
-
-    /// Removes the recorded nonces of `id`, and the `nonce` that this command has recorded.
-    pub fn remove_nonces(&self, changes: &mut FileChanges, id: &str, nonce: Option<u64>) {
-        self.replace_nonce(changes, id, None);
-        nonce.inspect(|&nonce| changes.removed.add_value(build_nonce_key(id), nonce));
-    }
-
-    /// Records the modification time and the inode of `file`, whose document has or had `source`.
+    /// Records the modification time, the inode and the volume of `file`, whose document has or had `source`.
     /// `is_stored` if this command has changed that document's content or source.
     pub fn add_file(
         &self,
@@ -129,9 +182,14 @@ impl FileStates {
         is_stored: bool,
     ) {
         let key = build_time_key(&file.sha256);
+        let is_time_new = !self.history.has_value(key, build_time_value(file.time_hash, source));
         // Another command may have removed it since.
-        if is_stored || !self.history.has_value(key, build_time_value(file.time_hash, source)) {
+        if is_stored || is_time_new {
             changes.inserted.add_value(key, build_time_value(file.time_hash, source));
+        }
+        let is_inode_new = |hash| !self.history.has_value(build_inode_key(source), hash);
+        if is_time_new || file.inode_hash.is_some_and(is_inode_new) {
+            add_sighting_value(&mut changes.inserted, &file.sha256, file.volume_hash, source);
         }
         for &time_hash in self.get_times(&file.sha256, hash_source(source)) {
             if time_hash != file.time_hash {
@@ -161,6 +219,7 @@ impl FileStates {
         let Some((sha256, source)) = document.sha256.as_ref().zip(document.source.as_ref()) else {
             return;
         };
+        self.get_pending_uploads().remove_document_uploads(changes, document);
         for &time_hash in self.get_document_times(document) {
             let key = build_time_key(sha256);
             changes.removed.add_value(key, build_time_value(time_hash, source));
@@ -172,9 +231,12 @@ impl FileStates {
         }
     }
 
+    pub fn iter_inodes(&self, source: &str) -> impl Iterator<Item = u64> {
+        self.history.iter_values(build_inode_key(source))
+    }
+
     fn iter_other_inodes(&self, source: &str, current: Option<u64>) -> impl Iterator<Item = u64> {
-        let inodes = self.history.iter_values(build_inode_key(source));
-        inodes.filter(move |&inode_hash| Some(inode_hash) != current)
+        self.iter_inodes(source).filter(move |&inode_hash| Some(inode_hash) != current)
     }
 }
 

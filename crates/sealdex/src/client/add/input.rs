@@ -36,6 +36,8 @@ pub(super) struct InputFile {
     /// A hash of the host, the inode number and the birth time, which a rename and an edit in place
     /// keep. `None` without a birth time, because inode numbers are reused.
     pub inode_hash: Option<u64>,
+    /// See [`PathResolver::get_volume_hash`].
+    pub volume_hash: u32,
     pub length: u64,
     /// Every check applies to these bytes, and an upload of any others fails.
     pub sha256: String,
@@ -240,7 +242,9 @@ fn describe_file(
     let host = source.split('/').next().unwrap_or_default();
     let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     let birth_time = birth_time.filter(|time| !time.is_zero());
+    let volume_hash = parents.last().map_or(u32::MAX, |parent| resolver.get_volume_hash(parent));
     InputFile {
+        volume_hash,
         time_hash: hash_text(&format!("{} {}", metadata.mtime(), metadata.mtime_nsec())) as u32,
         inode_hash: birth_time
             .map(|time| hash_text(&format!("{host} {} {}", metadata.ino(), time.as_nanos()))),

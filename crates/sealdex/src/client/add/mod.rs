@@ -15,14 +15,17 @@ mod move_links;
 mod moved_deletions;
 mod moves;
 mod options;
+mod pending_uploads;
 mod planner;
 mod protection;
 mod recorder;
 mod report;
 mod schedule;
+mod second_ids;
 mod sources;
 mod stored;
 mod temporary_document;
+mod unlinked_moves;
 mod upload;
 mod upload_form;
 mod uploader;
@@ -50,6 +53,7 @@ use self::recorder::Recorder;
 use self::report::Report;
 pub(super) use self::sources::build_directory_source;
 use self::stored::{build_stored_files, find_documents, is_file_changed, list_stored_ids};
+use self::unlinked_moves::UnlinkedMoves;
 use self::uploader::{Uploads, upload_files};
 use self::vanished::VanishedFiles;
 use super::{ConnectionArguments, GatewayClient};
@@ -89,7 +93,10 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let changed_files = &Vec::from_iter(changed_files);
     let states = &FileStates::fetch(gateway, input, stored_files).await?;
     let moves = Moves::new(changed_files, stored_files, states);
-    let evidence = Evidence::fetch(gateway, options, input, stored_files, changed_files).await?;
+    let pending_uploads = states.get_pending_uploads();
+    let evidence =
+        Evidence::fetch(gateway, options, input, stored_files, changed_files, pending_uploads)
+            .await?;
     let plan = Plan::new(options, input, stored_files, &moves, linked_ids, states, &evidence);
     let lost_directories =
         &LostDirectories::new(gateway, stored_files, evidence.is_restricted).await?;
@@ -101,24 +108,23 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         let plans = plan.files.iter().filter(|plan| plan.may_store_content());
         let files = Vec::from_iter(plans.map(|plan| plan.file));
         markers = lost_directories.build_markers(gateway, input, stored_files, &files).await?;
-        let result = recorder.record_plan(
-            gateway,
-            &plan,
-            stored_files,
-            linked_ids,
-            encode_markers(&markers),
-        );
+    }
+    let mut fingerprints = encode_markers(&markers);
+    let unlinked_moves =
+        &UnlinkedMoves::new(&mut fingerprints, &plan, stored_files, states, linked_ids);
+    if !options.dry_run {
+        let result = recorder.record_plan(gateway, &plan, stored_files, linked_ids, fingerprints);
         result.await.context("cannot record the files to add")?;
     }
     let concurrency = usize::from(arguments.jobs) * gateway.gateway_count();
     let uploads = upload_files(gateway, options, concurrency, &plan, &mut recorder, report).await;
     if uploads.is_err() && !options.dry_run {
-        // If this fails too, the next command has the nonces of the uploads.
+        // If this fails too, the next command has the pending uploads.
         let _ = timeout(FINAL_CHECKPOINT_TIMEOUT, recorder.record_checkpoint(gateway)).await;
     }
     let Uploads { stored_ids, skipped_ids } = &uploads?;
     if !options.dry_run {
-        recorder.record_files(gateway).await.context("cannot record the added files")?;
+        recorder.record_files(gateway, &plan).await.context("cannot record the added files")?;
         let result = lost_directories.record_listing(gateway, input, stored_files).await;
         result.context("cannot record the listed files")?;
         let replaced = plan.files.iter().filter(|plan| {
@@ -138,7 +144,7 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         input,
         stored_files,
         states,
-        linked_ids,
+        unlinked_moves,
         lost_directories,
         stored_ids,
         skipped_ids,

@@ -1,8 +1,8 @@
 //! Finds the files that have moved since a user deleted their documents.
 //!
 //! A move keeps a file's bytes and its modification time. Equal bytes alone may be a new file, such
-//! as the same form in a later matter, which must be stored. A copy keeps the time too, so where
-//! copies have existed, the file must also have kept its inode.
+//! as the same form in a later matter, which must be stored. A copy keeps the time too, so the inode
+//! decides among such files. Only where it cannot do the paths and the volumes count.
 
 use std::collections::{HashMap, HashSet};
 
@@ -10,7 +10,23 @@ use super::added_files::{FileHistory, hash_source};
 use super::file_states::{FileStates, build_inode_identity};
 use super::input::{Input, InputFile};
 use super::moves::{Moves, count_common_suffix};
-use super::stored::{StoredFile, StoredFiles};
+use super::stored::{StoredFile, StoredFiles, is_file_changed};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum MovedDeletion {
+    Certain,
+    /// The file may as well be a new copy of an equal file.
+    Possible,
+}
+
+/// A changed file that has the bytes and the modification time of a deleted one.
+struct Candidate<'a, 'b> {
+    file: &'a InputFile,
+    /// The [`hash_source`] of each such deleted file.
+    deleted_sources: &'b HashSet<u32>,
+    /// The same for each file that had its inode. Hard links give several.
+    inode_sources: HashSet<u32>,
+}
 
 /// Returns the IDs of those files of `input` that have no document for that reason.
 pub(super) fn find_moved_deletions<'a>(
@@ -19,47 +35,87 @@ pub(super) fn find_moved_deletions<'a>(
     moves: &Moves<'_>,
     states: &FileStates,
     history: &FileHistory,
-) -> HashSet<&'a str> {
-    let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
+) -> HashMap<&'a str, MovedDeletion> {
     let deleted_versions = list_deleted_versions(input, stored_files, states, history);
-    let has_inode_of = |file: &InputFile, sources: &[u32]| {
-        file.inode_hash.map(build_inode_identity).is_some_and(|identity| {
-            history.iter_origins(&identity).any(|origin| sources.contains(&origin.source))
-        })
-    };
-    let get_sources = |file: &'a InputFile| deleted_versions.get(&(&file.sha256, file.time_hash));
-    let has_deleted_inode =
-        |file: &'a InputFile| get_sources(file).is_some_and(|sources| has_inode_of(file, sources));
-    let is_deleted = |file: &&'a InputFile| {
-        get_sources(file).is_some()
-            && (file.inode_hash.is_none() || !states.has_copies(file) || has_deleted_inode(file))
-    };
-
-    // An equal file with a document can move at the same time. It is the one with the most similar path.
-    let count_similarity = |file: &InputFile, former: &StoredFile| {
-        let times = states.get_document_times(&former.document);
-        let has_same_time = times.is_empty() || times.contains(&file.time_hash);
-        has_same_time.then(|| count_common_suffix(&former.input_source, &file.source))
-    };
-    let mut max_similarities = HashMap::<&str, _>::new();
-    for file in input.files.iter().filter(|file| get_sources(file).is_some()) {
-        for former in moves.get_former_documents(file) {
-            let maximum = max_similarities.entry(&former.document.id).or_default();
-            *maximum = count_similarity(file, former).max(*maximum);
+    let stored_sources: HashSet<_> =
+        stored_files.values().map(|stored| hash_source(stored.get_source())).collect();
+    let mut deletions = HashMap::new();
+    // The sources whose files are known to be at another path.
+    let mut located_sources = HashSet::<u32>::new();
+    let mut undecided = Vec::new();
+    let is_new = |file: &InputFile| !stored_files.contains_key(&file.id);
+    let changed_files = || input.files.iter().filter(|file| is_file_changed(file, stored_files));
+    let mut path_counts = HashMap::<_, usize>::new();
+    changed_files().for_each(|file| *path_counts.entry(file.inode_hash).or_default() += 1);
+    for file in changed_files() {
+        let Some(deleted_sources) = deleted_versions.get(&(&file.sha256, file.time_hash)) else {
+            continue;
+        };
+        let identity = file.inode_hash.map(build_inode_identity);
+        let origins = identity.iter().flat_map(|identity| history.iter_origins(identity));
+        let inode_sources: HashSet<_> = origins.map(|origin| origin.source).collect();
+        located_sources.extend(&inode_sources);
+        let deleted_count = inode_sources.intersection(deleted_sources).count();
+        let is_stored = !inode_sources.is_disjoint(&stored_sources);
+        // Besides a deleted document, one inode can have that of an unfinished move or of a link.
+        // Only a link leaves more paths than deletions.
+        if deleted_count > 0 && (!is_stored || path_counts[&file.inode_hash] <= deleted_count) {
+            deletions.extend(is_new(file).then_some((&*file.id, MovedDeletion::Certain)));
+        } else if deleted_count > 0 || !is_stored {
+            undecided.push(Candidate { file, deleted_sources, inode_sources });
         }
     }
-    let is_successor = |file: &'a InputFile| {
-        moves.get_former_documents(file).iter().any(|former| {
-            let similarity = count_similarity(file, former);
-            // Hard links have the inode of both.
-            let is_other_file =
-                has_deleted_inode(file) && !has_inode_of(file, &[hash_source(former.get_source())]);
-            similarity.is_some()
-                && similarity == max_similarities[&*former.document.id]
-                && !is_other_file
-        })
+
+    // An equal file with a document can move at the same time. It is the one with the most similar path.
+    let count_similarity = |candidate: &Candidate, former: &StoredFile| {
+        let Candidate { file, inode_sources, .. } = candidate;
+        let source = hash_source(former.get_source());
+        let times = states.get_document_times(&former.document);
+        let may_be_former = (times.is_empty() || times.contains(&file.time_hash))
+            && (inode_sources.contains(&source) || !located_sources.contains(&source));
+        may_be_former.then(|| count_common_suffix(&former.input_source, &file.source))
     };
-    new_files.filter(is_deleted).filter(|file| !is_successor(file)).map(|file| &*file.id).collect()
+    let mut max_similarities = HashMap::<&str, _>::new();
+    for candidate in &undecided {
+        for former in moves.get_former_documents(candidate.file) {
+            let maximum = max_similarities.entry(&former.document.id).or_default();
+            *maximum = count_similarity(candidate, former).max(*maximum);
+        }
+    }
+    for candidate in undecided.iter().filter(|candidate| is_new(candidate.file)) {
+        let is_successor = moves.get_former_documents(candidate.file).iter().any(|former| {
+            let similarity = count_similarity(candidate, former);
+            similarity.is_some() && similarity == max_similarities[&*former.document.id]
+        });
+        if !is_successor && let Some(deletion) = candidate.classify_file(states, &located_sources) {
+            deletions.insert(&candidate.file.id, deletion);
+        }
+    }
+    deletions
+}
+
+impl Candidate<'_, '_> {
+    /// Decides about a file that continues no document. Returns `None` for a new copy.
+    fn classify_file(
+        &self,
+        states: &FileStates,
+        located_sources: &HashSet<u32>,
+    ) -> Option<MovedDeletion> {
+        let Self { file, deleted_sources, inode_sources } = self;
+        let source_count = states.count_equal_sources(file);
+        if source_count == 1
+            || !inode_sources.is_disjoint(deleted_sources)
+            || file.inode_hash.is_none() && source_count == deleted_sources.len()
+        {
+            return Some(MovedDeletion::Certain);
+        }
+        // A move within one volume would have kept the inode.
+        let is_other_file = |&source: &u32| {
+            located_sources.contains(&source)
+                || file.inode_hash.is_some() && states.was_on_volume(file, source)
+        };
+        (!deleted_sources.iter().all(is_other_file)).then_some(MovedDeletion::Possible)
+    }
 }
 
 /// Returns, by SHA-256 and modification time, the [`hash_source`] of each recorded file of the given
@@ -69,7 +125,7 @@ fn list_deleted_versions<'a>(
     stored_files: &StoredFiles<'_>,
     states: &FileStates,
     history: &FileHistory,
-) -> HashMap<(&'a String, u32), Vec<u32>> {
+) -> HashMap<(&'a String, u32), HashSet<u32>> {
     let mut existing = HashSet::new();
     for file in &input.files {
         existing.extend(file.iter_sources().map(|source| (&file.sha256, hash_source(source))));
@@ -80,12 +136,12 @@ fn list_deleted_versions<'a>(
     }
     let scanned: HashSet<_> = input.list_scanned_tree().into_iter().map(hash_source).collect();
     let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
-    let mut versions = HashMap::<_, Vec<_>>::new();
+    let mut versions = HashMap::<_, HashSet<_>>::new();
     for sha256 in HashSet::<_>::from_iter(new_files.map(|file| &file.sha256)) {
         for origin in history.iter_origins(sha256) {
             if scanned.contains(&origin.directory) && !existing.contains(&(sha256, origin.source)) {
                 for &time_hash in states.get_times(sha256, origin.source) {
-                    versions.entry((sha256, time_hash)).or_default().push(origin.source);
+                    versions.entry((sha256, time_hash)).or_default().insert(origin.source);
                 }
             }
         }

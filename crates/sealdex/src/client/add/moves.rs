@@ -8,6 +8,14 @@ use super::stored::{StoredFile, StoredFiles};
 
 type Documents<'a> = Vec<&'a StoredFile<'a>>;
 
+/// What a moved file has kept besides its bytes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Identity {
+    Inode(u64),
+    ModificationTime(u32),
+    None,
+}
+
 #[derive(Default)]
 pub(super) struct Moves<'a> {
     /// By the ID of the file.
@@ -17,10 +25,10 @@ pub(super) struct Moves<'a> {
 }
 
 impl<'a> Moves<'a> {
-    /// Among documents with equal bytes, a file gets those with the longest common end of the path,
-    /// and then with the longest common start.
+    /// Among documents with equal bytes, a file gets those that had its inode if there are any, and
+    /// of these the ones with the longest common end of the path, and then the longest common start.
     ///
-    /// All empty files are equal, so one must also keep its modification time or its name.
+    /// All empty files are equal, so one must also keep its inode, its modification time or its name.
     pub fn new(
         changed_files: &[&'a InputFile],
         stored_files: &'a StoredFiles<'a>,
@@ -32,21 +40,23 @@ impl<'a> Moves<'a> {
             let is_empty = stored.get_content_identity().is_none();
             let times = if is_empty { states.get_document_times(&stored.document) } else { &[] };
             for suffix in iter_suffixes(&stored.input_source) {
-                let any_time = (!is_empty || !suffix.is_empty()).then_some(None);
-                for time_hash in times.iter().copied().map(Some).chain(any_time) {
-                    by_suffix.entry((sha256, time_hash, suffix)).or_default().push(stored);
+                let inodes = states.iter_inodes(stored.get_source()).map(Identity::Inode);
+                let times = times.iter().copied().map(Identity::ModificationTime);
+                let none = (!is_empty || !suffix.is_empty()).then_some(Identity::None);
+                for identity in inodes.chain(times).chain(none) {
+                    by_suffix.entry((sha256, identity, suffix)).or_default().push(stored);
                 }
             }
         }
         let mut moves = Self::default();
         for file in changed_files {
-            let find_candidates = |time_hash| {
+            let find_candidates = |identity| {
                 let mut suffixes = iter_suffixes(&file.source);
-                suffixes.find_map(|end| by_suffix.get(&(&*file.sha256, time_hash, end)))
+                suffixes.find_map(|end| by_suffix.get(&(&*file.sha256, identity, end)))
             };
-            let Some(candidates) =
-                [Some(file.time_hash), None].into_iter().find_map(find_candidates)
-            else {
+            let inode = file.inode_hash.map(Identity::Inode);
+            let others = [Identity::ModificationTime(file.time_hash), Identity::None];
+            let Some(candidates) = inode.into_iter().chain(others).find_map(find_candidates) else {
                 continue;
             };
             let count_common = |stored: &StoredFile| {

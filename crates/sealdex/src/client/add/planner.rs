@@ -10,10 +10,12 @@ use super::file_states::FileStates;
 use super::input::{Input, InputFile};
 use super::labeler::{LabelChoice, choose_labels};
 use super::move_links::LinkedIds;
-use super::moved_deletions::find_moved_deletions;
+use super::moved_deletions::{MovedDeletion, find_moved_deletions};
 use super::moves::Moves;
 use super::options::AddOptions;
+use super::pending_uploads::{EarlierUpload, PlannedUpload, UploadPlanner};
 use super::protection::{EqualFile, LabelChecker};
+use super::second_ids::find_missing_second_ids;
 use super::stored::{StoredFile, StoredFiles, is_file_changed};
 
 pub(super) struct FilePlan<'a> {
@@ -31,10 +33,10 @@ pub(super) struct FilePlan<'a> {
     pub is_skipped: bool,
     /// Whether that document was deleted at another path.
     pub has_moved_since_deletion: bool,
-    /// Determines the `Idempotency-Key` of its upload.
-    pub nonce: u64,
-    /// Whether `nonce` is that of an interrupted command, which may have stored the file.
-    pub is_resumed: bool,
+    /// Whether that document came from an upload that an interrupted command has not recorded.
+    pub has_unrecorded_upload: bool,
+    /// `Some` if [`Self::may_store_content`].
+    pub upload: Option<PlannedUpload>,
     /// The error if the labels of its directory are outside the caller's access.
     pub choice: Result<LabelChoice, String>,
     /// The labels that `choice` gives with `stored`.
@@ -44,6 +46,12 @@ pub(super) struct FilePlan<'a> {
 }
 
 impl FilePlan<'_> {
+    /// Returns the source that an upload gives to the document.
+    pub fn get_new_source(&self) -> &str {
+        let source = self.stored.map(StoredFile::get_source);
+        source.filter(|source| self.file.has_source(source)).unwrap_or(&self.file.source)
+    }
+
     pub fn may_store_content(&self) -> bool {
         self.is_changed && !self.is_skipped && self.refusal.is_none() && self.choice.is_ok()
     }
@@ -70,7 +78,7 @@ impl<'a> Plan<'a> {
         let checker = LabelChecker::new(options, input, stored_files, moves, evidence);
         let moved_deletions =
             find_moved_deletions(input, stored_files, moves, states, &evidence.history);
-        let new_nonce = rand::random();
+        let missing_second_ids = find_missing_second_ids(stored_files, states);
         let mut files = Vec::new();
         // For each SHA-256 of a changed file, what the files with it need.
         let mut equal_files = HashMap::<_, HashSet<EqualFile>>::new();
@@ -103,8 +111,26 @@ impl<'a> Plan<'a> {
             let has_moved_since_deletion = may_be_deleted
                 && !was_added
                 && other_ids.is_empty()
-                && moved_deletions.contains(&*file.id);
-            let resumed_nonce = states.find_nonce(&file.id).filter(|_| may_be_deleted);
+                && moved_deletions.get(&*file.id) == Some(&MovedDeletion::Certain);
+            let earlier_upload = evidence.earlier_uploads.by_id.get(&*file.id);
+            let has_unrecorded_upload = earlier_upload == Some(&EarlierUpload::Applied);
+            let may_have_moved = may_be_deleted && other_ids.is_empty();
+            let doubt = if earlier_upload == Some(&EarlierUpload::Unknown) {
+                Some("an interrupted command may have stored it")
+            } else if may_be_deleted && missing_second_ids.contains(&*file.id) {
+                Some("an earlier release may have stored it under this second ID")
+            } else if !may_have_moved {
+                None
+            } else if former_documents.is_empty()
+                && evidence.earlier_uploads.moved_ids.contains(&*file.id)
+            {
+                Some("an interrupted command may have stored it at another path")
+            } else {
+                (moved_deletions.get(&*file.id) == Some(&MovedDeletion::Possible)).then_some(
+                    "it is either a new copy of a file, or has moved from another volume",
+                )
+            };
+            let refusal = refusal.or_else(|| doubt.map(|cause| describe_doubt(file, cause)));
             files.push(FilePlan {
                 file,
                 stored,
@@ -112,10 +138,10 @@ impl<'a> Plan<'a> {
                 has_successors: stored.is_some_and(|stored| moves.is_paired(stored)),
                 has_links: linked_ids.contains_key(&file.id),
                 is_changed: is_file_changed(file, stored_files),
-                is_skipped: was_added || has_moved_since_deletion,
+                is_skipped: was_added || has_moved_since_deletion || has_unrecorded_upload,
                 has_moved_since_deletion,
-                nonce: resumed_nonce.unwrap_or(new_nonce),
-                is_resumed: resumed_nonce.is_some(),
+                has_unrecorded_upload,
+                upload: None,
                 choice,
                 labels,
                 refusal,
@@ -125,8 +151,23 @@ impl<'a> Plan<'a> {
             let equal_files = equal_files.get(&*plan.file.sha256).into_iter().flatten();
             plan.refusal = checker.check_content(plan.file, equal_files, &plan.labels).err();
         }
+        let uploads = Vec::from_iter(files.iter_mut().filter(|plan| plan.may_store_content()));
+        let mut planner = UploadPlanner::new(uploads.len());
+        for plan in uploads {
+            let earlier = evidence.earlier_uploads.by_id.get(&*plan.file.id).copied();
+            plan.upload = Some(planner.plan_upload(plan.file, plan.get_new_source(), earlier));
+        }
         Self { files }
     }
+}
+
+/// Returns the refusal of a `file` whose document may have been deleted on purpose.
+fn describe_doubt(file: &InputFile, cause: &str) -> String {
+    format!(
+        "{cause}, and its document may have been deleted on purpose; run `sealdex add {}` to store \
+         it, and then delete the document if it must stay deleted",
+        shell_words::quote(&file.id)
+    )
 }
 
 /// The version of a source says nothing about this ID if one of `other_ids` has that very source.

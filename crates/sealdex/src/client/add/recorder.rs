@@ -1,6 +1,6 @@
 //! Writes the fingerprints that outlast a document. Each is stored before the update that would
 //! destroy its evidence, except that a version is recorded only once it has a document. Until
-//! then, the nonce of its upload is recorded.
+//! then, its upload is recorded as pending.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
@@ -13,9 +13,12 @@ use super::added_files::{
     build_shared_version,
 };
 use super::evidence::Evidence;
-use super::file_states::{FileStates, build_inode_identity};
+use super::file_states::{
+    FileStates, add_replaced_source, add_upload_sighting, build_inode_identity,
+};
 use super::input::{Input, InputFile};
 use super::move_links::{LinkedIds, MoveLink, add_move_target, reset_links, store_links};
+use super::pending_uploads::is_outcome_open;
 use super::planner::{FilePlan, Plan};
 use super::sources::is_file_missing;
 use super::stored::{StoredFile, StoredFiles, get_content_identity};
@@ -69,6 +72,10 @@ pub(super) struct Recorder<'a> {
     pending_files: Vec<(&'a FilePlan<'a>, Option<String>)>,
     /// The files that have documents, with their labels.
     stored_files: Vec<(&'a InputFile, &'a [String])>,
+    /// The files since the last checkpoint whose uploads have certainly not applied.
+    failed_files: Vec<&'a FilePlan<'a>>,
+    /// The starts of the blocks with an upload whose outcome is unknown.
+    open_start_keys: HashSet<u64>,
     checkpoint_time: Instant,
 }
 
@@ -83,11 +90,13 @@ impl<'a> Recorder<'a> {
             changes: FileChanges::default(),
             pending_files: Vec::new(),
             stored_files: Vec::new(),
+            failed_files: Vec::new(),
+            open_start_keys: HashSet::new(),
             checkpoint_time: Instant::now() + MIN_CHECKPOINT_INTERVAL,
         }
     }
 
-    /// Stores `fingerprints`, the labels that the uploads give and replace, their nonces, and the moves.
+    /// Stores `fingerprints`, the labels that the uploads give and replace, the pending uploads, and the moves.
     pub async fn record_plan(
         &self,
         gateway: &GatewayClient,
@@ -96,7 +105,8 @@ impl<'a> Recorder<'a> {
         linked_ids: &LinkedIds,
         fingerprints: FileSet,
     ) -> Result<()> {
-        let mut changes = FileChanges { inserted: fingerprints, ..FileChanges::default() };
+        let removed = self.evidence.earlier_uploads.obsolete.clone();
+        let mut changes = FileChanges { inserted: fingerprints, removed };
         for file_plan @ FilePlan { file, stored, .. } in &plan.files {
             // An equal file takes over the document of a missing source.
             let is_taken_over = |stored: &StoredFile| {
@@ -107,13 +117,20 @@ impl<'a> Recorder<'a> {
             {
                 let inode_hash = file.inode_hash.filter(|_| file.has_source(stored.get_source()));
                 self.states.retire_document(&mut changes, &stored.document, inode_hash);
+                if let Some(sha256) = stored.get_content_identity() {
+                    add_replaced_source(&mut changes.inserted, sha256, stored.get_source());
+                }
             }
         }
         let mut links = Vec::new();
         for file_plan in plan.files.iter().filter(|file_plan| file_plan.may_store_content()) {
             let FilePlan { file, stored, former_documents, .. } = file_plan;
             self.add_labels(&mut changes.inserted, file_plan);
-            self.states.replace_nonce(&mut changes, &file.id, Some(file_plan.nonce));
+            add_upload_sighting(&mut changes.inserted, file, file_plan.get_new_source());
+            if let Some(upload) = &file_plan.upload {
+                upload.add_fingerprints(&mut changes.inserted, file, self.get_root(file));
+                self.states.get_pending_uploads().replace_uploads(&mut changes, upload);
+            }
             stored.inspect(|stored| add_document_labels(&mut changes.inserted, &stored.document));
             let former_ids = former_documents.iter().map(|former| &former.document.id);
             let earlier_ids = former_ids.clone().filter_map(|id| linked_ids.get(id)).flatten();
@@ -129,7 +146,7 @@ impl<'a> Recorder<'a> {
 
     /// A later wall or hold may name any label, so all are recorded.
     fn add_labels(&self, fingerprints: &mut FileSet, plan: &FilePlan) {
-        let FilePlan { file, stored, labels, .. } = plan;
+        let FilePlan { file, labels, .. } = plan;
         let directory = self.get_root(file);
         let name = build_name_identity(directory, &file.source);
         let inode = file.inode_hash.map(build_inode_identity);
@@ -137,8 +154,7 @@ impl<'a> Recorder<'a> {
         let identities = identities.chain([&*name]).chain(inode.as_deref());
         identities.for_each(|identity| fingerprints.add_labels(identity, labels));
         // A search by name recognizes this origin only in the spelling that its document has.
-        let source = stored.map(StoredFile::get_source).filter(|source| file.has_source(source));
-        add_host_name(fingerprints, directory, source.unwrap_or(&file.source), labels);
+        add_host_name(fingerprints, directory, plan.get_new_source(), labels);
     }
 
     fn get_root<'b>(&self, file: &'b InputFile) -> &'b str {
@@ -151,6 +167,15 @@ impl<'a> Recorder<'a> {
     pub fn add_file(&mut self, plan: &'a FilePlan, source: Option<String>, has_document: bool) {
         self.stored_files.extend(has_document.then_some((plan.file, &*plan.labels)));
         self.pending_files.push((plan, source));
+    }
+
+    /// Notes that the upload of `plan`, if it has one, has failed with `error`.
+    pub fn add_failure(&mut self, plan: &'a FilePlan, error: &anyhow::Error) {
+        let Some(upload) = &plan.upload else { return };
+        match is_outcome_open(error) {
+            true => self.open_start_keys.extend(upload.find_start_key()),
+            false => self.failed_files.push(plan),
+        }
     }
 
     /// A concurrent command may have deleted the document of `plan` because its file vanished. Recording
@@ -204,28 +229,48 @@ impl<'a> Recorder<'a> {
         Instant::now() >= self.checkpoint_time
     }
 
-    /// Stores what [`Self::add_file`] has noted since the last call.
+    /// Stores what has been noted since the last call.
     pub async fn record_checkpoint(&mut self, gateway: &GatewayClient) -> Result<()> {
+        self.record_outcomes(gateway, FileSet::default()).await
+    }
+
+    /// Also removes `finished_blocks`.
+    async fn record_outcomes(
+        &mut self,
+        gateway: &GatewayClient,
+        finished_blocks: FileSet,
+    ) -> Result<()> {
         let start_time = Instant::now();
         let mut changes = std::mem::take(&mut self.changes);
-        let mut nonce_changes = FileChanges::default();
+        let mut upload_changes = FileChanges { removed: finished_blocks, ..FileChanges::default() };
+        let mut plans = std::mem::take(&mut self.failed_files);
         for (plan, source) in std::mem::take(&mut self.pending_files) {
             self.add_version(&mut changes, plan, source.as_deref());
-            let nonce = plan.may_store_content().then_some(plan.nonce);
-            self.states.remove_nonces(&mut nonce_changes, &plan.file.id, nonce);
+            plans.push(plan);
+        }
+        for FilePlan { file, upload, .. } in plans {
+            let directory = self.get_root(file);
+            let pending_uploads = self.states.get_pending_uploads();
+            pending_uploads.remove_file_uploads(&mut upload_changes, file, directory);
+            if let Some(upload) = upload {
+                upload.add_fingerprints(&mut upload_changes.removed, file, directory);
+            }
         }
         changes.removed.remove_from_cluster(gateway).await?;
         changes.inserted.insert_into_cluster(gateway).await?;
         // The versions have taken their place.
-        nonce_changes.apply_to_cluster(gateway).await?;
+        upload_changes.apply_to_cluster(gateway).await?;
         let interval = start_time.elapsed() * CHECKPOINT_INTERVAL_FACTOR;
         self.checkpoint_time = Instant::now() + interval.max(MIN_CHECKPOINT_INTERVAL);
         Ok(())
     }
 
-    pub async fn record_files(mut self, gateway: &GatewayClient) -> Result<()> {
+    pub async fn record_files(mut self, gateway: &GatewayClient, plan: &Plan<'_>) -> Result<()> {
         self.evidence.common_labels.add_files(&mut self.changes, self.input, &self.stored_files);
-        self.record_checkpoint(gateway).await
+        let start_keys =
+            plan.files.iter().filter_map(|plan| plan.upload.as_ref()?.find_start_key());
+        let finished_keys = &HashSet::from_iter(start_keys) - &self.open_start_keys;
+        self.record_outcomes(gateway, FileSet::from_keys(finished_keys)).await
     }
 }
 
@@ -240,7 +285,6 @@ pub(super) async fn record_deletions(
     let mut changes = FileChanges::default();
     for StoredFile { document, .. } in documents {
         states.retire_document(&mut changes, document, None);
-        states.remove_nonces(&mut changes, &document.id, None);
     }
     let FileChanges { inserted, removed } = &mut changes;
     let mut identities = HashSet::new();

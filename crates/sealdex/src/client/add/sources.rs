@@ -2,9 +2,12 @@
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
+use sealdex_api::hash_text;
 
 use crate::client::download::MAX_LINK_DEPTH;
 
@@ -41,6 +44,7 @@ pub(super) fn is_source_missing(source: &str) -> bool {
 pub(super) struct PathResolver {
     working_directory: PathBuf,
     spellings: HashMap<PathBuf, Vec<PathBuf>>,
+    volume_hashes: HashMap<PathBuf, u32>,
 }
 
 impl PathResolver {
@@ -50,7 +54,30 @@ impl PathResolver {
         let logical = std::env::var_os("PWD").map(PathBuf::from).filter(|path| {
             path.is_absolute() && path.canonicalize().is_ok_and(|target| target == physical)
         });
-        Self { working_directory: logical.unwrap_or(physical), spellings: HashMap::new() }
+        let working_directory = logical.unwrap_or(physical);
+        Self { working_directory, spellings: HashMap::new(), volume_hashes: HashMap::new() }
+    }
+
+    /// Identifies the file system of the canonical `directory` by the path and the birth time of its
+    /// mount point, because a device number can change at each mount. The result is at least 2.
+    pub fn get_volume_hash(&mut self, directory: &Path) -> u32 {
+        if let Some(&hash) = self.volume_hashes.get(directory) {
+            return hash;
+        }
+        let get_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+        let hash = match directory.parent() {
+            Some(parent) if get_device(parent) == get_device(directory) => {
+                self.get_volume_hash(parent)
+            }
+            _ => {
+                let birth_time = directory.metadata().and_then(|metadata| metadata.created()).ok();
+                let age = birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+                let nanoseconds = age.unwrap_or_default().as_nanos();
+                (hash_text(&format!("{nanoseconds} {}", directory.display())) as u32).max(2)
+            }
+        };
+        self.volume_hashes.insert(directory.to_owned(), hash);
+        hash
     }
 
     /// Returns the absolute spellings of `path`. The last one is canonical.

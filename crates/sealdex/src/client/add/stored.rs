@@ -51,6 +51,11 @@ impl StoredFile<'_> {
         [self.get_source(), &self.input_source].into_iter().chain(aliases)
     }
 
+    /// Whether its file is being added under another ID.
+    pub fn is_second_id(&self) -> bool {
+        self.input_file.is_some_and(|file| file.id != self.document.id)
+    }
+
     pub fn get_content_identity(&self) -> Option<&str> {
         get_content_identity(&self.document)
     }

@@ -5,8 +5,10 @@
 //! command treats one that a failure has left like the old document of any moved file.
 
 use anyhow::{Context, Result, ensure};
-use sealdex_api::{get_source_directory, hash_text};
+use sealdex_api::get_source_directory;
 
+use super::added_files::FileSet;
+use super::file_states::add_upload_sighting;
 use super::move_links::{MoveLink, remove_links, store_links};
 use super::recorder::list_former_links;
 use super::upload::{FileUpload, has_labels};
@@ -29,8 +31,11 @@ impl<'a> TemporaryDocument<'a> {
         let (sha256, labels) = (&*file.sha256, &*plan.labels);
         links.push(MoveLink { from_id: &id, to_id: &file.id, sha256, labels });
         store_links(gateway, &links).await?;
-        let idempotency_key = format!("{:016x}", hash_text(&id));
-        upload.send_file(&id, labels, &source, None, &idempotency_key).await?;
+        // Otherwise it would count as a move that an earlier release has begun.
+        let mut fingerprints = FileSet::default();
+        add_upload_sighting(&mut fingerprints, file, &source);
+        fingerprints.insert_into_cluster(gateway).await?;
+        upload.send_file(&id, labels, &source, None, None).await?;
         Ok(Self { upload, id })
     }
 

@@ -4,12 +4,13 @@ use anyhow::{Result, anyhow, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use reqwest::header::{IF_MATCH, IF_NONE_MATCH};
 use reqwest::{Method, Response};
-use sealdex_api::{DocumentResponse, ErrorCode, UpdateResponse, hash_text};
+use sealdex_api::{DocumentResponse, ErrorCode, UpdateResponse};
 
 use super::added_files::FileChanges;
 use super::label_patch::send_label_patch;
 use super::labeler::find_protected_labels;
 use super::options::AddOptions;
+use super::pending_uploads::PlannedUpload;
 use super::planner::FilePlan;
 use super::protection::refuse_file;
 use super::recorder::add_document_labels;
@@ -79,20 +80,11 @@ impl FileUpload<'_> {
             || plan.refusal.as_ref().map_or(Ok(()), |reason| Err(anyhow!("{reason}")));
         let Some(stored) = stored else {
             if plan.is_skipped || options.sync && !plan.is_changed {
-                return Ok((Outcome::PreviouslyDeleted, None));
+                let source = plan.has_unrecorded_upload.then(|| file.source.clone());
+                return Ok((Outcome::PreviouslyDeleted, source));
             }
             check_refusal()?;
-            let result = self.put_file(&plan.labels, &file.source, None).await;
-            // The put changes nothing if the interrupted command has applied it.
-            let is_reused = |error| has_error_code(error, ErrorCode::IdempotencyKeyReused);
-            if plan.is_resumed
-                && !options.dry_run
-                && result.as_ref().err().is_none_or(is_reused)
-                && self.gateway.find_document(self.partition, &file.id).await?.is_none()
-            {
-                return Ok((Outcome::PreviouslyDeleted, Some(file.source.clone())));
-            }
-            return result;
+            return self.put_file(&plan.labels, &file.source, None).await;
         };
         let labels = choice.list_labels(file, Some(stored));
         let own_source = stored.source.as_deref().filter(|source| file.has_source(source));
@@ -199,9 +191,8 @@ impl FileUpload<'_> {
         let file = self.plan.file;
         let mut warning = None;
         if !self.options.dry_run {
-            let version_hash = hash_text(&format!("{} {:?} {}", file.sha256, file.source, file.id));
-            let idempotency_key = format!("{:016x}{version_hash:016x}", self.plan.nonce);
-            warning = self.send_file(&file.id, labels, source, etag, &idempotency_key).await?;
+            let upload = self.plan.upload.as_ref();
+            warning = self.send_file(&file.id, labels, source, etag, upload).await?;
         }
         let outcome = Outcome::Added { length: file.length, warning, labels: labels.into() };
         Ok((outcome, Some(source.to_owned())))
@@ -214,9 +205,13 @@ impl FileUpload<'_> {
         labels: &[String],
         source: &str,
         etag: Option<&str>,
-        idempotency_key: &str,
+        upload: Option<&PlannedUpload>,
     ) -> Result<Option<String>> {
         let file = self.plan.file;
+        let idempotency_key = match upload {
+            Some(upload) => upload.prepare_request(self.gateway).await?,
+            None => format!("{:032x}", rand::random::<u128>()),
+        };
         let form = UploadForm::new(labels, source);
         let (error_sender, mut read_errors) = tokio::sync::mpsc::unbounded_channel();
         let attach_body = |request| {
@@ -228,7 +223,7 @@ impl FileUpload<'_> {
         };
         let path = build_document_path(id, "")?;
         let request = self.gateway.send_keyed_request(
-            idempotency_key,
+            &idempotency_key,
             self.partition,
             Method::PUT,
             &path,

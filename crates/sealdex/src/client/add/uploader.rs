@@ -90,6 +90,7 @@ impl<'a> Uploader<'a, '_> {
                 match result {
                     Ok((outcome, source)) => self.record_outcome(plan, outcome, source).await?,
                     Err(error) => {
+                        self.recorder.add_failure(plan, &error);
                         let error = self.handle_error(plan, error).await?;
                         self.report.record_failure(&plan.file.path, &error);
                     }

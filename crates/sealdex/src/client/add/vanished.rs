@@ -1,22 +1,23 @@
 //! Reports or deletes the documents whose file is no longer there.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
 use reqwest::header::IF_MATCH;
 use reqwest::{Method, RequestBuilder, Response};
-use sealdex_api::{DocumentResponse, is_label_replaced};
+use sealdex_api::DocumentResponse;
 
 use super::file_states::FileStates;
 use super::input::{Input, InputFile, read_files};
 use super::lost_directories::LostDirectories;
-use super::move_links::{LinkedIds, MoveLink, remove_links, store_links};
+use super::move_links::{MoveLink, remove_links, store_links};
 use super::options::AddOptions;
 use super::recorder::record_deletions;
 use super::report::{Outcome, Report};
 use super::stored::{MAX_CONCURRENT_REQUESTS, StoredFile, StoredFiles};
+use super::unlinked_moves::UnlinkedMoves;
 use crate::client::GatewayClient;
 use crate::client::gateway::build_document_path;
 
@@ -28,7 +29,7 @@ pub(super) struct VanishedFiles<'a> {
     pub input: &'a Input,
     pub stored_files: &'a StoredFiles<'a>,
     pub states: &'a FileStates,
-    pub linked_ids: &'a LinkedIds,
+    pub unlinked_moves: &'a UnlinkedMoves<'a>,
     pub lost_directories: &'a LostDirectories,
     /// The IDs that this command has stored.
     pub stored_ids: &'a HashSet<&'a str>,
@@ -68,7 +69,13 @@ impl<'a> VanishedFiles<'a> {
         let has_vanished_files = !vanished.is_empty();
         let stored_contents = self.list_stored_contents();
         self.retain_replaceable(&mut vanished, &stored_contents, report).await?;
-        self.check_unlinked_moves(&mut vanished, report);
+        if !options.allow_missing_labels {
+            vanished.retain(|file| {
+                let refusal = self.unlinked_moves.find_refusal(file);
+                let path = Path::new(&file.document.id);
+                refusal.inspect(|reason| report.record_failure(path, reason)).is_none()
+            });
+        }
         if !options.dry_run {
             record_deletions(gateway, &vanished, &stored_contents, self.states).await?;
         }
@@ -135,53 +142,6 @@ impl<'a> VanishedFiles<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Reports and removes those of `vanished` that an earlier release may have stored under another
-    /// ID, which lacks one of their labels. Such a move has no link, and looks like
-    /// the removal of a duplicate.
-    fn check_unlinked_moves(&self, vanished: &mut Vec<&'a StoredFile<'a>>, report: &mut Report) {
-        if self.options.allow_missing_labels {
-            return;
-        }
-        let new_files = self.input.files.iter().filter(|file| self.stored_ids.contains(&*file.id));
-        let new_contents: HashSet<_> = new_files.map(|file| &*file.sha256).collect();
-        // For each SHA-256, one ID for each set of labels.
-        let mut equal_documents = HashMap::<_, BTreeMap<_, _>>::new();
-        for stored in self.stored_files.values().filter(|stored| !stored.is_outdated()) {
-            if let Some(sha256) = stored.get_content_identity() {
-                let DocumentResponse { id, keywords, .. } = &stored.document;
-                equal_documents.entry(sha256).or_default().insert(keywords, id);
-            }
-        }
-        let find_missing_label = |file: &'a StoredFile| {
-            let DocumentResponse { id, keywords, .. } = &file.document;
-            let sha256 = file.get_content_identity().filter(|hash| !new_contents.contains(hash))?;
-            // This release records the modification time of each file that it sees.
-            if self.linked_ids.contains_key(id)
-                || !self.states.get_document_times(&file.document).is_empty()
-            {
-                return None;
-            }
-            equal_documents.get(sha256)?.iter().find_map(|(&labels, &equal_id)| {
-                let label = keywords.iter().find(|label| {
-                    !labels.contains(label) && !is_label_replaced(label, keywords, labels)
-                });
-                Some((equal_id, label?))
-            })
-        };
-        vanished.retain(|file| {
-            let Some((equal_id, label)) = find_missing_label(file) else { return true };
-            let [old_id, new_id, label] =
-                [&*file.document.id, equal_id, label].map(shell_words::quote);
-            let reason = format!(
-                "it has vanished, but the identical file {equal_id:?} lacks its label \
-                 {label}; run `sealdex label {new_id} --add {label}` if the file has moved there, or \
-                 else `sealdex delete {old_id}`"
-            );
-            report.record_failure(Path::new(&file.document.id), &reason);
-            false
-        });
     }
 
     /// Reports and removes those of `vanished` that are the only document of a skipped file's bytes.
