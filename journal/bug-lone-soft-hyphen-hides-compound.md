@@ -8,8 +8,10 @@ Found by a model tester.
 
 **Fix.** Each word with soft hyphens is also indexed as the compound with visible ones, for queries, keywords and walls. That needs no dictionary.
 
-**What has no fix.** Such a word stays one token, so `party` and the phrases with it do not match. Unicode defines the character as invisible, and a reader sees "thirdparty".
+**What has no fix.** Such a word stays one token, so `party` and `"third party"` do not match. Unicode defines the character as invisible, and a reader sees "thirdparty".
 "re", U+00AD, "lease" is the same bytes whether a word processor hyphenated "release" or a converter rewrote "re-lease", and `lease` must find only the second. A dictionary has both words.
+
+**Not built.** Inside a phrase or proximity, `third-party` is those two words, and does not match either. Only a second spelling for each hyphenated word of every query would change that, for a text that shows no hyphen.
 
 **Cost.** One more term for each distinct word with a soft hyphen. `re-lease` finds a "release" that has one there.
 
