@@ -18,8 +18,8 @@ In a PDF, a glyph is struck or underlined if a thin horizontal path crosses it o
 The fix covers PDF, DOCX, DOC, RTF, OpenDocument, PPTX, XLSX, XLS and HTML with elements or inline styles. A PPT cannot store strike-through, and OCR does not report it.
 LibreOffice Calc can write `text-line-through-type` without a style, which the first version missed.
 
-**Cost.** A word with two colors is also indexed as its fragments. With the other reader fixes of the same change, the 547 public test files
-yield 4% more words of text, lose no word and get no other warning. Most of the growth is at the page breaks of PDF tables.
+**Cost.** A word with two colors is also indexed as its fragments. With the fixes for tables, transcripts and note markers, the 547 public test files
+yield 5% more words of text, lose no word and get no other warning.
 
 **Tests.** `compared_document_has_both_versions_and_the_plain_reading`, `compared_web_page_has_both_versions`,
 `printed_redline_has_both_versions_across_lines_and_pages` and `color_alone_separates_words_of_a_pdf` in `crates/sealdex-text/tests/extract/formatted_runs.rs`.

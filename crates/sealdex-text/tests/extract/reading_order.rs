@@ -109,6 +109,23 @@ fn phrases_span_a_page_break_in_each_cell_of_a_row() {
 }
 
 #[test]
+fn phrases_span_the_lines_of_cells_that_are_a_word_gap_apart() {
+    // The glyphs of `/W` are 4.56 points wide, so the second cell begins 5 points after the first.
+    let draw_row = |top: u32, cells: [[&str; 2]; 2]| {
+        String::from_iter(cells.iter().zip([72.0, 122.6]).map(|([upper, lower], x)| {
+            format!("BT /W 12 Tf {x} {top} Td ({upper}) Tj 0 -14 Td ({lower}) Tj ET\n")
+        }))
+    };
+    let first = draw_row(130, [["All of the", "said joint"], ["We object", "as unduly"]]);
+    let second = draw_row(700, [["venture of", "the tenant"], ["burdensome", "and vague"]]);
+    assert_phrases(
+        &extract_pages(&[&first, &second]),
+        &["the said joint venture of the tenant", "object as unduly burdensome and vague"],
+        &[],
+    );
+}
+
+#[test]
 fn qualifiers_of_a_load_file_are_no_part_of_its_words() {
     let records = "þBEGDOCþ\x14þCUSTODIANþ\x14þTITLEþ\r\nþOST000017þ\x14þþ\x14þþorn lease®renewalþ";
     let windows_1252 = Vec::from_iter(records.chars().map(|character| character as u8));

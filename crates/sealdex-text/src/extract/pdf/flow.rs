@@ -11,7 +11,7 @@ use indexmap::IndexSet;
 
 use super::columns::{LinePair, order_by_row, pair_columns};
 use super::footnotes::{FootnoteFinder, TextSizes};
-use super::lines::{Line, is_unspaced};
+use super::lines::{Line, PageLines, is_unspaced};
 use super::margins::{list_footer_cuts, list_header_cuts, remove_margin_lines};
 use super::numbered_rows::NumberedRows;
 use crate::PART_SEPARATOR;
@@ -59,7 +59,7 @@ impl TextFlow {
     /// `rules` are the horizontal lines of the page.
     pub(super) fn add_page(
         &mut self,
-        mut lines: Vec<Line>,
+        PageLines { mut lines, cell_lines }: PageLines,
         rules: &[Rect],
         page_height: f64,
         output: &mut Output,
@@ -80,7 +80,10 @@ impl TextFlow {
         ];
         let [inner_large, inner] =
             [&large, &all].map(|body| remove_margin_lines(body, page_height));
-        let drawn_body = inner.clone();
+        let mut cells = remove_numbers(&cell_lines.unwrap_or_default());
+        cells.retain(|line| !sizes.is_footnote(line));
+        let drawn_body =
+            if cells.is_empty() { inner.clone() } else { remove_margin_lines(&cells, page_height) };
         let bodies = [inner_large, large, inner, all].map(order_by_column);
         // A line that recurs at the same height on a nearby page is a running header or footer.
         let nearby_signatures = [&signatures, &self.previous_signatures[1]];
@@ -131,7 +134,7 @@ impl TextFlow {
         let other_orders =
             self.join_other_orders(&drawn_body, &bodies[2], &nearby_signatures, page_height);
         for lines in
-            [&footnotes, heads[2]].into_iter().chain(other_orders.iter().map(Vec::as_slice))
+            [&footnotes, heads[2], &cells].into_iter().chain(other_orders.iter().map(Vec::as_slice))
         {
             other_joins.extend(self.list_joins(lines));
         }
@@ -196,10 +199,14 @@ impl TextFlow {
             lines.is_sorted_by(|upper, lower| upper.bounds.baseline < lower.bounds.baseline)
         };
         let mut joins = Vec::new();
-        if is_one_column(&self.previous_bodies[2]) && is_one_column(ordered_body) {
+        let previous_body = &self.previous_drawn_body;
+        let [previous_rows, rows] = [previous_body, drawn_body].map(order_by_row);
+        if [&self.previous_bodies[2], ordered_body, &previous_rows, &rows]
+            .into_iter()
+            .all(is_one_column)
+        {
             return joins;
         }
-        let previous_body = &self.previous_drawn_body;
         let mut visit_cuts =
             |tail: &[Line], head: &[Line], join: fn(&[Line], &[Line]) -> Vec<LinePair>| {
                 for tail in list_footer_cuts(remove_footer(tail, footer_signatures), page_height) {
@@ -224,9 +231,7 @@ impl TextFlow {
                     .map(<[Line]>::to_vec),
             ]
         });
-        visit_cuts(&order_by_row(previous_body), &order_by_row(drawn_body), |tail, head| {
-            pair_columns(tail, head, CARRIED_LINES)
-        });
+        visit_cuts(&previous_rows, &rows, |tail, head| pair_columns(tail, head, CARRIED_LINES));
         joins
     }
 

@@ -9,6 +9,9 @@ const MAX_OVERLAP: f64 = 0.7;
 const MAX_BASELINE_OFFSET: f64 = 0.7;
 /// The gaps across which pieces of a line that were drawn at different times are merged.
 const MERGED_GAPS: std::ops::Range<f64> = -0.2..0.65;
+/// How far the starts of two lines of a cell can differ, and their baselines.
+const MAX_CELL_INDENT: f64 = 0.1;
+const CELL_LINE_SPACINGS: std::ops::Range<f64> = 0.8..2.6;
 
 #[derive(Clone)]
 pub(super) struct Line {
@@ -28,10 +31,13 @@ pub(super) struct Bounds {
 }
 
 /// Glyphs that are drawn in succession on one baseline.
+#[derive(Clone)]
 struct Piece {
     glyphs: Vec<Glyph>,
     bounds: Bounds,
     drawing_index: usize,
+    /// Whether the piece that is drawn before or after it is an adjacent line with the same start.
+    is_aligned: bool,
 }
 
 impl Piece {
@@ -58,6 +64,13 @@ impl Piece {
             && !is_ideograph(next)
     }
 
+    fn is_aligned_above(&self, next: &Self) -> bool {
+        let Bounds { direction, start, baseline, size, .. } = self.bounds;
+        direction == next.bounds.direction
+            && (next.bounds.start - start).abs() < MAX_CELL_INDENT * size
+            && CELL_LINE_SPACINGS.contains(&((next.bounds.baseline - baseline) / size))
+    }
+
     fn get_row(&self) -> (i16, i64) {
         (self.bounds.direction, self.bounds.baseline.round() as i64)
     }
@@ -68,8 +81,14 @@ pub(super) fn is_unspaced(character: char) -> bool {
     matches!(character, '\u{e00}'..='\u{eff}' | '\u{1780}'..='\u{17ff}' | '\u{2e80}'..='\u{9fff}' | '\u{f900}'..='\u{faff}' | '\u{ff66}'..='\u{ff9f}' | '\u{20000}'..='\u{3ffff}')
 }
 
-/// Returns the lines in the order in which their drawing began.
-pub(super) fn build_lines(glyphs: Vec<Glyph>) -> Vec<Line> {
+/// The lines of a page, in the order in which their drawing began.
+pub(super) struct PageLines {
+    pub lines: Vec<Line>,
+    /// The same without merging the cells of a table that are a word gap apart, if that differs.
+    pub cell_lines: Option<Vec<Line>>,
+}
+
+pub(super) fn build_lines(glyphs: Vec<Glyph>) -> PageLines {
     let mut pieces: Vec<Piece> = Vec::new();
     for glyph in glyphs {
         let Glyph { direction, start, end, baseline, size, .. } = glyph;
@@ -82,15 +101,34 @@ pub(super) fn build_lines(glyphs: Vec<Glyph>) -> Vec<Line> {
             }
             None => {
                 let bounds = Bounds { direction, start, end, baseline, size };
-                pieces.push(Piece { glyphs: vec![glyph], bounds, drawing_index: pieces.len() });
+                let drawing_index = pieces.len();
+                pieces.push(Piece {
+                    glyphs: vec![glyph],
+                    bounds,
+                    drawing_index,
+                    is_aligned: false,
+                });
             }
+        }
+    }
+    for index in 1..pieces.len() {
+        if pieces[index - 1].is_aligned_above(&pieces[index]) {
+            (pieces[index - 1].is_aligned, pieces[index].is_aligned) = (true, true);
         }
     }
     pieces.sort_by(|left, right| {
         left.get_row().cmp(&right.get_row()).then(left.bounds.start.total_cmp(&right.bounds.start))
     });
+    let has_near_cells =
+        pieces.windows(2).any(|pair| pair[1].is_aligned && pair[0].is_adjacent_to(&pair[1]));
+    let cell_lines = has_near_cells.then(|| merge_pieces(pieces.clone(), true));
+    PageLines { lines: merge_pieces(pieces, false), cell_lines }
+}
+
+/// `pieces` are in the order of their rows and positions.
+fn merge_pieces(mut pieces: Vec<Piece>, separates_cells: bool) -> Vec<Line> {
     pieces.dedup_by(|next, piece| {
-        let is_adjacent = piece.is_adjacent_to(next);
+        let is_adjacent = piece.is_adjacent_to(next) && !(separates_cells && next.is_aligned);
         if is_adjacent {
             next.glyphs[0].follows_space = false;
             piece.glyphs.append(&mut next.glyphs);

@@ -141,7 +141,7 @@ impl PageContent {
         let pixel_count = *self.pattern_pixels.entry(key).or_insert_with(|| {
             let mut cell = Self::default();
             pattern.interpret(&mut cell, pattern.matrix);
-            let lines = build_lines(cell.glyphs).into_iter().map(|line| line.text.primary);
+            let lines = build_lines(cell.glyphs).lines.into_iter().map(|line| line.text.primary);
             let text = Vec::from_iter(lines).join(" ");
             self.pattern_lines.extend(cell.pattern_lines);
             self.pattern_lines.extend(Some(text).filter(|text| !text.is_empty()));
