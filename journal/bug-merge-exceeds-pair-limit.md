@@ -8,4 +8,4 @@ Found by a model review, and never reproduced: it takes over 134 million pairs i
 divides a run above 128 million. A weight is at least the pair count, and 16 for each document. An assertion in `indexer/workers.rs` now ties that bound to both
 limits of a segment at compile time.
 
-**Test.** `merge_after_the_deletion_of_small_documents_is_split_by_its_true_weight` in `sealdex-client`, with a bound of 8 million.
+**Test.** `merge_after_the_deletion_of_small_documents_is_split_by_its_true_weight` in `sealdex-client`, with the bound of the least memory budget.

@@ -11,7 +11,7 @@ The files formed one batch, because they are small, and so were indexed one afte
 Concurrent batches alone made it worse, 113 s against 99 s side by side, because each commit then repeated the analysis of all the others.
 
 **Fix.** The analysis precedes the rounds, and is repeated only if the record has changed. Once a batch has 8 MiB of text, its other documents become batches of their own.
-The reindexer runs on the threads of large searches, at nice 5.
+The reindexer runs on the threads of large searches, at nice 5. Side by side at a load average of 265, the twelve files took 26 s instead of 83 s, and 7.9 CPU seconds of the gateway instead of 11.9.
 
 **Cost.** During a reindexing, large searches for labels share their threads with it.
 

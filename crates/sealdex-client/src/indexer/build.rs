@@ -127,7 +127,9 @@ impl Indexer {
             (Vec::from_iter(runs), Vec::from_iter(shards.iter().map(|(shard, _)| *shard)), size)
         });
         let (runs, shards, size) = runs.await?;
-        let needs_segments = self.needs_segments(size, depth).await?;
+        // What is too heavy for one build would not fit as indexes in memory either.
+        let is_split = shards.iter().any(|weighed| weighed.shard.depth > depth);
+        let needs_segments = is_split || self.needs_segments(size, depth).await?;
         let runs = pack_contents(&self.cluster, session, runs, repacking).await?;
         let mut runs = Vec::from_iter(shards.into_iter().zip(runs));
         // In shard order, concurrent imports would all upload to the same servers at once.

@@ -160,3 +160,18 @@ async fn lost_segment_of_a_larger_client_is_rebuilt_as_several() {
     assert!(catalog.runs.iter().all(|run| run.descriptor.count_weighted_pairs() <= MAX_RUN_WEIGHT));
     assert_eq!(search_ids(&small, "all").await.len(), 8);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn seal_that_is_too_heavy_for_one_build_is_not_indexed_in_memory() {
+    let servers = InProcessCluster::start(1).await;
+    let indexer = IndexerConfig { enabled: false, ..IndexerConfig::default() };
+    let config =
+        ClientConfig { memory_budget_bytes: Some(128 << 20), indexer, ..create_config(&servers) };
+    let client = Client::connect(config).await.unwrap();
+    for index in 0..10 {
+        client.put_document(create_table(&format!("t{index}"), 10_000)).await.unwrap();
+    }
+    client.seal().await.unwrap();
+    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
+    assert!(catalog.runs.iter().all(|run| run.run.has_segment()));
+}
