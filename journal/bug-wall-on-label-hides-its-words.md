@@ -10,7 +10,7 @@ of a label's value for operators.
 
 **Fix.** A *plain label* is a name and a value without quotes, search fields or further labels (`query/rule.rs`). It is never split into operands, and its `or`,
 `and/or` and `not` are words. The readings of the third release, such as the items `subject:sale` and `subject:lease` of that list, are unchanged, so no stored wall hides less than it did there.
-A new plain label with one of these words is refused with both spellings. That includes `OR`, because a rule is stored in lower case.
+A new plain label with one of these words is refused (`bug-denied-keyword-hides-too-few-terms.md`). That includes `OR`, because a rule is stored in lower case.
 
 `from:`, `to:`, `name:` and `date:` are fields, so `to:smith or jones` remains a search. `and` remains an operator too: it hides only documents that also have the label before it.
 

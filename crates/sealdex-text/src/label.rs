@@ -157,7 +157,7 @@ pub(crate) fn list_label_readings(keyword: &str) -> IndexSet<String> {
 }
 
 /// Returns `keyword` with ASCII quotes and list separators, if it has others or a line break.
-fn replace_punctuation(keyword: &str) -> Option<String> {
+pub(crate) fn replace_punctuation(keyword: &str) -> Option<String> {
     let replace = |character| match character {
         '«' | '»' | '‹' | '›' | '「' | '」' | '『' | '』' | '〝' | '〞' | '‟' => '"',
         '、' | '،' => ',',

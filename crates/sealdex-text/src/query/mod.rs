@@ -5,6 +5,7 @@
 
 mod arguments;
 mod check;
+mod denied_terms;
 mod error;
 mod hidden_operators;
 mod highlight;

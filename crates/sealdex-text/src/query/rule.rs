@@ -2,14 +2,16 @@
 //!
 //! A rule that is misread must hide too much, never too little. So a denied keyword covers every
 //! reading, and a required one has only one.
-
-use std::ops::Range;
+//!
+//! A new denied keyword is accepted only if it hides each term that it names. It always hides the
+//! labels among them. No word is hidden on a guess, so the refusal lists the terms instead.
 
 use indexmap::IndexSet;
 
 use super::arguments::join_arguments;
+use super::denied_terms::{DeniedTerms, split_name};
 use super::error::{QueryError, SyntaxProblem};
-use super::lexer::{LexemeKind, Syntax, split_lexemes};
+use super::lexer::{LexemeKind, Syntax, quote_text, split_lexemes};
 use super::parser::parse_query;
 use super::range::{expand_range, lower_dates};
 use super::spellings::{list_meanings, list_spellings};
@@ -34,12 +36,12 @@ pub enum RuleError {
     /// The denied `keyword` has a field or an operator, but is no valid search.
     #[error("{keyword:?} is not a valid search: {error}; for a label, put all of it in quotes")]
     InvalidSearch { keyword: String, error: Box<QueryError> },
-    /// The denied `keyword` is one label, or a search that denies `terms`.
+    /// The denied `keyword` would not hide all of `terms`, which together cover its readings.
     #[error(
-        "{keyword:?} is one label or a search; write '\"{keyword}\"' for the label, or deny each \
-         of {terms:?} separately"
+        "{keyword:?} has several readings; deny each of {terms:?} separately, or only those that \
+         you mean: the first is the whole keyword as one label or phrase"
     )]
-    LabelOrSearch { keyword: String, terms: Vec<String> },
+    SeveralReadings { keyword: String, terms: Vec<String> },
     /// The required `keyword` lists several.
     #[error(
         "{keyword:?} lists several keywords; a document needs every required keyword, so give \
@@ -53,9 +55,26 @@ pub enum RuleError {
     AmbiguousKeyword { keyword: String, label: String },
 }
 
-/// Returns the queries for the documents that `keyword` hides: those with the keyword itself, those
-/// with any item of it if it reads as a list or a range, and those that a search for either finds.
+/// Returns the queries for the documents that `keyword` hides: those of its readings, and those with
+/// any label that it names.
 pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
+    let mut queries = parse_readings(keyword)?;
+    let keyword = &*normalize_keyword(keyword);
+    // A stored `status:filed not served` is one label. A new one is refused.
+    let labels = DeniedTerms::split_keyword(keyword, false).adjacent_labels;
+    let labels = labels.iter().filter(|&label| label != keyword && !has_field(label));
+    let readings = labels.flat_map(|label| parse_readings(label).unwrap_or_default());
+    queries.extend(readings.filter(|query| get_term(query).is_some_and(|term| term.contains(':'))));
+    Ok(queries.into_iter().collect())
+}
+
+fn get_term(query: &Query) -> Option<&str> {
+    if let Query::Term(term) = query { Some(term) } else { None }
+}
+
+/// Returns the queries for `keyword` itself, for each item of it if it reads as a list or a range,
+/// and for what a search for either finds.
+fn parse_readings(keyword: &str) -> Result<IndexSet<Query>, RuleError> {
     // A stored keyword is normalized, so it cannot tell these operators from words.
     if has_narrowing_operator(keyword) {
         return Err(RuleError::UnsupportedOperator { keyword: keyword.to_owned() });
@@ -72,7 +91,8 @@ pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
     // The other readings have lost the quotes that keep their punctuation from being an operator.
     let arguments =
         if keyword.contains(QUOTES) { list_quoted_arguments(keyword) } else { readings };
-    let searches = arguments.iter().filter(|argument| split_operator_words(argument).is_none());
+    let is_label = is_label_with_operator_word(keyword);
+    let searches = arguments.iter().filter(|next| !is_label || !is_label_with_operator_word(next));
     for query in searches.flat_map(|argument| parse_argument(argument)) {
         add_alternatives(&mut queries, query);
     }
@@ -82,12 +102,12 @@ pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
     if values.is_empty()
         && !is_plain_label(keyword)
         && parse_date_comparison(keyword).is_none()
-        && check_denied_keyword(keyword).is_err()
+        && check_search_syntax(keyword).is_err()
     {
         guesses.extend(parse_invalid_search(keyword));
     }
     guesses.into_iter().for_each(|query| add_alternatives(&mut queries, query));
-    Ok(queries.into_iter().collect())
+    Ok(queries)
 }
 
 /// Returns the whole characters that `keyword` is a part of. The first release indexed such parts as
@@ -148,32 +168,59 @@ fn is_plain_label(keyword: &str) -> bool {
         && !words.any(|(_, word)| is_label(word) || has_field(word))
 }
 
-/// If the normalized `keyword` is a plain label with `or` or `not`, returns the terms that it would
-/// deny as a search.
-fn split_operator_words(keyword: &str) -> Option<Vec<String>> {
-    let lexemes = split_lexemes(keyword, Syntax::Current).ok()?;
-    let (mut terms, mut start, mut is_excluded) = (Vec::new(), 0, false);
-    let is_operator =
-        |span: &Range<usize>| ["or", "and/or", "not"].contains(&&keyword[span.clone()]);
-    let operators = Vec::from_iter(lexemes.into_iter().map(|next| next.span).filter(is_operator));
-    if operators.is_empty() || !is_plain_label(keyword) {
-        return None;
-    }
-    for span in operators.into_iter().chain(std::iter::once(keyword.len()..keyword.len())) {
-        let term = keyword[start..span.start].trim();
-        terms.extend((!is_excluded && !term.is_empty()).then(|| term.to_owned()));
-        (start, is_excluded) = (span.end, &keyword[span] == "not");
-    }
-    // The `not` of `status: not reviewed` follows no term.
-    terms.first().is_some_and(|first| !first.ends_with(':')).then_some(terms)
+/// Whether the normalized `keyword` is a plain label with `or` or `not` after a word of its value.
+fn is_label_with_operator_word(keyword: &str) -> bool {
+    let lexemes = split_lexemes(keyword, Syntax::Current).unwrap_or_default();
+    let mut spans = lexemes.into_iter().map(|lexeme| lexeme.span);
+    let operator = spans.find(|span| ["or", "and/or", "not"].contains(&&keyword[span.clone()]));
+    operator.is_some_and(|span| !keyword[..span.start].trim_end().ends_with(':'))
+        && is_plain_label(keyword)
 }
 
-/// Refuses a new denied `keyword`, as typed, that may be a search but would hide only a label.
+/// Refuses a new denied `keyword`, as typed, unless it hides each term that it names.
 pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
     let keyword = keyword.trim();
-    if let Some(terms) = split_operator_words(&normalize_keyword(keyword)) {
-        return Err(RuleError::LabelOrSearch { keyword: keyword.to_owned(), terms });
+    let normalized = &*normalize_keyword(keyword);
+    let mut hidden = IndexSet::<_>::from_iter(parse_denied_keyword(keyword)?);
+    let hidden_count = hidden.len();
+    let lexemes = split_lexemes(normalized, Syntax::Current).unwrap_or_default();
+    // The operands of a proximity search are no terms by themselves.
+    if lexemes.iter().any(|lexeme| matches!(lexeme.kind, LexemeKind::Near { .. }))
+        && !is_label_with_operator_word(normalized)
+    {
+        return check_search_syntax(keyword);
     }
+    let DeniedTerms { mut terms, adjacent_labels: mut labels } =
+        DeniedTerms::split_keyword(normalized, true);
+    terms.retain(|term| term != normalized);
+    labels.retain(|label| !has_field(label));
+    for term in &terms {
+        check_search_syntax(term)?;
+        // A label with quotes is also indexed without them.
+        let has_quotes = |query: &Query| get_term(query).is_some_and(|term| term.contains(QUOTES));
+        let queries = parse_readings(term)?.into_iter().filter(|query| !has_quotes(query));
+        queries.for_each(|query| add_alternatives(&mut hidden, query));
+    }
+    if hidden.len() > hidden_count || labels.iter().any(|label| !has_label(&hidden, label)) {
+        terms.shift_insert(0, quote_text(normalized));
+        let advised = terms.iter().flat_map(|term| parse_denied_keyword(term).unwrap_or_default());
+        let advised = advised.collect();
+        terms.extend(labels.into_iter().filter(|label| !has_label(&advised, label)));
+        let terms = terms.into_iter().collect();
+        return Err(RuleError::SeveralReadings { keyword: keyword.to_owned(), terms });
+    }
+    check_search_syntax(keyword)
+}
+
+/// Whether `queries` hide `label`, with or without its quotes.
+fn has_label(queries: &IndexSet<Query>, label: &str) -> bool {
+    [label, &label.replace(QUOTES, "")]
+        .iter()
+        .any(|&next| queries.contains(&Query::from_term(next)))
+}
+
+/// Refuses a `keyword` that has a field or an operator, but is no valid search.
+fn check_search_syntax(keyword: &str) -> Result<(), RuleError> {
     if !has_search_syntax(keyword) || !parse_argument(keyword).is_empty() {
         return Ok(());
     }
@@ -261,13 +308,9 @@ fn list_quoted_arguments(keyword: &str) -> IndexSet<String> {
         if split_label(item).is_none() {
             arguments.insert([&prefix, item].concat());
         }
-        // A colon inside a quoted value or phrase ends no name.
-        let has_whole_quotes = |name: &str| name.matches(QUOTES).count().is_multiple_of(2);
-        if let Some((name, value)) =
-            split_any_label(item).filter(|(name, _)| has_whole_quotes(name))
-        {
+        if let Some((name, value)) = split_name(item) {
             prefix = format!("{name}:");
-            arguments.insert([&prefix, value.trim_start()].concat());
+            arguments.insert([&prefix, value].concat());
         }
     }
     arguments
