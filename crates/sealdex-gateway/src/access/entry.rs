@@ -33,6 +33,9 @@ pub(crate) enum DirectoryEntry {
         /// Authenticates the tokens of people who signed in under these settings.
         #[serde(with = "hex")]
         token_key: [u8; 32],
+        /// When an admin last signed everyone out by setting the provider. Formats 1 to 3 lack this.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        key_time: Option<SystemTime>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         creation_id: Option<CreationId>,
     },
@@ -202,6 +205,36 @@ impl DirectoryEntry {
             | Self::SignOn { creation_id, .. } => *creation_id,
             _ => None,
         }
+    }
+
+    /// Returns this entry for a backup. What an earlier release stored without a time is that
+    /// release's last state, so it gets the earliest time and replaces what its backups installed.
+    pub fn add_missing_times(mut self) -> Self {
+        if let Self::Person(Person { profile_time: time, .. })
+        | Self::SignOn { key_time: time, .. } = &mut self
+        {
+            time.get_or_insert(SystemTime::UNIX_EPOCH);
+        }
+        self
+    }
+
+    /// Returns this provider with a new token key, if the cluster of `restored` may have revoked
+    /// the tokens of the current one.
+    pub fn revoke_outdated_tokens(&self, restored: &Self) -> Option<Self> {
+        let mut revoked = self.clone();
+        let (
+            Self::SignOn { token_key, key_time, .. },
+            Self::SignOn { token_key: restored_key, key_time: restored_time, .. },
+        ) = (&mut revoked, restored)
+        else {
+            return None;
+        };
+        if token_key == restored_key || key_time.is_some() && *key_time >= *restored_time {
+            return None;
+        }
+        // If the order is wrong, the restored key would revive tokens.
+        (*token_key, *key_time) = (rand::random(), *restored_time);
+        Some(revoked)
     }
 
     /// Whether `other` differs at most in its creation and its token key.

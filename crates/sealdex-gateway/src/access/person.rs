@@ -30,9 +30,10 @@ pub(crate) struct Person {
     /// The name and the groups at the latest sign-in.
     pub name: String,
     pub groups: Vec<String>,
-    /// When a sign-in last changed `name` or `groups`. Formats 1 to 3 lack this.
+    /// When a sign-in last changed `name` or `groups`. Formats 1 to 3 lack this, until the next
+    /// sign-in. See also [`super::DirectoryEntry::add_missing_times`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    profile_time: Option<SystemTime>,
+    pub(super) profile_time: Option<SystemTime>,
     /// Every name so far, and whether this person was its first holder.
     pub names: BTreeMap<String, bool>,
     token_generation: u64,
@@ -49,11 +50,20 @@ impl Person {
             groups: profile.groups.clone(),
             ..previous.cloned().unwrap_or_default()
         };
-        if previous != Some(&person) {
+        if previous != Some(&person) || !person.has_sign_in_time() {
             person.profile_time = Some(SystemTime::now());
         }
         person.names.entry(profile.name.clone()).or_insert(is_name_free);
         person
+    }
+
+    fn has_sign_in_time(&self) -> bool {
+        self.profile_time > Some(SystemTime::UNIX_EPOCH)
+    }
+
+    /// Whether `other` has other groups, and neither records when it got them.
+    pub fn has_unordered_groups(&self, other: &Self) -> bool {
+        self.groups != other.groups && !self.has_sign_in_time() && !other.has_sign_in_time()
     }
 
     /// Returns this person with the names and sign-outs of `restored`, and the later profile.

@@ -41,7 +41,11 @@ impl DirectoryStore {
                     outcome = RestoreOutcome::Removed;
                 }
             }
-            Ok((outcome == RestoreOutcome::Added).then(|| Change::Restore(entry.clone().into())))
+            let replacement = match outcome {
+                RestoreOutcome::Added => Some(entry.clone()),
+                _ => stored.and_then(|stored| stored.revoke_outdated_tokens(entry)),
+            };
+            Ok(replacement.map(|entry| Change::Restore(entry.into())))
         };
         self.modify_entry(&entry.get_id(), step, decide_change).await?;
         Ok(outcome)
@@ -61,12 +65,25 @@ impl DirectoryStore {
     }
 
     /// Adds `people`, or merges them with the stored ones. The backup's first holder of a name wins.
-    pub async fn restore_people(&self, people: &[&Person], step: &Attempt) -> Result<(), ApiError> {
+    /// Returns a warning for each person whose latest groups are unknown.
+    pub async fn restore_people(
+        &self,
+        people: &[&Person],
+        step: &Attempt,
+    ) -> Result<Vec<String>, ApiError> {
+        let mut warnings = BTreeSet::new();
         let mut owner_ids = BTreeMap::<&str, Vec<&str>>::new();
         for &person in people {
             let decide_change = |stored: Option<&DirectoryEntry>| {
                 let stored = stored.and_then(DirectoryEntry::as_person);
                 let merged = stored.map_or_else(|| person.clone(), |stored| stored.merge(person));
+                if stored.is_some_and(|stored| stored.has_unordered_groups(person)) {
+                    warnings.insert(format!(
+                        "{:?} has other groups in the backup than in this cluster, and neither \
+                         records when; {:?} apply until their next sign-in",
+                        merged.name, merged.groups
+                    ));
+                }
                 Ok((stored != Some(&merged)).then(|| build_person_change(merged)))
             };
             self.modify_entry(&DirectoryEntryId::Person(person.id.clone()), step, decide_change)
@@ -91,7 +108,7 @@ impl DirectoryStore {
                 self.modify_entry(&DirectoryEntryId::Person(id), step, decide_change).await?;
             }
         }
-        Ok(())
+        Ok(warnings.into_iter().collect())
     }
 
     /// Applies the change that `decide_change` returns for the stored entry `id`, by compare-and-swap.

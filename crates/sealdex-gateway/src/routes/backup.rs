@@ -6,7 +6,7 @@ use sealdex_client::{BodyKind, StoredDocument};
 use sealdex_scheme::keys::MasterKey;
 
 use super::backup_base::BackupBase;
-use crate::access::{DirectoryStore, list_snapshot_entries};
+use crate::access::{DirectoryEntry, DirectoryStore, list_snapshot_entries};
 use crate::backup_format::{
     BASE_KEY_ERROR, BackupReader, BackupWriter, ChainPosition, Entry, EntryKind, FRAME_BYTES,
     build_error,
@@ -85,6 +85,7 @@ async fn stream_backup(
             backup.write_entry(&Entry::Hold(hold), &mut writer.buffer);
         }
         for entry in list_snapshot_entries(&settings)? {
+            let entry = DirectoryEntry::clone(&entry).add_missing_times();
             let json = serde_json::to_string(&entry).expect("an entry serializes");
             backup.write_entry(&Entry::Directory(json), &mut writer.buffer);
             writer.flush_if_full().await?;

@@ -233,7 +233,7 @@ impl RestoredSettings {
     async fn install_entries(&mut self, entries: Vec<DirectoryEntry>) -> Result<(), ApiError> {
         let directory = &self.state.access.directory;
         let people = Vec::from_iter(entries.iter().filter_map(DirectoryEntry::as_person));
-        directory.restore_people(&people, &self.step).await?;
+        self.warnings.extend(directory.restore_people(&people, &self.step).await?);
         let mut lacks_provider = false;
         for entry in entries {
             let id = entry.get_id();

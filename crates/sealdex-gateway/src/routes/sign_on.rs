@@ -1,5 +1,7 @@
 //! The sign-on settings, and the people who have signed in.
 
+use std::time::SystemTime;
+
 use axum::extract::Request;
 use sealdex_api::access::{PersonDescription, SignOnSettings};
 use serde::Serialize;
@@ -34,7 +36,8 @@ pub(crate) async fn put_sign_on(context: &mut RequestContext, request: Request) 
     let settings: SignOnSettings = read_json(context, request.into_body()).await?;
     context.set_audit_target(&SignOnSettings { client_secret: None, ..settings.clone() });
     Provider::discover(settings.clone()).await?;
-    let entry = DirectoryEntry::SignOn { settings, token_key: rand::random(), creation_id: None };
+    let (token_key, key_time) = (rand::random(), Some(SystemTime::now()));
+    let entry = DirectoryEntry::SignOn { settings, token_key, key_time, creation_id: None };
     context.state.access.directory.put_entry(entry, context.get_attempt()).await?;
     Ok(respond_with_json(&json!({})))
 }

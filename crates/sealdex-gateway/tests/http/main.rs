@@ -31,6 +31,7 @@ mod removed_directories;
 mod restore_deletes;
 mod restore_limits;
 mod restored_access;
+mod restored_sign_ins;
 mod restores;
 mod retries;
 mod startup;
