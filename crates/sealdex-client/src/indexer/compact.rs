@@ -44,6 +44,10 @@ impl Client {
                 .await
                 .unwrap_or(Ok(()))?;
         }
+        // A server keeps what a repair has copied until its session ends, even if it was replaced.
+        for session in indexer.list_sessions(|task| *task == Task::Repair) {
+            indexer.wait_for_session_end(session).await?;
+        }
         indexer.snapshots.wait_for_transition().await?;
         indexer.purge_servers().await
     }

@@ -68,12 +68,12 @@ impl Indexer {
             cluster: snapshots.cluster.clone(),
             config,
             workers: workers::BuildWorkers::new(&snapshots.cluster.memory)?,
+            retired_objects: retired_objects::RetiredObjects::new(snapshots.cluster.clone()).into(),
             snapshots,
             common_residents: CommonResidents::default(),
             last_seal: last_seal::LastSeal::default(),
             hold_coverage: CoverageCache::default(),
             watchdog: watchdog::Watchdog::default(),
-            retired_objects: Mutex::default(),
             merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),
         });
         if indexer.config.enabled {

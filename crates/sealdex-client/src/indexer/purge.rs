@@ -95,8 +95,8 @@ impl Indexer {
         Ok(errors.collect())
     }
 
-    /// Gives running imports time to read the deletes in the objects of sealed updates. If there are
-    /// any, returns the state whose garbage they no longer need.
+    /// Gives running imports time to read the deletes in the objects of sealed updates. If any is still
+    /// running then, returns the state whose garbage they no longer need.
     async fn wait_for_import_reads(&self) -> Option<ClusterState> {
         let cluster = &self.cluster;
         let sealed_index = cluster.read_state(|state| state.catalog.sealed_index);
@@ -110,7 +110,11 @@ impl Indexer {
         while Instant::now() < deadline && cluster.read_state(|state| has_reader(state)) {
             sleep(POLL_INTERVAL).await;
         }
-        Some(earlier)
+        // In `earlier`, the files of an import that has just expired are no garbage.
+        let has_import = |state: &ClusterState| {
+            state.sessions.values().any(|session| session.task == Task::Import)
+        };
+        cluster.read_state(|state| has_import(state)).then_some(earlier)
     }
 
     async fn purge_server(

@@ -29,6 +29,7 @@ mod optimistic;
 mod overlapping_imports;
 mod oversized_records;
 mod preconditions;
+mod purge_delays;
 mod purges;
 mod queries;
 mod query_properties;
