@@ -122,6 +122,7 @@ fn an_ordinary_label_is_accepted_and_hides_no_word() {
             assert!(!is_hidden(&[label.into()], word), "{label} hides {word}");
         }
     }
+    assert!(!is_hidden(&["client:acme \"project falcon\"".into()], "client:acme"));
     assert!(!is_hidden(&["client:\"smith & jones\"".into()], "client:smith"));
 }
 
@@ -130,6 +131,13 @@ fn a_search_that_hides_each_of_its_terms_is_accepted() {
     for search in [
         "project falcon",
         "1,000",
+        "to:Smith and Jones",
+        "\"date:>2004\"",
+        "amt:>5",
+        "size:5\"",
+        "title:a - b",
+        "client:acme \"project falcon\"",
+        "secret \"project falcon\"",
         "\"terms and conditions\"",
         "\"project eagle\" OR \"project falcon\"",
         "\"project eagle\", \"project falcon\"",

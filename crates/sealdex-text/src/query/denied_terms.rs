@@ -128,7 +128,7 @@ fn starts_with_label(text: &str) -> bool {
     split_label(text.trim_start_matches(['&', '+', '/'])).is_some()
 }
 
-/// Splits `list` at its separators, at words that can join terms, and around quoted text.
+/// Splits `list` at its separators, and at words that can join terms.
 fn split_terms(list: &str, has_exclusions: bool) -> Vec<(Connector, String)> {
     let mut terms = Vec::<(Connector, Vec<&str>)>::new();
     let mut rest = list;
@@ -152,14 +152,10 @@ fn split_terms(list: &str, has_exclusions: bool) -> Vec<(Connector, String)> {
                 "not" | "andnot" if has_exclusions => Some(Connector::Exclusion),
                 _ => None,
             };
-            let is_beside_quotes = previous.is_some_and(|previous| {
-                !previous.ends_with(':') && (previous.ends_with(QUOTES) || word.starts_with(QUOTES))
-            });
             match connector {
                 Some(Connector::Item) if words.is_empty() => {}
                 Some(connector) if words.is_empty() => *last_connector = connector,
                 Some(connector) => terms.push((connector, Vec::new())),
-                None if is_beside_quotes => terms.push((Connector::Item, vec![word])),
                 None => words.push(word),
             }
         }

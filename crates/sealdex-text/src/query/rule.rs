@@ -56,15 +56,21 @@ pub enum RuleError {
 }
 
 /// Returns the queries for the documents that `keyword` hides: those of its readings, and those with
-/// any label that it names.
+/// any label, address or date that it names.
 pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
     let mut queries = parse_readings(keyword)?;
     let keyword = &*normalize_keyword(keyword);
     // A stored `status:filed not served` is one label. A new one is refused.
-    let labels = DeniedTerms::split_keyword(keyword, false).adjacent_labels;
+    let DeniedTerms { terms, adjacent_labels: labels } = DeniedTerms::split_keyword(keyword, false);
     let labels = labels.iter().filter(|&label| label != keyword && !has_field(label));
     let readings = labels.flat_map(|label| parse_readings(label).unwrap_or_default());
     queries.extend(readings.filter(|query| get_term(query).is_some_and(|term| term.contains(':'))));
+    // A part of a file name is a word, which is not hidden on a guess.
+    let fields = terms.iter().filter(|term| has_field(term) && !term.starts_with("name:"));
+    let fields = fields.filter(|&term| term != keyword && check_search_syntax(term).is_ok());
+    for query in fields.flat_map(|term| parse_readings(term).unwrap_or_default()) {
+        add_alternatives(&mut queries, query);
+    }
     Ok(queries.into_iter().collect())
 }
 
@@ -183,12 +189,13 @@ pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
     let normalized = &*normalize_keyword(keyword);
     let mut hidden = IndexSet::<_>::from_iter(parse_denied_keyword(keyword)?);
     let hidden_count = hidden.len();
-    let lexemes = split_lexemes(normalized, Syntax::Current).unwrap_or_default();
-    // The operands of a proximity search are no terms by themselves.
-    if lexemes.iter().any(|lexeme| matches!(lexeme.kind, LexemeKind::Near { .. }))
-        && !is_label_with_operator_word(normalized)
-    {
-        return check_search_syntax(keyword);
+    if !is_label_with_operator_word(normalized) {
+        check_search_syntax(keyword)?;
+        let lexemes = split_lexemes(normalized, Syntax::Current).unwrap_or_default();
+        // The operands of a proximity search are no terms by themselves.
+        if lexemes.iter().any(|lexeme| matches!(lexeme.kind, LexemeKind::Near { .. })) {
+            return Ok(());
+        }
     }
     let DeniedTerms { mut terms, adjacent_labels: mut labels } =
         DeniedTerms::split_keyword(normalized, true);
