@@ -314,3 +314,16 @@ fn deleted_file_with_an_unfinished_move_stays_deleted_when_it_moves_again() {
     output.assert_failure(&["d/first: it has vanished, but \"d/third\""]);
     assert_eq!(cluster.search_ids("lease"), ["d/closed/link-target", "d/first"]);
 }
+
+#[test]
+fn file_with_a_later_document_than_its_deleted_one_is_stored_after_a_move() {
+    let cluster = start_with_files(&["d/a1", "d/b1"]);
+    run_commands(&cluster, &["add d", "delete d/a1"]);
+    move_path(&cluster, "d/a1", "d/a2");
+    move_path(&cluster, "d/b1", "d/b2");
+    run_commands(&cluster, &["add d/a2", "add d --sync", "delete d/b1"]);
+    move_path(&cluster, "d/a2", "d/a3");
+    move_path(&cluster, "d/b2", "d/b3");
+    run_commands(&cluster, &["add d --sync --delete --expected-count 2"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/a3", "d/b3"]);
+}

@@ -172,6 +172,8 @@ pub(super) async fn copy_label_changes(
     for stored in stored_files.values_mut() {
         let key = build_document_key(stored);
         stored.is_move_target = key.is_some_and(|key| links.has_value(key, MOVE_TARGET_VALUE));
+        stored.has_moved_on = !stored.is_move_target
+            && key.is_some_and(|key| links.iter_values(key).next().is_some());
     }
     let ids_by_key = resolve_link_targets(gateway, stored_files, &links).await?;
     let mut linked_ids = LinkedIds::new();

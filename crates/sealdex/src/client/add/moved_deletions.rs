@@ -37,17 +37,16 @@ pub(super) fn find_moved_deletions<'a>(
     history: &FileHistory,
 ) -> HashMap<&'a str, MovedDeletion> {
     let deleted_versions = list_deleted_versions(input, stored_files, states, history);
-    let stored_sources: HashSet<_> =
-        stored_files.values().map(|stored| hash_source(stored.get_source())).collect();
+    let hash_document_source = |stored: &StoredFile| hash_source(stored.get_source());
+    let stored_sources: HashSet<_> = stored_files.values().map(hash_document_source).collect();
+    let latest_documents = stored_files.values().filter(|stored| !stored.has_moved_on);
+    let latest_sources: HashSet<_> = latest_documents.map(hash_document_source).collect();
     let mut deletions = HashMap::new();
     // The sources whose files are known to be at another path.
     let mut located_sources = HashSet::<u32>::new();
     let mut undecided = Vec::new();
     let is_new = |file: &InputFile| !stored_files.contains_key(&file.id);
-    let changed_files = || input.files.iter().filter(|file| is_file_changed(file, stored_files));
-    let mut path_counts = HashMap::<_, usize>::new();
-    changed_files().for_each(|file| *path_counts.entry(file.inode_hash).or_default() += 1);
-    for file in changed_files() {
+    for file in input.files.iter().filter(|file| is_file_changed(file, stored_files)) {
         let Some(deleted_sources) = deleted_versions.get(&(&file.sha256, file.time_hash)) else {
             continue;
         };
@@ -55,13 +54,12 @@ pub(super) fn find_moved_deletions<'a>(
         let origins = identity.iter().flat_map(|identity| history.iter_origins(identity));
         let inode_sources: HashSet<_> = origins.map(|origin| origin.source).collect();
         located_sources.extend(&inode_sources);
-        let deleted_count = inode_sources.intersection(deleted_sources).count();
-        let is_stored = !inode_sources.is_disjoint(&stored_sources);
-        // Besides a deleted document, one inode can have that of an unfinished move or of a link.
-        // Only a link leaves more paths than deletions.
-        if deleted_count > 0 && (!is_stored || path_counts[&file.inode_hash] <= deleted_count) {
+        let is_deleted = !inode_sources.is_disjoint(deleted_sources);
+        // The old document of an unfinished move precedes the delete. Any other with this inode is
+        // a later one, or that of a link.
+        if is_deleted && inode_sources.is_disjoint(&latest_sources) {
             deletions.extend(is_new(file).then_some((&*file.id, MovedDeletion::Certain)));
-        } else if deleted_count > 0 || !is_stored {
+        } else if is_deleted || inode_sources.is_disjoint(&stored_sources) {
             undecided.push(Candidate { file, deleted_sources, inode_sources });
         }
     }

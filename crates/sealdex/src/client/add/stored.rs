@@ -38,6 +38,8 @@ pub(super) struct StoredFile<'a> {
     pub has_pending_labels: bool,
     /// Whether its bytes came from another document and have not moved on.
     pub is_move_target: bool,
+    /// Whether an earlier command has found its file at another path.
+    pub has_moved_on: bool,
 }
 
 impl StoredFile<'_> {
@@ -161,6 +163,7 @@ pub(super) fn build_stored_files(
             input_source,
             has_pending_labels: false,
             is_move_target: false,
+            has_moved_on: false,
         };
         file.has_changed_case = input_file.is_none()
             && files_by_lowercase.get(&file.input_source.to_lowercase()).is_some_and(|renamed| {
