@@ -123,6 +123,8 @@ fn phrases_span_the_lines_of_cells_that_are_a_word_gap_apart() {
         &["the said joint venture of the tenant", "object as unduly burdensome and vague"],
         &[],
     );
+    let beside_one_line = draw_row(700, [["All of the", "books"], ["Granted", ""]]);
+    assert_phrases(&extract_pages(&[&beside_one_line]), &["of the books"], &[]);
 }
 
 #[test]

@@ -71,6 +71,11 @@ impl Piece {
             && CELL_LINE_SPACINGS.contains(&((next.bounds.baseline - baseline) / size))
     }
 
+    /// Whether `next` is adjacent, and either piece may be a line of a cell with several.
+    fn is_beside_cell(&self, next: &Self) -> bool {
+        (self.is_aligned || next.is_aligned) && self.is_adjacent_to(next)
+    }
+
     fn get_row(&self) -> (i16, i64) {
         (self.bounds.direction, self.bounds.baseline.round() as i64)
     }
@@ -119,8 +124,7 @@ pub(super) fn build_lines(glyphs: Vec<Glyph>) -> PageLines {
     pieces.sort_by(|left, right| {
         left.get_row().cmp(&right.get_row()).then(left.bounds.start.total_cmp(&right.bounds.start))
     });
-    let has_near_cells =
-        pieces.windows(2).any(|pair| pair[1].is_aligned && pair[0].is_adjacent_to(&pair[1]));
+    let has_near_cells = pieces.windows(2).any(|pair| pair[0].is_beside_cell(&pair[1]));
     let cell_lines = has_near_cells.then(|| merge_pieces(pieces.clone(), true));
     PageLines { lines: merge_pieces(pieces, false), cell_lines }
 }
@@ -128,7 +132,8 @@ pub(super) fn build_lines(glyphs: Vec<Glyph>) -> PageLines {
 /// `pieces` are in the order of their rows and positions.
 fn merge_pieces(mut pieces: Vec<Piece>, separates_cells: bool) -> Vec<Line> {
     pieces.dedup_by(|next, piece| {
-        let is_adjacent = piece.is_adjacent_to(next) && !(separates_cells && next.is_aligned);
+        let is_adjacent =
+            piece.is_adjacent_to(next) && !(separates_cells && piece.is_beside_cell(next));
         if is_adjacent {
             next.glyphs[0].follows_space = false;
             piece.glyphs.append(&mut next.glyphs);
