@@ -11,7 +11,7 @@ with and without a repeated header row. It skips columns without letters, and th
 
 Four generated tables from LibreOffice, without cell padding, showed a second cause: lines of adjacent cells that were only a word gap apart were merged,
 on any page. A page with such lines is now also read without merging two pieces of which either starts where the previous or the next drawn line does.
-The tables lost 821 pairs of adjacent words before, 778 after the first fix, and 4 if only the right piece was tested. The one of those that was examined was beside a cell of one line.
+The tables lost 821 pairs of adjacent words before, 778 after the first fix, and 4 if only the right piece was tested. The one of those that was examined was beside a cell of one line. They now lose none.
 
 **Cost.** Geometry does not tell such a row from prose in two columns, whose left columns are now joined too. That can add a phrase which the text lacks.
 
