@@ -20,7 +20,7 @@ use sealdex_scheme::keys::{Keys, Purpose};
 use tokio::fs;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::heads::GatewayHead;
+use super::heads::{GatewayHead, MissingDeposit};
 use super::peers::{HeadTransport, LinkProgress, PeerLink};
 use crate::Result;
 use crate::cluster::Cluster;
@@ -92,19 +92,21 @@ impl Cluster {
         HeadDeposit { author: self.log.deposit_author, ciphertext: ciphertext.into() }
     }
 
-    /// Returns the index of a head among `deposits` that the replica lacks, or a lower bound on it.
-    pub fn find_missing_deposit(&self, deposits: &[HeadDeposit]) -> Option<u64> {
+    /// Returns why the replica may lack a head among `deposits`.
+    pub fn find_missing_deposit(&self, deposits: &[HeadDeposit]) -> Option<MissingDeposit> {
         let keys = self.keys.get_data_keys();
-        // A deposit of a later epoch cannot be decrypted, and follows a rotation that the replica lacks.
-        let known_versions =
-            Vec::from_iter((0..=keys.current.get_epoch()).map(get_message_version));
-        let mut versions = deposits.iter().flat_map(|deposit| deposit.ciphertext.first());
-        if versions.any(|version| !known_versions.contains(version)) {
-            return Some(self.get_index() + 1);
+        let epoch = keys.current.get_epoch();
+        let missing = decrypt_deposits(&keys, deposits.iter())
+            .chain(decrypt_later_deposits(&self.keys, epoch, deposits.iter()))
+            .find(|head| head.is_missing_from(&self.log.replica.read()));
+        if let Some(head) = missing {
+            return Some(MissingDeposit::Authentic { seen_index: head.seen.index });
         }
-        decrypt_deposits(&keys, deposits.iter())
-            .find(|head| head.is_missing_from(&self.log.replica.read()))
-            .map(|head| head.seen.index)
+        let known_versions = Vec::from_iter((0..=epoch).map(get_message_version));
+        let mut versions = deposits.iter().flat_map(|deposit| deposit.ciphertext.first());
+        versions
+            .any(|version| !known_versions.contains(version))
+            .then_some(MissingDeposit::UnknownEpoch)
     }
 
     /// Waits until a received head that the replica lacks is durable, for less than a writer waits.

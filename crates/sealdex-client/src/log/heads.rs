@@ -80,3 +80,12 @@ impl PeerHeads {
         self.iter_heads().find(|head| head.adoption != adoption || head.seen.index <= replica.index)
     }
 }
+
+/// A deposit beside which no file may be deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum MissingDeposit {
+    /// A gateway has seen `seen_index`, which the replica lacks. That proves a rollback.
+    Authentic { seen_index: u64 },
+    /// It may follow a rotation that the replica lacks, but any server can forge it.
+    UnknownEpoch,
+}

@@ -32,6 +32,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 pub(crate) use head_file::HeadFile;
+pub(crate) use heads::MissingDeposit;
 pub(crate) use member_file::read_member_file;
 use parking_lot::{Mutex, RwLock};
 pub use peers::HeadTransport;
@@ -63,6 +64,8 @@ pub(crate) struct Log {
     stored_members: Vec<ServerAddress>,
     /// Identifies the head deposits of this process.
     deposit_author: u64,
+    /// The last finding that was logged about each server's deposits, by its number.
+    pub logged_deposits: Mutex<foldhash::HashMap<u16, MissingDeposit>>,
     /// Notified by a barrier that finds no confirmed leader.
     report_requested: Notify,
     /// Notified by a barrier whose backlog is too large for a sync.
@@ -79,6 +82,7 @@ impl Log {
         Self {
             stored_members,
             deposit_author: rand::random(),
+            logged_deposits: Mutex::default(),
             replica: RwLock::default(),
             update_feed: Default::default(),
             member_count: AtomicU32::new(0),

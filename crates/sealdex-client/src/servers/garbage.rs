@@ -1,6 +1,7 @@
 //! Orders servers to delete the files that are garbage in the verified state.
 
-use std::sync::{Arc, Once};
+use std::mem::discriminant;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -8,12 +9,13 @@ use sealdex_protocol::ServerAddress;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
+use sealdex_protocol::storage_message::{HeadDeposit, StorageRequest, StorageResponse};
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::Cluster;
+use crate::log::MissingDeposit;
 use crate::{Error, Result};
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
@@ -57,17 +59,7 @@ impl Cluster {
                 // It fails if another gateway has a different chain, in which the files may be live.
                 self.run_barrier().await?;
                 // The gateway that has seen those commands may be gone, and the servers' log rolled back.
-                if let Some(seen_index) = self.find_missing_deposit(&deposits) {
-                    static LOG_DIVERGENCE: Once = Once::new();
-                    LOG_DIVERGENCE.call_once(|| {
-                        tracing::error!(
-                            "deleting no files: the log lacks index {seen_index} as a gateway saw it. \
-                             To accept the loss of updates, stop the servers and delete \
-                             the file `heads` in their data directories"
-                        )
-                    });
-                    return Err(Error::LogDiverged { seen_index, server_index: self.get_index() });
-                }
+                self.check_deposits(server.number, &deposits)?;
             }
             files.retain(|&(key, session)| {
                 let is_garbage =
@@ -81,6 +73,40 @@ impl Cluster {
             call_server(StorageRequest::DeleteFiles(files)).await?;
         }
         Err(describe_failure(&format_args!("it lists more after {COLLECTION_TIMEOUT:?}")))
+    }
+
+    /// Fails if the replica may lack a head among the `deposits` of server `number`. Logs each kind
+    /// of finding once for each server, until it ends.
+    fn check_deposits(&self, number: u16, deposits: &[HeadDeposit]) -> Result<()> {
+        let Some(missing) = self.find_missing_deposit(deposits) else {
+            self.log.logged_deposits.lock().remove(&number);
+            return Ok(());
+        };
+        let logged = self.log.logged_deposits.lock().insert(number, missing);
+        let is_new = logged.as_ref().map(discriminant) != Some(discriminant(&missing));
+        match missing {
+            MissingDeposit::Authentic { seen_index } => {
+                if is_new {
+                    tracing::error!(
+                        "deleting no files on server {number}: the log lacks index {seen_index} as \
+                         a gateway saw it. To accept the loss of updates, stop the servers and \
+                         delete the file `heads` in their data directories"
+                    );
+                }
+                Err(Error::LogDiverged { seen_index, server_index: self.get_index() })
+            }
+            MissingDeposit::UnknownEpoch => {
+                let reason = format!(
+                    "deleting no files on server {number}: it has a head that no installed master \
+                     key authenticates. Install the key of the latest rotation. If this gateway \
+                     has it, that server is faulty or has data of another cluster"
+                );
+                if is_new {
+                    tracing::error!("{reason}");
+                }
+                Err(Error::Unavailable { reason })
+            }
+        }
     }
 
     pub async fn run_garbage_collection(self: Arc<Self>) {

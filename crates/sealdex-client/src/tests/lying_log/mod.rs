@@ -1,6 +1,7 @@
 //! Real servers whose replies about the log and about stored objects are edited.
 
 mod collusion;
+mod deposits;
 mod forged_syncs;
 mod forks;
 mod leader;
