@@ -109,6 +109,11 @@ impl Error {
         }
     }
 
+    /// Whether this is the conversion of [`Rejection::Conflict`].
+    pub(crate) fn is_conflict(&self) -> bool {
+        matches!(self, Self::Unavailable { reason } if *reason == Rejection::Conflict.to_string())
+    }
+
     pub(crate) fn from_input(field: &str, reason: impl Into<String>) -> Self {
         Self::InvalidInput { field: field.to_owned(), reason: reason.into() }
     }

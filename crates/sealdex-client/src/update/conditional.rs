@@ -76,8 +76,9 @@ impl Client {
             let Round { guarded_index, output } = match result {
                 Ok(round) => round,
                 // A seal has outdated the read of a round that was too slow to be retried.
-                Err(Error::Unavailable { .. })
-                    if !round.is_optimistic()
+                Err(error)
+                    if error.is_conflict()
+                        && !round.is_optimistic()
                         && get_min_read_index() > min_read_index
                         && start_time.elapsed() < CONTENTION_TIMEOUT =>
                 {
