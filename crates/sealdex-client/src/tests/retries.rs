@@ -196,7 +196,10 @@ async fn chunk_of_one_attempt_does_not_override_a_later_line_of_another() {
         }
         assert!(awaited.publish_documents().await.unwrap());
         _ = add_document(&mut stale, "d", "old").await;
-        let is_acknowledged = awaited.finish().await.is_ok();
+        let result = awaited.finish().await;
+        // It has published, so no error may say that it applied nothing.
+        assert!(matches!(result, Ok(_) | Err(Error::OutcomeUnknown { .. })), "{result:?}");
+        let is_acknowledged = result.is_ok();
         assert_eq!(search_ids(&client, "new").await, ["d"]);
         // A later attempt that has begun to publish must not be made to skip its remaining chunks.
         assert_eq!(is_acknowledged, !has_read_progress);

@@ -185,6 +185,51 @@ async fn refusal_that_the_log_does_not_confirm_has_an_unknown_outcome() {
     client.delete_document("third").await.unwrap();
 }
 
+/// The reply to an update is lost, and its retry is rejected as not durable.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ambiguous_update_that_is_not_durable_is_decided_by_the_log() {
+    for (is_applied, is_cancellation_refused) in [(true, false), (false, false), (false, true)] {
+        let (servers, client) = start_cluster(1).await;
+        client.put_document(create_document("deleted", "case")).await.unwrap();
+        let sent = Arc::new(parking_lot::Mutex::new(Vec::new()));
+        let requests = sent.clone();
+        let lose_and_reject: Interceptor = Arc::new(move |request| {
+            let mut requests = requests.lock();
+            let error = match &*request {
+                Request::Propose(proposal) if is_update(&proposal.command) => {
+                    requests.push(Request::Propose(proposal.clone()));
+                    match requests.len() {
+                        1 => ServerError::OutcomeUnknown,
+                        _ => Rejection::NotDurable(sealdex_protocol::ObjectId::generate()).into(),
+                    }
+                }
+                Request::Propose(_) if is_cancellation_refused && !requests.is_empty() => {
+                    Rejection::Expired.into()
+                }
+                _ => return edit_response(|_| ()),
+            };
+            if !is_applied || requests.len() > 1 {
+                *request = Request::Evaluate(Vec::new());
+            }
+            Box::new(|result| *result = Err(error))
+        });
+        servers.set_interceptor(0, Some(lose_and_reject));
+        let result = client.delete_document("deleted").await;
+        servers.set_interceptor(0, None);
+        if is_cancellation_refused {
+            assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+            continue;
+        }
+        assert!(is_applied == result.is_ok(), "{result:?}");
+        assert!(matches!(result, Ok(_) | Err(Error::Unavailable { .. })), "{result:?}");
+
+        let first_attempt = sent.lock().swap_remove(0);
+        let (connections, leader) = (&client.0.cluster.connections, &servers.seeds()[0]);
+        _ = connections.call(leader, Lane::Interactive, &first_attempt, CALL_TIMEOUT).await;
+        assert_eq!(search_ids(&client, "case").await.is_empty(), is_applied);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rejection_after_a_lost_reply_is_definite() {
     let (servers, client) = start_cluster(1).await;
