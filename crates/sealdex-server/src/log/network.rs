@@ -39,6 +39,8 @@ pub(super) struct Network {
     pub reply_times: Mutex<HashMap<NodeId, Instant>>,
     /// The nodes whose last answer was that their disk is full.
     pub full_nodes: Mutex<HashSet<NodeId>>,
+    /// The term of this server's last campaign, and when it first requested a vote.
+    pub campaign_start: Mutex<Option<(u64, Instant)>>,
 }
 
 impl Network {
@@ -61,6 +63,13 @@ impl Network {
 
     pub fn has_full_disk(&self, node: NodeId) -> bool {
         self.full_nodes.lock().contains(&node)
+    }
+
+    /// Returns when the campaign of `term` began, which is now for its first request.
+    fn record_campaign(&self, term: u64) -> Instant {
+        let mut start = self.campaign_start.lock();
+        let current = start.filter(|&(latest, _)| latest >= term);
+        start.insert(current.unwrap_or((term, Instant::now()))).1
     }
 }
 
@@ -124,7 +133,14 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.send_call(RaftCall::Vote(request)).await?)
+        let start_time = self.network.record_campaign(request.vote.leader_id.term);
+        let result = self.send_call(RaftCall::Vote(request)).await;
+        // An earlier voter may have returned with an old disk by now. The call's own timeout does not
+        // cover a pause of this process.
+        if start_time.elapsed() >= self.network.call_timeout {
+            return Err(Unreachable::from_string("the campaign has timed out").into());
+        }
+        Ok(result?)
     }
 
     async fn pre_vote(

@@ -129,6 +129,7 @@ impl Replica {
             is_isolated: AtomicBool::new(false),
             reply_times: Default::default(),
             full_nodes: Default::default(),
+            campaign_start: Default::default(),
         });
         let (initial_term, marker) = (store.get_term(), files.marker.clone());
         let config = Arc::new(create_raft_config(&options));

@@ -4,9 +4,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::EntryPayload;
-use openraft::raft::AppendEntriesRequest;
+use openraft::network::RPCOption;
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::vote::leader_id_std::CommittedLeaderId;
+use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{ClusterId, ServerAddress, ServerId};
 use sealdex_transport::Connections;
@@ -143,4 +144,20 @@ async fn relayed_entries_do_not_continue_a_forked_log() {
     assert!(forked.run_call(call, false).await.is_err());
     assert_eq!(forked.store.get_last_log_id(), Some(create_log_id(1, 3)));
     tokio::join!(forked.shut_down(), peer.shut_down());
+}
+
+#[tokio::test]
+async fn campaign_counts_no_reply_after_the_call_timeout() {
+    let directory = format_directory();
+    let candidate = start_follower(&directory).await;
+    let address = ServerAddress { number: 2, address: String::new() };
+    let mut peer = candidate.network.clone().new_client(2, &address).await;
+    let mut request_vote = async || {
+        let request = VoteRequest::new(Vote::new(1, candidate.node), None);
+        peer.vote(request, RPCOption::new(TIMEOUT)).await.unwrap_err().to_string()
+    };
+    request_vote().await;
+    tokio::time::sleep(candidate.network.call_timeout).await;
+    let error = request_vote().await;
+    assert!(error.contains("the campaign has timed out"), "{error}");
 }

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod cluster;
+mod forgotten_votes;
 mod measurement;
 mod membership;
 mod permissions;
