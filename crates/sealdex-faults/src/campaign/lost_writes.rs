@@ -38,6 +38,8 @@ impl Campaign<'_> {
         self.workload.wait_for_progress(1).await?;
         let fault = Fault::inject(self.cluster, FaultKind::OldDisk, target, &mut self.generator)?;
         self.workload.wait_for_update().await?;
+        // The leader is first, because it logs the target's write count within 250 ms.
+        self.update_nodes(&holders, Node::kill_running_process)?;
         let (nodes, gateways) = (self.cluster.list_nodes(), self.list_gateways());
         self.update_nodes(&nodes, Node::kill_running_process)?;
         self.cluster.network.reset_connections();
