@@ -1,5 +1,6 @@
 //! Stage 5: the matches of a search in one snapshot.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use itertools::Either;
@@ -61,10 +62,10 @@ impl Matches {
     }
 
     #[inline]
-    pub fn get_id(&self, Candidate { source, ordinal }: Candidate) -> &[u8] {
+    pub fn get_id(&self, Candidate { source, ordinal }: Candidate) -> Cow<'_, [u8]> {
         match self.get_run(source) {
             Some(run) => run.get_table().get_id(ordinal),
-            None => self.tail[ordinal as usize].record.get_header().id,
+            None => self.tail[ordinal as usize].record.get_header().id.into(),
         }
     }
 }

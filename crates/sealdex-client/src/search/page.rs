@@ -67,7 +67,7 @@ pub(super) fn select_page(
     selected.truncate(page.limit);
     let cursor = selected.last().filter(|_| has_next_page).map(|&last| {
         let date = get_entry(&matches, page.order, last).key.0;
-        let hash = keys.hash_document_id(matches.get_id(last));
+        let hash = keys.hash_document_id(&matches.get_id(last));
         for &candidate in selected.iter().filter(|_| page.order == SortOrder::Date) {
             let summand = get_entry(&matches, page.order, candidate).get_summand();
             progress.listed_sum = progress.listed_sum.wrapping_add(summand);
@@ -147,7 +147,7 @@ fn merge_sources(
     matches: &Matches,
     moved: &HashSet<Candidate>,
 ) -> impl Iterator<Item = Candidate> {
-    let get_hash = |entry: &Entry| keys.hash_document_id(matches.get_id(entry.candidate));
+    let get_hash = |entry: &Entry| keys.hash_document_id(&matches.get_id(entry.candidate));
     let precedes = move |left: &Entry, right: &Entry| {
         left.key.cmp(&right.key).then_with(|| get_hash(left).cmp(&get_hash(right))).is_lt()
     };

@@ -45,7 +45,7 @@ impl IdBatch {
         );
         let mut bytes = Vec::with_capacity(ids.iter().map(|id| id.len()).sum());
         let ends = Vec::from_iter(ids.into_iter().map(|id| {
-            bytes.extend_from_slice(id);
+            bytes.extend_from_slice(&id);
             bytes.len()
         }));
         let text = String::from_utf8(bytes);

@@ -20,8 +20,8 @@ pub struct MatchedVersion {
 
 impl MatchedVersion {
     /// Returns the document's ID.
-    pub fn get_id(&self) -> Result<&str> {
-        str::from_utf8(self.matches.get_id(self.candidate))
+    pub fn get_id(&self) -> Result<String> {
+        String::from_utf8(self.matches.get_id(self.candidate).into())
             .map_err(|_| Error::Corrupt { reason: "a document ID is not UTF-8".into() })
     }
 }

@@ -5,6 +5,7 @@ mod catalog;
 mod date_stamps;
 mod deletions;
 mod disk_cache;
+mod keystream;
 mod lookup;
 mod own_updates;
 mod refusals;
@@ -53,7 +54,7 @@ pub(crate) struct Snapshots {
     /// When a batch last succeeded. Failed searches do not count, because they may need a rebuild.
     last_search: parking_lot::Mutex<Option<Instant>>,
     pub own_updates: OwnUpdates,
-    table_store: Arc<TableStore>,
+    pub table_store: Arc<TableStore>,
     /// Held while a transition to a new catalog runs.
     pub transition: Arc<Mutex<()>>,
     /// Held while the runs of the current catalog are loaded in the background.

@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::date_stamps::DateStamp;
 use super::run_index::{IndexSource, RunIndex};
-use super::run_table::{HashedRecord, RecordLocation, RunTable};
+use super::run_table::{HashedRecord, RecordLocation, RunTable, TableKeystreams};
 use super::table_store::TableStore;
 use crate::cluster::{Cluster, Extents, Layouts, run_blocking};
 use crate::record::Record;
@@ -286,8 +286,15 @@ impl RunView {
             let records = self.read_records(&cluster).await?;
             run_blocking(usize::MAX, move || RunTable::encode(&records, &[], 0).into()).await
         };
-        let bytes = self.table_store.load_table(&cluster, self.run.id.0, read_from_servers).await?;
-        RunTable::open(&bytes).map(Arc::new)
+        let store = self.table_store.clone();
+        let bytes = store.read_table(&cluster, self.run.id.0, read_from_servers).await?;
+        let byte_count = bytes.len();
+        let open_table = move || {
+            let keystreams = TableKeystreams::generate();
+            let stored = store.store_table(bytes, |bytes| keystreams.encrypt_table(bytes))?;
+            RunTable::open_stored(stored, keystreams).map(Arc::new)
+        };
+        run_blocking(byte_count, open_table).await?
     }
 
     /// Reads all records with their locations, by ordinal.

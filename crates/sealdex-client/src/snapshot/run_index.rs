@@ -13,7 +13,7 @@ use sealdex_transport::Lane;
 
 use super::table_store::TableStore;
 use crate::Result;
-use crate::cluster::{Cluster, Fanout};
+use crate::cluster::{Cluster, Fanout, run_blocking};
 use crate::record::Record;
 
 /// The number of parts of one resident index that are read at once.
@@ -80,12 +80,19 @@ impl RunIndex {
             }
             Ok(bytes.into())
         };
-        let bytes = store.load_table(cluster, segment.id.0, read_parts).await?;
+        let bytes = store.read_table(cluster, segment.id.0, read_parts).await?;
         let text = Box::new(reader.open_text_index(keys, &bytes));
-        Ok(Self {
-            resident: ResidentIndex::open(&bytes),
-            source: IndexSource::Segment(reader, text),
-        })
+        let store = store.clone();
+        let byte_count = bytes.len();
+        let open_index = move || {
+            let stored = store.store_table(bytes, |bytes| Ok(reader.copy_resident_data(bytes)))?;
+            let resident = match stored.file {
+                Some(data) => ResidentIndex::open_with_data(&stored.plaintext, data),
+                None => ResidentIndex::open(&stored.plaintext),
+            };
+            Ok(Self { resident, source: IndexSource::Segment(reader, text) })
+        };
+        run_blocking(byte_count, open_index).await?
     }
 }
 

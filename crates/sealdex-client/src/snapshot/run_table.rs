@@ -3,6 +3,8 @@
 //! The stored form is also the form in memory. Each integer column has the width of its largest
 //! value, so a document takes about 18 bytes besides its ID (`journal/ids-on-the-gateway.md`).
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use sealdex_protocol::codec;
 use sealdex_scheme::envelope::pad_length;
@@ -10,6 +12,8 @@ use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use sealdex_text::DocumentDate;
 
 use super::date_stamps::DateStamp;
+use super::keystream::Keystream;
+use super::table_store::StoredTable;
 use crate::Result;
 use crate::record::Record;
 
@@ -39,6 +43,33 @@ pub(crate) struct RunTable {
     dates: Column,
     /// Absent from the tables of earlier releases.
     date_stamps: Option<Column>,
+    /// Set if the table is in a file, where `ids` and `dates` are encrypted.
+    keystreams: Option<Box<TableKeystreams>>,
+}
+
+pub(super) struct TableKeystreams {
+    ids: Keystream,
+    dates: Keystream,
+}
+
+impl TableKeystreams {
+    pub fn generate() -> Self {
+        Self { ids: Keystream::generate(), dates: Keystream::generate() }
+    }
+
+    /// Returns the output of [`RunTable::encode`] with its IDs and dates encrypted.
+    pub fn encrypt_table(&self, plaintext: &Bytes) -> Result<Vec<u8>> {
+        let (table, mut copy) = (RunTable::open(plaintext)?, plaintext.to_vec());
+        for (keystream, section) in [(&self.ids, table.ids), (&self.dates, table.dates.bytes)] {
+            // An empty section does not point into the table.
+            let Some(start) = section.first().and_then(|first| plaintext.element_offset(first))
+            else {
+                continue;
+            };
+            keystream.apply_at(0, &mut copy[start..start + section.len()]);
+        }
+        Ok(copy)
+    }
 }
 
 /// Little-endian integers of `width` bytes each, followed by 8 bytes of padding.
@@ -107,13 +138,26 @@ impl RunTable {
             record_lengths: Column::open(record_lengths),
             dates: Column::open(dates),
             date_stamps: date_stamps.map(|section| Column::open(bytes.slice_ref(section))),
+            keystreams: None,
         })
     }
 
+    /// Opens `stored`, whose file, if it has one, is encrypted with `keystreams`.
+    pub(super) fn open_stored(stored: StoredTable, keystreams: TableKeystreams) -> Result<Self> {
+        match stored.file {
+            Some(file) => Ok(Self { keystreams: Some(keystreams.into()), ..Self::open(&file)? }),
+            None => Self::open(&stored.plaintext),
+        }
+    }
+
     #[inline]
-    pub fn get_id(&self, ordinal: u32) -> &[u8] {
+    pub fn get_id(&self, ordinal: u32) -> Cow<'_, [u8]> {
         let start = self.id_offsets.get_value(ordinal) as usize;
-        &self.ids[start..self.id_offsets.get_value(ordinal + 1) as usize]
+        let mut id = Cow::from(&self.ids[start..self.id_offsets.get_value(ordinal + 1) as usize]);
+        if let Some(keystreams) = &self.keystreams {
+            keystreams.ids.apply_at(start, id.to_mut());
+        }
+        id
     }
 
     #[inline]
@@ -123,7 +167,12 @@ impl RunTable {
 
     #[inline]
     pub fn get_date(&self, ordinal: u32) -> Option<DocumentDate> {
-        let value = self.dates.get_value(ordinal);
+        let mut value = self.dates.get_value(ordinal);
+        if let Some(keystreams) = &self.keystreams {
+            let (mut bytes, width) = (value.to_le_bytes(), self.dates.width);
+            keystreams.dates.apply_at(ordinal as usize * width, &mut bytes[..width]);
+            value = u64::from_le_bytes(bytes);
+        }
         (value != 0).then(|| DocumentDate::from_bits(value as i64 ^ i64::MIN))
     }
 
@@ -149,7 +198,7 @@ impl RunTable {
         let prefix = get_hash_prefix(hash);
         let mut ordinal = self.count_prefixes_below(prefix.into());
         while prefixes.get(ordinal as usize) == Some(&prefix.to_le_bytes()) {
-            match keys.hash_document_id(self.get_id(ordinal)).cmp(&hash) {
+            match keys.hash_document_id(&self.get_id(ordinal)).cmp(&hash) {
                 std::cmp::Ordering::Less => ordinal += 1,
                 std::cmp::Ordering::Equal => return Ok(ordinal),
                 std::cmp::Ordering::Greater => break,

@@ -1,5 +1,5 @@
 //! Keeps the tables and resident indexes of runs in memory up to a limit, and the others in
-//! temporary files.
+//! temporary files, which have no ID, keyword or date in plaintext.
 //!
 //! Reading evicted parts from the servers instead would show them which documents are results.
 
@@ -23,6 +23,15 @@ pub(crate) struct TableStore {
     directory: PathBuf,
     memory: Arc<Semaphore>,
     cache: Option<Arc<DiskCache>>,
+    #[cfg(test)]
+    pub written_files: parking_lot::Mutex<Vec<Bytes>>,
+}
+
+pub(super) struct StoredTable {
+    /// Without a `file`, its clones count toward the limit. With one, it must be dropped.
+    pub plaintext: Bytes,
+    /// The mapped file, which is deleted with the last clone.
+    pub file: Option<Bytes>,
 }
 
 struct ResidentTable {
@@ -45,24 +54,30 @@ impl TableStore {
                 .map(|parent| Arc::new(DiskCache { directory: parent.join("index-cache") })),
             directory: data_directory.unwrap_or_else(std::env::temp_dir),
             memory: Arc::new(Semaphore::new(max_resident_bytes / PERMIT_BYTES)),
+            #[cfg(test)]
+            written_files: Default::default(),
         }
     }
 
+    /// Makes every later table go to a file.
+    #[cfg(test)]
+    pub fn exhaust_memory(&self) {
+        self.memory.close();
+    }
+
     /// Returns the bytes of `key` from the disk, or else from `read_from_servers`.
-    pub(super) async fn load_table(
-        self: &Arc<Self>,
+    pub(super) async fn read_table(
+        &self,
         cluster: &Arc<Cluster>,
         key: CacheKey,
         read_from_servers: impl Future<Output = Result<Bytes>>,
     ) -> Result<Bytes> {
-        let bytes = match &self.cache {
+        match &self.cache {
             Some(cache) => {
-                read_through_cache(cache.clone(), cluster.clone(), key, read_from_servers).await?
+                read_through_cache(cache.clone(), cluster.clone(), key, read_from_servers).await
             }
-            None => read_from_servers.await?,
-        };
-        let store = self.clone();
-        run_blocking(bytes.len(), move || store.store_table(bytes)).await
+            None => read_from_servers.await,
+        }
     }
 
     /// Deletes in the background the cached files that `catalog` does not need.
@@ -72,17 +87,24 @@ impl TableStore {
         }
     }
 
-    /// Returns the same bytes. Their memory or file is released with the last clone. This may block.
-    fn store_table(&self, bytes: Bytes) -> Bytes {
+    /// Keeps `bytes` in memory, or else writes the result of `encode_file`. This may block.
+    pub(super) fn store_table(
+        &self,
+        bytes: Bytes,
+        encode_file: impl FnOnce(&Bytes) -> Result<Vec<u8>>,
+    ) -> Result<StoredTable> {
         let permit_count = bytes.len().div_ceil(PERMIT_BYTES) as u32;
-        match self.memory.clone().try_acquire_many_owned(permit_count) {
-            Ok(memory) => Bytes::from_owner(ResidentTable { bytes, _memory: memory }),
-            Err(_) => self.write_file(&bytes).unwrap_or_else(|error| {
-                let directory = self.directory.display();
-                tracing::warn!(%directory, %error, "cannot write a table, so it stays in memory");
-                bytes
-            }),
+        if let Ok(memory) = self.memory.clone().try_acquire_many_owned(permit_count) {
+            let plaintext = Bytes::from_owner(ResidentTable { bytes, _memory: memory });
+            return Ok(StoredTable { plaintext, file: None });
         }
+        let file = self.write_file(&encode_file(&bytes)?).inspect_err(|error| {
+            let directory = self.directory.display();
+            tracing::warn!(%directory, %error, "cannot write a table, so it stays in memory");
+        });
+        #[cfg(test)]
+        self.written_files.lock().extend(file.iter().cloned());
+        Ok(StoredTable { plaintext: bytes, file: file.ok() })
     }
 
     fn write_file(&self, bytes: &[u8]) -> io::Result<Bytes> {
@@ -134,17 +156,19 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let table = Bytes::from_iter((0..3 * PERMIT_BYTES).map(|index| (index % 251) as u8));
         let store = TableStore::new(Some(directory.path().into()), 4 * PERMIT_BYTES);
-        let is_resident = |stored: &Bytes| {
-            assert_eq!(*stored, table);
-            stored.as_ptr() == table.as_ptr()
+        let store_table = || store.store_table(table.clone(), |bytes| Ok(bytes.to_vec())).unwrap();
+        let is_resident = |stored: &StoredTable| {
+            let bytes = stored.file.as_ref().unwrap_or(&stored.plaintext);
+            assert_eq!(*bytes, table);
+            bytes.as_ptr() == table.as_ptr()
         };
-        let first = store.store_table(table.clone());
+        let first = store_table();
         assert!(is_resident(&first));
-        assert!(!is_resident(&store.store_table(table.clone())));
+        assert!(!is_resident(&store_table()));
         drop(first);
-        let second = store.store_table(table.clone());
+        let second = store_table();
         assert!(is_resident(&second));
         directory.close().unwrap();
-        assert!(is_resident(&store.store_table(table.clone())));
+        assert!(is_resident(&store_table()));
     }
 }

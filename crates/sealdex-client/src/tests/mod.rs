@@ -26,6 +26,7 @@ mod lying_replicas;
 mod memory_runs;
 mod model;
 mod optimistic;
+mod overflow_tables;
 mod overlapping_imports;
 mod oversized_records;
 mod preconditions;

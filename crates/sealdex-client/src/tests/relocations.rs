@@ -173,7 +173,7 @@ async fn matched_versions_outlive_their_deletion_and_a_merge() {
     assert!(has_object(&client, object));
     for version in versions {
         let document = client.read_version(&version).await.unwrap();
-        let expected = create_text(version.get_id().unwrap());
+        let expected = create_text(&version.get_id().unwrap());
         assert!(read_bytes(&client, &document).await == expected.as_bytes());
     }
     wait_until(async || !has_object(&client, object)).await;

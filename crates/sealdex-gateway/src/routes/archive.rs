@@ -113,7 +113,7 @@ async fn list_versions(
     let search = prepare_search(context, query_text).await?;
     let (mut versions, mut memory_bytes) = (Vec::new(), MEMORY_PER_QUERY_REQUEST);
     for version in context.state.client.search_versions(search).await? {
-        let id = version.get_id()?.to_owned();
+        let id = version.get_id()?;
         memory_bytes += MEMORY_PER_DOCUMENT + 3 * id.len();
         context.get_permit().reserve_memory(memory_bytes)?;
         versions.push((id, version));

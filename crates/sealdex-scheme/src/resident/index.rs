@@ -30,12 +30,25 @@ pub(crate) enum FieldCoverage<'a> {
     Absent,
 }
 
+/// Returns the directory, which has the names of fields, and the data, which has only digests.
+fn split_directory(bytes: &[u8]) -> (Directory<'_>, &[u8]) {
+    postcard::take_from_bytes(bytes).expect("a resident index was encoded here or authenticated")
+}
+
 impl ResidentIndex {
+    /// Returns what follows the directory in the encoded index `bytes`.
+    pub(crate) fn get_data(bytes: &[u8]) -> &[u8] {
+        split_directory(bytes).1
+    }
+
     /// Opens the authenticated output of [`super::encode_resident_index`], and its appendix.
     pub fn open(bytes: &Bytes) -> Self {
-        let (directory, data) = postcard::take_from_bytes::<Directory>(bytes)
-            .expect("a resident index was encoded here or authenticated");
-        let data = bytes.slice_ref(data);
+        Self::open_with_data(bytes, bytes.slice_ref(split_directory(bytes).1))
+    }
+
+    /// Like [`Self::open`], but keeps `data`, a copy of what follows the directory in `bytes`.
+    pub fn open_with_data(bytes: &[u8], data: Bytes) -> Self {
+        let (directory, _) = split_directory(bytes);
         let get_section = |[start, end]: [u32; 2]| data.slice(start as usize..end as usize);
         let lists = directory.lists.into_iter();
         let lists = lists

@@ -41,6 +41,13 @@ impl SegmentReader {
         TextIndex::open(keys, &self.segment_id, &resident[self.summary.text_directory_start..])
     }
 
+    /// Returns the data for [`ResidentIndex::open_with_data`](crate::resident::ResidentIndex::open_with_data).
+    /// It lacks the directories of `resident`, which have names, words and dates.
+    pub fn copy_resident_data(&self, resident: &[u8]) -> Vec<u8> {
+        crate::resident::ResidentIndex::get_data(&resident[..self.summary.text_directory_start])
+            .to_vec()
+    }
+
     /// Returns the size of the segment's resident index, without its padding.
     pub fn count_resident_bytes(&self) -> usize {
         self.summary.unpadded_resident_bytes
