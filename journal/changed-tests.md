@@ -18,6 +18,8 @@ Four show bugs that are still open, one is that of `add` below, and one had [ran
 | Two tests of reused server numbers | The test of the refusal is stricter: both passed at once if the number was refused |
 | A terminated export | **Weaker:** it accepted a partial file under the final name. It now counts the lines |
 | The history checker: a delete wins from an import's start | It accepts one more order, which the guarantees allow: the delete wins, and a later put of another document loses. Its new test rejects the converse |
+| The page: a walled label removes the open document | As strict. The wall now precedes the sign-in, so that only the label can cause a reload |
+| The page: an expired sign-in offers a sign-out | Stricter: it requires the provider's sign-out URL with the token, not any navigation |
 | `add` waits for the index rebuild | It does so only [if a scan of the records cannot replace its searches](bug-add-fails-during-index-rebuild.md), and then for at most `--retry-seconds` |
 
 ## Earlier changes and gaps
@@ -36,11 +38,31 @@ Four show bugs that are still open, one is that of `add` below, and one had [ran
 | No server holds the whole index, at some time | Right: a substitute's copy is surplus until repair drops it |
 | Churn with a snapshot every 1 MiB | As strict for garbage collection. No test bounds the disk use with the default interval |
 | No test between a rotation's purge and its last command, or of a liar during a rotation | Two tests in `key_rotation.rs`. Both passed at once |
-| No test noticed a missing fsync | `write_fails_if_only_its_fsync_fails` does for the log's records, but none for objects and snapshots |
+| No test noticed a missing fsync | `write_fails_if_only_its_fsync_fails` does for the log's records, and two like it for snapshots and for `sync_file` |
 | `qualify_error` | `imports.rs` in the client's tests covers it by now |
 
-Still without a test: the two fixes of the log's purge, a power loss during a rotation, and real identity providers. The campaigns still miss an
-object that counts as durable without spare fragments; only a client test has that count.
+Still without a test: a real power loss, also during a rotation, and real identity providers. No test notices if writing a fragment or a segment omits the call that syncs it.
+
+## Tests that had not been seen to fail
+
+A build had each fix, or its deciding condition, behind an environment variable. Every test below failed without its fix, so none needed a change.
+
+| Area | Removed |
+|---|---|
+| Servers | the refusal of a removed number; formatting beside a log file; the relayed snapshot; the relay's comparison of logs; skipping a failing server in a removal, with 240 files; both fixes of the log's purge |
+| `add` | the inode test for copies; the record of retired sources; the inode test for successors |
+| Queries | the single lookup of a prefix's words; the limit of repeated words; the refusal of an undecided proximity |
+| Walls | operator words in a label; variants in a conjunction; a date that overrides a walled period |
+| Limits and memory | the values of ranges in walls and holds; the text of members; labels on an oversized record; the wait for other users' memory; two resizes that wait for each other; unmapping |
+| Other | the repeat of a slow update; `compact` waits for running merges; removed spool directories; a read error of the spool |
+
+The test of a PDF page that ends with an abbreviation failed on the binary of `c6b291a`. The deadline's test of a running merge passes either way, as it should: that path needed no fix.
+**A wrong first result:** the tests of `add` and of the PDF seemed to pass without their fixes, because their processes start with an empty environment.
+The other new tests of the readers and of spellings were not checked.
+
+## Two cores
+
+All 1,203 unit and integration tests of `02e92fa8` passed at their first run under `taskset -c 30,31`, in 30 minutes, while other work used those cores too. Doctests were not in that run.
 
 ## Failures on an overloaded machine
 
@@ -49,4 +71,4 @@ object that counts as durable without spare fragments; only a client test has th
 | `small_files_whose_records_exceed_one_update_are_indexed_again` | It asserted speed: 60 s for a test of 29 CPU seconds, whose indexing runs at nice 10. At a load of 180 on 32 cores it took 59 s. Its bug is a reindexing that never ends, so it and its neighbor now wait for 600 s |
 | `object_written_before_the_cluster_grew_cannot_commit` | Starvation. 32 copies on two shared cores, with 224 servers, failed 40 of 96 runs, all because no leader answered within 5 s. Two copies there failed 0 of 30. Unchanged |
 | `no_route_applies_after_its_retry`, once with "the import's session expired" at a load of 220 | Not established: its log was lost, and it did not recur. By reading, that needs about 9 s without a durable renewal, as on a stalled disk, and 503 is then the promised reply. **A wrong guess:** that the breakpoint caught a late `CloseSession` of the setup and blocked the retry's connection. It caught none, even when those were delayed |
-| The same test, always, since removed numbers are refused | It undid a removal by adding the number again. It now requires that refusal |
+| The same test, always, since removed numbers are refused | It undid a removal by adding the number again. It now requires that refusal, and so cannot show a late removal. `late_removal_does_not_undo_the_cancellation_of_its_retry` does, with a voter, and fails without the fence |

@@ -51,8 +51,8 @@ operation timeout. And an old disk is harmless unless the server was part of a b
 fourth client now only reads, with a 50 ms timeout, and three directed scenarios build those schedules.
 The first rounds of a campaign run all three.
 
-The last miss remains. The harness waits up to 120 s for `status` to report full redundancy before it
-damages other servers. With that bug one such wait took 65 s, but none timed out.
+The harness waits up to 120 s for `status` to report full redundancy before it damages other servers, which
+hid the last bug. [A later scenario](campaign-scenarios.md) does not wait, and finds it.
 
 ## Bugs found
 
