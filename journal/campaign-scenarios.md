@@ -25,6 +25,11 @@ A whole default campaign (seed 61) without the first fix also failed, at `old-fo
 logs each server's write count within 250 ms, which reveals the old disk by other means. Killing the leader first, as the last three runs did, did not remove the misses.
 A campaign of 500 faults runs the scenario about eight times.
 
+## With the fixes
+
+Default campaigns with `--rate 300 --clients 8` on a release build of `65a75939` injected 516 faults and checked 1,126,745 operations, with no violation:
+seeds 61 and 64 with `--faults 80`, and 62 and 63 with 170. That run of seed 61 was its second; the first is below.
+
 ## Unexplained
 
 In two campaigns that had started together, one of them without a removed fix, one gateway each shut down with status 0 within the same few seconds, before any scenario.
