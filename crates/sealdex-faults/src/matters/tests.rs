@@ -54,6 +54,20 @@ fn rejects_change_by_query_that_applies_after_its_retry() {
 }
 
 #[test]
+fn rejects_label_that_returns_after_its_removal_during_a_change_by_query_or_a_restore() {
+    let (get, unlabeled) = (Get { caller: Admin, index: 2 }, get_backup_document(2));
+    let labeled = Document(model::Document { has_label: true, ..unlabeled });
+    let [add, remove] = [true, false].map(|has_label| Label { index: 2, has_label });
+    for writes in [[RESTORE, LabelByQuery { has_label: true }], [add, RESTORE]] {
+        let writes = [[RESTORE, ReleaseHold], writes].concat();
+        let rest = [(get, labeled), (remove, Applied), (get, Document(unlabeled))];
+        let mut history = build_history(&writes, &rest);
+        history[3].end_micros = history[5].end_micros + 1;
+        assert_rejected(history, labeled, LateWrite);
+    }
+}
+
+#[test]
 fn accepts_unacknowledged_write_at_any_later_time_but_only_once() {
     let stored = (GET_LABELED, Document(get_backup_document(0)));
     let rest = [stored, (GET_LABELED, NotFound), (RESTORE, Applied), stored];
