@@ -63,6 +63,17 @@ def test_restricted_writer_stores_no_moved_and_edited_walled_file(cluster, drive
     check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
+@known_bug("moved-deleted-file-returns-through-subdirectories")
+def test_moved_file_stays_deleted_for_a_command_of_its_subdirectories(cluster, drive):
+    path = write_file(drive / "open/a.txt", "expired record")
+    directories = [write_file(drive / name / "b.txt", name).parent for name in ["open", "closed"]]
+    cluster.run_cli("add", drive)
+    cluster.run_cli("delete", path)
+    path.rename(drive / "closed/a.txt")
+    cluster.try_cli("add", *directories, "--sync")
+    check_behavior(not cluster.search_ids("expired"), "the deleted document exists")
+
+
 @known_bug("rewritten-walled-file-leaves-no-evidence")
 def test_walled_file_that_is_saved_as_a_new_file_elsewhere_stays_hidden(cluster, drive, directory):
     walled_key = cluster.create_api_key("associate")
