@@ -13,8 +13,9 @@ its chunk at another line, this one fails, and the next retry knows the part fro
 
 **What was rejected.** Keeping the progress in the setting of recent imports: it would outlast the window of request IDs, but no command writes both it and the catalog, so a kill between them would repeat or lose a part.
 
-**Wrong guess.** The first version let a keyless equal import adopt a retry that had skipped parts, and so keep a version that it had to replace.
+**Wrong guesses.** That a retry takes the same path. A tester created the first wall between two attempts, so that the retry went in checked batches. Those now skip published lines too, and a key
+that has applied a batch stays on that path. The first version let a keyless equal import adopt a retry that had skipped parts, and so keep a version that it had to replace.
 
-**Cost.** A keyed import reads the window of request IDs once for each publication.
+**Cost.** A keyed import reads the window of request IDs once for each publication or batch.
 
-**Tests.** `crates/sealdex-client/src/tests/resumed_imports.rs`.
+**Tests.** `crates/sealdex-client/src/tests/resumed_imports.rs`, and `crates/sealdex-gateway/tests/http/resumed_imports.rs` for the change of path.

@@ -44,7 +44,9 @@ pub(crate) async fn import_documents(
     let reader = LineBlockReader::new(body, spooler, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
     let imported = if is_atomic {
         import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await?
-    } else if context.caller.restriction.needs_records() {
+    } else if context.caller.restriction.needs_records()
+        || context.get_attempt().has_applied_batch().await?
+    {
         import_as_checked_batches(context, reader, guard).await?
     } else {
         import_as_segments(context, reader, guard).await?

@@ -258,6 +258,7 @@ impl Breakpoint {
                 return Box::new(|_| ());
             }
             Command::OpenSession(_)
+            | Command::Noop
             | Command::CloseSession(_)
             | Command::BeginImportPublication(_) => false,
             _ => true,

@@ -33,6 +33,7 @@ mod restore_limits;
 mod restored_access;
 mod restored_sign_ins;
 mod restores;
+mod resumed_imports;
 mod retries;
 mod startup;
 mod transfer;

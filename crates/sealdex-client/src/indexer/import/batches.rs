@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use sealdex_scheme::keys::DocumentHash;
 
 use super::fence::{ImportFence, hash_input_document};
+use super::progress::ImportProgress;
 use crate::cluster::run_blocking;
 use crate::update::PreparedBatch;
 use crate::{Attempt, Client, ContentCheck, Document, Error, Operation, Restriction, Result};
@@ -20,6 +21,8 @@ pub struct BatchImporter {
     part: Attempt,
     /// Replaces `part` if an earlier release has logged the first batch, under the request's own key.
     earlier_release_part: Option<Attempt>,
+    /// What attempts in bulk have published. It is loaded at its first use.
+    progress: Option<Box<ImportProgress>>,
     document_count: u64,
     applied_count: u64,
 }
@@ -40,9 +43,17 @@ impl Client {
             attempt,
             part,
             earlier_release_part: None,
+            progress: None,
             document_count: 0,
             applied_count: 0,
         })
+    }
+}
+
+impl Attempt {
+    /// Whether an import with this key has applied a batch. Only an import in batches can skip that.
+    pub async fn has_applied_batch(&self) -> Result<bool> {
+        self.begin_next_part().is_applied().await
     }
 }
 
@@ -61,16 +72,17 @@ impl BatchImporter {
 
     /// Puts `documents` atomically, unless another attempt has done this import's work.
     pub async fn apply_batch(&mut self, documents: Vec<Document>) -> Result<()> {
-        let operations = self.add_input(documents).await?;
-        self.apply_operations(operations).await
+        let (operations, done_flags) = self.add_input(documents).await?;
+        self.apply_operations(operations, &done_flags).await
     }
 
     /// Like [`Self::apply_batch`] for the last `documents`. Returns the number of all documents.
     pub async fn finish(&mut self, documents: Vec<Document>) -> Result<u64> {
-        let operations = self.add_input(documents).await?;
+        let (operations, done_flags) = self.add_input(documents).await?;
+        self.progress.iter().try_for_each(|progress| progress.check_end())?;
         let fingerprint =
             *self.fence.fingerprint.get_or_init(|| self.fence.input.lock().end_input());
-        self.apply_operations(operations).await?;
+        self.apply_operations(operations, &done_flags).await?;
         if self.earlier_release_part.is_none() {
             self.fence.record_completion(fingerprint).await?;
         }
@@ -84,14 +96,22 @@ impl BatchImporter {
         self.finish(documents).await
     }
 
-    async fn add_input(&mut self, documents: Vec<Document>) -> Result<Vec<Operation>> {
+    /// Also returns for each of `documents` whether an attempt in bulk has published it.
+    async fn add_input(&mut self, documents: Vec<Document>) -> Result<(Vec<Operation>, Vec<bool>)> {
         let (hashes, operations) = run_blocking(usize::MAX, move || {
             let hashes = Vec::from_iter(documents.iter().flat_map(hash_input_document));
             (hashes, Vec::from_iter(documents.into_iter().map(Operation::Put)))
         })
         .await?;
         self.fence.input.lock().add_hashes(&hashes);
-        Ok(operations)
+        let progress = self.fence.load_progress(&mut self.progress).await?;
+        let keys = &self.client.0.cluster.keys;
+        let lines = operations.iter().zip(hashes.chunks(32));
+        let done_flags = lines.map(|(operation, input_hash)| {
+            progress.add_line(input_hash, || keys.hash_document_id(operation.get_id().as_bytes()))
+        });
+        let done_flags = done_flags.collect::<Result<_>>()?;
+        Ok((operations, done_flags))
     }
 
     /// Applies or skips `operations` as the release that began this import would. Returns `false`
@@ -114,7 +134,11 @@ impl BatchImporter {
         Ok(true)
     }
 
-    async fn apply_operations(&mut self, operations: Vec<Operation>) -> Result<()> {
+    async fn apply_operations(
+        &mut self,
+        operations: Vec<Operation>,
+        done_flags: &[bool],
+    ) -> Result<()> {
         if operations.is_empty() || self.resume_earlier_release(&operations).await? {
             return Ok(());
         }
@@ -127,7 +151,7 @@ impl BatchImporter {
         if self.fence.is_superseded().await? {
             return Ok(());
         }
-        match self.commit_operations(operations).await {
+        match self.commit_operations(operations, done_flags).await {
             Ok(()) => {
                 self.applied_count += operation_count;
                 if let Some(request) = self.part.find_applied_request().await? {
@@ -140,10 +164,17 @@ impl BatchImporter {
         Ok(())
     }
 
-    /// Commits those `operations` whose documents were not deleted since the import began. The
-    /// digest covers all, so that it is equal in every attempt.
-    async fn commit_operations(&self, operations: Vec<Operation>) -> Result<()> {
+    /// Commits those `operations` whose documents were not deleted since the import began, and that
+    /// are not done. The digest covers all, so that it is equal in every attempt.
+    async fn commit_operations(
+        &self,
+        operations: Vec<Operation>,
+        done_flags: &[bool],
+    ) -> Result<()> {
         let mut all = PreparedBatch::encode(&self.client.0.cluster, operations, &self.part).await?;
+        let mut done_flags = done_flags.iter();
+        all.operations.retain(|_| done_flags.next() != Some(&true));
+        let read_index = self.progress.as_ref().map_or(0, |progress| progress.get_read_index());
         if let Some(check) = self.fence.content_check.get() {
             check.retain_valid(&mut all.operations, |put| {
                 Some((put.get_hash(), put.record.as_ref()?))
@@ -160,6 +191,7 @@ impl BatchImporter {
                 let (fence, all, omitted) = checked.clone();
                 async move {
                     let is_current = !fence.is_superseded().await?
+                        && fence.list_parts_after(read_index).await?.is_empty()
                         && list_deleted(&fence, &all).await? == omitted;
                     if is_current { Ok(()) } else { Err(Error::Superseded) }
                 }

@@ -26,7 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::concurrent_deletes::ConcurrentDeletes;
 use super::input_summary::{Fingerprint, InputHasher};
 use super::label_keeper::LabelSource;
-use super::progress::{ImportProgress, PendingPart};
+use super::progress::{ImportProgress, PartRecord, PendingPart};
 use super::recent::{
     IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import, list_recent_imports,
 };
@@ -158,7 +158,8 @@ impl ImportFence {
         holds: &HoldTable,
     ) -> Result<Vec<DocumentHash>> {
         let hashes = records.iter().map(|new| new.hash);
-        let mut omitted = match part.list_published(self.get_publication_step(), hashes).await {
+        let later_parts = self.list_parts_after(part.read_index).await?;
+        let mut omitted = match part.list_published(later_parts, hashes) {
             // `commit_publication` will then commit nothing.
             Err(Error::Superseded) if self.is_superseded().await? => Vec::new(),
             result => result?,
@@ -170,11 +171,26 @@ impl ImportFence {
         Ok(omitted)
     }
 
-    /// Reads what other attempts have published. Call it after [`Self::begin_step`].
-    pub(super) async fn load_progress(&self) -> Result<ImportProgress> {
-        let (steps, read_index) = self.get_publication_step().list_other_steps(None).await?;
-        steps.iter().for_each(|step| self.record_applied_batch(step.index));
-        Ok(ImportProgress::new(&steps, read_index))
+    /// Reads what other attempts have published into `progress`, unless that is set. Call it after
+    /// [`Self::begin_step`].
+    pub(super) async fn load_progress<'a>(
+        &self,
+        progress: &'a mut Option<Box<ImportProgress>>,
+    ) -> Result<&'a mut ImportProgress> {
+        Ok(match progress {
+            Some(progress) => progress,
+            absent => {
+                let (steps, index) = self.get_publication_step().list_other_steps(None).await?;
+                steps.iter().for_each(|step| self.record_applied_batch(step.index));
+                absent.insert(ImportProgress::new(&steps, index).into())
+            }
+        })
+    }
+
+    /// Returns the parts that other attempts have published after `index`.
+    pub(super) async fn list_parts_after(&self, index: u64) -> Result<Vec<PartRecord>> {
+        let (steps, _) = self.get_publication_step().list_other_steps(None).await?;
+        Ok(steps.into_iter().filter(|step| step.index > index).map(|step| step.record).collect())
     }
 
     fn get_publication_step(&self) -> &Attempt {

@@ -159,17 +159,15 @@ impl Importer {
         self.document_count += documents.records.len() as u64;
         self.fence.input.lock().add_hashes(&documents.hashes);
         let spool = self.spool.take();
-        let cluster = self.indexer.cluster.clone();
-        let progress = self.load_progress().await?;
-        let mut records = Vec::with_capacity(documents.records.len());
+        let cluster = &self.indexer.cluster;
+        let progress = self.fence.load_progress(&mut self.progress).await?;
         for (record, input_hash) in documents.records.into_iter().zip(documents.hashes.chunks(32)) {
             let hash_id = || cluster.keys.hash_document_id(record.get_header().id);
             if !progress.add_line(input_hash, hash_id)? {
-                records.push(record);
+                self.pending.records.push(record);
             }
         }
         self.spool = spool;
-        self.pending.records.extend(records);
         self.pending.streamed.extend(documents.streamed);
         self.pending.byte_count += documents.byte_count;
         if self.pending.byte_count >= self.get_buffer_bytes() || self.has_many_sessions() {
@@ -223,15 +221,8 @@ impl Importer {
         Ok(self.document_count)
     }
 
-    async fn load_progress(&mut self) -> Result<&mut ImportProgress> {
-        Ok(match &mut self.progress {
-            Some(progress) => progress,
-            absent => absent.insert(self.fence.load_progress().await?.into()),
-        })
-    }
-
     async fn end_input(&mut self) -> Result<Fingerprint> {
-        self.load_progress().await?.check_end()?;
+        self.fence.load_progress(&mut self.progress).await?.check_end()?;
         let fingerprint = self.fence.input.lock().end_input();
         if self.fence.fingerprint.set(fingerprint).is_ok() || self.spool.is_none() {
             self.flush_records(true).await?;
@@ -266,7 +257,7 @@ impl Importer {
                 self.indexer.cluster.keys.get_data_keys().current.clone(),
                 self.spool_directory.clone(),
             );
-            let progress = self.load_progress().await?;
+            let progress = self.fence.load_progress(&mut self.progress).await?;
             let chunk = Chunk {
                 input: progress.get_prefix(),
                 read_index: progress.get_read_index(),

@@ -11,7 +11,7 @@ use sealdex_scheme::keys::DocumentHash;
 
 use super::spool::{BUCKET_COUNT, BUCKET_DEPTH};
 use crate::attempt::LoggedStep;
-use crate::{Attempt, Error, Result};
+use crate::{Error, Result};
 
 /// The first lines of an input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,20 +117,19 @@ pub(in crate::indexer) struct PendingPart {
 }
 
 impl PendingPart {
-    /// Returns those `hashes` that another attempt has published since this one began to read its
-    /// input. Fails if that attempt divided the input in another way.
-    pub(super) async fn list_published(
+    /// Returns those `hashes` that other attempts have published in `later_parts`. Fails if one of
+    /// them divided the input in another way.
+    pub(super) fn list_published(
         &self,
-        step: &Attempt,
+        later_parts: Vec<PartRecord>,
         hashes: impl Iterator<Item = DocumentHash>,
     ) -> Result<Vec<DocumentHash>> {
-        let (steps, _) = step.list_other_steps::<PartRecord>(None).await?;
         let mut is_published = [false; BUCKET_COUNT];
-        for step in steps.into_iter().filter(|step| step.index > self.read_index) {
-            if step.record.input != self.record.input {
+        for part in later_parts {
+            if part.input != self.record.input {
                 return Err(Error::Superseded);
             }
-            step.record.buckets.for_each(|bucket| is_published[usize::from(bucket)] = true);
+            part.buckets.for_each(|bucket| is_published[usize::from(bucket)] = true);
         }
         Ok(hashes.filter(|&hash| is_published[usize::from(get_bucket(hash))]).collect())
     }
