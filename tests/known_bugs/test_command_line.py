@@ -63,14 +63,40 @@ def test_restricted_writer_stores_no_moved_and_edited_walled_file(cluster, drive
     check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
-@known_bug("moved-deleted-file-returns-through-subdirectories")
-def test_moved_file_stays_deleted_for_a_command_of_its_subdirectories(cluster, drive):
-    path = write_file(drive / "open/a.txt", "expired record")
-    directories = [write_file(drive / name / "b.txt", name).parent for name in ["open", "closed"]]
-    cluster.run_cli("add", drive)
+@pytest.mark.parametrize("is_interrupted", [False, True])
+@pytest.mark.parametrize(
+    ("added", "synchronized"),
+    [
+        (["."], ["matters", "closed"]),
+        (["matters/open"], ["."]),
+        (["matters/open/a.txt", "matters/open/z.txt"], ["matters", "closed"]),
+    ],
+)
+def test_moved_file_stays_deleted_for_a_command_of_other_directories(
+    cluster, drive, added, synchronized, is_interrupted
+):
+    path = write_file(drive / "matters/open/a.txt", "expired record")
+    for name in ["matters/open/z.txt", "matters/y.txt", "closed/x.txt"]:
+        write_file(drive / name, name)
+
+    def kill_gateway(method, request_path):
+        if is_interrupted and method == "PUT" and "z.txt" in request_path:
+            cluster.kill_process(cluster.gateway)
+
+    url = start_http_proxy(cluster.gateway, kill_gateway)
+    paths = [drive / name for name in added]
+    result = cluster.try_cli("add", *paths, "--jobs=1", "--retry-seconds=0", url=url)
+    assert bool(result.returncode) == is_interrupted
+    if is_interrupted:
+        cluster.restart_process(cluster.gateway)
+        cluster.wait_until_ready()
+    assert cluster.get_labels(path) is not None
     cluster.run_cli("delete", path)
-    path.rename(drive / "closed/a.txt")
-    cluster.try_cli("add", *directories, "--sync")
+    path.parent.rename(drive / "closed/2024")
+    result = cluster.try_cli("add", *[drive / name for name in synchronized], "--sync")
+    # After an interruption, the file could also be a copy.
+    assert bool(result.returncode) == is_interrupted
+    assert cluster.get_labels(drive / "closed/2024/z.txt") is not None
     check_behavior(not cluster.search_ids("expired"), "the deleted document exists")
 
 

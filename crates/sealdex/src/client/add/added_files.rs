@@ -86,7 +86,7 @@ pub(super) fn hash_labels(labels: &[String]) -> HashSet<u64> {
 
 /// Where an earlier command found a file, as two results of [`hash_source`].
 pub(super) struct Origin {
-    /// The directory that the command added.
+    /// For a file name, the directory that the command added. For bytes, any that contains `source`.
     pub directory: u32,
     pub source: u32,
 }
@@ -256,10 +256,16 @@ impl FileSet {
         marker.into_iter().chain(hash_labels(labels)).for_each(|value| self.add_value(key, value));
     }
 
-    /// Records, for its name and for its bytes, that adding `directory` found the file `source`.
-    pub fn add_origins(&mut self, directory: &str, source: &str, sha256: Option<&str>) {
-        for identity in sha256.into_iter().chain([&*build_name_identity(directory, source)]) {
-            self.add_source_origin(identity, directory, source);
+    /// Records that adding `directory` found a file with the name of `source`.
+    pub fn add_name_origin(&mut self, directory: &str, source: &str) {
+        self.add_source_origin(&build_name_identity(directory, source), directory, source);
+    }
+
+    /// Records that `source` had the bytes `sha256`, once for each of its directories, because a
+    /// command for any of them would list its document.
+    pub fn add_content_origins(&mut self, sha256: &str, source: &str) {
+        for directory in iter_source_directories(source) {
+            self.add_source_origin(sha256, directory, source);
         }
     }
 

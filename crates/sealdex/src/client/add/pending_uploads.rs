@@ -12,7 +12,7 @@ use anyhow::Result;
 use reqwest::Method;
 use sealdex_api::{
     DocumentResponse, ErrorCode, MAX_SHARED_KEYS_PER_REQUEST, SHARED_KEY_PREFIX, SharedKeys,
-    hash_text,
+    hash_text, iter_source_directories,
 };
 use tokio::sync::OnceCell;
 
@@ -66,14 +66,17 @@ fn hash_target(id: &str, source: &str) -> u32 {
     hash_source(&format!("{id:?} {source}"))
 }
 
-/// Finds the uploads of a file after a move. A value has the [`hash_source`] of the added directory,
+/// Finds the uploads of a file after a move. A value has the [`hash_source`] of one of its directories,
 /// and then the [`hash_target`].
 fn build_move_key(file: &InputFile) -> u64 {
     hash_text(&format!("uploads of {} modified at {}", file.sha256, file.time_hash))
 }
 
-fn build_move_value(directory: &str, target_hash: u32) -> u64 {
-    u64::from(hash_source(directory)) << 32 | u64::from(target_hash)
+fn add_move_values(set: &mut FileSet, file: &InputFile, target_hash: u32) {
+    let key = build_move_key(file);
+    for directory in iter_source_directories(&file.source) {
+        set.add_value(key, u64::from(hash_source(directory)) << 32 | u64::from(target_hash));
+    }
 }
 
 fn get_block_id(value: u64) -> u32 {
@@ -118,10 +121,9 @@ impl PlannedUpload {
         u64::from(self.block.id) << 32 | u64::from(self.nonce)
     }
 
-    /// Adds its fingerprints. `directory` is the added directory of `file`.
-    pub fn add_fingerprints(&self, set: &mut FileSet, file: &InputFile, directory: &str) {
+    pub fn add_fingerprints(&self, set: &mut FileSet, file: &InputFile) {
         set.add_value(self.key.0, self.get_value());
-        set.add_value(build_move_key(file), build_move_value(directory, self.target_hash));
+        add_move_values(set, file, self.target_hash);
     }
 
     /// Returns the key of the fingerprint that states that its block has started, if it has.
@@ -200,13 +202,12 @@ impl PendingUploads<'_> {
         upload_keys.chain(new_files.map(build_move_key)).collect()
     }
 
-    /// Removes the uploads of `file` that earlier commands have recorded. `directory` was added.
-    pub fn remove_file_uploads(self, changes: &mut FileChanges, file: &InputFile, directory: &str) {
+    /// Removes the uploads of `file` that earlier commands have recorded.
+    pub fn remove_file_uploads(self, changes: &mut FileChanges, file: &InputFile) {
         for source in file.iter_sources() {
             let target_hash = hash_target(&file.id, source);
             if self.remove_uploads(changes, UploadKey::new(&file.sha256, target_hash)) {
-                let value = build_move_value(directory, target_hash);
-                changes.removed.add_value(build_move_key(file), value);
+                add_move_values(&mut changes.removed, file, target_hash);
             }
         }
     }

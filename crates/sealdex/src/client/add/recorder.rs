@@ -128,7 +128,7 @@ impl<'a> Recorder<'a> {
             self.add_labels(&mut changes.inserted, file_plan);
             add_upload_sighting(&mut changes.inserted, file, file_plan.get_new_source());
             if let Some(upload) = &file_plan.upload {
-                upload.add_fingerprints(&mut changes.inserted, file, self.get_root(file));
+                upload.add_fingerprints(&mut changes.inserted, file);
                 self.states.get_pending_uploads().replace_uploads(&mut changes, upload);
             }
             stored.inspect(|stored| add_document_labels(&mut changes.inserted, &stored.document));
@@ -188,7 +188,8 @@ impl<'a> Recorder<'a> {
         }
         let is_missing = is_file_missing(&file.path);
         if !is_missing || plan.is_changed {
-            changes.inserted.add_origins(self.get_root(file), &file.source, Some(&file.sha256));
+            changes.inserted.add_name_origin(self.get_root(file), &file.source);
+            changes.inserted.add_content_origins(&file.sha256, &file.source);
         }
         if is_missing {
             return;
@@ -249,11 +250,9 @@ impl<'a> Recorder<'a> {
             plans.push(plan);
         }
         for FilePlan { file, upload, .. } in plans {
-            let directory = self.get_root(file);
-            let pending_uploads = self.states.get_pending_uploads();
-            pending_uploads.remove_file_uploads(&mut upload_changes, file, directory);
+            self.states.get_pending_uploads().remove_file_uploads(&mut upload_changes, file);
             if let Some(upload) = upload {
-                upload.add_fingerprints(&mut upload_changes.removed, file, directory);
+                upload.add_fingerprints(&mut upload_changes.removed, file);
             }
         }
         changes.removed.remove_from_cluster(gateway).await?;
@@ -299,9 +298,10 @@ pub(super) async fn record_deletions(
             add_host_name(inserted, root, &file.input_source, keywords);
         }
         for source in [file.get_source(), &file.input_source] {
+            sha256.iter().for_each(|sha256| removed.add_content_origins(sha256, source));
             // It was added with any of its directories, or by itself.
             for directory in iter_source_directories(source) {
-                removed.add_origins(directory, source, sha256.as_deref());
+                removed.add_name_origin(directory, source);
                 if has_moved {
                     removed.add_source_origin(&build_host_name_identity(source), directory, source);
                 }
