@@ -11,7 +11,7 @@ to the caller and derived from the path, and a forgotten key looked like an unus
 
 **Fix** (`add/pending_uploads.rs`).
 
-- The keys of `add` have a prefix that all callers share, and `/v1/added-files/applied` tells which have applied. That replaces the repeated
+- The keys of `add` have a prefix that all writers without a restriction share, and `/v1/added-files/applied` tells which have applied. That replaces the repeated
   put, so `--dry-run` gets the same answer.
 - Uploads form blocks of 128. Before the first of a block, `add` records its start in a request with such a key. A block without a start sent
   nothing. While the log remembers the start's key, it also remembers those of the block's puts. Otherwise the outcome is unknown, and the
@@ -21,7 +21,8 @@ to the caller and derived from the path, and a forgotten key looked like an unus
 - An upload that has certainly failed is forgotten, or a file that is refused every night would become doubtful.
 
 **Wrong guess.** Shared keys were rejected earlier because one user could suppress another's update. To do so a writer needs the recorded
-nonce, and so the file's path and bytes, with which it can already record that file as deleted.
+nonce, and so the file's path and bytes, with which it can already record that file as deleted. That
+[overlooked the key of a block](bug-restricted-writer-uses-shared-key.md).
 
 **Other options.** The put and its fingerprint in one log command would never be in doubt, but each put would rewrite a bucket of megabytes, or
 servers would keep a receipt for every upload.

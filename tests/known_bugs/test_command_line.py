@@ -69,18 +69,18 @@ def test_restricted_writer_stores_no_moved_and_edited_walled_file(cluster, drive
     [
         (["."], ["matters", "closed"]),
         (["matters/open"], ["."]),
-        (["matters/open/a.txt", "matters/open/z.txt"], ["matters", "closed"]),
+        (["matters/open/a.txt", "matters/open/zoning.txt"], ["matters", "closed"]),
     ],
 )
 def test_moved_file_stays_deleted_for_a_command_of_other_directories(
     cluster, drive, added, synchronized, is_interrupted
 ):
     path = write_file(drive / "matters/open/a.txt", "expired record")
-    for name in ["matters/open/z.txt", "matters/y.txt", "closed/x.txt"]:
+    for name in ["matters/open/zoning.txt", "matters/y.txt", "closed/x.txt"]:
         write_file(drive / name, name)
 
     def kill_gateway(method, request_path):
-        if is_interrupted and method == "PUT" and "z.txt" in request_path:
+        if is_interrupted and method == "PUT" and "zoning" in request_path:
             cluster.kill_process(cluster.gateway)
 
     url = start_http_proxy(cluster.gateway, kill_gateway)
@@ -96,7 +96,7 @@ def test_moved_file_stays_deleted_for_a_command_of_other_directories(
     result = cluster.try_cli("add", *[drive / name for name in synchronized], "--sync")
     # After an interruption, the file could also be a copy.
     assert bool(result.returncode) == is_interrupted
-    assert cluster.get_labels(drive / "closed/2024/z.txt") is not None
+    assert cluster.get_labels(drive / "closed/2024/zoning.txt") is not None
     check_behavior(not cluster.search_ids("expired"), "the deleted document exists")
 
 

@@ -64,6 +64,9 @@ pub struct DirectoryLabelsResponse {
     pub held_ids: Vec<String>,
     /// Whether any wall or hold names a label.
     pub has_protected_labels: bool,
+    /// Whether the caller may use an `Idempotency-Key` that starts with `sealdex-add-`.
+    #[serde(default)]
+    pub may_share_keys: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -113,14 +116,14 @@ pub struct AddedFiles {
     pub fingerprints: Vec<FileFingerprint>,
 }
 
-/// An `Idempotency-Key` with this start is not scoped to its caller, so that any writer can resume an
-/// interrupted `sealdex add`.
+/// An `Idempotency-Key` with this start is not scoped to its caller, so that another can resume an
+/// interrupted `sealdex add`. Only a writer without a restriction may use it.
 pub const SHARED_KEY_PREFIX: &str = "sealdex-add-";
 
 /// The most items of [`SharedKeys`].
 pub const MAX_SHARED_KEYS_PER_REQUEST: usize = 1000;
 
-/// Values of `Idempotency-Key` that start with `sealdex-add-`.
+/// Values of `Idempotency-Key`: the caller's own, or shared ones, which start with `sealdex-add-`.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SharedKeys {

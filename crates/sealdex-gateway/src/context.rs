@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use bytes::Bytes;
-use sealdex_api::LOG_INDEX_HEADER;
+use sealdex_api::{LOG_INDEX_HEADER, SHARED_KEY_PREFIX};
 use sealdex_client::{Arrival, Attempt, Client, Importer, SearchRequest};
 use sealdex_text::ExtractOptions;
 use sealdex_text::query::Query;
@@ -143,17 +143,27 @@ impl RequestContext {
 
     /// Returns the request's `Idempotency-Key`, scoped to the caller unless it is a shared one.
     pub fn read_idempotency_key(&self, request: &Request) -> Result<Option<String>, ApiError> {
-        Ok(match request.headers().get("idempotency-key").map(|value| value.as_bytes()) {
-            None => None,
-            Some([]) => return Err(ApiError::invalid_input("Idempotency-Key must not be empty")),
-            Some(key) if key.len() > MAX_IDEMPOTENCY_KEY_BYTES => {
-                return Err(ApiError::too_large("Idempotency-Key", MAX_IDEMPOTENCY_KEY_BYTES));
-            }
-            Some(key) if key.starts_with(sealdex_api::SHARED_KEY_PREFIX.as_bytes()) => {
-                Some(String::from_utf8_lossy(key).into_owned())
-            }
-            Some(key) => Some(self.caller.scope_idempotency_key(key)),
-        })
+        let header = request.headers().get("idempotency-key");
+        header.map(|key| self.resolve_idempotency_key(key.as_bytes())).transpose()
+    }
+
+    /// Returns what identifies the caller's request with `key` in the cluster.
+    pub fn resolve_idempotency_key(&self, key: &[u8]) -> Result<String, ApiError> {
+        if key.is_empty() {
+            Err(ApiError::invalid_input("Idempotency-Key must not be empty"))
+        } else if key.len() > MAX_IDEMPOTENCY_KEY_BYTES {
+            Err(ApiError::too_large("Idempotency-Key", MAX_IDEMPOTENCY_KEY_BYTES))
+        } else if !key.starts_with(SHARED_KEY_PREFIX.as_bytes()) {
+            Ok(self.caller.scope_idempotency_key(key))
+        } else if self.caller.may_share_keys() {
+            Ok(String::from_utf8_lossy(key).into_owned())
+        } else {
+            let message = format!(
+                "an Idempotency-Key that starts with {SHARED_KEY_PREFIX:?} is only for the updates \
+                 of a writer without a wall, a grant, require or deny"
+            );
+            Err(ApiError::new(ErrorCode::Forbidden, message))
+        }
     }
 
     pub fn get_attempt(&self) -> &Attempt {

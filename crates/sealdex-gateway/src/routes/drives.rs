@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use axum::extract::Request;
 use sealdex_api::{
     AddedFiles, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DirectoryRuleList,
-    FileFingerprint, MAX_SHARED_KEYS_PER_REQUEST, SHARED_KEY_PREFIX, SharedKeys,
+    FileFingerprint, MAX_SHARED_KEYS_PER_REQUEST, SharedKeys,
 };
 use sealdex_client::SetChange;
 use sealdex_text::normalize_keyword;
@@ -120,6 +120,7 @@ pub(crate) async fn find_directory_labels(
         protected: labels.collect(),
         protected_hashes: protected.select_hashes(body.label_hashes),
         has_protected_labels: !protected.is_empty(),
+        may_share_keys: context.caller.may_share_keys(),
     }))
 }
 
@@ -179,16 +180,15 @@ pub(crate) async fn find_applied_keys(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
-    let SharedKeys { keys } = read_json(context, request.into_body()).await?;
+    let SharedKeys { mut keys } = read_json(context, request.into_body()).await?;
     if keys.len() > MAX_SHARED_KEYS_PER_REQUEST {
         let message = format!("keys exceeds the limit of {MAX_SHARED_KEYS_PER_REQUEST} items");
         return Err(ApiError::new(ErrorCode::TooLarge, message));
     }
-    if let Some(index) = keys.iter().position(|key| !key.starts_with(SHARED_KEY_PREFIX)) {
-        let message = format!("keys[{index}] must start with {SHARED_KEY_PREFIX:?}");
-        return Err(ApiError::invalid_input(message));
-    }
-    let keys = context.state.client.find_applied_keys(keys).await?;
+    let resolve_key = |key: &String| context.resolve_idempotency_key(key.as_bytes());
+    let resolved = keys.iter().map(resolve_key).collect::<Result<_, _>>()?;
+    let applied = HashSet::<_>::from_iter(context.state.client.find_applied_keys(resolved).await?);
+    keys.retain(|key| resolve_key(key).is_ok_and(|key| applied.contains(&key)));
     Ok(respond_with_json(&SharedKeys { keys }))
 }
 

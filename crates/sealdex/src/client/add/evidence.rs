@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
-use sealdex_api::{DirectoryRule, DocumentResponse, ErrorCode, SearchBody};
+use sealdex_api::{
+    DirectoryLabelsResponse, DirectoryRule, DocumentResponse, ErrorCode, SearchBody,
+};
 
 use super::added_files::{
     FileHistory, FileSet, build_host_name_identity, build_shared_identity, get_file_name,
@@ -16,7 +18,7 @@ use super::file_states::build_inode_identity;
 use super::input::{Input, InputFile};
 use super::labeler::{find_protected_hashes, find_protected_labels, query_labels};
 use super::options::AddOptions;
-use super::pending_uploads::{EarlierUploads, PendingUploads};
+use super::pending_uploads::{EarlierUploads, KeyScope, PendingUploads};
 use super::stored::{StoredFile, StoredFiles, find_documents, search_ids};
 use crate::client::GatewayClient;
 use crate::client::error::has_error_code;
@@ -42,6 +44,7 @@ pub(super) struct Evidence<'a> {
     pub protected_labels: HashSet<String>,
     /// Whether any wall or hold names a label.
     pub has_protected_labels: bool,
+    pub key_scope: KeyScope,
     /// Empty without `--sync`, which alone keeps a document deleted.
     pub earlier_uploads: EarlierUploads<'a>,
 }
@@ -55,8 +58,11 @@ impl<'a> Evidence<'a> {
         changed_files: &[&InputFile],
         pending_uploads: PendingUploads<'_>,
     ) -> Result<Self> {
+        let DirectoryLabelsResponse { has_protected_labels, may_share_keys, .. } =
+            query_labels(gateway, &[]).await?;
+        let key_scope = if may_share_keys { KeyScope::Shared } else { KeyScope::Caller };
         let earlier_uploads = match options.sync {
-            true => pending_uploads.fetch_outcomes(gateway, input, stored_files).await?,
+            true => pending_uploads.fetch_outcomes(gateway, key_scope, input, stored_files).await?,
             false => EarlierUploads::default(),
         };
         let (history, mut label_history) = find_file_history(gateway, input, changed_files).await?;
@@ -65,7 +71,6 @@ impl<'a> Evidence<'a> {
         let is_restricted = vanished_rules.is_none();
         let vanished_rules = vanished_rules.unwrap_or_default();
         let common_labels = CommonLabels::fetch(gateway, input).await?;
-        let has_protected_labels = query_labels(gateway, &[]).await?.has_protected_labels;
         label_history
             .retain_values(&find_protected_hashes(gateway, label_history.list_values()).await?);
 
@@ -100,6 +105,7 @@ impl<'a> Evidence<'a> {
             outside_documents,
             protected_labels,
             has_protected_labels,
+            key_scope,
             earlier_uploads,
         })
     }

@@ -3,7 +3,8 @@
 //!
 //! Each upload has a recorded nonce, which gives its `Idempotency-Key`, and belongs to a block whose
 //! start is recorded before its first upload. The log remembers only recent keys. While it has that of
-//! the block's start, it also has those of the block's applied uploads.
+//! the block's start, it also has those of the block's applied uploads. That also holds for a caller
+//! with another [`KeyScope`], who finds neither.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -38,6 +39,31 @@ pub(super) enum EarlierUpload {
     Applied,
 }
 
+/// Who can use and look up the idempotency keys of this command.
+#[derive(Clone, Copy)]
+pub(super) enum KeyScope {
+    /// Each writer without a restriction.
+    Shared,
+    Caller,
+}
+
+impl KeyScope {
+    fn get_prefix(self) -> &'static str {
+        match self {
+            Self::Shared => SHARED_KEY_PREFIX,
+            Self::Caller => "add-",
+        }
+    }
+
+    fn build_upload_key(self, UploadKey(key): UploadKey, nonce: u32) -> String {
+        format!("{}{key:016x}{nonce:08x}", self.get_prefix())
+    }
+
+    fn build_block_key(self, block_id: u32) -> String {
+        format!("{}block-{block_id:08x}", self.get_prefix())
+    }
+}
+
 /// One version of one document, as the key of the fingerprints of its uploads. Their values have the
 /// ID of the block, and then the nonce.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -55,10 +81,6 @@ impl UploadKey {
 
     fn iter_file_keys(file: &InputFile) -> impl Iterator<Item = Self> {
         file.iter_sources().map(|source| Self::new(&file.sha256, hash_target(&file.id, source)))
-    }
-
-    fn build_idempotency_key(self, nonce: u32) -> String {
-        format!("{SHARED_KEY_PREFIX}{:016x}{nonce:08x}", self.0)
     }
 }
 
@@ -87,12 +109,9 @@ fn build_start_key(block_id: u32) -> u64 {
     hash_text(&format!("start of the upload block {block_id}"))
 }
 
-fn build_start_idempotency_key(block_id: u32) -> String {
-    format!("{SHARED_KEY_PREFIX}block-{block_id:08x}")
-}
-
 struct UploadBlock {
     id: u32,
+    scope: KeyScope,
     start: OnceCell<()>,
 }
 
@@ -108,13 +127,13 @@ impl PlannedUpload {
     /// Records the start of its block if that is due, and returns its `Idempotency-Key`.
     pub async fn prepare_request(&self, gateway: &GatewayClient) -> Result<String> {
         let record_start = || {
-            let idempotency_key = build_start_idempotency_key(self.block.id);
+            let idempotency_key = self.block.scope.build_block_key(self.block.id);
             async move {
                 FileSet::insert_key(gateway, build_start_key(self.block.id), &idempotency_key).await
             }
         };
         self.block.start.get_or_try_init(record_start).await?;
-        Ok(self.key.build_idempotency_key(self.nonce))
+        Ok(self.block.scope.build_upload_key(self.key, self.nonce))
     }
 
     fn get_value(&self) -> u64 {
@@ -134,15 +153,16 @@ impl PlannedUpload {
 
 /// Assigns the uploads of this command to blocks.
 pub(super) struct UploadPlanner {
+    scope: KeyScope,
     block_length: usize,
     block: Option<Arc<UploadBlock>>,
     count: usize,
 }
 
 impl UploadPlanner {
-    pub fn new(upload_count: usize) -> Self {
+    pub fn new(scope: KeyScope, upload_count: usize) -> Self {
         let block_length = MIN_BLOCK_LENGTH.max(upload_count / MAX_BLOCK_COUNT);
-        Self { block_length, block: None, count: 0 }
+        Self { scope, block_length, block: None, count: 0 }
     }
 
     /// `source` is the one that the document of `file` gets.
@@ -154,7 +174,9 @@ impl UploadPlanner {
     ) -> PlannedUpload {
         self.block.take_if(|_| self.count.is_multiple_of(self.block_length));
         self.count += 1;
-        let create_block = || Arc::new(UploadBlock { id: rand::random(), start: OnceCell::new() });
+        let create_block = || {
+            Arc::new(UploadBlock { id: rand::random(), scope: self.scope, start: OnceCell::new() })
+        };
         let target_hash = hash_target(&file.id, source);
         PlannedUpload {
             key: UploadKey::new(&file.sha256, target_hash),
@@ -229,6 +251,7 @@ impl PendingUploads<'_> {
     pub async fn fetch_outcomes<'a>(
         self,
         gateway: &GatewayClient,
+        scope: KeyScope,
         input: &'a Input,
         stored_files: &StoredFiles<'_>,
     ) -> Result<EarlierUploads<'a>> {
@@ -249,7 +272,7 @@ impl PendingUploads<'_> {
         let own_keys = new_files().flat_map(UploadKey::iter_file_keys);
         let own = own_keys.flat_map(|key| self.0.iter_values(key.0).map(move |value| (key, value)));
         let moved = moved_history.iter_pairs().map(|(key, value)| (UploadKey(key), value));
-        let outcomes = query_outcomes(gateway, own.chain(moved).collect()).await?;
+        let outcomes = query_outcomes(gateway, scope, own.chain(moved).collect()).await?;
 
         let may_have_applied =
             |key: &UploadKey| outcomes.get(key).is_some_and(|&old| old >= EarlierUpload::Unknown);
@@ -283,6 +306,7 @@ fn iter_upload_keys(
 
 async fn query_outcomes(
     gateway: &GatewayClient,
+    scope: KeyScope,
     uploads: Vec<(UploadKey, u64)>,
 ) -> Result<HashMap<UploadKey, EarlierUpload>> {
     let mut block_ids = HashSet::<_>::from_iter(uploads.iter().map(|old| get_block_id(old.1)));
@@ -290,19 +314,19 @@ async fn query_outcomes(
     let starts = candidates.find_in_cluster(gateway).await?;
     block_ids.retain(|&id| starts.iter_values(build_start_key(id)).next().is_some());
     let started = uploads.iter().filter(|(_, value)| block_ids.contains(&get_block_id(*value)));
-    let keys = started.map(|&(key, value)| key.build_idempotency_key(value as u32));
+    let keys = started.map(|&(key, value)| scope.build_upload_key(key, value as u32));
     let applied = find_applied_keys(gateway, keys.collect()).await?;
     // The log may forget a start between the two requests, so this one must be the second.
-    let keys = block_ids.iter().copied().map(build_start_idempotency_key);
+    let keys = block_ids.iter().map(|&id| scope.build_block_key(id));
     let remembered_starts = find_applied_keys(gateway, keys.collect()).await?;
 
     let mut outcomes = HashMap::new();
     for (key, value) in uploads {
         let (block_id, nonce) = (get_block_id(value), value as u32);
-        let outcome = if applied.contains(&key.build_idempotency_key(nonce)) {
+        let outcome = if applied.contains(&scope.build_upload_key(key, nonce)) {
             EarlierUpload::Applied
         } else if block_ids.contains(&block_id)
-            && !remembered_starts.contains(&build_start_idempotency_key(block_id))
+            && !remembered_starts.contains(&scope.build_block_key(block_id))
         {
             EarlierUpload::Unknown
         } else {

@@ -152,7 +152,7 @@ impl<'a> Plan<'a> {
             plan.refusal = checker.check_content(plan.file, equal_files, &plan.labels).err();
         }
         let uploads = Vec::from_iter(files.iter_mut().filter(|plan| plan.may_store_content()));
-        let mut planner = UploadPlanner::new(uploads.len());
+        let mut planner = UploadPlanner::new(evidence.key_scope, uploads.len());
         for plan in uploads {
             let earlier = evidence.earlier_uploads.by_id.get(&*plan.file.id).copied();
             plan.upload = Some(planner.plan_upload(plan.file, plan.get_new_source(), earlier));
