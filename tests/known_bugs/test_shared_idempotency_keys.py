@@ -20,7 +20,7 @@ def hash_text(text):
 
 
 def find_pending_keys(cluster, api_key, path, source):
-    """Return the idempotency keys of the pending upload of `path`, and of the start of its block."""
+    """Return the keys of the pending upload of `path`, and of the start of its block."""
     target_hash = int(hash_text(f'"{path}" {source}')[8:], 16)
     key = hash_text(f"uploads of {hashlib.sha256(path.read_bytes()).hexdigest()} as {target_hash}")
     query = {"bucket": int(key[-2:], 16), "fingerprints": [key + 16 * "0"]}
