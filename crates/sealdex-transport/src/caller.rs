@@ -1,6 +1,7 @@
 //! The calling end of one connection.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,19 @@ pub(super) struct RpcCaller {
     queue_capacity: Arc<Semaphore>,
 }
 
+/// Tries `addresses` in order. Each has its own timeout, so one that drops packets hides no later one.
+async fn connect_socket(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::other("its name resolves to no address");
+    for address in addresses {
+        match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => last_error = error,
+            Err(elapsed) => last_error = elapsed.into(),
+        }
+    }
+    Err(last_error)
+}
+
 impl RpcCaller {
     /// Connects to `server` and verifies its certificate, which must have `expected_key`, if given.
     pub async fn connect(
@@ -56,7 +70,7 @@ impl RpcCaller {
         lane: Lane,
     ) -> io::Result<(Self, CallerTask)> {
         let addresses: Vec<_> = tokio::net::lookup_host(&server.address).await?.collect();
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&*addresses)).await??;
+        let socket = connect_socket(&addresses).await?;
         let handshake =
             connector.connect(get_server_name(server.number), configure_socket(socket)?);
         let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
@@ -178,5 +192,29 @@ impl CallerTask {
         for result_sender in self.unanswered_calls.into_values() {
             let _ = result_sender.send(Err(CallError::Disconnected { reason: reason.into() }));
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn address_that_drops_packets_does_not_hide_the_next_one() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        // Linux drops each SYN once the accept queue has one connection more than the backlog.
+        let full_listener = socket.listen(0).unwrap();
+        let full_address = full_listener.local_addr().unwrap();
+        let _queued = TcpStream::connect(full_address).await.unwrap();
+        let error = connect_socket(&[full_address]).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let socket = connect_socket(&[full_address, address]).await.unwrap();
+        assert_eq!(socket.peer_addr().unwrap(), address);
     }
 }
