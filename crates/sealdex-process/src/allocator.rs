@@ -12,7 +12,7 @@ const FALLBACK_PURGE_DELAY: std::ffi::c_long = 10_000;
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 /// `mi_option_arena_max_object_size`, in KiB.
 const MAX_ARENA_OBJECT_OPTION: libmimalloc_sys::mi_option_t = 45;
-/// Under a limit on the address space, a larger allocation gets its own mapping.
+/// Under a limit on the address space or a small budget, a larger allocation gets its own mapping.
 const MAX_ARENA_OBJECT_KIB: std::ffi::c_long = 4 << 10;
 /// With a smaller memory budget, free memory is returned at once, which costs page faults.
 const MIN_BUDGET_WITH_SLACK_BYTES: usize = 2 << 30;
@@ -47,6 +47,9 @@ pub fn adapt_to_memory_budget(budget_bytes: usize) {
     }
     // SAFETY: the option is initialized, so this stores one word. Other threads may use either value.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, 0) };
+    // In an arena, a zeroed allocation such as a segment file is written at once, and so is resident.
+    // SAFETY: as above.
+    unsafe { libmimalloc_sys::mi_option_set(MAX_ARENA_OBJECT_OPTION, MAX_ARENA_OBJECT_KIB) };
     #[cfg(target_os = "linux")]
     // SAFETY: the call has no preconditions. After a failure the process keeps its huge pages.
     unsafe {

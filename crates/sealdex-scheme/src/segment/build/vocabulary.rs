@@ -1,6 +1,7 @@
 //! Replaces keywords by their ranks: first the resident ones, then the others, each by descending count.
 
 use std::cmp::Reverse;
+use std::mem::take;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -122,7 +123,7 @@ pub(super) fn rank_keywords<'a>(
     target_resident_count: usize,
     common: &CommonResidents,
 ) -> Ranking<'a> {
-    let locals: Vec<_> = divide_documents(source)
+    let mut locals: Vec<_> = divide_documents(source)
         .into_par_iter()
         .map(|ordinals| LocalVocabulary::new(keys, source, ordinals))
         .collect();
@@ -132,7 +133,7 @@ pub(super) fn rank_keywords<'a>(
     let mut documents = Rows::new(locals.iter().flat_map(|local| &local.document_lengths).copied());
     let factor = if has_long_documents(&documents) { 2 } else { 1 };
     let (ranked, ranks_by_task, resident_count) =
-        merge_vocabularies(&locals, target_resident_count.saturating_mul(factor), common);
+        merge_vocabularies(&mut locals, target_resident_count.saturating_mul(factor), common);
     let parts = split_slice(&mut documents.values, locals.iter().map(|local| local.numbers.len()));
     (locals, ranks_by_task, parts).into_par_iter().for_each(|(local, ranks, part)| {
         for (rank, &number) in part.iter_mut().zip(&local.numbers) {
@@ -146,36 +147,40 @@ pub(super) fn rank_keywords<'a>(
 }
 
 /// Returns the ranked keywords, the rank of each keyword number of each of `locals`, and the number
-/// of resident keywords.
+/// of resident keywords. Frees the `keywords` and `counts` of `locals`.
 fn merge_vocabularies<'a>(
-    locals: &[LocalVocabulary<'a>],
+    locals: &mut [LocalVocabulary<'a>],
     target_resident_count: usize,
     common: &CommonResidents,
 ) -> (Vec<RankedKeyword<'a>>, Vec<Vec<u32>>, usize) {
     let mut occurrences = Vec::with_capacity(locals.iter().map(|local| local.counts.len()).sum());
-    for (task, local) in (0_u32..).zip(locals) {
-        let entries = (0_u32..).zip(&local.keywords).zip(&local.counts);
+    for (task, local) in (0_u32..).zip(&mut *locals) {
+        let entries = (0_u32..).zip(take(&mut local.keywords)).zip(take(&mut local.counts));
         occurrences
-            .extend(entries.map(|((number, &keyword), &count)| (keyword, count, task, number)));
+            .extend(entries.map(|((number, keyword), count)| (keyword, count, task, number)));
     }
     occurrences.par_sort_unstable_by_key(|&(keyword, ..)| Reverse(keyword));
-    let mut groups: Vec<_> = occurrences
-        .chunk_by(|left, right| left.0 == right.0)
-        .map(|group| (group.iter().map(|&(_, count, ..)| count).sum::<u32>(), group))
-        .collect();
-    groups.sort_by_key(|&(count, _)| Reverse(count));
-    let resident_count =
-        common.choose_residents(&mut groups, |(_, group)| group[0].0.into(), target_resident_count);
+    let get_group = |&(_, start, end): &(u32, u32, u32)| &occurrences[start as usize..end as usize];
+    // The count of each keyword, and the range of its occurrences.
+    let mut groups = Vec::with_capacity(occurrences.len());
+    let mut end = 0;
+    groups.extend(occurrences.chunk_by(|left, right| left.0 == right.0).map(|group| {
+        let start = end;
+        end += group.len() as u32;
+        (group.iter().map(|&(_, count, ..)| count).sum::<u32>(), start, end)
+    }));
+    groups.sort_by_key(|&(count, ..)| Reverse(count));
+    let get_digest = |group: &_| get_group(group)[0].0.into();
+    let resident_count = common.choose_residents(&mut groups, get_digest, target_resident_count);
 
-    let mut ranks_by_task: Vec<_> =
-        locals.iter().map(|local| vec![0; local.counts.len()]).collect();
-    for (rank, (_, group)) in (0..).zip(&groups) {
-        for &(_, _, task, number) in *group {
+    let mut ranks_by_task: Vec<_> = locals.iter().map(|local| vec![0; local.texts.len()]).collect();
+    for (rank, group) in (0..).zip(&groups) {
+        for &(_, _, task, number) in get_group(group) {
             ranks_by_task[task as usize][number as usize] = rank;
         }
     }
-    let ranked = groups.iter().map(|&(count, group)| {
-        let (digest, _, task, number) = group[0];
+    let ranked = groups.iter().map(|group @ &(count, ..)| {
+        let (digest, _, task, number) = get_group(group)[0];
         RankedKeyword { text: locals[task as usize].texts[number as usize], digest, count }
     });
     (ranked.collect(), ranks_by_task, resident_count)

@@ -2,8 +2,9 @@
 
 use sealdex_segment::format::wire::{take_varint, write_varint};
 
+use super::inline_lists::{GROUP_COUNT, InlineLists, get_group_index};
 use crate::segment::ciphers::Keyword;
-use crate::segment::text::dictionary::{EntryKey, MAX_PHRASE_WORDS, TextCiphers};
+use crate::segment::text::dictionary::{EntryKey, MAX_INLINE_BYTES, MAX_PHRASE_WORDS, TextCiphers};
 use crate::segment::text::list::{locate_offsets, set_offset};
 use crate::segment::text::partition::ListFormat;
 use crate::segment::text::postings::Posting;
@@ -94,13 +95,33 @@ pub(super) struct EncodedList {
     pub encoder_index: u16,
 }
 
+impl EncodedList {
+    pub fn count_padded_bytes(&self) -> usize {
+        let padding_bytes = f64::from(self.length) * f64::from(self.padding_factor - 1.0);
+        self.length as usize + padding_bytes as usize
+    }
+}
+
 /// The output of one task.
-#[derive(Default)]
 pub(super) struct ListEncoder {
     pub bytes: Vec<u8>,
+    /// The lists that are not inline.
     pub lists: Vec<EncodedList>,
+    pub inline_groups: [InlineLists; GROUP_COUNT],
     pub common_phrases: Vec<u128>,
     partition: Vec<Posting>,
+}
+
+impl Default for ListEncoder {
+    fn default() -> Self {
+        Self {
+            bytes: Vec::new(),
+            lists: Vec::new(),
+            inline_groups: std::array::from_fn(|_| InlineLists::default()),
+            common_phrases: Vec::new(),
+            partition: Vec::new(),
+        }
+    }
 }
 
 impl ListEncoder {
@@ -109,6 +130,19 @@ impl ListEncoder {
         &mut self,
         ciphers: &TextCiphers,
         digest: Keyword,
+        postings: &PostingBuffer,
+        value_bound: u32,
+        word_count: usize,
+    ) {
+        self.add_copies(ciphers, digest, &[digest], postings, value_bound, word_count);
+    }
+
+    /// Like [`Self::add_postings`], but stores the list of `digest` under each of `copy_digests`.
+    pub fn add_copies(
+        &mut self,
+        ciphers: &TextCiphers,
+        digest: Keyword,
+        copy_digests: &[Keyword],
         postings: &PostingBuffer,
         value_bound: u32,
         word_count: usize,
@@ -140,41 +174,43 @@ impl ListEncoder {
                 format.encode_partition(&self.partition, &mut self.bytes);
             }
         }
-        self.finish_list(ciphers, digest, start, partition_bits);
+        self.finish_list(ciphers, copy_digests, start, partition_bits);
     }
 
     /// Adds a list that is always read whole.
     pub fn add_bytes(&mut self, ciphers: &TextCiphers, digest: Keyword, bytes: &[u8]) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(bytes);
-        self.finish_list(ciphers, digest, start, ListFormat::MAX_PARTITION_BITS);
+        self.finish_list(ciphers, &[digest], start, ListFormat::MAX_PARTITION_BITS);
     }
 
-    /// Stores the last list under each of `digests` instead of its own. They share its bytes here.
-    pub fn replace_last_list(&mut self, ciphers: &TextCiphers, digests: &[Keyword]) {
-        let list = self.lists.pop().expect("a list was added");
-        self.lists.extend(digests.iter().map(|&digest| EncodedList {
-            key: ciphers.derive_entry_key(digest),
-            padding_factor: digest.get_padding_factor() as f32,
-            ..list
-        }));
-    }
-
+    /// Stores the bytes from `start` under each of `digests`. Lists that are not inline share them.
     fn finish_list(
         &mut self,
         ciphers: &TextCiphers,
-        digest: Keyword,
+        digests: &[Keyword],
         start: usize,
         partition_bits: u8,
     ) {
-        let length = self.bytes.len() - start;
-        self.lists.push(EncodedList {
-            key: ciphers.derive_entry_key(digest),
-            start,
-            length: length.try_into().expect("a text list is shorter than 4 GiB"),
-            padding_factor: digest.get_padding_factor() as f32,
-            partition_bits,
-            encoder_index: 0,
-        });
+        let bytes = &self.bytes[start..];
+        let earlier_list_count = self.lists.len();
+        for &digest in digests {
+            let list = EncodedList {
+                key: ciphers.derive_entry_key(digest),
+                start,
+                length: bytes.len().try_into().expect("a text list is shorter than 4 GiB"),
+                padding_factor: digest.get_padding_factor() as f32,
+                partition_bits,
+                encoder_index: 0,
+            };
+            if list.count_padded_bytes() <= MAX_INLINE_BYTES {
+                self.inline_groups[get_group_index(list.key)].add_list(list.key, bytes);
+            } else {
+                self.lists.push(list);
+            }
+        }
+        if self.lists.len() == earlier_list_count {
+            self.bytes.truncate(start);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod distances;
 mod encoder;
+mod inline_lists;
 mod phrases;
 mod prefixes;
 mod store;

@@ -34,7 +34,7 @@ impl Phrases<'_> {
                 self.encode_phrase(&[word], postings, &mut encoder);
                 encoder
             });
-        encoders.filter(|encoder| !encoder.lists.is_empty()).collect()
+        encoders.collect()
     }
 
     /// Encodes the lists of `phrase` and of its extensions. A phrase that extends two common ones
@@ -44,10 +44,12 @@ impl Phrases<'_> {
         let words = phrase.iter().map(|&word| tokens.words[word as usize]);
         let words = SmallVec::<[_; MAX_PHRASE_WORDS]>::from_iter(words);
         let digest = digest_name(&ciphers.keys, ListKind::Positions, &words);
-        encoder.add_postings(ciphers, digest, &postings, directory.count_positions(), words.len());
+        let position_count = directory.count_positions();
         if matches!(*phrase, [word] if !self.common_words.contains(&(word as usize))) {
             let digests = COPY_NAMES.map(|name| ciphers.digest_copy(words[0], name));
-            encoder.replace_last_list(ciphers, &digests);
+            encoder.add_copies(ciphers, digest, &digests, &postings, position_count, 1);
+        } else {
+            encoder.add_postings(ciphers, digest, &postings, position_count, words.len());
         }
         let is_common = words.len() > 1 && postings.count >= self.min_common_count;
         if is_common {

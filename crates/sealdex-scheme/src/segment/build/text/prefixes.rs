@@ -15,7 +15,6 @@ struct Node<'a> {
     kind: ListKind,
     text: &'a str,
     parent: Option<u32>,
-    documents: PostingBuffer,
 }
 
 pub(super) fn encode_prefixes(
@@ -24,21 +23,23 @@ pub(super) fn encode_prefixes(
     words: &[&str],
     (ordinals, rows): DocumentWords,
 ) -> ListEncoder {
-    let (mut nodes, leaves) = build_trie(words);
+    let (nodes, leaves) = build_trie(words);
+    let mut documents = vec![PostingBuffer::default(); nodes.len()];
     for (row, ordinal) in ordinals.into_iter().enumerate() {
         for &word in rows.get_row(row) {
             let mut next = leaves[word as usize];
-            while let Some(node) = next.map(|index| &mut nodes[index as usize])
-                && node.documents.add_document(ordinal)
+            while let Some(index) = next
+                && documents[index as usize].add_document(ordinal)
             {
-                next = node.parent;
+                next = nodes[index as usize].parent;
             }
         }
     }
+    drop((leaves, rows));
     let mut encoder = ListEncoder::default();
-    for node in nodes {
+    for (node, documents) in nodes.into_iter().zip(documents) {
         let digest = digest_name(&ciphers.keys, node.kind, &[node.text]);
-        encoder.add_postings(ciphers, digest, &node.documents, directory.document_count, 0);
+        encoder.add_postings(ciphers, digest, &documents, directory.document_count, 0);
     }
     encoder
 }
@@ -54,10 +55,15 @@ fn build_trie<'a>(words: &[&'a str]) -> (Vec<Node<'a>>, Vec<Option<u32>>) {
         let path = prefixes.map(|prefix| (ListKind::PrefixDocuments, prefix)).chain(long_word);
         let mut parent = None;
         for (kind, text) in can_match_prefix(word.as_bytes()).then_some(path)? {
-            parent = Some(*indexes.entry(text).or_insert_with(|| {
-                nodes.push(Node { kind, text, parent, documents: PostingBuffer::default() });
+            let mut add_node = || {
+                nodes.push(Node { kind, text, parent });
                 nodes.len() as u32 - 1
-            }));
+            };
+            parent = Some(match kind {
+                // `words` are distinct, so no other word has this node.
+                ListKind::Documents => add_node(),
+                _ => *indexes.entry(text).or_insert_with(add_node),
+            });
         }
         parent
     });

@@ -4,9 +4,10 @@ use rayon::prelude::*;
 use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
 
 use super::encoder::{EncodedList, ListEncoder};
+use super::inline_lists::{GROUP_COUNT, InlineLists, get_group_index};
 use crate::segment::build::partition::split_slice;
 use crate::segment::text::blocks::PLAINTEXT_BYTES;
-use crate::segment::text::dictionary::{EntryValue, Extent, MAX_INLINE_BYTES, TextCiphers};
+use crate::segment::text::dictionary::{EntryKey, EntryValue, Extent, TextCiphers};
 use crate::segment::text::directory::TextDirectory;
 use crate::segment::text::list::{OFFSET_BYTES, get_offset, set_offset};
 use crate::segment::text::partition::ListFormat;
@@ -22,11 +23,6 @@ pub(in crate::segment::build) struct TextStore {
 }
 
 impl EncodedList {
-    fn count_padded_bytes(&self) -> usize {
-        let padding_bytes = f64::from(self.length) * f64::from(self.padding_factor - 1.0);
-        self.length as usize + padding_bytes as usize
-    }
-
     fn get_bytes<'a>(&self, buffers: &'a [Vec<u8>]) -> &'a [u8] {
         &buffers[usize::from(self.encoder_index)][self.start..][..self.length as usize]
     }
@@ -57,27 +53,25 @@ impl TextStore {
         let mut lists =
             Vec::with_capacity(encoders.iter().map(|encoder| encoder.lists.len()).sum());
         let mut buffers = Vec::new();
+        let mut groups = Vec::from_iter((0..GROUP_COUNT).map(|_| Vec::new()));
         for (encoder_index, encoder) in (0..).zip(encoders) {
             lists.extend(encoder.lists.iter().map(|&list| EncodedList { encoder_index, ..list }));
             directory.common_phrases.extend(encoder.common_phrases);
             buffers.push(encoder.bytes);
+            groups.iter_mut().zip(encoder.inline_groups).for_each(|(group, part)| group.push(part));
         }
         directory.common_phrases.sort_unstable();
         directory.common_phrases.dedup();
         lists.par_sort_unstable_by_key(|list| list.key);
         lists.dedup_by_key(|list| list.key);
 
-        let mut dictionary = Vec::new();
+        // Its pages take memory only once written, and no growth copies it.
+        let inline_bytes: usize = groups.iter().flatten().map(InlineLists::count_bytes).sum();
+        let mut dictionary = Vec::with_capacity(inline_bytes + inline_bytes / 8);
         let mut heap_bytes = 0;
         let mut entry = Vec::new();
         let mut previous_hash = 0;
-        lists.retain(|list| {
-            let EncodedList { key, partition_bits, .. } = *list;
-            let length = list.count_padded_bytes();
-            let value = match length <= MAX_INLINE_BYTES {
-                true => EntryValue::Inline(list.get_bytes(&buffers)),
-                false => EntryValue::Stored(Extent { offset: heap_bytes, length, partition_bits }),
-            };
+        let mut append_entry = |key: EntryKey, value: &EntryValue| {
             value.append_entry(key, &mut entry);
             let block_end = (directory.hash_bounds.len() + 1) * PLAINTEXT_BYTES;
             if dictionary.len() + entry.len() > block_end {
@@ -86,11 +80,24 @@ impl TextStore {
             }
             dictionary.append(&mut entry);
             previous_hash = key.hash;
-            let is_stored = matches!(value, EntryValue::Stored(_));
-            heap_bytes += usize::from(is_stored) * length;
-            is_stored
-        });
-        lists.shrink_to_fit();
+        };
+        let mut stored_lists = lists.iter().peekable();
+        for (group_index, group) in groups.into_iter().enumerate() {
+            let inline_lists = group.iter().flat_map(InlineLists::iter_lists);
+            let mut entries =
+                Vec::from_iter(inline_lists.map(|(key, list)| (key, EntryValue::Inline(list))));
+            while let Some(list) =
+                stored_lists.next_if(|list| get_group_index(list.key) == group_index)
+            {
+                let (length, partition_bits) = (list.count_padded_bytes(), list.partition_bits);
+                let extent = Extent { offset: heap_bytes, length, partition_bits };
+                entries.push((list.key, EntryValue::Stored(extent)));
+                heap_bytes += length;
+            }
+            entries.par_sort_unstable_by_key(|&(key, _)| key);
+            entries.dedup_by_key(|&mut (key, _)| key);
+            entries.iter().for_each(|(key, value)| append_entry(*key, value));
+        }
         directory.hash_bounds.extend((!dictionary.is_empty()).then_some(u32::MAX));
         dictionary.resize(directory.hash_bounds.len() * PLAINTEXT_BYTES, 0);
         Self { dictionary, heap: lists, heap_bytes, buffers }
@@ -120,7 +127,6 @@ impl TextStore {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::segment::text::dictionary::EntryKey;
 
     #[test]
     fn only_partitions_are_padded_and_each_by_its_share() {
