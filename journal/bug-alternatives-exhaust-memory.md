@@ -31,3 +31,4 @@ So each distinct proximity is charged to the operand that the query repeats leas
 **Limit.** The time of an allowed query still grows with the collection, and a read ends with 503 after 150 s.
 
 **Tests.** `tests/resource_limits.rs` in `sealdex-text`, under limits of 256 MiB and 60 CPU seconds, and `nested_proximities_of_one_word_are_limited` in `sealdex-gateway`.
+Under limits on memory and CPU time: `test_search_with_repeated_alternatives_is_answered` in `tests/known_bugs/test_limits.py`.

@@ -10,3 +10,4 @@ Found by a model tester.
 directories are charged after each directory, and the request then yields its thread.
 
 **Test.** `labels_of_directories_are_limited_and_charged` in `sealdex-gateway`.
+Under limits on memory and CPU time: `test_too_many_directory_labels_are_refused` in `tests/known_bugs/test_limits.py`.

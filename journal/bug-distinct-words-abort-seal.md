@@ -38,3 +38,4 @@ Twice the resident size is still mapped, so the default budget now starts from h
 
 **Tests.** `distinct_words_are_built_in_runs_that_fit_the_memory` and `runs_move_up_only_while_their_merge_fits_the_memory` in `sealdex-client`, and
 `large_allocation_is_unmapped_when_it_is_freed` in `sealdex-process`.
+Under limits on memory and CPU time: `test_tables_of_distinct_words_are_sealed_within_the_memory_budget` in `tests/known_bugs/test_limits.py`.

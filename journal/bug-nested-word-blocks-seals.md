@@ -13,3 +13,4 @@ the left arrive out of order. For each such posting, the builder decoded, sorted
 **Not done.** Letting deletions pass a full tail: servers would have to tell them from puts, which the padding hides.
 
 **Test.** `word_inside_another_occurrence_of_itself_is_sealed` in `sealdex-client`.
+Under limits on memory and CPU time: `test_word_inside_another_occurrence_of_itself_is_sealed` in `tests/known_bugs/test_limits.py`.

@@ -22,3 +22,4 @@ would show servers which documents those are.
 **Limit.** Time is linear in the prefix's words. `bug-prefix-exceeds-memory-budget.md` has the memory.
 
 **Test.** `words_of_a_prefix_are_not_looked_up_in_every_round` in `sealdex-scheme`.
+Under limits on memory and CPU time: `test_phrase_with_a_prefix_of_serial_numbers_is_answered` in `tests/known_bugs/test_limits.py`.

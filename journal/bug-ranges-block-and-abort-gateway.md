@@ -17,3 +17,4 @@ one after 256 KiB of charges, is parsed in a computation slot. Searches, text re
 **Cost.** A long query changes threads once more. One with hundreds of terms can get 429 while its user's memory is taken.
 
 **Tests.** `days_of_a_date_range_are_not_listed` in `sealdex-text`, and `ranges_of_a_multi_search_are_charged_to_its_user` in `sealdex-gateway`.
+Under limits on memory and CPU time: the two `test_multi_searches_of_...` in `tests/known_bugs/test_limits.py`.

@@ -13,3 +13,4 @@ wall that does not grow can be edited while the total is exceeded.
 **Cost.** Each gateway parses a keyword with a range once more, to count it.
 
 **Tests.** `range_values_of_walls_and_keys_are_limited` and `range_values_of_holds_are_limited` in `sealdex-gateway`.
+Under limits on memory and CPU time: `test_walls_of_too_many_range_values_are_refused` in `tests/known_bugs/test_limits.py`.

@@ -1,12 +1,15 @@
-"""Requests that exhaust a gateway or wait without end."""
+"""Requests that exhaust a gateway or wait without end. Every gateway has `GATEWAY_LIMITS`."""
 
 import contextlib
+import functools
 import os
+import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from harness import (
     MIB,
     SMALL_SEGMENTS,
@@ -16,6 +19,14 @@ from harness import (
     write_file,
 )
 from proxies import open_connection
+
+# 4 GiB of address space, and CPU seconds, which depend less on the machine's load than a timeout.
+GATEWAY_LIMITS = "ulimit -v 4194304 && ulimit -t 180"
+
+
+@pytest.fixture
+def start_cluster(start_cluster):
+    return functools.partial(start_cluster, gateway_limits=GATEWAY_LIMITS)
 
 
 def start_download(cluster, path, api_key):
@@ -29,16 +40,12 @@ def start_download(cluster, path, api_key):
 
 def test_concurrent_uploads_succeed_under_an_address_space_limit(cluster):
     # 256 arenas are the default of glibc on 32 cores.
-    cluster.restart_process(
-        cluster.gateway, "ulimit -v 6000000; export MALLOC_ARENA_MAX=256"
-    )
+    cluster.restart_process(cluster.gateway, "export MALLOC_ARENA_MAX=256")
     cluster.wait_until_ready()
     files = {"file": ("page.html", b"<html><p>" + b"lease of the premises " * 20_000)}
 
     def upload_page(index):
-        return cluster.get_status_code(
-            "PUT", f"/v1/documents/{index}", files=files, timeout=30
-        )
+        return cluster.get_status_code("PUT", f"/v1/documents/{index}", files=files, timeout=30)
 
     with ThreadPoolExecutor(48) as executor:
         statuses = set(executor.map(upload_page, range(96)))
@@ -49,25 +56,19 @@ def test_upload_gets_a_reply_while_another_user_does_not_read_a_download(start_c
     cluster = start_cluster(settings={"memory_budget_bytes": 1024 * MIB})
     files = {"file": ("video.bin", b"\0\0" + os.urandom(64 * MIB))}
     cluster.request_json("PUT", "/v1/documents/video", files=files)
-    with start_download(
-        cluster, "/v1/documents/video/content", cluster.create_api_key("reader")
-    ):
-        status = cluster.get_status_code(
-            "PUT", "/v1/documents/copy", files=files, timeout=45
-        )
+    with start_download(cluster, "/v1/documents/video/content", cluster.create_api_key("reader")):
+        status = cluster.get_status_code("PUT", "/v1/documents/copy", files=files, timeout=45)
     check_behavior(status in (200, 429), status)
 
 
-def test_unread_backups_release_their_slots_after_300_seconds(cluster, directory):
+def test_unread_backups_release_their_slots_after_300_seconds(start_cluster, directory):
+    # The default budget under `GATEWAY_LIMITS` admits fewer backups than there are slots.
+    cluster = start_cluster(settings={"memory_budget_bytes": 8192 * MIB})
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     clock_path = write_file(directory / "clock", "+0")
-    variables = (
-        f"LD_PRELOAD={library} FAKETIME_TIMESTAMP_FILE={clock_path} FAKETIME_NO_CACHE=1"
-    )
+    variables = f"LD_PRELOAD={library} FAKETIME_TIMESTAMP_FILE={clock_path} FAKETIME_NO_CACHE=1"
     cluster.upload_file("video", b"\0\0" + os.urandom(64 * MIB))
-    cluster.restart_process(
-        cluster.gateway, f"export {variables} FAKETIME_DONT_FAKE_MONOTONIC=0"
-    )
+    cluster.restart_process(cluster.gateway, f"export {variables} FAKETIME_DONT_FAKE_MONOTONIC=0")
     cluster.wait_until_ready()
     with contextlib.ExitStack() as stack:
         for _ in range(8):
@@ -81,22 +82,20 @@ def test_unread_backups_release_their_slots_after_300_seconds(cluster, directory
     check_behavior(status != 429, status)
 
 
-def put_table(cluster):
-    """Put a text of 458,752 distinct words, and return the status."""
-    text = " ".join(f"{index:x}" for index in range(0x10000, 0x80000))
+def put_table(cluster, word_count=458_752):
+    """Put a text of `word_count` distinct words, and return the status."""
+    text = " ".join(f"{0x10000 + index:x}" for index in range(word_count))
     return cluster.get_status_code("PUT", "/v1/documents/table", {"text": text})
 
 
-def check_peak_memory(cluster):
+def check_peak_memory(cluster, max_bytes=192 * MIB):
     status = Path(f"/proc/{cluster.gateway['pid']}/status").read_text()
     peak_bytes = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
-    check_behavior(peak_bytes < 192 * MIB, peak_bytes)
+    check_behavior(peak_bytes < max_bytes, peak_bytes)
 
 
 def test_document_of_distinct_words_stays_near_the_memory_budget(start_cluster):
-    cluster = start_cluster(
-        settings={"memory_budget_bytes": 128 * MIB, **SMALL_SEGMENTS}
-    )
+    cluster = start_cluster(settings={"memory_budget_bytes": 128 * MIB, **SMALL_SEGMENTS})
     if put_table(cluster) != 413:
         cluster.request_json("POST", "/v1/compact")
     check_peak_memory(cluster)
@@ -107,7 +106,7 @@ def test_stored_document_of_distinct_words_stays_near_a_lowered_memory_budget(
     start_cluster,
 ):
     cluster = start_cluster(settings={"indexer": {"enabled": False}})
-    assert put_table(cluster) == 200
+    assert put_table(cluster, 900_000) == 200
     settings = {"memory_budget_bytes": 128 * MIB, **SMALL_SEGMENTS}
     update_gateway_settings(Path(cluster.gateway["command"][2]), settings)
     cluster.restart_process(cluster.gateway)
@@ -120,18 +119,103 @@ def test_small_put_succeeds_after_a_large_put_of_another_user(cluster):
     api_key = cluster.create_api_key("writer", "--scope", "write")
     labels = [f"k{index:x<249}" for index in range(110_000)]
     cluster.put_document("large", "lease", labels)
-    status = cluster.get_status_code(
-        "PUT", "/v1/documents/small", {"text": "lease"}, api_key
-    )
+    status = cluster.get_status_code("PUT", "/v1/documents/small", {"text": "lease"}, api_key)
     assert status in (200, 429)
     check_behavior(status == 200, status)
 
 
 def test_undecided_proximity_in_many_documents_is_refused(cluster):
-    cluster.import_documents(
-        {"id": str(index), "text": "aa " * 11} for index in range(5000)
-    )
+    cluster.import_documents({"id": str(index), "text": "aa " * 11} for index in range(5000))
     chain = " w/99 ".join(["aa"] * 6)
     search = {"query": f"({chain}) w/99 ({chain})"}
     status = cluster.get_status_code("POST", "/v1/search", search, timeout=60)
     assert status == 400
+
+
+def test_tables_of_distinct_words_are_sealed_within_the_memory_budget(start_cluster):
+    cluster = start_cluster(
+        settings={"memory_budget_bytes": 448 * MIB, "indexer": {"enabled": False}}
+    )
+    generator = random.Random(1)
+    last_words = []
+    for index in range(8):
+        words = [f"x{generator.getrandbits(32):08x}" for _ in range(160_000)]
+        cluster.put_document(str(index), " ".join(words))
+        last_words.append(words[-1])
+    cluster.request_json("POST", "/v1/compact")
+    assert cluster.get_status()["tail_operations"] == 0
+    for index, word in enumerate(last_words):
+        assert cluster.search_ids(word) == {str(index)}
+    check_peak_memory(cluster, 448 * MIB)
+
+
+def test_word_inside_another_occurrence_of_itself_is_sealed(start_cluster):
+    cluster = start_cluster(settings=SMALL_SEGMENTS)
+    cluster.put_document("nested", ("-\n".join(["x" * 256] * 3) + " ") * 40_000 + "lease")
+    cluster.request_json("POST", "/v1/compact")
+    assert cluster.get_status()["segment_count"] > 0
+    assert cluster.search_ids("lease") == {"nested"}
+
+
+def test_search_with_repeated_alternatives_is_answered(cluster):
+    cluster.put_document("transcript", "the witness said " * 200_000 + "the contract")
+    alternatives = "|".join(["the"] * 2000)
+    assert cluster.search_ids(f"({alternatives}) w/5 contract") == {"transcript"}
+
+
+def send_concurrently(cluster, path, body, request_count):
+    """Return the statuses of `request_count` equal POST requests."""
+    with ThreadPoolExecutor(request_count) as executor:
+        return set(
+            executor.map(
+                lambda _: cluster.get_status_code("POST", path, body), range(request_count)
+            )
+        )
+
+
+def test_multi_searches_of_label_ranges_are_answered_or_refused(cluster):
+    body = {"searches": [{"query": "a" * 240 + ":1..4096"}] * 256}
+    assert send_concurrently(cluster, "/v1/multi-search", body, 48) <= {200, 413, 429}
+    assert cluster.search_ids("a:1..4096") == set()
+
+
+def test_multi_searches_of_date_ranges_are_answered(cluster):
+    query = " OR ".join(["date:2000-01-01..2011-01-01"] * 4000)
+    for _ in range(8):
+        cluster.request_json("POST", "/v1/multi-search", {"searches": [{"query": query}] * 8})
+
+
+def test_too_many_directory_labels_are_refused(cluster):
+    directories = [f"h:/{index}{'x' * 4000}/" for index in range(120)]
+    body = {
+        "directories": [{"directory": path, "find_required": False} for path in directories],
+        "rules": [
+            {"directory": "h:/", "keywords": [], "path_labels": f"{{a{index}}}"}
+            for index in range(8000)
+        ],
+        "labels": [],
+        "label_hashes": [],
+    }
+    assert cluster.get_status_code("POST", "/v1/directory-labels", body) == 413
+
+
+def test_walls_of_too_many_range_values_are_refused(cluster):
+    statuses = set()
+    for wall_index in range(4):
+        wall = {
+            "deny": [f"m{wall_index}x{index}:1..4096" for index in range(512)],
+            "everyone": True,
+        }
+        statuses.add(cluster.get_status_code("PUT", f"/v1/walls/ranges-{wall_index}", wall))
+    assert statuses == {413}
+
+
+def test_phrase_with_a_prefix_of_serial_numbers_is_answered(cluster):
+    def build_text(index):
+        word = "privileged" if index == 7 else "page"
+        return " ".join(f"acme{index * 200 + page:08} {word}" for page in range(200))
+
+    cluster.import_documents({"id": str(index), "text": build_text(index)} for index in range(5000))
+    assert cluster.get_status()["segment_count"] > 0
+    for query in ['"acme* privileged"', "acme* w/5 privileged"]:
+        assert cluster.search_ids(query) == {"7"}
