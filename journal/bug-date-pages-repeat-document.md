@@ -12,8 +12,10 @@ The cursor has the index and the catalog version of the first page, and a later 
 in the gateway, so no cursor expires.
 
 - The cursor also has checksums of the listed and of the remaining matches. If either set is unchanged, no document has crossed the cursor, and none is left out.
-- An import is built before its version is known, so its new stamps stand for that version. If a date changes between its build and its publication, all of that run's do.
-- An update overrides a later import's version, which then never was visible. It does not take that version's stamp.
+- An import is built before its version is known, so its new stamps stand for that version. The publication computes the stamps again, and replaces the run's table if one differs.
+- An update overrides a later import's version, so a stamp can name both an update and an import. The earlier one counts.
+
+The first version of the stamps was not exact (`bug-date-pages-omit-unchanged-documents.md`).
 
 **What failed.** Three versions kept the replaced dates in each gateway's memory instead, and refused a cursor with 400 where that history had a gap, as after a restart.
 
@@ -25,7 +27,7 @@ in the gateway, so no cursor expires.
 **Rejected.** Leaving out every version written after the first page would drop the documents that a review only labels. A list of the listed documents makes the cursor
 grow without bound.
 
-**Cost.** About 4 bytes a document in each table, and so in each gateway. Their width follows from the public log index, so it reveals nothing. Each seal, merge and import looks its documents
+**Cost.** About 6 bytes a document in each table, and so in each gateway. Their width follows from the public log index and catalog version, so it reveals nothing. Each seal, merge and import looks its documents
 up in the tables once more. A page in date order takes a second pass over its matches. If both sides of a cursor change, a document that is new or has a new date is on no page, which the guarantee
 allows. Date cursors of earlier releases are invalid.
 

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use itertools::izip;
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
+use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{BuildOptions, SegmentSource, SourceText, build_segment};
 use sealdex_text::DocumentDate;
 
@@ -16,8 +18,8 @@ use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::{ObjectWriter, retry_operation, run_blocking};
 use crate::snapshot::{
-    DateStamp, HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunSections,
-    RunTable, UpdatedDates,
+    CatalogView, DateStamp, HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat,
+    RunSections, RunTable, UpdatedDates,
 };
 
 const MAX_CONCURRENT_RUNS: usize = 10;
@@ -34,7 +36,8 @@ pub(super) struct BuiltRun {
     pub segment: SegmentLayout,
     /// By ordinal.
     pub records: Vec<HashedRecord>,
-    pub date_stamps: Vec<DateStamp>,
+    /// The other inputs of its table, by ordinal.
+    pub table_entries: Vec<(RecordLocation, DateStamp)>,
     /// Every object that the run references.
     pub objects: Vec<ObjectId>,
     /// The new ones among them.
@@ -169,14 +172,13 @@ impl Indexer {
         let (id, document_count) = (RunId::generate(), records.len() as u32);
         let key_epoch = self.cluster.keys.get_data_keys().current.get_epoch();
         // A merge may remove a run before its table is read.
-        let date_stamps = retry_operation(|| async {
-            self.load_latest_catalog()
-                .await?
-                .list_date_stamps(&self.cluster, &records, updated)
-                .await
+        let (date_stamps, max_stamp) = retry_operation(|| async {
+            let catalog = self.load_latest_catalog().await?;
+            let stamps = catalog.list_date_stamps(&self.cluster, &records, updated).await?;
+            Ok((stamps, self.get_max_date_stamp(&catalog)))
         })
         .await?;
-        let stamps = (date_stamps.clone(), self.cluster.get_index());
+        let stamps = (date_stamps.clone(), max_stamp);
         let (pair_count, mut objects, (data, sections, located)) =
             run_blocking(usize::MAX, move || {
                 let extents =
@@ -191,6 +193,8 @@ impl Indexer {
             })
             .await?;
         let records = Vec::from_iter(located.0.iter().map(|(record, _)| record.clone()));
+        let locations = located.0.iter().map(|&(_, location)| location);
+        let table_entries = locations.zip(date_stamps).collect();
         let write_data = async move {
             let mut writer = ObjectWriter::new(&self.cluster, session);
             Ok((writer.append_bytes(&data).await?, writer.finish_uploads().await?))
@@ -215,16 +219,48 @@ impl Indexer {
         objects.extend(data.iter_objects());
         uploads.extend(data_uploads);
         let format = RunFormat::Segment7(sections);
-        let descriptor = RunDescriptor {
-            document_count,
-            pair_count,
-            data,
-            has_foreign_content,
-            purged,
-            format,
-            has_stale_date_stamps: false,
+        let descriptor =
+            RunDescriptor { document_count, pair_count, data, has_foreign_content, purged, format };
+        Ok(BuiltRun { id, shard, descriptor, segment, records, table_entries, objects, uploads })
+    }
+
+    fn get_max_date_stamp(&self, catalog: &CatalogView) -> DateStamp {
+        DateStamp { index: self.cluster.get_index(), version: catalog.source.version }
+    }
+
+    /// Gives an imported `run` a new table if its date stamps are not those that follow from
+    /// `catalog`. The stamps of the ascending `omitted` hashes do not matter.
+    pub(super) async fn update_date_stamps(
+        &self,
+        session: SessionId,
+        catalog: &CatalogView,
+        run: &mut BuiltRun,
+        omitted: &[DocumentHash],
+    ) -> Result<()> {
+        let stamps =
+            catalog.list_date_stamps(&self.cluster, &run.records, &UpdatedDates::default()).await?;
+        if izip!(&run.records, &run.table_entries, &stamps).all(|(record, (_, built), current)| {
+            built == current || omitted.binary_search(&record.hash).is_ok()
+        }) {
+            return Ok(());
+        }
+        let locations = Vec::from_iter(run.table_entries.iter().map(|&(location, _)| location));
+        run.table_entries = izip!(locations.clone(), stamps.clone()).collect();
+        let located = Vec::from_iter(izip!(run.records.clone(), locations));
+        let max_stamp = self.get_max_date_stamp(catalog);
+        let table =
+            run_blocking(usize::MAX, move || RunTable::encode(&located, &stamps, max_stamp).into());
+        let table: Bytes = table.await?;
+        let mut writer = ObjectWriter::new(&self.cluster, session);
+        let mut data = writer.append_bytes(&table).await?;
+        run.uploads.extend(writer.finish_uploads().await?);
+        run.objects.extend(data.iter_objects());
+        let RunFormat::Segment7(sections) = &mut run.descriptor.format else {
+            unreachable!("a built run has the current format")
         };
-        Ok(BuiltRun { id, shard, descriptor, segment, records, date_stamps, objects, uploads })
+        data.append_extents(run.descriptor.data.slice(sections.table_bytes, u64::MAX));
+        (run.descriptor.data, sections.table_bytes) = (data, table.len() as u64);
+        Ok(())
     }
 
     /// Builds the segment of `records` under a new ID and stores `replica_count` replicas.
@@ -261,7 +297,7 @@ impl Indexer {
 /// says nothing about the document's hash.
 fn serialize_records(
     records: Vec<HashedRecord>,
-    (date_stamps, log_index): (Vec<DateStamp>, u64),
+    (date_stamps, max_stamp): (Vec<DateStamp>, DateStamp),
     key_epoch: u32,
     weighted_pair_count: u64,
 ) -> (Bytes, RunSections, LocatedRecords) {
@@ -275,7 +311,7 @@ fn serialize_records(
         *location = RecordLocation { offset, length: record.0.len() as u32 };
         offset += u64::from(location.length);
     }
-    let mut data = RunTable::encode(&located, &date_stamps, log_index);
+    let mut data = RunTable::encode(&located, &date_stamps, max_stamp);
     let records = located.iter().map(|(hashed, _)| hashed);
     let records_start = data.len();
     let sections = RunSections {

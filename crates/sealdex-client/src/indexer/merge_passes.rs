@@ -73,6 +73,7 @@ impl Indexer {
             for mut run in self.build_runs(session, live, depth, plan.repacking, purged).await? {
                 // The publication of a merge needs only their hashes.
                 run.records.iter_mut().for_each(|hashed| hashed.record = Record(Bytes::new()));
+                run.table_entries = Vec::new();
                 outputs.push(run);
             }
         }

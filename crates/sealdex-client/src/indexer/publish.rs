@@ -22,7 +22,7 @@ use crate::cluster::{
 };
 use crate::holds::ImportHoldCheck;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
-use crate::snapshot::{DateStamp, UpdatedDates, encode_run_identity, find_ordinals};
+use crate::snapshot::{DateStamp, encode_run_identity, find_ordinals};
 
 /// After this many deltas, the next one is cumulative and replaces them.
 const MAX_DELTAS: usize = 64;
@@ -111,9 +111,10 @@ impl Indexer {
             if let Some(keeper) = &mut pending.label_keeper {
                 keeper.check_labels(&catalog, imported_records).await?;
             }
+            let has_replacements = deletions.iter().any(|(_, ordinals)| !ordinals.is_empty());
             let mut required_setting = None;
             if let Some(((fence, _), holds)) = import {
-                if deletions.iter().any(|(_, ordinals)| !ordinals.is_empty()) {
+                if has_replacements {
                     fence.check_content(imported_records).await?;
                 } else {
                     fence.send_cover_search(&catalog, imported_records).await;
@@ -130,7 +131,15 @@ impl Indexer {
                 deletions.extend(find_built_ordinals(&pending.runs, &omitted));
             }
             if pending.fence.is_some() {
-                self.check_date_stamps(&catalog, &mut pending.runs).await?;
+                // A seal or another import may have followed the build. If no document is replaced,
+                // each stamp must be `PUBLICATION`.
+                for run in &mut pending.runs {
+                    let mut stamps = run.table_entries.iter().map(|&(_, stamp)| stamp);
+                    if has_replacements || stamps.any(|stamp| stamp != DateStamp::PUBLICATION) {
+                        self.update_date_stamps(pending.session.id, &catalog, run, &omitted)
+                            .await?;
+                    }
+                }
             }
             let publication = self.create_publication(&pending, &catalog, deletions).await?;
             if pending.fence.is_some()
@@ -157,22 +166,6 @@ impl Indexer {
             _ = self.cluster.run_barrier().await;
             return Ok(());
         }
-    }
-
-    /// Marks each of the imported `runs` that has kept the date stamp of a version which `catalog`
-    /// no longer has.
-    async fn check_date_stamps(&self, catalog: &CatalogView, runs: &mut [BuiltRun]) -> Result<()> {
-        for run in runs {
-            if run.date_stamps.iter().any(|&stamp| stamp != DateStamp::PUBLICATION) {
-                let stamps = catalog
-                    .list_date_stamps(&self.cluster, &run.records, &UpdatedDates::default())
-                    .await?;
-                let mut pairs = run.date_stamps.iter().zip(stamps);
-                run.descriptor.has_stale_date_stamps = pairs
-                    .any(|(&built, current)| built != current && built != DateStamp::PUBLICATION);
-            }
-        }
-        Ok(())
     }
 
     /// The tail overrides every run, which orders its updates after an import. That is wrong for a

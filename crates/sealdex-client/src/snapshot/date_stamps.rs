@@ -2,31 +2,44 @@
 //! an earlier page may have listed under another date.
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::DocumentDate;
 
 use super::updates::LoggedUpdate;
 
-/// A document has existed with one date, or without any, at least since this update or import.
-/// The lowest bit tells a catalog version from a log index.
+/// A document has existed with one date, or without any, since the update at a log `index` or the
+/// import at a catalog `version`, whichever was first. No gateway knows the order of the two, so a
+/// stamp keeps both.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct DateStamp(pub(super) u64);
+pub(crate) struct DateStamp {
+    pub index: u64,
+    pub version: u64,
+}
 
 impl DateStamp {
+    /// The `index` without an update, and the `version` without an import.
+    const ABSENT: u64 = u64::MAX;
     /// Stands for the version at which the run of the document is published.
-    pub const PUBLICATION: Self = Self::from_import(0);
-
-    pub const fn from_update(index: u64) -> Self {
-        Self(index << 1)
-    }
+    pub const PUBLICATION: Self = Self { index: Self::ABSENT, version: Self::ABSENT };
 
     pub const fn from_import(version: u64) -> Self {
-        Self(version << 1 | 1)
+        Self { index: Self::ABSENT, version }
     }
 
     /// Whether the snapshot at `index`, with the catalog `version`, precedes the stamp.
     pub fn follows_snapshot(self, index: u64, version: u64) -> bool {
-        self.0 >> 1 > if self.0 & 1 == 0 { index } else { version }
+        self.index > index && self.version > version
+    }
+
+    /// Returns the values of a table's two columns, in which 0 means absent.
+    pub(super) fn to_columns(self) -> [u64; 2] {
+        [self.index, self.version].map(|value| value.wrapping_add(1))
+    }
+
+    pub(super) fn from_columns(values: [u64; 2]) -> Self {
+        let [index, version] = values.map(|value| value.wrapping_sub(1));
+        Self { index, version }
     }
 }
 
@@ -42,9 +55,8 @@ struct UpdatedDate {
     date: Option<Option<DocumentDate>>,
     /// The update since which the document has `date`.
     index: u64,
-    /// If that is its first one, the catalog version that its writer saw. It may then have kept the
-    /// date of a version in a run.
-    resolved_version: Option<u64>,
+    /// Whether that is its first one, so that it may have kept the date of a version in a run.
+    is_first: bool,
 }
 
 impl UpdatedDates {
@@ -52,13 +64,13 @@ impl UpdatedDates {
     pub fn new(updates: &[(u64, LoggedUpdate)]) -> Self {
         let mut dates = HashMap::default();
         for &(index, ref update) in updates {
-            for operation in &update.operations {
-                let date = operation.record.as_ref().map(|record| record.get_date());
-                let first =
-                    UpdatedDate { date, index, resolved_version: Some(update.resolved_version) };
+            // No snapshot has the state between two operations of an update.
+            for operation in update.operations.iter().rev().unique_by(|last| last.get_hash()) {
+                let date = operation.record.as_ref().map(|record| record.upgrade().get_date());
+                let first = UpdatedDate { date, index, is_first: true };
                 let updated = dates.entry(operation.get_hash()).or_insert(first);
                 if updated.date != date {
-                    *updated = UpdatedDate { date, index, resolved_version: None };
+                    *updated = UpdatedDate { date, index, is_first: false };
                 }
             }
         }
@@ -74,20 +86,11 @@ impl UpdatedDates {
         former: Option<StampedDate>,
     ) -> DateStamp {
         let updated = self.0.get(&hash);
-        // The update overrides the version of a later import, which therefore never was visible.
-        // A writer that could not read the catalog has logged version 0.
-        let was_visible = |stamp: DateStamp| {
-            updated.is_none_or(|updated| {
-                updated.resolved_version.is_some_and(|version| {
-                    version == 0 || !stamp.follows_snapshot(u64::MAX, version)
-                })
-            })
-        };
-        let kept = former.filter(|&(former_date, stamp)| former_date == date && was_visible(stamp));
-        match (kept, updated) {
-            (Some((_, stamp)), _) => stamp,
-            (None, Some(updated)) => DateStamp::from_update(updated.index),
-            (None, None) => DateStamp::PUBLICATION,
-        }
+        let may_keep_date = updated.is_none_or(|updated| updated.is_first);
+        let kept = former.filter(|&(former_date, _)| may_keep_date && former_date == date);
+        let stamp = kept.map_or(DateStamp::PUBLICATION, |(_, stamp)| stamp);
+        // The import of `former` may follow the update, which overrides it.
+        let index = updated.map_or(stamp.index, |updated| updated.index.min(stamp.index));
+        DateStamp { index, ..stamp }
     }
 }

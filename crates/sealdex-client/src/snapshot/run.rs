@@ -42,9 +42,6 @@ pub(crate) struct RunDescriptor {
     pub purged: PurgePoint,
     #[serde(deserialize_with = "deserialize_format")]
     pub format: RunFormat,
-    /// Whether a date changed between the build of this import and its publication.
-    #[serde(deserialize_with = "deserialize_flag")]
-    pub has_stale_date_stamps: bool,
 }
 
 /// Named by the format of the run's segment. A merge rewrites a run of an earlier one, and searches
@@ -136,11 +133,6 @@ fn deserialize_format<'a, D: Deserializer<'a>>(deserializer: D) -> Result<RunFor
     Ok(RunFormat::deserialize(deserializer).unwrap_or(RunFormat::Segment5))
 }
 
-/// The descriptor of an earlier release has nothing or the zeros of its padding here.
-fn deserialize_flag<'a, D: Deserializer<'a>>(deserializer: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(deserializer).unwrap_or(false))
-}
-
 /// A moment, as a catalog version and by the clock.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct PurgePoint {
@@ -210,10 +202,8 @@ impl RunView {
     /// Returns when the document at `ordinal` got its date. The table must be loaded.
     pub fn get_date_stamp(&self, ordinal: u32) -> DateStamp {
         match self.get_table().get_date_stamp(ordinal) {
-            stamp if stamp != DateStamp::PUBLICATION && !self.descriptor.has_stale_date_stamps => {
-                stamp
-            }
-            _ => DateStamp::from_import(self.run.version),
+            DateStamp::PUBLICATION => DateStamp::from_import(self.run.version),
+            stamp => stamp,
         }
     }
 
@@ -284,7 +274,10 @@ impl RunView {
                 return self.read_data(&cluster, 0, table_bytes, Lane::Large).await;
             }
             let records = self.read_records(&cluster).await?;
-            run_blocking(usize::MAX, move || RunTable::encode(&records, &[], 0).into()).await
+            run_blocking(usize::MAX, move || {
+                RunTable::encode(&records, &[], DateStamp::default()).into()
+            })
+            .await
         };
         let store = self.table_store.clone();
         let bytes = store.read_table(&cluster, self.run.id.0, read_from_servers).await?;

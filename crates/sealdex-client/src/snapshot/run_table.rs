@@ -42,7 +42,7 @@ pub(crate) struct RunTable {
     /// The bits of each date with the highest inverted, which leaves 0 for no date.
     dates: Column,
     /// Absent from the tables of earlier releases.
-    date_stamps: Option<Column>,
+    date_stamps: Option<[Column; 2]>,
     /// Set if the table is in a file, where `ids` and `dates` are encrypted.
     keystreams: Option<Box<TableKeystreams>>,
 }
@@ -85,11 +85,12 @@ pub(crate) fn get_hash_prefix(hash: DocumentHash) -> u32 {
 
 impl RunTable {
     /// Encodes and pads the table of `records`, which are ordered by hash, and their `date_stamps`.
-    /// The public `log_index`, which no stamp exceeds, determines the size of those.
+    /// `max_stamp`, a public log index and catalog version that no stamp exceeds, determines the size
+    /// of those.
     pub fn encode(
         records: &[(HashedRecord, RecordLocation)],
         date_stamps: &[DateStamp],
-        log_index: u64,
+        max_stamp: DateStamp,
     ) -> Vec<u8> {
         let mut hash_prefixes = Vec::with_capacity(4 * records.len());
         let mut ids = Vec::new();
@@ -101,6 +102,13 @@ impl RunTable {
             id_offsets.push(ids.len() as u64);
             dates.push(record.get_date().map_or(0, |date| (date.to_bits() ^ i64::MIN) as u64));
         }
+        let encode_stamps = |column: usize| match date_stamps {
+            [] => Vec::new(),
+            _ => Column::encode_with_max(
+                date_stamps.iter().map(|stamp| stamp.to_columns()[column]),
+                max_stamp.to_columns()[column],
+            ),
+        };
         let sections = [
             hash_prefixes,
             Column::encode(id_offsets.iter().copied()),
@@ -108,13 +116,8 @@ impl RunTable {
             Column::encode(records.iter().map(|(_, location)| location.offset)),
             Column::encode(records.iter().map(|(_, location)| location.length.into())),
             Column::encode(dates.iter().copied()),
-            match date_stamps {
-                [] => Vec::new(),
-                _ => Column::encode_with_max(
-                    date_stamps.iter().map(|stamp| stamp.0),
-                    DateStamp::from_import(log_index).0,
-                ),
-            },
+            encode_stamps(0),
+            encode_stamps(1),
         ];
         let mut bytes = codec::encode(&sections.map(Bytes::from));
         bytes.resize(pad_length(bytes.len()), 0);
@@ -127,7 +130,7 @@ impl RunTable {
         let sections: [&[u8]; _] = codec::decode_next(&mut remainder)?;
         // Nothing or the zeros of the padding follow in the table of an earlier release.
         let date_stamps =
-            codec::decode::<&[u8]>(remainder).ok().filter(|section| !section.is_empty());
+            codec::decode::<[&[u8]; 2]>(remainder).ok().filter(|[section, _]| !section.is_empty());
         let [hash_prefixes, id_offsets, ids, record_offsets, record_lengths, dates] =
             sections.map(|section| bytes.slice_ref(section));
         Ok(Self {
@@ -137,7 +140,8 @@ impl RunTable {
             record_offsets: Column::open(record_offsets),
             record_lengths: Column::open(record_lengths),
             dates: Column::open(dates),
-            date_stamps: date_stamps.map(|section| Column::open(bytes.slice_ref(section))),
+            date_stamps: date_stamps
+                .map(|sections| sections.map(|section| Column::open(bytes.slice_ref(section)))),
             keystreams: None,
         })
     }
@@ -177,7 +181,8 @@ impl RunTable {
     }
 
     pub(super) fn get_date_stamp(&self, ordinal: u32) -> DateStamp {
-        DateStamp(self.date_stamps.as_ref().map_or(0, |stamps| stamps.get_value(ordinal)))
+        let Some(columns) = &self.date_stamps else { return DateStamp::default() };
+        DateStamp::from_columns(columns.each_ref().map(|column| column.get_value(ordinal)))
     }
 
     pub fn get_location(&self, ordinal: u32) -> RecordLocation {
@@ -259,7 +264,8 @@ mod tests {
                 RecordLocation { offset: u64::from(ordinal) << 20, length: ordinal % 300 };
             (HashedRecord { hash: *hash, record: Record::encode(&document).unwrap() }, location)
         }));
-        let table = RunTable::open(&RunTable::encode(&records, &[], 0).into()).unwrap();
+        let table =
+            RunTable::open(&RunTable::encode(&records, &[], DateStamp::default()).into()).unwrap();
         for ((hash, id), rank) in hashed_ids.iter().zip(0..) {
             let ordinal = rank - rank / 3;
             if rank % 3 == 2 {

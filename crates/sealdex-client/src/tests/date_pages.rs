@@ -1,7 +1,6 @@
 //! Pages in date order while dates change.
 
-use sealdex_protocol::command::Task;
-
+use super::paused_import::PausedImport;
 use super::*;
 
 fn create_memo(year: u32, dated_year: u32, label: &str) -> Document {
@@ -208,20 +207,98 @@ async fn import_hides_no_document_whose_date_changed_before_the_first_page() {
 async fn date_that_changes_between_the_build_and_the_publication_of_an_import_is_noticed() {
     let (servers, writer) = start_cluster(3).await;
     let reader = connect_reader(&servers, &writer).await;
-    // An import waits for this session before it publishes.
-    let session = writer.0.cluster.open_session(Task::ConditionalUpdate).await.unwrap();
-    let read_first_page = async {
-        // The result is the same if the import has not been built by then.
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        writer.put_document(create_memo(2001, 2020, "new")).await.unwrap();
-        seal_tail(&writer).await;
-        let page = read_page(&reader, None, 2).await.unwrap();
-        drop(session);
-        page
-    };
-    let import = import_documents(&writer, vec![create_memo(2001, 2001, "imported")]);
-    let ((ids, cursor), ()) = tokio::join!(read_first_page, import);
+    let import = PausedImport::start(&servers, vec![create_memo(2001, 2001, "imported")]).await;
+    writer.put_document(create_memo(2001, 2020, "new")).await.unwrap();
+    seal_tail(&writer).await;
+    let (ids, cursor) = read_page(&reader, None, 2).await.unwrap();
+    import.publish_runs().await;
     assert_eq!(ids, "2001 2004");
     assert_eq!(search_ids(&reader, "imported").await, ["2001"]);
     assert_eq!(read_page(&reader, cursor.as_deref(), 10).await.unwrap().0, "2003 2002");
+}
+
+/// Adds a document on each side of `cursor`, so that the stamps decide, and checks the last page
+/// before and after a seal and a merge.
+async fn check_last_page(writer: &Client, cursor: Option<String>, expected: &str) {
+    for year in [2030, 1970] {
+        writer.put_document(create_memo(year, year, "new")).await.unwrap();
+    }
+    for stage in ["tail", "sealed", "merged"] {
+        match stage {
+            "sealed" => seal_tail(writer).await,
+            "merged" => merge_runs(writer, 0).await,
+            _ => {}
+        }
+        let page = read_page(writer, cursor.as_deref(), 10).await.unwrap();
+        assert_eq!(page, (expected.into(), None), "{stage}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn change_during_a_repeated_import_hides_no_other_document() {
+    for is_deleted in [true, false] {
+        let (servers, writer) = start_cluster(3).await;
+        let reader = connect_reader(&servers, &writer).await;
+        let (_, cursor) = read_page(&reader, None, 1).await.unwrap();
+        let memos = (2001..=2004).map(|year| create_memo(year, year, "imported"));
+        let import = PausedImport::start(&servers, memos.collect()).await;
+        match is_deleted {
+            true => writer.delete_document("2002").await.unwrap(),
+            false => writer.put_document(create_memo(2002, 2020, "new")).await.unwrap(),
+        }
+        seal_tail(&writer).await;
+        import.publish_runs().await;
+        assert!(reader.get_document("2001").await.unwrap().is_some());
+        check_last_page(&writer, cursor, "2003 2001").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_hides_no_document_that_got_the_same_date_after_its_build() {
+    let (servers, writer) = start_cluster(3).await;
+    let create_memos = |years: &[u32], label| {
+        Vec::from_iter(years.iter().map(|&year| create_memo(year, year, label)))
+    };
+    let import = PausedImport::start(&servers, create_memos(&[2001, 2002, 2003], "slow")).await;
+    import_documents(&writer, create_memos(&[2003, 2002], "fast")).await;
+    writer.put_document(create_memo(2001, 2001, "new")).await.unwrap();
+    seal_tail(&writer).await;
+    let (_, cursor) = read_page(&writer, None, 1).await.unwrap();
+    import.publish_runs().await;
+    check_last_page(&writer, cursor, "2002 2001").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn put_through_a_gateway_that_has_not_loaded_an_import_keeps_the_stamp() {
+    let (servers, writer) = start_cluster(3).await;
+    import_documents(&writer, vec![create_memo(2005, 2005, "old")]).await;
+    let lagging_writer = create_passive_client(&servers);
+    assert_eq!(search_ids(&lagging_writer, "all").await, ["2005"]);
+    import_documents(&writer, (2001..=2004).map(|year| create_memo(year, year, "old")).collect())
+        .await;
+    let (_, cursor) = read_page(&writer, None, 2).await.unwrap();
+    lagging_writer.put_document(create_memo(2002, 2002, "new")).await.unwrap();
+    check_last_page(&writer, cursor, "2003 2002 2001").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn update_before_the_first_page_keeps_its_stamp_over_a_later_import() {
+    let (servers, writer) = start_cluster(3).await;
+    let reader = connect_reader(&servers, &writer).await;
+    let import = PausedImport::start(&servers, vec![create_memo(2000, 2000, "imported")]).await;
+    writer.put_document(create_memo(2000, 2000, "new")).await.unwrap();
+    let (_, cursor) = read_page(&reader, None, 2).await.unwrap();
+    import.publish_runs().await;
+    check_last_page(&writer, cursor, "2002 2001 2000").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batch_that_deletes_and_puts_a_document_keeps_its_stamp() {
+    let (servers, writer) = start_cluster(3).await;
+    let reader = connect_reader(&servers, &writer).await;
+    let (_, cursor) = read_page(&reader, None, 2).await.unwrap();
+    let operations =
+        vec![Operation::Delete("2002".into()), Operation::Put(create_memo(2002, 2002, "new"))];
+    writer.apply_batch(operations, None).await.unwrap();
+    check_last_page(&writer, cursor, "2002 2001").await;
 }

@@ -29,6 +29,7 @@ mod optimistic;
 mod overflow_tables;
 mod overlapping_imports;
 mod oversized_records;
+mod paused_import;
 mod preconditions;
 mod purge_delays;
 mod purges;
