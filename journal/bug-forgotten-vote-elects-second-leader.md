@@ -15,7 +15,7 @@ term. Otherwise it uses only reports that it requested one call timeout after it
 | Skip terms after each such restart | Every restart beside a failed server would depose the leader |
 | Report granted pre-votes | It needs no clock, but they are not durable, and a transfer of leadership has none |
 
-**Limit.** This compares two durations. It needs the same election timeout on the servers, and a candidate's monotonic clock that keeps running, which a suspended machine's does not.
+**Limit.** This compares two durations. It needs the same election timeout on the servers, and a candidate's monotonic clock that keeps running, which [a suspended machine's does not](bug-suspended-candidate-counts-forgotten-vote.md).
 
 **Cost.** While a voter is down, a restarted server takes part after 1 s instead of at once.
 

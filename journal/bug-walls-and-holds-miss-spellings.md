@@ -20,8 +20,8 @@ label, its folded form and that form's variant term. A hold widens only the term
 beside the check of a phrase, which servers would then receive. The abbreviations that single letters of an older text may spell
 are variant terms until that text is reindexed.
 
-Not fixed: a document of 0.1.0 has no positions, so until it is reindexed a wall on an abbreviation, a phrase or a field does not
-hide it. That release did not hide it either.
+A document of 0.1.0 has no positions, so until it was reindexed a wall on an abbreviation, a phrase or a field did not
+hide it. Such a caller [now waits for the reindexing](bug-outdated-document-escapes-denied-word.md).
 
 A wall on a word of 0.1.0 that is no word now, such as a Thai syllable cut inside the vowel sara am, did not hide text that was stored later.
 I denied each of the 11,044 words that the released 0.1.0 indexed in 1,500 generated texts of valid words, and 728 missed their text. The 20 most

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from harness import check_behavior, known_bug
+
 INPUT_DIRECTORY = Path(__file__).with_name("inputs")
 
 
@@ -21,3 +23,10 @@ def test_short_outlined_stamp_is_found(cluster):
     )
     assert is_match(cluster, "control.pdf", control, "WXC-00010457")
     assert is_match(cluster, "exhibit.pdf", content, '"PX 42"')
+
+
+@known_bug("scanned-redline-joins-words")
+def test_inserted_word_of_a_scanned_redline_is_found(cluster):
+    content = (INPUT_DIRECTORY / "scanned-redline.png").read_bytes()
+    assert is_match(cluster, "redline.png", content, '"deliver the goods"')
+    check_behavior(cluster.search_ids("reasonable") == {"redline.png"}, "the word is not found")
