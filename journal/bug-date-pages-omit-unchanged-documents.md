@@ -1,6 +1,6 @@
 # Pages in date order omitted documents whose dates never changed
 
-A model tester found the first two cases, and a model review the others. All are regressions of the date stamps (`bug-date-pages-repeat-document.md`).
+A model tester found cases 1, 2 and 5, and a model review the others. All are regressions of the date stamps (`bug-date-pages-repeat-document.md`).
 
 **How it showed.** The later pages had status 200 and lacked documents.
 
@@ -8,9 +8,11 @@ A model tester found the first two cases, and a model review the others. All are
 2. A put kept an imported document's date, through a gateway that had not loaded the import yet. 13 of 20 passes lacked it.
 3. An import was built before its documents existed, and published after another import or a seal had stored them with the same dates.
 4. One batch deleted a document and put it again with the same date.
+5. After an upgrade from 0.1.0, the reindexing rewrote the documents of the old tail. About 260 of 3,300 documents were on no page.
 
 **Cause.** Each place took "may have changed" for "has changed". One stale stamp gave a whole run the stamp of its import (1), and a new stamp was never checked again (3).
 The order of an update and an import was guessed from the catalog that the writer had cached (2). The operations of a batch counted one by one (4).
+A logged record of format 1 has no date until it is upgraded (5).
 
 **Fix.** The invariant: a later page leaves a match out only if a write created it, deleted it or gave it another date after the first page.
 
@@ -34,3 +36,4 @@ and shows the servers that a concurrent write concerned one of the run's documen
 **Test.** In `crates/sealdex-client/src/tests/date_pages.rs`, these fail without the fix: `change_during_a_repeated_import_hides_no_other_document`,
 `put_through_a_gateway_that_has_not_loaded_an_import_keeps_the_stamp`, `import_hides_no_document_that_got_the_same_date_after_its_build` and
 `batch_that_deletes_and_puts_a_document_keeps_its_stamp`. So does `date_page_model.rs`, which has a lagging writer and up to three concurrent imports.
+Case 5 has `reindexing_keeps_the_date_stamp_of_an_unsealed_record_of_format_1` in `record/tests.rs`.

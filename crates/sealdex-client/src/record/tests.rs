@@ -3,10 +3,12 @@
 use bytes::Bytes;
 use rand::prelude::*;
 use sealdex_protocol::codec;
+use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::{Query, parse_legacy_query, parse_query};
 use sealdex_text::{ExtractedText, FileDate, FileFields, Member};
 
 use super::{ContentLocation, Record, build_source_query};
+use crate::snapshot::{DateStamp, LoggedOperation, LoggedUpdate, UpdatedDates};
 use crate::{Body, BodyKind, Document, Restriction};
 
 fn encode_record(labels: &[&str], body: Body) -> Record {
@@ -243,6 +245,20 @@ fn mistyped_labels_are_inside_the_wall_in_both_formats() {
         }
     }
     assert!(!is_denied(&encode_record(&["client:acme, inc."], Body::Empty), "client:acme"));
+}
+
+#[test]
+fn reindexing_keeps_the_date_stamp_of_an_unsealed_record_of_format_1() {
+    let (hash, label) = (DocumentHash(1), "date:2001-01-01");
+    let reindexed = encode_record(&[label], Body::Text("lease".into()));
+    let date = reindexed.get_date();
+    let records = [(1, encode_format_1(&[label, "lease"], 1, BodyKind::Text)), (2, reindexed)];
+    let updates = records.map(|(index, record)| {
+        let operations = vec![LoggedOperation::new(hash, Some(record))];
+        (index, LoggedUpdate { operations, resolved_version: 0, guard: None })
+    });
+    let stamp = UpdatedDates::new(&updates).get_stamp(hash, date, None);
+    assert!(date.is_some() && stamp == DateStamp { index: 1, ..DateStamp::PUBLICATION });
 }
 
 #[test]
