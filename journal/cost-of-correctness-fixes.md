@@ -38,3 +38,19 @@ deleted, and the steps below followed in this order. No answer was wrong.
 
 `compact` now rewrites every run, so that servers [cannot see which one had a deletion](bug-purge-reveals-deleted-document.md). Adding text takes twice as long;
 a model tester measured 1.37 CPU seconds instead of 0.08 for the extraction of 26.8 MB of contracts, once. The other ranges overlap.
+
+## Padded segments and the fsync of the audit log
+
+### Beside other load
+
+`02e92fa8` and `48b0bc50` alternated three times with 300,000 documents on 5 servers and 2 gateways. The machine had a load average of 130 to 210 from other programs, which also shared its disk.
+No request failed, and no answer was wrong.
+
+| | `02e92fa8` | `48b0bc50` |
+|---|---|---|
+| Index bytes a pair, two runs | 50.9; 50.9 | 77.1; 77.1 |
+| Index of 1,863 court opinions, MiB, one run | 173.06 | 173.06 |
+| `firm`, searches a second | 10,206; 13,550; 16,989 | 8,614; 9,115; 11,443 |
+| `firm`, searches per CPU-second | 6,931; 6,285; 6,733 | 5,155; 5,418; 5,328 |
+| `peak`, search p50, ms | 27; 16; 10 | 33; 42; 37 |
+| An append with its fsync after the run, ms | 0.7; 1.9; 0.5 | 2.9; 2.6; 0.9 |
