@@ -58,6 +58,8 @@ pub struct Attempt {
     _repeat_search: Option<Arc<AbortOnDropHandle<()>>>,
     /// What the next command records for [`Self::list_other_steps`].
     step_record: Option<u128>,
+    /// Replaces the step's digest as the key of its records. See [`Self::begin_single_step`].
+    record_digest: Option<RequestDigest>,
     precondition: Option<Precondition>,
     detects_repeats: bool,
     /// See [`Self::begin_optimistic_round`].
@@ -144,6 +146,7 @@ impl Attempt {
             step: None,
             _repeat_search: None,
             step_record: None,
+            record_digest: None,
             precondition: None,
             // A caller in this process awaits the outcome, so it has no retry in progress.
             detects_repeats: key.is_none() && arrival.is_some(),
@@ -266,6 +269,17 @@ impl Attempt {
         Self { step_record: Some(record.into()), ..self.clone() }
     }
 
+    /// Returns this step for one command, or `None` if another attempt with the same key has applied
+    /// the command with this `name`.
+    pub async fn begin_single_step(&self, name: &[u8]) -> Result<Option<Self>> {
+        let derive_digest =
+            |cipher: StepCipher| RequestDigest(blake3::keyed_hash(&cipher.digest.0, name).into());
+        let record_digest = self.get_step_cipher().map(derive_digest);
+        let step = Self { record_digest, ..self.with_step_record(rand::random::<u128>()) };
+        let (applied, _) = step.list_other_steps::<u128>(None).await?;
+        Ok(applied.is_empty().then_some(step))
+    }
+
     /// Sets [`StepRecord::change_count`], if this step has a record.
     pub(crate) fn with_change_count(&self, change_count: u16) -> Self {
         let step_record =
@@ -275,7 +289,10 @@ impl Attempt {
 
     fn get_step_cipher(&self) -> Option<StepCipher> {
         let final_id = self.identity.as_ref()?.0.request_id;
-        let digest = self.step.as_ref()?.digest.unwrap_or_else(|| self.hash_request(&[]));
+        let digest = self
+            .record_digest
+            .or(self.step.as_ref()?.digest)
+            .unwrap_or_else(|| self.hash_request(&[]));
         Some(StepCipher { digest, final_id })
     }
 

@@ -1,8 +1,8 @@
-//! The retry of an import skips the stored lines, also if a wall makes it take the other path.
+//! The retry of an import or a restore skips what an attempt with the same key has stored.
 
 use serde_json::json;
 
-use crate::harness::{ExpectResponse, TestSystem};
+use crate::harness::{ExpectResponse, TestSystem, generate_bytes, start_single_server};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn retry_keeps_later_changes_although_the_first_wall_was_created_or_removed() {
@@ -38,4 +38,51 @@ async fn retry_keeps_later_changes_although_the_first_wall_was_created_or_remove
         assert_eq!(admin.search_ids("privileged").await, ["1"]);
         assert_eq!(admin.search_ids("all").await.len(), LINE_COUNT - 1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_of_a_restore_does_not_install_a_wall_again() {
+    let (_source_system, source) = start_single_server().await;
+    let wall = json!({"deny": ["matter:z"], "people": ["p"]});
+    for name in ["kept", "removed"] {
+        source.request(&format!("PUT /v1/walls/{name}")).json(&wall).expect_json().await;
+    }
+    source.upload_file("a.bin", &generate_bytes(5 << 20), "all").expect_json().await;
+    let backup = source.request("GET /v1/backup").expect_bytes().await;
+    let (_system, api) = start_single_server().await;
+    let restore_prefix = |length: usize, key: &str| {
+        api.request("POST /v1/restore")
+            .header("idempotency-key", key)
+            .body(backup[..length].to_vec())
+    };
+    let count_walls = async || {
+        api.request("GET /v1/walls").expect_json().await["walls"].as_array().unwrap().len()
+    };
+
+    assert!(!restore_prefix(backup.len() - 1, "key").send().await.unwrap().status().is_success());
+    api.request("DELETE /v1/walls/removed").expect_json().await;
+    restore_prefix(backup.len(), "key").expect_json().await;
+    assert_eq!(count_walls().await, 1);
+    restore_prefix(backup.len(), "other").expect_json().await;
+    assert_eq!(count_walls().await, 2);
+}
+
+/// An open bug: journal/bug-import-retry-refuses-stored-line.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "would erase")]
+async fn retry_skips_a_stored_line_whose_document_has_gained_content() {
+    let system = TestSystem::start(1).await;
+    let mut config = system.build_config("gateway");
+    config.client.indexer.import_chunk_bytes = 1;
+    let api = system.start_gateway_with(config).await;
+    let import_lines = |last_line| {
+        let filler =
+            (0..3000).map(|number| json!({"id": number.to_string(), "text": " ".repeat(1000)}));
+        let lines = [json!({"id": "memo"})].into_iter().chain(filler).chain([last_line]);
+        api.import_lines(lines).header("idempotency-key", "key")
+    };
+    assert_eq!(import_lines(json!("invalid")).send().await.unwrap().status(), 400);
+    api.request("GET /v1/documents/memo").expect_json().await;
+    api.put_document("memo", json!({"text": "lease"})).await;
+    import_lines(json!({"id": "last"})).expect_json().await;
 }
