@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import shutil
 import socket
 import subprocess
 
@@ -98,6 +99,45 @@ def test_moved_file_stays_deleted_for_a_command_of_other_directories(
     assert bool(result.returncode) == is_interrupted
     assert cluster.get_labels(drive / "closed/2024/zoning.txt") is not None
     check_behavior(not cluster.search_ids("expired"), "the deleted document exists")
+
+
+@pytest.mark.parametrize("is_move_synchronized", [False, True])
+def test_copy_of_a_moved_deleted_file_is_stored(cluster, drive, is_move_synchronized):
+    path = write_file(drive / "old/form.txt", "engagement letter")
+    cluster.run_cli("add", drive)
+    cluster.run_cli("delete", path)
+    path = path.rename(drive / "form.txt")
+    if is_move_synchronized:
+        cluster.run_cli("add", drive, "--sync")
+    copy = shutil.copy2(path, drive / "letter.txt")
+    for _ in range(2):
+        cluster.run_cli("add", drive, "--sync")
+        assert cluster.search_ids("engagement") == {str(copy)}
+
+
+@known_bug("moved-deleted-file-returns-if-copied-back")
+def test_moved_file_stays_deleted_if_a_copy_appears_at_its_old_path(cluster, drive):
+    path = write_file(drive / "form.txt", "engagement letter")
+    cluster.run_cli("add", drive)
+    cluster.run_cli("delete", path)
+    moved = path.rename(drive / "closed.txt")
+    cluster.run_cli("add", drive, "--sync")
+    assert cluster.get_labels(moved) is None
+    shutil.copy(moved, path)
+    cluster.try_cli("add", drive, "--sync")
+    check_behavior(cluster.get_labels(moved) is None, "the deleted document exists")
+
+
+@known_bug("hold-keeps-temporary-document")
+def test_swap_into_a_hold_leaves_no_temporary_document(cluster, drive):
+    paths = [write_file(drive / "final.txt", "lease"), write_file(drive / "draft.txt", "merger")]
+    cluster.run_cli("add", drive)
+    cluster.run_cli("hold", "create", "h", "(name:final AND merger) OR (name:draft AND lease)")
+    for path, word in zip(paths, ("merger", "lease"), strict=True):
+        path.write_text(word)
+    cluster.try_cli("add", drive, "--sync", "--delete")
+    ids = cluster.search_ids("lease|merger")
+    check_behavior(ids == set(map(str, paths)), ids)
 
 
 @known_bug("rewritten-walled-file-leaves-no-evidence")

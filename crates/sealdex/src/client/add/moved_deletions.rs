@@ -100,9 +100,14 @@ impl Candidate<'_, '_> {
         located_sources: &HashSet<u32>,
     ) -> Option<MovedDeletion> {
         let Self { file, deleted_sources, inode_sources } = self;
+        if !inode_sources.is_disjoint(deleted_sources) {
+            return Some(MovedDeletion::Certain);
+        }
+        if deleted_sources.is_subset(located_sources) {
+            return None;
+        }
         let source_count = states.count_equal_sources(file);
         if source_count == 1
-            || !inode_sources.is_disjoint(deleted_sources)
             || file.inode_hash.is_none() && source_count == deleted_sources.len()
         {
             return Some(MovedDeletion::Certain);
