@@ -107,9 +107,7 @@ impl Candidate<'_, '_> {
             return None;
         }
         let source_count = states.count_equal_sources(file);
-        if source_count == 1
-            || file.inode_hash.is_none() && source_count == deleted_sources.len()
-        {
+        if source_count == 1 || file.inode_hash.is_none() && source_count == deleted_sources.len() {
             return Some(MovedDeletion::Certain);
         }
         // A move within one volume would have kept the inode.
