@@ -9,7 +9,7 @@ with 30 s between two successes. Nothing was lost, and searches went on.
 
 **Fix.** A full tail has a reserve, which only the new command `ReserveUpdate` can use. A gateway sends it after the ordinary update was refused, if the user is within a share:
 8 MiB between two seals, and a quarter of the free reserve. The log bounds the tail with its reserve at 256 MiB, so 32 MiB remain after the largest batch.
-An entry above that batch, the label change of an imported record, counts only as one.
+An entry above that batch, the label change of an imported record, counts only as one. The bytes in the state itself have [a smaller limit](bug-full-reserve-exceeds-a-frame.md).
 
 **Options not taken.**
 

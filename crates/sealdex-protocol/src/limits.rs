@@ -51,6 +51,8 @@ pub const MAX_SYNC_BYTES: usize = 512 << 10;
 pub const MAX_TAIL_BYTES: u64 = 96 << 20;
 /// The tail with its reserve, of which 32 MiB remain after the largest batch.
 pub const MAX_TAIL_WITH_RESERVE_BYTES: u64 = 256 << 20;
+/// The tail's own part of the state, above which the reserve takes no update. The state is one frame.
+pub const MAX_INLINE_TAIL_BYTES: u64 = MAX_FRAME_BYTES as u64 / 2;
 /// Bytes of the reserve that one gateway grants one user between two seals.
 pub const MAX_USER_RESERVE_BYTES: u64 = 8 << 20;
 /// Sessions that are open at once.

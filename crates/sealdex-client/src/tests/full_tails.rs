@@ -1,7 +1,8 @@
 //! Updates while the tail is full.
 
+use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Rejection, Update};
-use sealdex_protocol::limits::{MAX_TAIL_BYTES, MAX_USER_RESERVE_BYTES};
+use sealdex_protocol::limits::{MAX_FRAME_BYTES, MAX_TAIL_BYTES, MAX_USER_RESERVE_BYTES};
 use sealdex_protocol::state::ClusterState;
 use sealdex_scheme::keys::Purpose;
 use sealdex_text::query::parse_query;
@@ -13,7 +14,7 @@ use crate::snapshot::LoggedUpdate;
 /// Returns an update without operations that counts as `record_bytes`.
 fn create_update(client: &Client, record_bytes: u64) -> Update {
     let logged = LoggedUpdate { operations: Vec::new(), resolved_version: 0, guard: None };
-    let payload = Payload::Inline(sealdex_protocol::codec::encode(&logged).into());
+    let payload = Payload::Inline(codec::encode(&logged).into());
     let records = client.0.cluster.encrypt_envelope(Purpose::Update, &[], &payload, []);
     Update { records, record_bytes, uploads: Vec::new(), read_index: None }
 }
@@ -59,6 +60,35 @@ async fn reserve_is_bounded_and_takes_no_command_of_an_earlier_release() {
     assert_eq!(apply(Command::Update, 1), Err(Rejection::TailFull));
     assert_eq!(apply(Command::ReserveUpdate, 32 << 20), Ok(()));
     assert_eq!(apply(Command::ReserveUpdate, 1), Err(Rejection::TailFull));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_reserve_of_inline_updates_leaves_half_of_a_frame_free() {
+    let (_servers, client) = start_cluster(1).await;
+    let mut update = create_update(&client, 32 << 10);
+    update.records.ciphertext = vec![0; 32 << 10].into();
+    let mut state = ClusterState::default();
+    while state.apply(&Command::Update(update.clone())).is_ok() {}
+    let command = Command::ReserveUpdate(update);
+    while state.apply(&command).is_ok() {}
+    assert!(state.tail_bytes > MAX_TAIL_BYTES + (31 << 20), "{}", state.tail_bytes);
+    let bytes = codec::encode(&state);
+    assert!(bytes.len() <= MAX_FRAME_BYTES / 2, "{}", bytes.len());
+    // A replica that starts from the snapshot must decide alike.
+    let mut decoded: ClusterState = codec::decode(&bytes).unwrap();
+    assert_eq!(decoded.count_free_reserve_bytes(), state.count_free_reserve_bytes());
+    assert_eq!(decoded.apply(&command), Err(Rejection::TailFull));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn seal_frees_the_inline_bytes_of_the_tail() {
+    let (_servers, client) = start_cluster(1).await;
+    let count_free_bytes = || client.0.cluster.read_state(|state| state.count_free_reserve_bytes());
+    let initial_bytes = count_free_bytes();
+    fill_tail(&client, 1).await;
+    assert!(count_free_bytes() < initial_bytes);
+    client.seal().await.unwrap();
+    assert_eq!(count_free_bytes(), initial_bytes);
 }
 
 /// Starts a label change of the document `a`, whose only batch fills the tail.

@@ -59,6 +59,7 @@ impl From<Format5State> for ClusterState {
             catalog: old.catalog,
             tail: old.tail,
             tail_bytes: old.tail_bytes,
+            inline_tail_bytes: Default::default(),
             objects: old.objects,
             unverified_changes: BTreeMap::new(),
             is_adopted: false,

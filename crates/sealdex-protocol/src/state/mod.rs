@@ -13,7 +13,7 @@ mod repair;
 mod sessions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub use format5::Format5State;
 pub use key_rotation::KeyRotation;
@@ -22,7 +22,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, Envelope, FileId, ObjectLayout};
 use crate::command::{Command, Rejection, Task, Update, Upload};
-use crate::limits::{MAX_BATCH_RECORD_BYTES, MAX_TAIL_BYTES, MAX_TAIL_WITH_RESERVE_BYTES};
+use crate::limits::{
+    MAX_BATCH_RECORD_BYTES, MAX_INLINE_TAIL_BYTES, MAX_TAIL_BYTES, MAX_TAIL_WITH_RESERVE_BYTES,
+};
 use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal, SettingVersion};
 use crate::{ObjectId, SessionId};
@@ -40,6 +42,8 @@ pub struct ClusterState {
     pub tail: VecDeque<Arc<TailEntry>>,
     /// The sum of `record_bytes` over `tail`.
     pub tail_bytes: u64,
+    #[serde(skip)]
+    inline_tail_bytes: CachedSum,
     /// Every referenced object.
     pub objects: ObjectTable,
     /// The objects whose current layout no gateway has checked.
@@ -56,6 +60,17 @@ pub struct ClusterState {
     pub purge_index: u64,
     /// The index at which the last seal began or the last import committed.
     pub min_read_index: u64,
+}
+
+/// The sum of [`TailEntry::count_inline_bytes`] over the tail, from its first use until a seal.
+#[derive(Clone, Default)]
+struct CachedSum(OnceLock<u64>);
+
+/// Omits the value, so that equal states print alike.
+impl std::fmt::Debug for CachedSum {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("CachedSum")
+    }
 }
 
 /// An open session.
@@ -87,6 +102,14 @@ pub struct TailEntry {
     pub records: Envelope,
     /// See [`Update::record_bytes`].
     pub record_bytes: u64,
+}
+
+impl TailEntry {
+    /// Returns about its encoded size, which excludes records that are stored in objects.
+    fn count_inline_bytes(&self) -> u64 {
+        let Envelope { ciphertext, objects } = &self.records;
+        (4 * size_of::<u64>() + ciphertext.len() + size_of_val(objects.as_slice())) as u64
+    }
 }
 
 /// An encrypted setting.
@@ -204,7 +227,11 @@ impl ClusterState {
             }),
             false => None,
         };
-        MAX_TAIL_WITH_RESERVE_BYTES.saturating_sub(self.tail_bytes - excess_bytes.unwrap_or(0))
+        let sum_inline_bytes = || self.tail.iter().map(|entry| entry.count_inline_bytes()).sum();
+        let inline_bytes = *self.inline_tail_bytes.0.get_or_init(sum_inline_bytes);
+        MAX_TAIL_WITH_RESERVE_BYTES
+            .saturating_sub(self.tail_bytes - excess_bytes.unwrap_or(0))
+            .min(MAX_INLINE_TAIL_BYTES.saturating_sub(inline_bytes))
     }
 
     fn put_setting(
@@ -252,6 +279,9 @@ impl ClusterState {
         let Update { records, record_bytes, .. } = update;
         self.tail_bytes += record_bytes;
         let entry = TailEntry { index, records: records.clone(), record_bytes: *record_bytes };
+        if let Some(inline_bytes) = self.inline_tail_bytes.0.get_mut() {
+            *inline_bytes += entry.count_inline_bytes();
+        }
         self.tail.push_back(Arc::new(entry));
         Ok(())
     }

@@ -39,6 +39,7 @@ impl ClusterState {
             Task::Seal => {
                 catalog.sealed_index = publication.session.0;
                 let count = self.tail.partition_point(|entry| entry.index <= catalog.sealed_index);
+                self.inline_tail_bytes.0.take();
                 for entry in self.tail.drain(..count) {
                     self.tail_bytes -= entry.record_bytes;
                     self.objects.release_references(&entry.records.objects, removed);
