@@ -15,6 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 use crate::data_directory::recreate_directory;
 use crate::error::{ApiError, ErrorCode};
@@ -54,6 +55,10 @@ struct PendingRecords {
     refused_count: u64,
     /// Becomes true once `lines` are durable, and is dropped if their first write fails.
     is_durable: watch::Sender<bool>,
+    /// When the wait for the oldest of `lines` times out.
+    deadline: Option<Instant>,
+    /// The same for [`AuditLog::unwritten_lines`], whose lock a stalled write holds.
+    unwritten_deadline: Option<Instant>,
 }
 
 impl AuditLog {
@@ -82,9 +87,13 @@ impl AuditLog {
         Self { directory, pending, has_pending_lines, unwritten_lines, is_refusing }
     }
 
-    /// Fails while records cannot be written.
+    /// Fails while records cannot be written, or one has waited for [`FLUSH_TIMEOUT`].
     pub fn check_health(&self) -> Result<(), ApiError> {
-        if self.is_refusing.load(Relaxed) { Err(build_write_error()) } else { Ok(()) }
+        let pending = self.pending.lock();
+        let deadline = pending.unwritten_deadline.or(pending.deadline);
+        drop(pending);
+        let is_stalled = deadline.is_some_and(|deadline| deadline <= Instant::now());
+        if is_stalled || self.is_refusing.load(Relaxed) { Err(build_write_error()) } else { Ok(()) }
     }
 
     /// Refuses and counts a new request while records cannot be written, so that none runs unrecorded.
@@ -117,7 +126,9 @@ impl AuditLog {
         }
         line.extend_from_slice(b"}\n");
 
+        let deadline = Instant::now() + FLUSH_TIMEOUT;
         let mut pending = self.pending.lock();
+        pending.deadline.get_or_insert(deadline);
         pending.lines.extend_from_slice(&line);
         if pending.lines.len() >= MAX_AUDIT_BUFFER_BYTES {
             self.is_refusing.store(true, Relaxed);
@@ -129,7 +140,7 @@ impl AuditLog {
             SPARE_LINE.set(line);
         }
         async move {
-            match tokio::time::timeout(FLUSH_TIMEOUT, is_durable.wait_for(|&value| value)).await {
+            match timeout_at(deadline, is_durable.wait_for(|&value| value)).await {
                 Ok(Ok(_)) => Ok(()),
                 _ => Err(build_write_error()),
             }
@@ -142,7 +153,10 @@ impl AuditLog {
         let mut lines = self.unwritten_lines.lock();
         let is_durable = self.take_pending_lines(&mut lines);
         let result = self.write_lines(&mut lines);
-        let pending = self.pending.lock();
+        let mut pending = self.pending.lock();
+        if result.is_ok() {
+            pending.unwritten_deadline = None;
+        }
         let is_full = pending.lines.len() >= MAX_AUDIT_BUFFER_BYTES;
         self.is_refusing.store(result.is_err() || is_full, Relaxed);
         drop(pending);
@@ -160,6 +174,7 @@ impl AuditLog {
         let mut pending = self.pending.lock();
         let is_retry = !lines.is_empty();
         lines.append(&mut pending.lines);
+        pending.unwritten_deadline = pending.unwritten_deadline.or(pending.deadline.take());
         // A line for each failed attempt would grow without bound.
         let refused_count = if is_retry { 0 } else { std::mem::take(&mut pending.refused_count) };
         if refused_count > 0 {
@@ -213,6 +228,27 @@ fn append_field(line: &mut Vec<u8>, prefix: &[u8], value: &impl serde::Serialize
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_write_refuses_requests_even_if_no_request_waits_for_it() {
+        let root = tempfile::tempdir().unwrap();
+        let log = AuditLog::new(root.path().join("audit"));
+        drop(log.append_record(&AuditRecord {
+            api_key: None,
+            person: None,
+            peer: IpAddr::from([127, 0, 0, 1]),
+            operation: "get_document",
+            status: 200,
+            target_json: b"",
+        }));
+        // The first step of a flush whose write does not return.
+        log.take_pending_lines(&mut log.unwritten_lines.lock());
+        tokio::time::advance(FLUSH_TIMEOUT / 2).await;
+        assert!(log.check_health().is_ok());
+        tokio::time::advance(FLUSH_TIMEOUT / 2).await;
+        assert!(log.check_health().is_err() && log.check_capacity().is_err());
+        assert!(log.flush() && log.check_capacity().is_ok());
+    }
 
     #[tokio::test]
     async fn records_survive_a_write_error_and_a_full_buffer_refuses_requests() {
