@@ -11,4 +11,4 @@ walled or held labels, `add` prints that it is waiting. An explicit `--retry-sec
 
 **Other options.** Without the search, a moved file would lose its labels, and a new one its directory's walled label. In a large cluster, a scan for each directory would read as much as the rebuild.
 
-**Test.** `test_add_waits_for_the_index_rebuild` in `tests/known_bugs/test_backups.py`.
+**Test.** `test_add_waits_for_the_index_rebuild` in `tests/known_bugs/test_backups.py`. It waits 25 s, beyond the 20 s of ordinary retries.

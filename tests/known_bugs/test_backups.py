@@ -112,7 +112,8 @@ def test_add_waits_for_the_index_rebuild(start_cluster, directory):
     process = cluster.spawn_child(command, env=variables, stderr=subprocess.PIPE)
     assert b"waiting: " in process.stderr.readline()
     with pytest.raises(subprocess.TimeoutExpired):
-        process.wait(timeout=5)
+        # Ordinary retries end after 20 s.
+        process.wait(timeout=25)
     process.send_signal(signal.SIGSTOP)
     update_gateway_settings(directory / "cluster/gateway-1", {"indexer": {"enabled": True}})
     cluster.restart_process(cluster.gateway)

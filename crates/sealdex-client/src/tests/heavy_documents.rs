@@ -143,8 +143,12 @@ async fn run_of_a_larger_client_is_merged_in_passes_and_keeps_its_deletions() {
     assert_eq!(search_query(&small, "\"t5r77 t5r78\"").await, ["t5"]);
     assert_eq!(search_ids(&small, &format!("k{:x<249}", 19_999)).await, ["long"]);
     // A small run may be due for its deletions, but no merge would be split again.
-    let plans = indexer.plan_merges(&indexer.load_latest_catalog().await.unwrap(), 0);
-    assert!(plans.iter().all(|plan| plan.weight <= MAX_RUN_WEIGHT), "{plans:?}");
+    let catalog = indexer.load_latest_catalog().await.unwrap();
+    for plan in indexer.plan_merges(&catalog, 0) {
+        let [input] = plan.inputs[..] else { panic!("{plan:?} has several inputs") };
+        assert!(catalog.get_run(input).unwrap().deleted_count > 0, "{plan:?}");
+        assert!(plan.weight <= MAX_RUN_WEIGHT, "{plan:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
