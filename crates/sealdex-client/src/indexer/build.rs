@@ -44,6 +44,14 @@ pub(super) struct BuiltRun {
     pub uploads: Vec<Upload>,
 }
 
+/// The least depth of the runs of a build.
+#[derive(Clone, Copy)]
+pub(super) struct BuildTarget {
+    pub depth: u8,
+    /// The weight of the whole seal, merge or import, of which the build may be one pass or part.
+    pub task_weight: u64,
+}
+
 /// The records of a run with their locations, by ordinal.
 pub(super) struct LocatedRecords(pub Vec<(HashedRecord, RecordLocation)>);
 
@@ -86,20 +94,20 @@ fn count_pairs<'a>(records: impl IntoIterator<Item = &'a HashedRecord>) -> u64 {
 }
 
 impl Indexer {
-    /// Builds one run for each shard at `depth` that has any of the ascending `records`, or
+    /// Builds one run for each shard at `target.depth` that has any of the ascending `records`, or
     /// several deeper ones if its build would exceed this client's memory.
     pub(super) async fn build_runs(
         &self,
         session: SessionId,
         records: Vec<HashedRecord>,
-        depth: u8,
+        target: BuildTarget,
         repacking: Repacking,
         purged: PurgePoint,
     ) -> Result<Vec<BuiltRun>> {
         self.build_updated_runs(
             session,
             (records, &UpdatedDates::default()),
-            depth,
+            target,
             repacking,
             purged,
         )
@@ -111,7 +119,7 @@ impl Indexer {
         &self,
         session: SessionId,
         (mut records, updated): (Vec<HashedRecord>, &UpdatedDates),
-        depth: u8,
+        BuildTarget { depth, task_weight }: BuildTarget,
         repacking: Repacking,
         purged: PurgePoint,
     ) -> Result<Vec<BuiltRun>> {
@@ -131,7 +139,8 @@ impl Indexer {
         });
         let (runs, shards, size) = runs.await?;
         // What is too heavy for one build would not fit as indexes in memory either.
-        let is_split = shards.iter().any(|weighed| weighed.shard.depth > depth);
+        let is_split =
+            task_weight > max_weight || shards.iter().any(|weighed| weighed.shard.depth > depth);
         let needs_segments = is_split || self.needs_segments(size, depth).await?;
         let runs = pack_contents(&self.cluster, session, runs, repacking).await?;
         let mut runs = Vec::from_iter(shards.into_iter().zip(runs));

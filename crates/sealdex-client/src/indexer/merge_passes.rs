@@ -7,7 +7,7 @@ use sealdex_protocol::{SessionId, Shard};
 use sealdex_scheme::keys::DocumentHash;
 
 use super::Indexer;
-use super::build::BuiltRun;
+use super::build::{BuildTarget, BuiltRun};
 use super::footprint::InputSize;
 use super::policy::MergePlan;
 use super::vocabulary::MAX_SPLIT_DEPTH;
@@ -69,8 +69,9 @@ impl Indexer {
                 }
             }
             let live = run_blocking(usize::MAX, move || sort_live_records(live)).await?;
-            let depth = plan.depth.max(shard.depth);
-            for mut run in self.build_runs(session, live, depth, plan.repacking, purged).await? {
+            let target =
+                BuildTarget { depth: plan.depth.max(shard.depth), task_weight: plan.weight };
+            for mut run in self.build_runs(session, live, target, plan.repacking, purged).await? {
                 // The publication of a merge needs only their hashes.
                 run.records.iter_mut().for_each(|hashed| hashed.record = Record(Bytes::new()));
                 run.table_entries = Vec::new();

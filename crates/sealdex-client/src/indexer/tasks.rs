@@ -8,7 +8,7 @@ use sealdex_protocol::{RunId, SessionId};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_transport::Lane;
 
-use super::build::{LocatedRecords, count_weighted_pairs};
+use super::build::{BuildTarget, LocatedRecords, count_weighted_pairs};
 use super::contents::Repacking;
 use super::footprint::InputSize;
 use super::merge_passes::{MergedRuns, sort_live_records};
@@ -60,13 +60,13 @@ impl Indexer {
     }
 
     /// Builds runs from the ascending `records`, which replace the documents with `hashes`.
-    /// Without a `depth`, their weight determines it.
+    /// Without a `target`, their weight determines it.
     pub(super) async fn prepare_new_versions(
         &self,
         session: SessionGuard,
         hashes: Vec<DocumentHash>,
         (records, updated): (Vec<HashedRecord>, &UpdatedDates),
-        depth: Option<u8>,
+        target: Option<BuildTarget>,
     ) -> Result<PendingPublication> {
         let catalog = self.load_latest_catalog().await?;
         let (weight, records) = run_blocking(records.len() * 64, move || {
@@ -74,12 +74,13 @@ impl Indexer {
         })
         .await?;
         let existing_weight = policy::sum_weights(&self.summarize_runs(&catalog, 0));
-        let depth = depth.unwrap_or_else(|| {
-            policy::choose_initial_depth(weight, existing_weight, self.count_servers())
+        let target = target.unwrap_or_else(|| BuildTarget {
+            depth: policy::choose_initial_depth(weight, existing_weight, self.count_servers()),
+            task_weight: weight,
         });
         let purged = get_purge_point(&catalog);
         let mut runs = self
-            .build_updated_runs(session.id, (records, updated), depth, Repacking::Never, purged)
+            .build_updated_runs(session.id, (records, updated), target, Repacking::Never, purged)
             .await?;
         // A relabeled document keeps an older run's object, and with it that run's deleted contents.
         let mut retired = self.retired_objects.lock();
@@ -142,7 +143,8 @@ impl Indexer {
             (inputs, sort_live_records(live))
         })
         .await?;
-        Ok((inputs, self.build_runs(session, live, plan.depth, plan.repacking, purged).await?))
+        let target = BuildTarget { depth: plan.depth, task_weight: plan.weight };
+        Ok((inputs, self.build_runs(session, live, target, plan.repacking, purged).await?))
     }
 
     pub(super) async fn seal_acknowledged_updates(&self) -> Result<()> {

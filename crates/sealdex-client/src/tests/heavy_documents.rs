@@ -1,5 +1,6 @@
 //! Seals and merges of documents whose text lists are expensive to build.
 
+use sealdex_protocol::Shard;
 use sealdex_text::query::parse_query;
 
 use super::*;
@@ -178,4 +179,31 @@ async fn seal_that_is_too_heavy_for_one_build_is_not_indexed_in_memory() {
     client.seal().await.unwrap();
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
     assert!(catalog.runs.iter().all(|run| run.run.has_segment()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn light_parts_of_a_heavy_import_or_merge_are_not_indexed_in_memory() {
+    let servers = InProcessCluster::start(1).await;
+    let indexer = IndexerConfig { enabled: false, ..IndexerConfig::default() };
+    let config =
+        ClientConfig { memory_budget_bytes: Some(128 << 20), indexer, ..create_config(&servers) };
+    let client = Client::connect(config).await.unwrap();
+    // Documents without keywords weigh 16 each, and all but one are in the first half of the hashes.
+    let ids = (0..).map(|index| format!("d{index}"));
+    let get_half = |id: &String| {
+        Shard::from_hash(client.0.cluster.keys.hash_document_id(id.as_bytes()).0, 1).prefix
+    };
+    let first_half = ids.clone().filter(|id| get_half(id) == 0).take(MAX_RUN_WEIGHT as usize / 7);
+    let ids = first_half.chain(ids.filter(|id| get_half(id) == 1).take(1));
+    let documents = ids.map(|id| Document { id, keywords: Vec::new(), body: Body::Empty });
+    import_documents(&client, documents.collect()).await;
+    let indexer = &client.0.indexer;
+    let catalog = indexer.load_latest_catalog().await.unwrap();
+    assert!(catalog.runs.iter().all(|run| run.run.has_segment()), "after the import");
+
+    assert!(!indexer.list_pass_shards(&catalog.runs).is_empty());
+    let plan = MergePlan { weight: 2 * MAX_RUN_WEIGHT, ..plan_full_merge(&client, 0).await };
+    indexer.merge_runs(&plan).await.unwrap();
+    let catalog = indexer.load_latest_catalog().await.unwrap();
+    assert!(catalog.runs.iter().all(|run| run.run.has_segment()), "after the merge");
 }

@@ -112,7 +112,12 @@ impl Chunk {
         drop(catalog);
         let mut pending = self
             .indexer
-            .prepare_new_versions(session, hashes, (records, &Default::default()), Some(part.depth))
+            .prepare_new_versions(
+                session,
+                hashes,
+                (records, &Default::default()),
+                Some(part.target),
+            )
             .await?;
         pending.other_uploads = content_uploads;
         let objects = HashSet::from_iter(pending.runs.iter().flat_map(|run| &run.objects));

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::spool::{BUCKET_COUNT, BUCKET_DEPTH};
+use crate::indexer::build::BuildTarget;
 use crate::indexer::footprint::{BUILD_BYTES_PER_WEIGHT, InputSize};
 use crate::indexer::merge_passes::count_pass_bits;
 use crate::indexer::policy::{self, RunSummary};
@@ -15,8 +16,7 @@ const MIN_DOCUMENTS_FOR_DENSITY: u64 = 32 * BUCKET_COUNT as u64;
 
 pub(super) struct Part {
     pub buckets: Range<usize>,
-    /// The depth of its runs.
-    pub depth: u8,
+    pub target: BuildTarget,
     pub size: InputSize,
 }
 
@@ -53,7 +53,7 @@ pub(super) fn plan_parts(
             last.buckets.end = buckets.end;
             last.size = joined;
         } else if size.document_count > 0 {
-            parts.push(Part { buckets, depth, size });
+            parts.push(Part { buckets, target: BuildTarget { depth, task_weight: weight }, size });
         }
     }
     parts
@@ -103,7 +103,9 @@ mod tests {
                 weight,
                 ..Default::default()
             });
-            for Part { buckets, depth, size } in plan_parts(&sizes, &runs, 40, false, 128_000_000) {
+            for Part { buckets, target: BuildTarget { depth, .. }, size } in
+                plan_parts(&sizes, &runs, 40, false, 128_000_000)
+            {
                 runs.push(RunSummary {
                     id: RunId::generate(),
                     shard: Shard { depth, prefix: (buckets.start / buckets.len()) as u32 },
