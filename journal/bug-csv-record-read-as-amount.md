@@ -6,7 +6,7 @@ Found by a model tester.
 
 **Cause.** `delimited.rs` took a line with a space, whose commas are all in amounts, for a sentence.
 
-**Fix.** The first record under a header that begins the text has only its fields. A later such line may be a record or a total, and has both readings.
+**Fix.** The first record under a header that begins the text is displayed as fields. It and every later such line may be a record or a total, and [has both readings](bug-amount-after-first-line-is-split.md).
 A sentence that follows no record and ends with a word keeps only its amount.
 
 Variants of that file then showed that a line end in a quoted field ended the table, so later records kept their numbers joined. Such a field now continues its record.

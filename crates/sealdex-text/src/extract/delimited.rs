@@ -46,9 +46,9 @@ pub(super) fn separate_fields(text: &str) -> (Cow<'_, str>, Vec<Cow<'_, str>>) {
             let ends_with_number = line.trim_end().ends_with(is_digit);
             let is_first_record = starts_with_header && previous_record.is_none();
             // All commas are in amounts, as in `We will settle for $1,250,000`.
-            let is_sentence = amount_comma_count >= commas.len()
-                && line.contains(' ')
-                && !(is_first_record && ends_with_number);
+            let has_only_amounts = amount_comma_count >= commas.len();
+            let is_sentence =
+                has_only_amounts && line.contains(' ') && !(is_first_record && ends_with_number);
             // The previous record has no number in the column in which the amount begins.
             let is_misplaced = |amount: &regex::Match| {
                 let column = commas.partition_point(|&index| index < amount.start());
@@ -66,7 +66,11 @@ pub(super) fn separate_fields(text: &str) -> (Cow<'_, str>, Vec<Cow<'_, str>>) {
                 let may_be_record = previous_record.is_some() || ends_with_number;
                 other_readings.extend(may_be_record.then_some(record.into()));
             } else if record.len() > line.len() {
-                other_readings.extend(amounts.iter().any(is_misplaced).then_some(line.into()));
+                // A field rarely has a leading zero, as `000` would in `Total,$48,000`.
+                let may_have_amount = has_only_amounts
+                    || (amounts.iter())
+                        .any(|amount| is_misplaced(amount) || amount.as_str().contains(",0"));
+                other_readings.extend(may_have_amount.then_some(line.into()));
                 output.extend([&text[copied_bytes..line_start], &record]);
                 copied_bytes = line_start + line.len();
             }

@@ -146,7 +146,7 @@ impl Format {
             "html" | "htm" | "xhtml" | "svg" => Self::Html,
             _ if !is_markup
                 && find_headers(lines, usize::MAX).is_some()
-                && text.contains("\nfrom:")
+                && (text.contains("\nfrom:") || text.contains("\x0cfrom:"))
                 && text.contains('@') =>
             {
                 Self::TextWithHeaders

@@ -24,24 +24,51 @@ static TRAILING_TIME: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is valid")
 });
 
+/// A time that continues its sentence, as in `We arrived at 10:51:30`.
+static SPOKEN_TIME: LazyLock<Regex> = LazyLock::new(|| {
+    let words = "at|about|around|after|before|by|from|to|until|till|since|and|is|was|approximately";
+    Regex::new(&format!(r"(?i-u)\b(?:{words}) [0-9:]+(?: ?[AP]M)?$")).expect("the pattern is valid")
+});
+
 struct NumberedLine<'a> {
     index: usize,
     number: usize,
     text: &'a str,
 }
 
-/// Returns the lines of `text` without line numbers and times, and without the footer and header between two
-/// numbered pages, or `None` if it has no line numbers.
-pub(super) fn remove_line_numbers(text: &str) -> Option<String> {
+/// Returns the readings of `text` without line numbers, the likelier first: with the times that end
+/// its lines, and without those that may be timestamps. Text without line numbers has none.
+pub(super) fn list_unnumbered_readings(text: &str) -> Vec<String> {
     let lines = text.split(['\n', '\r', '\x0c']);
     let lines =
         lines.map(|line| line.trim_matches(|item: char| item.is_whitespace() || item == '·'));
-    let mut lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
+    let lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
+    let untimed = remove_timestamps(&lines);
+    let timestamp_count = lines.iter().zip(&untimed).filter(|(a, b)| a.len() > b.len()).count();
+    let variants = match timestamp_count {
+        ..MIN_NUMBERED_LINES => vec![lines],
+        _ if timestamp_count * 2 > lines.len() => vec![untimed, lines],
+        _ => vec![lines, untimed],
+    };
+    variants.into_iter().filter_map(remove_line_numbers).collect()
+}
+
+/// Removes the time at the end of each line, unless it is spoken and no adjacent line has one.
+fn remove_timestamps<'a>(lines: &[&'a str]) -> Vec<&'a str> {
     let find_time =
-        |line: &str| Some(line.contains(':').then(|| TRAILING_TIME.find(line))??.start());
-    if lines.iter().filter_map(|line| find_time(line)).nth(MIN_NUMBERED_LINES - 1).is_some() {
-        lines.iter_mut().for_each(|line| *line = &line[..find_time(line).unwrap_or(line.len())]);
-    }
+        |line: &&str| Some(line.contains(':').then(|| TRAILING_TIME.find(line))??.start());
+    let offsets = Vec::from_iter(lines.iter().map(find_time));
+    Vec::from_iter(lines.iter().enumerate().map(|(index, &line)| {
+        let Some(offset) = offsets[index] else { return line };
+        let window = offsets[index.saturating_sub(1)..].iter().take(index.min(1) + 2);
+        let is_spoken = window.flatten().count() == 1 && SPOKEN_TIME.is_match(line);
+        if is_spoken { line } else { &line[..offset] }
+    }))
+}
+
+/// Joins `lines` without line numbers, and without the footer and header between two numbered
+/// pages. Returns `None` if they have no line numbers.
+fn remove_line_numbers(mut lines: Vec<&str>) -> Option<String> {
     let numbered = Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
         // A row of a table also begins with a number.
         let is_candidate = line.starts_with(|character: char| character.is_ascii_digit());

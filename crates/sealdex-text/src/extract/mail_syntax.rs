@@ -34,6 +34,11 @@ pub(super) fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     bytes.split_inclusive(|&byte| byte == b'\n')
 }
 
+/// Also splits after each form feed, since the first line of a page can be a header.
+pub(super) fn split_page_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes.split_inclusive(|byte| matches!(byte, b'\n' | b'\x0c'))
+}
+
 pub(super) fn is_envelope(line: &[u8]) -> bool {
     ENVELOPE.is_match(line)
 }
@@ -67,7 +72,7 @@ pub(super) fn has_mail_headers(bytes: &[u8], min_count: usize) -> bool {
 /// Returns the offset of the first of the leading lines at which [`has_mail_headers`] holds.
 pub(super) fn find_headers(bytes: &[u8], min_count: usize) -> Option<usize> {
     let mut offset = 0;
-    for line in split_lines(bytes).take(MAX_LEADING_LINES) {
+    for line in split_lines(bytes).take(MAX_LEADING_LINES).flat_map(split_page_lines) {
         if has_mail_headers(&bytes[offset..], min_count) {
             return Some(offset);
         }
@@ -90,13 +95,14 @@ pub(super) enum Introduction {
 /// Classifies the last line of `text`, which precedes some headers. A heading such as
 /// `Message 1 of 20:`, an empty field of a cover sheet and a line of an earlier page introduce nothing.
 pub(super) fn classify_introduction(text: &[u8]) -> Introduction {
-    static PATTERNS: LazyLock<[Regex; 7]> = LazyLock::new(|| {
+    static PATTERNS: LazyLock<[Regex; 8]> = LazyLock::new(|| {
         let speech = "wrote|writes|said|says|reads|quoted?|schrieb|schreef|skrev";
         let pointers = "this|these|following|follows|here|had|got|i|we|he|she|they|below|see";
         let forwarded = "forwarded|weitergeleitet|urspr|transf[eé]r[eé]|reenvi|inoltrat|encaminhad|doorgestuurd|oorspronk|пересл|перенаправ|исходное|転送|元のメ|转发|原始邮件";
         let original = r"origin\w* (?:message|e?-?mail)|(?:mess|mensa)\w* (?:d.{1,3})?origin";
         [
-            format!(r"(?i)(?:(?-u:\b)(?:{speech})(?-u:\b)|{forwarded}|{original})(?-u:.*):\s*$|^\s*--(?-u:.*)(?:{forwarded}|origin)(?-u:.*)--\s*$"),
+            format!(r"(?i)(?-u:\b)(?:{speech})(?-u:\b)(?-u:.*):\s*$|^\s*--(?-u:.*)(?:{forwarded}|origin)(?-u:.*)--\s*$"),
+            format!(r"(?i)(?:{forwarded}|{original})(?-u:.*):\s*$"),
             format!(r"(?i-u)\b(?:{pointers})\b.*:\s*$"),
             r"(?i-u)mail|message|sent|received|replied|reply|answer|respon|note".to_owned(),
             r"(?-u:\S\s+\S+\s+[^\s:].*):\s*$|：\s*$".to_owned(),
@@ -108,20 +114,19 @@ pub(super) fn classify_introduction(text: &[u8]) -> Introduction {
         ]
         .map(|pattern| Regex::new(&pattern).expect("the pattern is valid"))
     });
-    let [quotation, pointer, mail, sentence, export, counter, field] = &*PATTERNS;
+    let [quotation, forwarding, pointer, mail, sentence, export, counter, field] = &*PATTERNS;
     let (content, padding) = text.split_at(text.trim_ascii_end().len());
     let mut lines = content.rsplit(|&byte| byte == b'\n');
     let [line, previous] = [lines.next(), lines.next()].map(Option::unwrap_or_default);
     let is_empty_field =
         field.is_match(previous) && field.find(line).is_some_and(|name| name.end() == line.len());
+    let is_heading = export.is_match(line) || counter.is_match(line);
+    let announces_mail = forwarding.is_match(line) || pointer.is_match(line) && mail.is_match(line);
     if padding.contains(&b'\x0c') {
         Introduction::Absent
-    } else if quotation.is_match(line) || pointer.is_match(line) && mail.is_match(line) {
+    } else if quotation.is_match(line) || announces_mail && !is_heading {
         Introduction::Certain
-    } else if pointer.is_match(line)
-        || sentence.is_match(line)
-            && !(export.is_match(line) || counter.is_match(line) || is_empty_field)
-    {
+    } else if pointer.is_match(line) || sentence.is_match(line) && !(is_heading || is_empty_field) {
         Introduction::Possible
     } else {
         Introduction::Absent

@@ -14,7 +14,7 @@ use super::collector::Collector;
 use super::error::{ExtractError, Result};
 use super::event::{Event, Image, ImageRole};
 use super::limits::{MAX_IMAGE_OCR_TIME, MAX_OCR_PROCESSES};
-use super::line_numbers::remove_line_numbers;
+use super::line_numbers::list_unnumbered_readings;
 use super::pagination::{join_pages, join_wrapped_lines};
 use super::process::{Task, is_interrupted, run_worker};
 use super::readings::find_new_passages;
@@ -269,8 +269,8 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
         }
         _ => (uncertainty, None),
     };
-    let unnumbered = remove_line_numbers(&text);
-    let lines = unnumbered.as_ref().unwrap_or(&text);
+    let unnumbered = list_unnumbered_readings(&text);
+    let lines = unnumbered.first().unwrap_or(&text);
     let mut readings = vec![text.replace("-\n", "")];
     readings.extend(unnumbered.iter().flat_map(|lines| join_wrapped_lines(lines)));
     let rejoined = find_new_passages(&[&text], &readings.join(&PART_SEPARATOR.to_string()));

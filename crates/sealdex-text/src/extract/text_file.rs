@@ -9,7 +9,7 @@ use regex::{Captures, Regex, bytes};
 use super::delimited::separate_fields;
 use super::error::Result;
 use super::escapes::decode_entities;
-use super::line_numbers::remove_line_numbers;
+use super::line_numbers::list_unnumbered_readings;
 use super::load_file::remove_qualifiers;
 use super::output::Output;
 use super::pagination::{join_text_pages, join_wrapped_lines};
@@ -112,7 +112,8 @@ fn list_readings(text: &str) -> Vec<String> {
         readings.push(decoded.to_string());
     }
     readings.extend(remove_qualifiers(&decoded));
-    readings.extend(remove_line_numbers(&decoded).iter().flat_map(|text| join_wrapped_lines(text)));
+    let unnumbered = list_unnumbered_readings(&decoded);
+    readings.extend(unnumbered.iter().flat_map(|text| join_wrapped_lines(text)));
     let joins = decoded.split(PART_SEPARATOR).flat_map(join_text_pages);
     readings.push(Vec::from_iter(joins).join(&PART_SEPARATOR.to_string()));
     readings

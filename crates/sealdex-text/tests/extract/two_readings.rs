@@ -1,6 +1,6 @@
 //! Lines that can be read in two ways: before the headers of a message, and in a table.
 
-use crate::helpers::{assert_warns, extract_bytes};
+use crate::helpers::{assert_phrases, assert_warns, extract_bytes};
 
 fn format_message(sender: &str, day: u8, body: &str) -> String {
     format!(
@@ -44,9 +44,67 @@ fn a_message_that_may_be_a_quotation_gives_a_warning() {
 #[test]
 fn a_record_that_resembles_a_sentence_has_its_fields() {
     let first = extract_bytes("a.csv", "item,hours,rate\r\nDeposit $700,110,250\r\n").text;
-    assert!(first.contains("$700, 110, 250") && !first.contains("700,110"), "{first}");
+    let (displayed, alternative) = first.split_once("$700, 110, 250").expect("fields are separate");
+    assert!(!displayed.contains("700,110") && alternative.contains("$700,110,250"), "{first}");
+    let record = extract_bytes("a.csv", "item,hours,rate\r\nDeposit,$700,110\r\n").text;
+    assert!(record.contains("$700, 110") && !record.contains("700,110"), "{record}");
     for line in ["Deposit $700,110,250", "Deposit $700,110,250 net"] {
         let later = extract_bytes("a.csv", format!("item,hours,rate\nFee,2,90\n{line}\n")).text;
         assert!(later.contains("$700, 110, 250") && later.contains("$700,110,250"), "{later}");
     }
+}
+
+#[test]
+fn an_amount_after_a_first_line_with_commas_is_kept() {
+    for (text, amount) in [
+        ("a@x.example,b@x.example,c@x.example\n\nWe settle for $1,250,375\nif so.\n", "$1,250,375"),
+        ("item,debit,credit\n$1,250,375\n", "$1,250,375"),
+        ("item,debit,credit\nTotal,$48,000\n", "$48,000"),
+    ] {
+        let extracted = extract_bytes("a.txt", text).text;
+        assert!(extracted.contains(amount), "{extracted}");
+    }
+}
+
+#[test]
+fn a_heading_that_names_an_original_or_forwarded_message_keeps_its_fields() {
+    let message = format_message("bob", 9, "Agreed.");
+    for heading in
+        ["Original Message 2 of 20:", "Original message source:", "Forwarded mail, from Inbox:"]
+    {
+        for leading in
+            [format!("{heading}\n"), format_message("eli", 20, &format!("Thanks.\n\n{heading}"))]
+        {
+            let senders = extract_bytes("a.txt", format!("{leading}\n{message}")).fields.from;
+            assert!(senders.contains(&"bob@firm.example".into()), "{leading}");
+        }
+    }
+    let export = format_message("eli", 4, "The following messages were exported:") + &message;
+    assert_eq!(extract_bytes("a.txt", export).fields.from.len(), 2);
+}
+
+#[test]
+fn a_message_directly_after_a_form_feed_has_its_fields() {
+    let (first, message) = (format_message("eli", 20, "Thanks."), format_message("bob", 9, "Yes."));
+    for leading in ["", "Cover sheet\n", &first, first.trim_end(), &format!("{first}\n\x0c")] {
+        let extraction = extract_bytes("a.txt", format!("{leading}\x0c{message}"));
+        let senders = &extraction.fields.from;
+        assert!(senders.contains(&"bob@firm.example".into()), "{leading}: {extraction:?}");
+        assert_eq!(extraction.fields.dates.len(), senders.len(), "{leading}");
+    }
+}
+
+#[test]
+fn a_time_that_ends_a_transcript_line_is_part_of_its_phrases() {
+    let extract_transcript = |lines: &[&str]| {
+        let lines = lines.iter().cycle().zip(1..10);
+        let text = String::from_iter(lines.map(|(line, number)| format!("{number}  {line}\n")));
+        extract_bytes("a.txt", text)
+    };
+    let spoken = extract_transcript(&["Q. When?", "A. It came at 10:42:15", "in the evening."]);
+    assert_phrases(&spoken, &["10:42:15 in the evening"], &["at in the evening"]);
+    let sparse = extract_transcript(&["Q. Which?", "A. The call 10:42:15", "of the evening."]);
+    assert_phrases(&sparse, &["10:42:15 of the evening", "call of the evening"], &[]);
+    let dense = extract_transcript(&["and one came at 10:42:15"]);
+    assert_phrases(&dense, &["10:42:15 and one", "at and one"], &[]);
 }

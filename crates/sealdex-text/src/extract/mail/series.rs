@@ -7,7 +7,7 @@ use super::headers;
 use crate::extract::error::Result;
 use crate::extract::mail_syntax::{
     Introduction, classify_introduction, find_headers, find_separators, get_header_name,
-    has_mail_headers, is_envelope, split_lines,
+    has_mail_headers, is_envelope, split_lines, split_page_lines,
 };
 
 /// Returns the offset of the first envelope line, if it follows an empty line outside every MIME
@@ -30,7 +30,7 @@ pub(super) fn find_second_message(bytes: &[u8]) -> Result<Option<(usize, bool)>>
 pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
     let mut messages = Vec::new();
     let (mut start, mut offset, mut has_message) = (0, 0, false);
-    while let Some(line) = split_lines(&bytes[offset..]).next() {
+    while let Some(line) = split_page_lines(&bytes[offset..]).next() {
         if get_header_name(line).is_none() {
             offset += line.len();
             continue;

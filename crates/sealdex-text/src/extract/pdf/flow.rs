@@ -142,7 +142,7 @@ impl TextFlow {
         let drawn = self.join_parts(&lines, &sizes);
         let reordered = self.join_lines(&[get_last_lines(tails[0]), heads[0]].concat());
         other_joins.extend(drawn.list_format_readings().iter().map(|text| text.replace('\n', " ")));
-        other_joins.extend(self.numbered_rows.add_page(&lines, &sizes).into_iter().flatten());
+        other_joins.extend(self.numbered_rows.add_page(&lines, &sizes));
         self.carried_lines.extend(lines);
         let distant = join_distant_halves(&self.carried_lines);
         let alternatives = [

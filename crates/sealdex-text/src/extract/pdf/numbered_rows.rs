@@ -2,7 +2,7 @@
 
 use super::footnotes::TextSizes;
 use super::lines::Line;
-use crate::extract::line_numbers::remove_line_numbers;
+use crate::extract::line_numbers::list_unnumbered_readings;
 use crate::extract::pagination::join_wrapped_lines;
 
 /// Rows of one page that are repeated before the next: numbered lines, and a footer.
@@ -14,8 +14,8 @@ pub(super) struct NumberedRows {
 }
 
 impl NumberedRows {
-    /// Returns the readings of `lines` without line numbers, or `None` if they have none.
-    pub(super) fn add_page(&mut self, lines: &[Line], sizes: &TextSizes) -> Option<[String; 2]> {
+    /// Returns the readings of `lines` without line numbers, if they have any.
+    pub(super) fn add_page(&mut self, lines: &[Line], sizes: &TextSizes) -> Vec<String> {
         let body = Vec::from_iter(lines.iter().filter(|line| !sizes.is_footnote(line)));
         let is_same_row = |left: &&Line, right: &&Line| {
             (left.bounds.baseline - right.bounds.baseline).abs() < left.bounds.size / 2.0
@@ -24,8 +24,8 @@ impl NumberedRows {
         self.rows.extend(body.chunk_by(is_same_row).map(|row| {
             Vec::from_iter(row.iter().map(|line| line.text.primary.as_str())).join("  ")
         }));
-        let text = remove_line_numbers(&self.rows.join("\n"));
+        let readings = list_unnumbered_readings(&self.rows.join("\n"));
         self.rows.drain(..self.rows.len().saturating_sub(CARRIED_ROWS));
-        Some(join_wrapped_lines(&text?))
+        readings.iter().flat_map(|text| join_wrapped_lines(text)).collect()
     }
 }
