@@ -193,7 +193,9 @@ async fn light_parts_of_a_heavy_import_or_merge_are_not_indexed_in_memory() {
     let get_half = |id: &String| {
         Shard::from_hash(client.0.cluster.keys.hash_document_id(id.as_bytes()).0, 1).prefix
     };
-    let first_half = ids.clone().filter(|id| get_half(id) == 0).take(MAX_RUN_WEIGHT as usize / 7);
+    // Just above two builds, so that each half is a part of its own.
+    let first_half =
+        ids.clone().filter(|id| get_half(id) == 0).take(MAX_RUN_WEIGHT as usize / 8 + 100);
     let ids = first_half.chain(ids.filter(|id| get_half(id) == 1).take(1));
     let documents = ids.map(|id| Document { id, keywords: Vec::new(), body: Body::Empty });
     import_documents(&client, documents.collect()).await;
