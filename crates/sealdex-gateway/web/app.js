@@ -21,7 +21,7 @@ import {
 } from "./dom.js";
 import { showNotice } from "./notices.js";
 import { getLoadedId, showDocument } from "./reader.js";
-import { listHitIds, searchDocuments } from "./results.js";
+import { listHitIds, refreshResults, searchDocuments } from "./results.js";
 import {
   clearSession,
   clearUnconfirmedSignOut,
@@ -140,7 +140,7 @@ async function removeHiddenDocuments() {
   /** @param {string} id */
   const isHidden = (id) => ids.includes(id) && !reply.ids.includes(id);
   if (!getCredential()) return;
-  if (listHitIds().some(isHidden)) searchDocuments();
+  if (listHitIds().some(isHidden)) refreshResults();
   if (isHidden(getLoadedId())) showDocument();
 }
 

@@ -40,11 +40,16 @@ export const listHitIds = () => hitIds;
 
 /** Shows the search of the current view. */
 export function searchDocuments() {
+  getInput("query").value = readView().query;
+  return refreshResults();
+}
+
+/** Repeats the search of the current view, and keeps what the user has typed since. */
+export function refreshResults() {
   const view = readView();
   const hadFocus =
     getElement("result-card").contains(document.activeElement) &&
     document.activeElement?.id !== "sort";
-  getInput("query").value = view.query;
   getInput("sort").value = view.sort;
   for (const id of ["search-time", "results"]) setText(id, "");
   getElement("paging").hidden = true;

@@ -538,6 +538,12 @@ def test_walled_label_removes_the_open_document(page, cluster, client, denied):
     expect(page.locator("#document-error")).to_contain_text("do not have access")
     expect(page.locator("#document-content")).to_be_empty()
     expect(page.locator("#results a")).to_have_text([f"rest-{name}"])
+    page.click("#close-document")
+    expect(page.locator("#document")).to_be_hidden()
+    page.fill("#query", "next query")
+    client.change_labels(f"rest-{name}", [denied])
+    expect(page.locator("#results a")).to_have_count(0)
+    assert page.input_value("#query") == "next query"
 
 
 def test_rights_digest_depends_only_on_the_callers_rules(cluster, client):
