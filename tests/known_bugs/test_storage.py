@@ -301,18 +301,18 @@ def test_leader_is_elected_beside_two_quarantined_servers(start_cluster, directo
     check_behavior(wait_until(has_new_leader, 20), "status reports no leader")
 
 
-@known_bug("unopenable-file-is-not-repaired")
-def test_fragment_that_cannot_be_opened_is_repaired_or_counts_as_lost(cluster):
+def test_fragment_that_cannot_be_opened_counts_as_lost_until_it_can(cluster):
     cluster.upload_file("scan.bin", b"\0\0" + os.urandom(300_000))
     cluster.run_cli("compact")
     path = min(cluster.list_files("fragment", 100_000))
+    content = path.read_bytes()
     path.unlink()
     # ELOOP is handled like EACCES, which a test that runs as root cannot cause.
     path.symlink_to(path.name)
     assert cluster.request_json("POST", "/v1/verify")["problems"]
+    assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == 0)
 
-    def is_handled():
-        problems = cluster.request_json("POST", "/v1/verify")["problems"]
-        return not problems or cluster.get_status()["tolerated_server_losses"] == 0
-
-    check_behavior(wait_until(is_handled, 15), "status counts the fragment as intact")
+    replacement = path.parent.parent / "replacement"
+    replacement.write_bytes(content)
+    replacement.replace(path)
+    assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == 1)

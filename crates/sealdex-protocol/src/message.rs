@@ -206,6 +206,8 @@ pub struct ServerStatus {
     pub is_log_intact: bool,
     /// Whether it can write its log and new files.
     pub is_writable: bool,
+    /// Whether it knows of no stored file that it cannot open or read.
+    pub can_access_files: bool,
     /// Whether it leads, or has just heard from a leader.
     pub has_leader: bool,
     /// Bytes in the server's files.

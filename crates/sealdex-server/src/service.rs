@@ -153,6 +153,7 @@ impl Service {
             applied_index: log.as_ref().map_or(0, |log| log.read_state(|state| state.index)),
             is_writable: matches!(space, Ok(Ok(_)))
                 && log.as_ref().is_some_and(LogHandle::is_writable),
+            can_access_files: storage.as_ref().is_some_and(|storage| storage.can_access_files()),
             has_leader: log.as_ref().is_some_and(LogHandle::has_leader),
             disk_bytes: log.map_or(0, |log| log.get_disk_bytes())
                 + storage.map_or(0, |storage| storage.get_disk_bytes()),

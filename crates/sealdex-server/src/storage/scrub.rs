@@ -22,6 +22,8 @@ const SCRUB_FILE_INTERVAL: Duration = Duration::from_millis(10);
 const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
 /// The time between two comparisons of a part of the catalog with the directory.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between two checks of whether the inaccessible files still are.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Objects visited under one acquisition of the state lock.
 const PAGE_OBJECT_COUNT: usize = 1024;
 
@@ -75,7 +77,29 @@ impl Storage {
                 _ = self.scrub_file(self.suspect_files.take_key().await).await;
             }
         };
-        tokio::join!(scrub_suspects, self.find_missing_files(), self.scrub_continuously());
+        tokio::join!(
+            scrub_suspects,
+            self.find_missing_files(),
+            self.recheck_inaccessible_files(),
+            self.scrub_continuously()
+        );
+    }
+
+    /// Whether the last check of each assigned file could read it, or found it damaged.
+    pub fn can_access_files(&self) -> bool {
+        self.inaccessible_files.lock().is_empty()
+    }
+
+    async fn recheck_inaccessible_files(self: &Arc<Self>) {
+        loop {
+            sleep(RECHECK_INTERVAL).await;
+            let keys = self.inaccessible_files.lock().clone();
+            for key in keys {
+                if self.scrub_file(key).await.is_err() {
+                    break;
+                }
+            }
+        }
     }
 
     async fn find_missing_files(self: &Arc<Self>) {
@@ -147,9 +171,17 @@ impl Storage {
             holder == Some(self.log.server_id())
         };
         if !is_assigned() {
+            self.inaccessible_files.lock().remove(&key);
             return Ok(0);
         }
-        match self.verify_file(key).await {
+        let result = self.verify_file(key).await;
+        // Such a file may be intact, so it is kept, but nobody must rely on it.
+        match result {
+            Err(ServerError::Internal { .. }) => _ = self.inaccessible_files.lock().insert(key),
+            Err(ServerError::Overloaded) => {}
+            _ => _ = self.inaccessible_files.lock().remove(&key),
+        }
+        match result {
             Err(error) if is_assigned() => {
                 tracing::warn!(%key, %error, "a stored file failed verification");
                 if is_damage(&error)
