@@ -13,6 +13,7 @@ instead of its reply. Until a write succeeds, new requests and `/health` get 503
 A first fix synced every 200 ms and made only admin requests and exports wait, so a crash still lost searches, gets and updates. Waiting for the write without the fsync would survive a crash but no power failure.
 
 **Cost.** The gateway's disk is now on the path of every request, which waits for one or two fsyncs. On the shared test machine an append with its fsync took 0.4 ms at the median and 4 ms at the 90th percentile.
+Searches on one machine [became slower](cost-of-correctness-fixes.md#padded-segments-and-the-fsync-of-the-audit-log), above all at p99.
 A gateway whose disk is full or fails serves nothing, where it served about 350,000 further requests.
 
 A request that a crash interrupts has no record, and no reply. An update among those may have applied.

@@ -41,6 +41,35 @@ a model tester measured 1.37 CPU seconds instead of 0.08 for the extraction of 2
 
 ## Padded segments and the fsync of the audit log
 
+`02e92fa8` and `5981e486` alternated three times on the same kind of idle machine and cluster, whose processes share one disk. An append with its fsync took 0.20 to 0.27 ms before each run.
+`day` at 3,000 a second for 6 s with 600 users followed the first two commands above, and then the three `add` commands. No request failed, and no answer was wrong.
+
+| | `02e92fa8` | `5981e486` |
+|---|---|---|
+| Import, documents a second | 55,296; 80,054; 80,674 | 45,408; 45,378; 46,399 |
+| with the merges that follow, s | 35.1; 22.3; 24.4 | 39.1; 37.1; 43.8 |
+| documents per gateway CPU-second | 6,208; 8,077; 8,617 | 6,846; 7,071; 7,101 |
+| Index bytes a pair; on all disks just after the load | 50.4; 354 | 74.4; 497 |
+| `firm`, searches a second | 59,506; 61,569; 64,540 | 55,510; 56,585; 53,089 |
+| searches per CPU-second | 8,523; 8,502; 9,146 | 7,648; 8,045; 7,377 |
+| `peak`, search p50, ms | 1.3; 1.2; 1.1 | 2.0; 1.7; 2.0 |
+| search p99 | 3.0; 3.2; 2.7 | **186; 255; 381** |
+| update p50 | 7.8; 7.6; 7.3 | 8.5; 7.9; 8.6 |
+| update p99 | 167; 387; 408 | 338; 520; 594 |
+| `day`, search p50, ms | 1.4; 1.3; 1.2 | 2.0; 1.7; 1.7 |
+| search p99 | 3.1; 2.8; 2.7 | 4.4; 7.2; 3.4 |
+| update p99 | 11.8; 11.2; 10.8 | 12.8; 23.7; 11.5 |
+| `add` of 511 contracts as text, 26 MiB, s | 1.65; 1.40; 1.53 | 1.63; 1.55; 1.60 |
+| of four texts of 8 MB | 1.58; 1.19; 1.18 | 1.41; 1.30; 1.65 |
+| of four random files of 100 MB | 1.70; 1.61; 1.43 | 1.52; 1.60; 1.49 |
+
+By the medians, closed-loop searches lost 10% and the import 43%. The index grew by 48%, and the ranges of the uploads overlap.
+
+**The search p99 of `peak` rose from 3 ms to hundreds.** Its updates already had such stalls, and searches now share them. The likely cause is that the [audit record's fsync](bug-audit-records-can-be-lost.md) waits behind the servers'
+writes and deletions on the same disk. That is inferred: no profile was taken, the fixes were not timed one by one, and a gateway with its own disk was not tried.
+
+Not timed: 40 machines, text corpora, and the first start of a gateway, which now reads the [padding](bug-segment-size-reveals-keyword-count.md).
+
 ### Beside other load
 
 `02e92fa8` and `48b0bc50` alternated three times with 300,000 documents on 5 servers and 2 gateways. The machine had a load average of 130 to 210 from other programs, which also shared its disk.
