@@ -17,3 +17,4 @@ version stamp in the reply would show a restricted caller that others make updat
 **Cost.** One new route. One more request and one audit record without IDs every 3 seconds, for each visible tab of a restricted caller that shows documents.
 
 **Test.** `test_walled_label_removes_the_open_document` in `crates/sealdex-gateway/web/tests/test_page.py`, with a wall on a label and one on a word.
+It pauses the browser's clock and advances it by 7 seconds, so a longer poll interval fails it and a slow machine does not.
