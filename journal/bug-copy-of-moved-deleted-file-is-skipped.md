@@ -7,6 +7,10 @@ Found by a model tester.
 **Cause.** `classify_file` in `add/moved_deletions.rs` took any file with the bytes and the time for the deleted one if only one source had had them, even if
 another file had that source's inode.
 
-**Fix.** A file is a new copy if the inodes locate all such deleted files at other paths. Without birth times, the two files still look alike, and both are skipped.
+**Fix.** A file is a new copy if the inodes locate all such deleted files at other paths. Without birth times, the two files look alike. If there are more
+such files than recorded sources, at least one is a copy, so `--sync` fails for each and names the command that stores it.
 
-**Test.** `test_copy_of_a_moved_deleted_file_is_stored` in `tests/known_bugs/test_command_line.py`.
+**Cost.** On such a volume, the moved file keeps failing until it is removed, or stored and deleted again.
+
+**Tests.** `test_copy_of_a_moved_deleted_file_is_stored` and `test_copy_of_a_moved_deleted_file_is_refused_without_birth_times`, which disables `statx`, in
+`tests/known_bugs/test_command_line.py`.

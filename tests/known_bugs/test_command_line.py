@@ -8,7 +8,7 @@ import socket
 import subprocess
 
 import pytest
-from harness import MIB, check_behavior, known_bug, write_file
+from harness import MIB, check_behavior, known_bug, run_binary, write_file
 from proxies import open_connection, start_http_proxy, start_thread
 
 
@@ -115,29 +115,112 @@ def test_copy_of_a_moved_deleted_file_is_stored(cluster, drive, is_move_synchron
         assert cluster.search_ids("engagement") == {str(copy)}
 
 
-@known_bug("moved-deleted-file-returns-if-copied-back")
-def test_moved_file_stays_deleted_if_a_copy_appears_at_its_old_path(cluster, drive):
-    path = write_file(drive / "form.txt", "engagement letter")
+@pytest.fixture
+def environment_without_birth_times(cluster, directory):
+    """Return the command's variables with a failing `statx`, which alone reports birth times."""
+    code = "#include <errno.h>\nint statx(void) { errno = ENOSYS; return -1; }\n"
+    source, library = write_file(directory / "statx.c", code), directory / "statx.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return cluster.build_variables(None) | {"LD_PRELOAD": str(library)}
+
+
+def test_copy_of_a_moved_deleted_file_is_refused_without_birth_times(
+    cluster, drive, environment_without_birth_times
+):
+    def add_files(*arguments):
+        return run_binary("add", *arguments, variables=environment_without_birth_times)
+
+    path = write_file(drive / "old/form.txt", "engagement letter")
+    assert add_files(drive).returncode == 0
+    cluster.run_cli("delete", path)
+    path = path.rename(drive / "form.txt")
+    assert add_files(drive, "--sync").returncode == 0
+    copy = shutil.copy2(path, drive / "letter.txt")
+    result = add_files(drive, "--sync")
+    assert result.returncode == 1
+    assert f"sealdex add {copy}" in result.stderr
+    assert not cluster.search_ids("engagement")
+    assert add_files(copy).returncode == 0
+    add_files(drive, "--sync")
+    assert cluster.search_ids("engagement") == {str(copy)}
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2])
+@pytest.mark.parametrize("synchronized", ["nothing", "move", "copy"])
+def test_moved_file_stays_deleted_if_a_copy_appears_at_its_old_path(
+    cluster, drive, synchronized, copy_file
+):
+    path = write_file(drive / "open/form.txt", "engagement letter")
     cluster.run_cli("add", drive)
     cluster.run_cli("delete", path)
     moved = path.rename(drive / "closed.txt")
+    if synchronized == "move":
+        cluster.run_cli("add", drive, "--sync")
+    copy_file(moved, path)
+    if synchronized == "copy":
+        cluster.run_cli("add", path.parent, "--sync")
+    for _ in range(3):
+        cluster.run_cli("add", drive, "--sync")
+        assert not cluster.search_ids("engagement")
+    copy = copy_file(moved, drive / "letter.txt")
     cluster.run_cli("add", drive, "--sync")
-    assert cluster.get_labels(moved) is None
-    shutil.copy(moved, path)
-    cluster.try_cli("add", drive, "--sync")
-    check_behavior(cluster.get_labels(moved) is None, "the deleted document exists")
+    assert cluster.search_ids("engagement") == {str(copy)}
+
+
+@known_bug("moved-deleted-file-returns-if-copied-back")
+def test_moved_file_stays_deleted_after_a_copy_without_birth_times(
+    cluster, drive, environment_without_birth_times
+):
+    path = write_file(drive / "form.txt", "engagement letter")
+    assert run_binary("add", drive, variables=environment_without_birth_times).returncode == 0
+    cluster.run_cli("delete", path)
+    shutil.copy2(path.rename(drive / "closed.txt"), path)
+    run_binary("add", drive, "--sync", variables=environment_without_birth_times)
+    check_behavior(not cluster.search_ids("engagement"), "the deleted document exists")
 
 
 @known_bug("hold-keeps-temporary-document")
-def test_swap_into_a_hold_leaves_no_temporary_document(cluster, drive):
-    paths = [write_file(drive / "final.txt", "lease"), write_file(drive / "draft.txt", "merger")]
+def test_swap_of_equal_files_into_a_hold_leaves_no_temporary_document(cluster, drive):
+    contents = {"a1": "lease", "a2": "lease", "b1": "merger", "b2": "merger"}
+    paths = [write_file(drive / name, word) for name, word in contents.items()]
     cluster.run_cli("add", drive)
-    cluster.run_cli("hold", "create", "h", "(name:final AND merger) OR (name:draft AND lease)")
-    for path, word in zip(paths, ("merger", "lease"), strict=True):
+    for path in paths:
+        cluster.run_cli("label", path, f"--add=tag:{path.name}")
+    query = "(tag:a1 AND tag:a2 AND lease) OR (tag:b1 AND tag:b2 AND merger)"
+    cluster.run_cli("hold", "create", "h", query)
+    for path, word in zip(paths, reversed(contents.values()), strict=True):
         path.write_text(word)
-    cluster.try_cli("add", drive, "--sync", "--delete")
+    cluster.try_cli("add", drive, "--sync", "--delete", "--allow-missing-labels")
     ids = cluster.search_ids("lease|merger")
     check_behavior(ids == set(map(str, paths)), ids)
+
+
+@pytest.mark.parametrize("field", ["name", "stage"])
+def test_swap_into_a_hold_leaves_no_temporary_document(cluster, drive, field):
+    contents = {"final": "lease", "draft": "merger"}
+    paths = [write_file(drive / name / f"{name}.txt", word) for name, word in contents.items()]
+    cluster.run_cli("add", drive, "--path-labels={stage}")
+    query = f"({field}:final AND merger) OR ({field}:draft AND lease)"
+    cluster.run_cli("hold", "create", "h", query)
+    for path, word in zip(paths, ("merger", "lease"), strict=True):
+        path.write_text(word)
+    for _ in range(2):
+        cluster.run_cli("add", drive, "--sync", "--delete", "--allow-missing-labels")
+        assert cluster.search_ids("lease|merger") == set(map(str, paths))
+        assert cluster.search_ids(query) == set(map(str, paths))
+
+
+def test_files_with_the_longest_ids_are_swapped(cluster, drive):
+    parent = drive
+    while len(str(parent)) < 800:
+        parent /= "d" * 200
+    parent /= "d" * (1024 - len(f"{parent}//a"))
+    paths = [write_file(parent / "a", "lease"), write_file(parent / "b", "merger")]
+    cluster.run_cli("add", drive)
+    for path, word in zip(paths, ("merger", "lease"), strict=True):
+        path.write_text(word)
+    cluster.run_cli("add", drive, "--sync")
+    assert [cluster.search_ids(word) for word in ("merger", "lease")] == [{str(p)} for p in paths]
 
 
 @known_bug("rewritten-walled-file-leaves-no-evidence")

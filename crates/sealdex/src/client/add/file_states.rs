@@ -23,6 +23,9 @@ fn build_time_value(time_hash: u32, source: &str) -> u64 {
 /// Stands for the sources whose documents `add` has replaced or deleted.
 const RETIRED_SOURCE: &str = "";
 
+/// Bounds the inodes that stay recorded for a source whose document was deleted.
+const MAX_EARLIER_INODES: usize = 16;
+
 fn build_inode_key(source: &str) -> u64 {
     hash_text(&format!("inode of {source}"))
 }
@@ -178,7 +181,6 @@ impl FileStates {
         changes: &mut FileChanges,
         file: &InputFile,
         source: &str,
-        labels: &[String],
         is_stored: bool,
     ) {
         let key = build_time_key(&file.sha256);
@@ -191,13 +193,30 @@ impl FileStates {
         if is_time_new || file.inode_hash.is_some_and(is_inode_new) {
             add_sighting_value(&mut changes.inserted, &file.sha256, file.volume_hash, source);
         }
+        if let Some(inode_hash) = file.inode_hash {
+            add_inode(&mut changes.inserted, inode_hash, source);
+        }
+    }
+
+    /// Whether `source` had another inode than `file`, which may now be at another path.
+    pub fn may_have_moved_inode(&self, file: &InputFile, source: &str) -> bool {
+        let inode_count = self.iter_other_inodes(source, file.inode_hash).count();
+        (1..=MAX_EARLIER_INODES).contains(&inode_count)
+    }
+
+    /// Removes the modification times and the inodes of `source` that `file` does not have.
+    pub fn remove_earlier_states(
+        &self,
+        changes: &mut FileChanges,
+        file: &InputFile,
+        source: &str,
+        labels: &[String],
+    ) {
+        let key = build_time_key(&file.sha256);
         for &time_hash in self.get_times(&file.sha256, hash_source(source)) {
             if time_hash != file.time_hash {
                 changes.removed.add_value(key, build_time_value(time_hash, source));
             }
-        }
-        if let Some(inode_hash) = file.inode_hash {
-            add_inode(&mut changes.inserted, inode_hash, source);
         }
         // Some file systems number their inodes anew at each mount, which must not fill the set.
         if !self.get_times(&file.sha256, hash_source(source)).is_empty() {
@@ -235,7 +254,11 @@ impl FileStates {
         self.history.iter_values(build_inode_key(source))
     }
 
-    fn iter_other_inodes(&self, source: &str, current: Option<u64>) -> impl Iterator<Item = u64> {
+    pub fn iter_other_inodes(
+        &self,
+        source: &str,
+        current: Option<u64>,
+    ) -> impl Iterator<Item = u64> {
         self.iter_inodes(source).filter(move |&inode_hash| Some(inode_hash) != current)
     }
 }

@@ -80,12 +80,20 @@ pub(super) fn find_moved_deletions<'a>(
             *maximum = count_similarity(candidate, former).max(*maximum);
         }
     }
-    for candidate in undecided.iter().filter(|candidate| is_new(candidate.file)) {
+    undecided.retain(|candidate| {
         let is_successor = moves.get_former_documents(candidate.file).iter().any(|former| {
             let similarity = count_similarity(candidate, former);
             similarity.is_some() && similarity == max_similarities[&*former.document.id]
         });
-        if !is_successor && let Some(deletion) = candidate.classify_file(states, &located_sources) {
+        is_new(candidate.file) && !is_successor
+    });
+    let mut file_counts = HashMap::<_, usize>::new();
+    for Candidate { file, .. } in &undecided {
+        *file_counts.entry((&file.sha256, file.time_hash)).or_default() += 1;
+    }
+    for candidate in &undecided {
+        let file_count = file_counts[&(&candidate.file.sha256, candidate.file.time_hash)];
+        if let Some(deletion) = candidate.classify_file(states, &located_sources, file_count) {
             deletions.insert(&candidate.file.id, deletion);
         }
     }
@@ -94,10 +102,12 @@ pub(super) fn find_moved_deletions<'a>(
 
 impl Candidate<'_, '_> {
     /// Decides about a file that continues no document. Returns `None` for a new copy.
+    /// `file_count` such files have its bytes and its modification time.
     fn classify_file(
         &self,
         states: &FileStates,
         located_sources: &HashSet<u32>,
+        file_count: usize,
     ) -> Option<MovedDeletion> {
         let Self { file, deleted_sources, inode_sources } = self;
         if !inode_sources.is_disjoint(deleted_sources) {
@@ -108,7 +118,9 @@ impl Candidate<'_, '_> {
         }
         let source_count = states.count_equal_sources(file);
         if source_count == 1 || file.inode_hash.is_none() && source_count == deleted_sources.len() {
-            return Some(MovedDeletion::Certain);
+            // Otherwise at least one of these files is a copy, and no inode tells which.
+            let is_certain = file_count <= source_count;
+            return Some(if is_certain { MovedDeletion::Certain } else { MovedDeletion::Possible });
         }
         // A move within one volume would have kept the inode.
         let is_other_file = |&source: &u32| {
@@ -127,16 +139,29 @@ fn list_deleted_versions<'a>(
     states: &FileStates,
     history: &FileHistory,
 ) -> HashMap<(&'a String, u32), HashSet<u32>> {
+    let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
+    let times_by_inode: HashMap<_, _> = new_files
+        .clone()
+        .filter_map(|file| Some(((&file.sha256, file.inode_hash?), file.time_hash)))
+        .collect();
     let mut existing = HashSet::new();
     for file in &input.files {
-        existing.extend(file.iter_sources().map(|source| (&file.sha256, hash_source(source))));
+        // The recorded file can have moved, and `file` be a later copy at its old path.
+        let has_moved = |source: &str| {
+            let times = states.get_times(&file.sha256, hash_source(source));
+            let inodes = states.iter_other_inodes(source, file.inode_hash);
+            inodes
+                .filter_map(|inode_hash| times_by_inode.get(&(&file.sha256, inode_hash)))
+                .any(|time_hash| times.contains(time_hash))
+        };
+        let sources = file.iter_sources().filter(|source| !has_moved(source));
+        existing.extend(sources.map(|source| (&file.sha256, hash_source(source))));
     }
     for stored in stored_files.values() {
         let source_hash = hash_source(stored.get_source());
         existing.extend(stored.document.sha256.as_ref().map(|sha256| (sha256, source_hash)));
     }
     let scanned: HashSet<_> = input.list_scanned_tree().into_iter().map(hash_source).collect();
-    let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
     let mut versions = HashMap::<_, HashSet<_>>::new();
     for sha256 in HashSet::<_>::from_iter(new_files.map(|file| &file.sha256)) {
         for origin in history.iter_origins(sha256) {

@@ -46,18 +46,19 @@ fn add_host_name(fingerprints: &mut FileSet, directory: &str, source: &str, labe
     }
 }
 
-/// Returns the links in both directions between `documents` and `new_id`, which gets the bytes and
-/// the labels of `plan`.
+/// Returns the links in both directions between `documents` and `new_id`, which gets the bytes
+/// `sha256` and `labels`.
 pub(super) fn list_former_links<'a>(
     new_id: &'a str,
-    plan: &'a FilePlan,
+    sha256: &'a str,
+    labels: &'a [String],
     documents: impl Iterator<Item = &'a StoredFile<'a>>,
 ) -> Vec<MoveLink<'a>> {
-    let (sha256, mut links) = (&*plan.file.sha256, Vec::new());
+    let mut links = Vec::new();
     for former in documents.filter(|former| former.is_outdated()).take(MAX_LINKS_PER_FILE) {
         let DocumentResponse { id: old_id, keywords, .. } = &former.document;
         links.push(MoveLink { from_id: old_id, to_id: new_id, sha256, labels: keywords });
-        links.push(MoveLink { from_id: new_id, to_id: old_id, sha256, labels: &plan.labels });
+        links.push(MoveLink { from_id: new_id, to_id: old_id, sha256, labels });
     }
     links
 }
@@ -135,7 +136,7 @@ impl<'a> Recorder<'a> {
             let former_ids = former_documents.iter().map(|former| &former.document.id);
             let earlier_ids = former_ids.clone().filter_map(|id| linked_ids.get(id)).flatten();
             let documents = former_ids.chain(earlier_ids).map(|id| &stored_files[id]);
-            links.extend(list_former_links(&file.id, file_plan, documents));
+            links.extend(list_former_links(&file.id, &file.sha256, &file_plan.labels, documents));
         }
         changes.apply_to_cluster(gateway).await?;
         let stored = plan.files.iter().filter(|file_plan| file_plan.may_store_content());
@@ -199,8 +200,11 @@ impl<'a> Recorder<'a> {
         });
         let own_source = source.or(Some(&file.source)).filter(|source| file.has_source(source));
         // The document of a moved file may only be hidden from this caller.
-        if let Some(source) = own_source.filter(|_| !plan.has_moved_since_deletion) {
-            self.states.add_file(changes, file, source, &plan.labels, is_stored);
+        if let Some(own_source) = own_source.filter(|_| !plan.has_moved_since_deletion) {
+            self.states.add_file(changes, file, own_source, is_stored);
+            if source.is_some() || !self.states.may_have_moved_inode(file, own_source) {
+                self.states.remove_earlier_states(changes, file, own_source, &plan.labels);
+            }
         }
         let Some(source) = source else { return };
         let FileChanges { inserted, removed } = changes;

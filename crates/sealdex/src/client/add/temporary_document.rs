@@ -1,42 +1,54 @@
 //! Holds the bytes of one file of a cycle, from the replacement of their old document until that
 //! file's own upload.
 //!
-//! Its source is a missing file in the same directory, and it has the links of a move. So a later
-//! command treats one that a failure has left like the old document of any moved file.
+//! It has the file name and the labels of that old document, so no hold covers it. Its source is a
+//! missing file in the same directory, and it has the links of a move. So a later command treats
+//! one that a failure has left like the old document of any moved file.
+
+use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
-use sealdex_api::get_source_directory;
+use sealdex_api::{get_source_directory, iter_source_directories};
+use sealdex_protocol::limits::MAX_ID_BYTES;
 
 use super::added_files::FileSet;
 use super::file_states::add_upload_sighting;
 use super::move_links::{MoveLink, remove_links, store_links};
+use super::planner::FilePlan;
 use super::recorder::list_former_links;
 use super::upload::{FileUpload, has_labels};
+use super::upload_form::UploadForm;
 use super::vanished::delete_document;
 
 pub(super) struct TemporaryDocument<'a> {
     pub upload: FileUpload<'a>,
     pub id: String,
+    labels: Vec<String>,
 }
 
 impl<'a> TemporaryDocument<'a> {
-    /// Stores the file of `upload` with its planned labels, under a new ID.
-    pub async fn store(upload: FileUpload<'a>) -> Result<Self> {
+    /// Stores the file of `upload` under a new ID. `replacement` is the plan that replaces its old
+    /// document, which `prepare_cycles` has checked for holds.
+    pub async fn store(upload: FileUpload<'a>, replacement: &FilePlan<'_>) -> Result<Self> {
         let FileUpload { gateway, plan, .. } = upload;
         let file = plan.file;
         let name = format!(".sealdex-move-{:016x}", rand::random::<u64>());
-        let [id, source] =
-            [&file.id, &file.source].map(|path| get_source_directory(path).to_owned() + &name);
-        let mut links = list_former_links(&id, plan, plan.former_documents.iter().copied());
-        let (sha256, labels) = (&*file.sha256, &*plan.labels);
-        links.push(MoveLink { from_id: &id, to_id: &file.id, sha256, labels });
+        let mut directories = iter_source_directories(&replacement.file.id);
+        let directory = directories.find(|directory| directory.len() + name.len() <= MAX_ID_BYTES);
+        let id = directory.unwrap_or_default().to_owned() + &name;
+        let source = get_source_directory(&replacement.file.source).to_owned() + &name;
+        let (sha256, labels) = (&*file.sha256, list_labels(upload, replacement));
+        let mut links =
+            list_former_links(&id, sha256, &labels, plan.former_documents.iter().copied());
+        links.push(MoveLink { from_id: &id, to_id: &file.id, sha256, labels: &labels });
         store_links(gateway, &links).await?;
         // Otherwise it would count as a move that an earlier release has begun.
         let mut fingerprints = FileSet::default();
         add_upload_sighting(&mut fingerprints, file, &source);
         fingerprints.insert_into_cluster(gateway).await?;
-        upload.send_file(&id, labels, &source, None, None).await?;
-        Ok(Self { upload, id })
+        let form = UploadForm::new(&labels, &source, &replacement.file.path);
+        upload.send_file(&id, &form, None, None).await?;
+        Ok(Self { upload, id, labels })
     }
 
     /// Call this once the bytes have another document.
@@ -46,11 +58,24 @@ impl<'a> TemporaryDocument<'a> {
             return Ok(());
         };
         ensure!(
-            has_labels(&document, &plan.labels),
+            has_labels(&document, &self.labels),
             "its labels have changed; `add --sync --delete` copies that change to {:?}",
             plan.file.id
         );
         delete_document(gateway, &document).await?;
         remove_links(gateway, [&document]).await.context("cannot record its deletion")
     }
+}
+
+/// Returns the labels that the document of `replacement` has after `prepare_cycles`, and those that
+/// the file of `upload` inherits from equal files.
+fn list_labels(upload: FileUpload<'_>, replacement: &FilePlan<'_>) -> Vec<String> {
+    let unpatched = replacement.stored.filter(|_| !upload.options.keeps_labels());
+    let mut labels = unpatched.map_or(&replacement.labels, |old| &old.document.keywords).clone();
+    let FilePlan { former_documents, labels: planned_labels, .. } = upload.plan;
+    let former_labels = former_documents.iter().flat_map(|former| &former.document.keywords);
+    labels.extend(former_labels.filter(|label| planned_labels.contains(label)).cloned());
+    let mut distinct = HashSet::new();
+    labels.retain(|label| distinct.insert(label.clone()));
+    labels
 }

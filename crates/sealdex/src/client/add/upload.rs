@@ -192,7 +192,8 @@ impl FileUpload<'_> {
         let mut warning = None;
         if !self.options.dry_run {
             let upload = self.plan.upload.as_ref();
-            warning = self.send_file(&file.id, labels, source, etag, upload).await?;
+            let form = UploadForm::new(labels, source, &file.path);
+            warning = self.send_file(&file.id, &form, etag, upload).await?;
         }
         let outcome = Outcome::Added { length: file.length, warning, labels: labels.into() };
         Ok((outcome, Some(source.to_owned())))
@@ -202,8 +203,7 @@ impl FileUpload<'_> {
     pub async fn send_file(
         &self,
         id: &str,
-        labels: &[String],
-        source: &str,
+        form: &UploadForm,
         etag: Option<&str>,
         upload: Option<&PlannedUpload>,
     ) -> Result<Option<String>> {
@@ -212,7 +212,6 @@ impl FileUpload<'_> {
             Some(upload) => upload.prepare_request(self.gateway).await?,
             None => format!("{:032x}", rand::random::<u128>()),
         };
-        let form = UploadForm::new(labels, source);
         let (error_sender, mut read_errors) = tokio::sync::mpsc::unbounded_channel();
         let attach_body = |request| {
             let request = form.attach_file(request, file, error_sender.clone());

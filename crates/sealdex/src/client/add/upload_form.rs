@@ -2,6 +2,8 @@
 //!
 //! reqwest's `Form` nests a stream for each field, which takes time quadratic in the keywords.
 
+use std::path::Path;
+
 use aws_lc_rs::digest::{self, SHA256};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -16,16 +18,20 @@ use crate::client::transfer::stream_input;
 pub(super) struct UploadForm {
     boundary: String,
     text_fields: Bytes,
+    file_name: String,
 }
 
 impl UploadForm {
-    pub fn new(keywords: &[String], source: &str) -> Self {
+    /// The document gets the file name of `path`.
+    pub fn new(keywords: &[String], source: &str, path: &Path) -> Self {
         let boundary = format!("{:032x}", rand::random::<u128>());
         let header = format_field_header(&boundary, r#"name="keyword""#);
         let mut fields: String =
             keywords.iter().flat_map(|keyword| [&header, keyword, "\r\n"]).collect();
         fields.extend([&format_field_header(&boundary, r#"name="source""#), source, "\r\n"]);
-        Self { boundary, text_fields: fields.into() }
+        let is_reserved = |character: char| character.is_control() || "\\\"".contains(character);
+        let name = path.file_name().unwrap_or_default().to_string_lossy().replace(is_reserved, "_");
+        Self { boundary, text_fields: fields.into(), file_name: name }
     }
 
     /// Sets the body of `request` to the keywords and the streamed `file`. If that cannot be read or
@@ -36,7 +42,6 @@ impl UploadForm {
         file: &InputFile,
         errors: UnboundedSender<std::io::Error>,
     ) -> RequestBuilder {
-        let path = &file.path;
         let withhold_error = move |result: std::io::Result<Bytes>| {
             let chunk = result.map_err(|error| errors.send(error)).ok();
             async move {
@@ -46,13 +51,11 @@ impl UploadForm {
                 }
             }
         };
-        let boundary = &self.boundary;
-        let is_reserved = |character: char| character.is_control() || "\\\"".contains(character);
-        let name = path.file_name().unwrap_or_default().to_string_lossy().replace(is_reserved, "_");
+        let Self { boundary, file_name: name, .. } = self;
         let mut header = String::new();
         // The gateway would take this name for an encoded word of mail.
         if name.starts_with("=?") {
-            header = format_field_header(boundary, r#"name="file_name""#) + &name + "\r\n";
+            header = format_field_header(boundary, r#"name="file_name""#) + name + "\r\n";
         }
         header += &format_field_header(boundary, &format!(r#"name="file"; filename="{name}""#));
         let body = stream::iter([Ok(self.text_fields.clone()), Ok(header.into())])

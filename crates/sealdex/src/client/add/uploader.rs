@@ -63,10 +63,10 @@ pub(super) async fn upload_files<'a>(
     };
     let Schedule { stages, cyclic_stages, cycle_breakers } = Schedule::new(&plan.files);
     uploader.upload_stages(stages).await?;
+    let cyclic_files = cyclic_stages.concat();
     uploader.errors =
-        prepare_cycles(gateway, options, &cyclic_stages.concat(), &mut uploader.failed_moves)
-            .await?;
-    let documents = uploader.store_temporary_documents(cycle_breakers).await?;
+        prepare_cycles(gateway, options, &cyclic_files, &mut uploader.failed_moves).await?;
+    let documents = uploader.store_temporary_documents(cycle_breakers, &cyclic_files).await?;
     let result = uploader.upload_stages(cyclic_stages).await;
     uploader.delete_temporary_documents(&documents, result.is_ok()).await;
     result.map(|()| uploader.uploads)
@@ -151,15 +151,23 @@ impl<'a> Uploader<'a, '_> {
     async fn store_temporary_documents(
         &mut self,
         mut files: Stage<'a>,
+        cyclic_files: &Stage<'a>,
     ) -> Result<Vec<TemporaryDocument<'a>>> {
         let Self { gateway, options, .. } = *self;
         files.retain(|(_, plan)| {
             !options.dry_run && !self.failed_moves.contains_key(&*plan.file.sha256)
         });
+        let prepared_plans: HashMap<_, _> = cyclic_files
+            .iter()
+            .filter(|(_, plan)| !self.errors.contains_key(&*plan.file.id))
+            .map(|&(_, plan)| (&plan.file.id, plan))
+            .collect();
         let mut results = futures::stream::iter(files)
             .map(async |(partition, plan)| {
                 let upload = FileUpload { gateway, partition, plan, options };
-                (TemporaryDocument::store(upload).await, plan)
+                let mut former_ids = plan.former_documents.iter().map(|former| &former.document.id);
+                let replacement = former_ids.find_map(|id| prepared_plans.get(id).copied());
+                (TemporaryDocument::store(upload, replacement.unwrap_or(plan)).await, plan)
             })
             .buffer_unordered(self.concurrency);
         let mut documents = Vec::new();
