@@ -252,6 +252,11 @@ impl Model {
         });
         println!("{arguments}, {update_count} updates:\n{}", output.stderr);
         self.read_documents();
+        // A file with the path and the bytes of a deleted document stays deleted after a later move.
+        for (path, file) in &mut self.files {
+            file.may_lack_document |= output.stderr.contains(&format!("skipped: {path}: "))
+                && self.deleted_documents.contains(&(path.clone(), file.content.clone()));
+        }
         let walled_files = self.files.iter().filter(|(path, _)| path.starts_with("d/acme/"));
         let mut walled = BTreeSet::from_iter(walled_files.map(|(_, file)| file.content.clone()));
         let documents = self.documents.iter();
