@@ -14,6 +14,7 @@ use sealdex_transport::Lane;
 use tokio::sync::Mutex;
 
 use crate::cluster::run_concurrently;
+use crate::indexer::DoneLines;
 use crate::read::TailLookup;
 use crate::record::Record;
 use crate::search::SearchContext;
@@ -31,13 +32,15 @@ pub struct ContentCheck {
     candidates: Mutex<ContentCandidates>,
     has_search_failed: AtomicBool,
     skipped: parking_lot::Mutex<HashSet<DocumentHash>>,
+    /// What other attempts have stored without skipping a line.
+    pub(crate) stored_lines: parking_lot::Mutex<DoneLines>,
 }
 
 impl ContentCheck {
     /// Creates a check that ignores the documents outside `restriction`.
     pub fn new(client: Client, restriction: Restriction) -> Self {
-        let (candidates, has_search_failed, skipped) = Default::default();
-        Self { client, restriction, candidates, has_search_failed, skipped }
+        let (candidates, has_search_failed, skipped, stored_lines) = Default::default();
+        Self { client, restriction, candidates, has_search_failed, skipped, stored_lines }
     }
 
     /// Returns those `ids` whose current version has content, and makes the import skip their
@@ -47,6 +50,16 @@ impl ContentCheck {
         let keys = &self.client.0.cluster.keys;
         self.skipped.lock().extend(found.iter().map(|id| keys.hash_document_id(id.as_bytes())));
         Ok(found)
+    }
+
+    pub(crate) fn has_skipped_lines(&self) -> bool {
+        !self.skipped.lock().is_empty()
+    }
+
+    /// Whether another attempt has stored the document `id` that ends the first `line_count` of the input.
+    pub fn is_line_stored(&self, line_count: u64, id: &str) -> bool {
+        let hash = self.client.0.cluster.keys.hash_document_id(id.as_bytes());
+        self.stored_lines.lock().contains_line(line_count, hash)
     }
 
     /// Removes the skipped ones from `documents`, in which those of one ID are in input order.

@@ -27,6 +27,7 @@ use std::time::Duration;
 
 pub(crate) use contents::Repacking;
 use footprint::InputSize;
+pub(crate) use import::progress::DoneLines;
 pub use import::{BatchImporter, EncodedDocuments, Importer};
 use parking_lot::Mutex;
 pub(crate) use policy::MergePlan;

@@ -58,8 +58,11 @@ impl GuardedLines {
 pub(super) struct ImportGuard {
     pub check: Arc<ContentCheck>,
     attempt: Attempt,
-    /// The number of the skipped line of each ID for which no line with content has followed.
-    erasing_lines: HashMap<String, u64>,
+    /// The number of the skipped line of each ID for which no line with content has followed, and
+    /// the `line_count` at the last such line.
+    erasing_lines: HashMap<String, (u64, u64)>,
+    /// The number of documents so far.
+    line_count: u64,
     reservation: MemoryReservation,
 }
 
@@ -71,6 +74,7 @@ impl ImportGuard {
             check: check.into(),
             attempt: context.get_attempt().clone(),
             erasing_lines: HashMap::new(),
+            line_count: 0,
             reservation: context.get_user_share().get_memory_account().try_reserve(0)?,
         })
     }
@@ -79,13 +83,14 @@ impl ImportGuard {
     pub async fn add_lines(&mut self, lines: GuardedLines) -> Result<(), ApiError> {
         let mut memory_bytes = self.reservation.get_bytes();
         for Line { number, id, effect } in lines.0 {
+            self.line_count += 1;
             match effect {
                 Effect::Store if !self.erasing_lines.is_empty() => {
                     self.erasing_lines.remove(&id);
                 }
                 Effect::Erase => {
                     memory_bytes += SKIPPED_LINE_BYTES + id.len();
-                    self.erasing_lines.entry(id).or_insert(number);
+                    self.erasing_lines.entry(id).or_insert((number, 0)).1 = self.line_count;
                 }
                 _ => {}
             }
@@ -99,7 +104,10 @@ impl ImportGuard {
     }
 
     fn find_first_erasing_line(&self) -> Option<(u64, &String)> {
-        self.erasing_lines.iter().map(|(id, &number)| (number, id)).min()
+        let lines = self.erasing_lines.iter();
+        let lines =
+            lines.filter(|(id, (_, line_count))| !self.check.is_line_stored(*line_count, id));
+        lines.map(|(id, &(number, _))| (number, id)).min()
     }
 
     /// Fails if a skipped line is the last of its ID so far.

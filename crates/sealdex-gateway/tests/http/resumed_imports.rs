@@ -67,22 +67,38 @@ async fn retry_of_a_restore_does_not_install_a_wall_again() {
     assert_eq!(count_walls().await, 2);
 }
 
-/// An open bug: journal/bug-import-retry-refuses-stored-line.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "would erase")]
-async fn retry_skips_a_stored_line_whose_document_has_gained_content() {
-    let system = TestSystem::start(1).await;
-    let mut config = system.build_config("gateway");
-    config.client.indexer.import_chunk_bytes = 1;
-    let api = system.start_gateway_with(config).await;
-    let import_lines = |last_line| {
-        let filler =
-            (0..3000).map(|number| json!({"id": number.to_string(), "text": " ".repeat(1000)}));
-        let lines = [json!({"id": "memo"})].into_iter().chain(filler).chain([last_line]);
-        api.import_lines(lines).header("idempotency-key", "key")
-    };
-    assert_eq!(import_lines(json!("invalid")).send().await.unwrap().status(), 400);
-    api.request("GET /v1/documents/memo").expect_json().await;
-    api.put_document("memo", json!({"text": "lease"})).await;
-    import_lines(json!({"id": "last"})).expect_json().await;
+async fn retry_accepts_a_line_without_content_only_if_an_earlier_attempt_has_stored_it() {
+    for (is_batched, was_stored) in [(false, true), (false, false), (true, true), (true, false)] {
+        let system = TestSystem::start(1).await;
+        let mut config = system.build_config("gateway");
+        config.client.indexer.import_chunk_bytes = 1;
+        let api = system.start_gateway_with(config).await;
+        let writer = match is_batched {
+            true => api.create_key(json!({"name": "w", "scope": "write", "deny": ["a:b"]})).await,
+            false => api.clone(),
+        };
+        let import_lines = async |last_line| {
+            let filler =
+                (0..3000).map(|number| json!({"id": number.to_string(), "text": " ".repeat(1000)}));
+            let lines = [json!({"id": "memo"})].into_iter().chain(filler).chain([last_line]);
+            writer
+                .import_lines(lines)
+                .header("idempotency-key", "key")
+                .send()
+                .await
+                .unwrap()
+                .status()
+        };
+        let put_text = || api.put_document("memo", json!({"text": "lease"}));
+        if !was_stored {
+            put_text().await;
+        }
+        assert_eq!(import_lines(json!("invalid")).await, 400);
+        api.request("GET /v1/documents/0").expect_json().await;
+        put_text().await;
+        let status = import_lines(json!({"id": "last"})).await;
+        assert_eq!(status, if was_stored { 200 } else { 400 }, "in batches: {is_batched}");
+        assert_eq!(api.search_ids("lease").await, ["memo"]);
+    }
 }

@@ -154,8 +154,13 @@ impl BatchImporter {
         match self.commit_operations(operations, done_flags).await {
             Ok(()) => {
                 self.applied_count += operation_count;
-                if let Some(request) = self.part.find_applied_request().await? {
-                    self.fence.record_applied_batch(request.index);
+                if let Some(request) = self.part.find_applied_request().await?
+                    && self.fence.record_applied_batch(request.index)
+                {
+                    let line_count = self.document_count;
+                    self.fence
+                        .mark_stored_lines(|lines| lines.add_lines(0..=u8::MAX, line_count))
+                        .await?;
                 }
             }
             Err(Error::Superseded) if self.fence.is_superseded().await? => {}
@@ -180,6 +185,7 @@ impl BatchImporter {
                 Some((put.get_hash(), put.record.as_ref()?))
             })?;
         }
+        self.fence.record_skipped_lines().await?;
         let all = Arc::new(all);
         loop {
             let omitted = list_deleted(&self.fence, &all).await?;

@@ -20,13 +20,13 @@ use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Publication, Rejection, Task};
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::keys::DocumentHash;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::concurrent_deletes::ConcurrentDeletes;
 use super::input_summary::{Fingerprint, InputHasher};
 use super::label_keeper::LabelSource;
-use super::progress::{ImportProgress, PartRecord, PendingPart};
+use super::progress::{DoneLines, ImportProgress, PartRecord, PendingPart};
 use super::recent::{
     IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import, list_recent_imports,
 };
@@ -38,6 +38,9 @@ use crate::snapshot::CatalogView;
 use crate::snapshot::HashedRecord;
 use crate::update::hash_document;
 use crate::{Client, ContentCheck, Document, Error, HoldExemption, Result};
+
+/// The name of the step which says that an attempt has skipped a line without content.
+const SKIPPED_LINES_STEP: &[u8] = b"skipped lines";
 
 pub(super) fn hash_input_document(document: &Document) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new();
@@ -72,6 +75,8 @@ pub(in crate::indexer) struct ImportFence {
     request_step: OnceLock<(RequestDigest, Attempt)>,
     /// Commits the publications.
     publication_step: OnceLock<Attempt>,
+    /// Set once the log has [`SKIPPED_LINES_STEP`].
+    skipped_lines_step: OnceCell<()>,
     may_have_published: AtomicBool,
     /// Whether the whole input is one batch, which applies although its caller has disconnected.
     pub(super) is_atomic: AtomicBool,
@@ -122,6 +127,7 @@ impl ImportFence {
             fingerprint: OnceLock::new(),
             request_step: OnceLock::new(),
             publication_step: OnceLock::new(),
+            skipped_lines_step: OnceCell::new(),
             may_have_published: AtomicBool::new(false),
             is_atomic: AtomicBool::new(false),
             is_resumed: AtomicBool::new(false),
@@ -181,10 +187,50 @@ impl ImportFence {
             Some(progress) => progress,
             absent => {
                 let (steps, index) = self.get_publication_step().list_other_steps(None).await?;
-                steps.iter().for_each(|step| self.record_applied_batch(step.index));
-                absent.insert(ImportProgress::new(&steps, index).into())
+                steps.iter().for_each(|step| _ = self.record_applied_batch(step.index));
+                let progress = ImportProgress::new(&steps, index);
+                if !steps.is_empty() {
+                    self.mark_stored_lines(|lines| *lines = progress.done.clone()).await?;
+                }
+                absent.insert(progress.into())
             }
         })
+    }
+
+    /// Lets `add_lines` exempt from the content check what other attempts have done, unless one of
+    /// them has skipped a line, which its caller may not have learned.
+    pub(super) async fn mark_stored_lines(
+        &self,
+        add_lines: impl FnOnce(&mut DoneLines),
+    ) -> Result<()> {
+        if let Some(check) = self.content_check.get()
+            && self.get_publication_step().begin_single_step(SKIPPED_LINES_STEP).await?.is_some()
+        {
+            add_lines(&mut check.stored_lines.lock());
+        }
+        Ok(())
+    }
+
+    /// Logs for [`Self::mark_stored_lines`] that a line is skipped. Call it before each change.
+    pub(super) async fn record_skipped_lines(&self) -> Result<()> {
+        if !self.attempt.has_key()
+            || !self.content_check.get().is_some_and(|check| check.has_skipped_lines())
+        {
+            return Ok(());
+        }
+        let commit_step = async || {
+            if let Some(step) =
+                self.get_publication_step().begin_single_step(SKIPPED_LINES_STEP).await?
+            {
+                let identity = (step.hash_request(&[]), Guard::Absent);
+                step.commit_command(Command::Noop, identity, None).await??;
+            }
+            Ok::<_, Error>(())
+        };
+        match self.skipped_lines_step.get_or_try_init(commit_step).await {
+            Err(error) if !self.attempt.is_applied().await? => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the parts that other attempts have published after `index`.
@@ -281,9 +327,12 @@ impl ImportFence {
         }
     }
 
-    /// Notes that a batch or a part of this request applied at `index`, possibly in another attempt.
-    pub(super) fn record_applied_batch(&self, index: u64) {
-        self.is_resumed.fetch_or(index < self.session.id.0, Relaxed);
+    /// Notes that a batch or a part of this request applied at `index`, and returns whether that was in an
+    /// earlier attempt.
+    pub(super) fn record_applied_batch(&self, index: u64) -> bool {
+        let is_earlier = index < self.session.id.0;
+        self.is_resumed.fetch_or(is_earlier, Relaxed);
+        is_earlier
     }
 
     /// See [`Importer::begin_step`](super::Importer::begin_step).
@@ -326,6 +375,7 @@ impl ImportFence {
         if self.is_superseded().await? {
             return Ok(Ok(()));
         }
+        self.record_skipped_lines().await?;
         self.may_have_published.store(true, Relaxed);
         let step = self.get_publication_step().with_step_record(&part.record);
         let identity = (step.hash_request(&[]), Guard::Absent);

@@ -47,10 +47,32 @@ fn get_bucket(hash: DocumentHash) -> u8 {
     Shard::from_hash(hash.0, BUCKET_DEPTH).prefix as u8
 }
 
+/// For each bucket, the number of input lines that are done.
+#[derive(Clone)]
+pub(crate) struct DoneLines([u64; BUCKET_COUNT]);
+
+impl Default for DoneLines {
+    fn default() -> Self {
+        Self([0; BUCKET_COUNT])
+    }
+}
+
+impl DoneLines {
+    pub(super) fn add_lines(&mut self, buckets: RangeInclusive<u8>, line_count: u64) {
+        for bucket in buckets.map(usize::from) {
+            self.0[bucket] = self.0[bucket].max(line_count);
+        }
+    }
+
+    /// Whether the last of the first `line_count` lines is done. Its document has `hash`.
+    pub fn contains_line(&self, line_count: u64, hash: DocumentHash) -> bool {
+        line_count <= self.0[usize::from(get_bucket(hash))]
+    }
+}
+
 /// The publications that preceded this attempt's input, and its position in that input.
 pub(super) struct ImportProgress {
-    /// For each bucket, the number of input lines that are done.
-    done_counts: [u64; BUCKET_COUNT],
+    pub done: DoneLines,
     /// The prefixes that other attempts have read, and this one has not reached.
     expected: BTreeSet<InputPrefix>,
     read_index: u64,
@@ -61,14 +83,12 @@ pub(super) struct ImportProgress {
 impl ImportProgress {
     /// `steps` are all that the other attempts have logged up to `read_index`.
     pub fn new(steps: &[LoggedStep<PartRecord>], read_index: u64) -> Self {
-        let mut done_counts = [0; BUCKET_COUNT];
+        let mut done = DoneLines::default();
         for PartRecord { buckets, input } in steps.iter().map(|step| &step.record) {
-            for bucket in buckets.clone().map(usize::from) {
-                done_counts[bucket] = done_counts[bucket].max(input.line_count);
-            }
+            done.add_lines(buckets.clone(), input.line_count);
         }
         let expected = BTreeSet::from_iter(steps.iter().map(|step| step.record.input));
-        Self { done_counts, expected, read_index, hasher: Default::default(), line_count: 0 }
+        Self { done, expected, read_index, hasher: Default::default(), line_count: 0 }
     }
 
     pub fn get_prefix(&self) -> InputPrefix {
@@ -85,8 +105,8 @@ impl ImportProgress {
     ) -> Result<bool> {
         self.hasher.update(input_hash);
         self.line_count += 1;
-        let is_done = !self.expected.is_empty()
-            && self.line_count <= self.done_counts[usize::from(get_bucket(hash_id()))];
+        let is_done =
+            !self.expected.is_empty() && self.done.contains_line(self.line_count, hash_id());
         while let Some(&prefix) = self.expected.first()
             && prefix.line_count == self.line_count
         {
