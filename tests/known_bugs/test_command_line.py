@@ -223,6 +223,32 @@ def test_files_with_the_longest_ids_are_swapped(cluster, drive):
     assert [cluster.search_ids(word) for word in ("merger", "lease")] == [{str(p)} for p in paths]
 
 
+def test_moved_files_of_a_reused_path_stay_deleted(cluster, drive):
+    for index in range(3):
+        path = write_file(drive / "scan.txt", f"privileged version{index}")
+        for _ in range(2):
+            cluster.run_cli("add", drive, "--sync")
+        cluster.run_cli("delete", path)
+        path.rename(drive / f"closed{index}.txt")
+        cluster.run_cli("add", drive, "--sync")
+        assert not cluster.search_ids("privileged")
+
+
+@known_bug("moved-deleted-file-returns-after-path-reuse")
+def test_moved_file_with_an_equal_file_stays_deleted_after_path_reuse(cluster, drive):
+    path = write_file(drive / "scan.txt", "privileged")
+    shutil.copy2(path, drive / "equal.txt")
+    cluster.run_cli("add", drive)
+    cluster.run_cli("delete", path)
+    moved = path.rename(drive / "closed.txt")
+    write_file(path, "invoice")
+    cluster.run_cli("add", drive, "--sync")
+    assert cluster.get_labels(moved) is None
+    for _ in range(2):
+        cluster.try_cli("add", drive, "--sync")
+    check_behavior(cluster.get_labels(moved) is None, "the deleted document exists")
+
+
 @known_bug("rewritten-walled-file-leaves-no-evidence")
 def test_walled_file_that_is_saved_as_a_new_file_elsewhere_stays_hidden(cluster, drive, directory):
     walled_key = cluster.create_api_key("associate")

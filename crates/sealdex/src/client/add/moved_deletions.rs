@@ -28,6 +28,10 @@ struct Candidate<'a, 'b> {
     inode_sources: HashSet<u32>,
 }
 
+/// The SHA-256 and the [`hash_source`] of each file that is known to be at another path. A reused
+/// path has had several files, and one of them does not locate the others.
+type LocatedSources<'a> = HashSet<(&'a str, u32)>;
+
 /// Returns the IDs of those files of `input` that have no document for that reason.
 pub(super) fn find_moved_deletions<'a>(
     input: &'a Input,
@@ -42,8 +46,7 @@ pub(super) fn find_moved_deletions<'a>(
     let latest_documents = stored_files.values().filter(|stored| !stored.has_moved_on);
     let latest_sources: HashSet<_> = latest_documents.map(hash_document_source).collect();
     let mut deletions = HashMap::new();
-    // The sources whose files are known to be at another path.
-    let mut located_sources = HashSet::<u32>::new();
+    let mut located_sources = LocatedSources::new();
     let mut undecided = Vec::new();
     let is_new = |file: &InputFile| !stored_files.contains_key(&file.id);
     for file in input.files.iter().filter(|file| is_file_changed(file, stored_files)) {
@@ -53,7 +56,7 @@ pub(super) fn find_moved_deletions<'a>(
         let identity = file.inode_hash.map(build_inode_identity);
         let origins = identity.iter().flat_map(|identity| history.iter_origins(identity));
         let inode_sources: HashSet<_> = origins.map(|origin| origin.source).collect();
-        located_sources.extend(&inode_sources);
+        located_sources.extend(inode_sources.iter().map(|&source| (&*file.sha256, source)));
         let is_deleted = !inode_sources.is_disjoint(deleted_sources);
         // The old document of an unfinished move precedes the delete. Any other with this inode is
         // a later one, or that of a link.
@@ -70,7 +73,8 @@ pub(super) fn find_moved_deletions<'a>(
         let source = hash_source(former.get_source());
         let times = states.get_document_times(&former.document);
         let may_be_former = (times.is_empty() || times.contains(&file.time_hash))
-            && (inode_sources.contains(&source) || !located_sources.contains(&source));
+            && (inode_sources.contains(&source)
+                || !located_sources.contains(&(&*file.sha256, source)));
         may_be_former.then(|| count_common_suffix(&former.input_source, &file.source))
     };
     let mut max_similarities = HashMap::<&str, _>::new();
@@ -106,14 +110,15 @@ impl Candidate<'_, '_> {
     fn classify_file(
         &self,
         states: &FileStates,
-        located_sources: &HashSet<u32>,
+        located_sources: &LocatedSources<'_>,
         file_count: usize,
     ) -> Option<MovedDeletion> {
         let Self { file, deleted_sources, inode_sources } = self;
         if !inode_sources.is_disjoint(deleted_sources) {
             return Some(MovedDeletion::Certain);
         }
-        if deleted_sources.is_subset(located_sources) {
+        let is_located = |source: u32| located_sources.contains(&(&*file.sha256, source));
+        if deleted_sources.iter().copied().all(is_located) {
             return None;
         }
         let source_count = states.count_equal_sources(file);
@@ -124,8 +129,7 @@ impl Candidate<'_, '_> {
         }
         // A move within one volume would have kept the inode.
         let is_other_file = |&source: &u32| {
-            located_sources.contains(&source)
-                || file.inode_hash.is_some() && states.was_on_volume(file, source)
+            is_located(source) || file.inode_hash.is_some() && states.was_on_volume(file, source)
         };
         (!deleted_sources.iter().all(is_other_file)).then_some(MovedDeletion::Possible)
     }
