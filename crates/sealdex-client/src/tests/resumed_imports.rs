@@ -100,3 +100,17 @@ async fn import_does_not_adopt_a_retry_that_skipped_a_part() {
     add_lines(&mut running, "a1 b1").await.unwrap();
     assert!(matches!(running.finish().await, Err(Error::Superseded)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_in_bulk_does_not_repeat_a_batch_that_applies_late() {
+    let (_servers, client) = start_cluster(1).await;
+    let attempt = client.begin_attempt(Some("key"), None);
+    let mut late = client.begin_batch_import(attempt, Restriction::default()).await.unwrap();
+    let mut retry = begin_keyed_import(&client).await;
+    add_lines(&mut retry, "a1 b1").await.unwrap();
+    late.apply_batch(vec![create_document("a", "imported a1")]).await.unwrap();
+    add_label(&client, "a").await;
+    let result = retry.finish().await;
+    assert_eq!(search_ids(&client, "privileged").await, ["a"]);
+    assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
+}

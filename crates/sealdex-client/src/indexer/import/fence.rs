@@ -165,7 +165,12 @@ impl ImportFence {
     ) -> Result<Vec<DocumentHash>> {
         let hashes = records.iter().map(|new| new.hash);
         let later_parts = self.list_parts_after(part.read_index).await?;
-        let mut omitted = match part.list_published(later_parts, hashes) {
+        // Only an import in batches knows the lines of a batch, so the next retry must be one.
+        let published = match self.attempt.has_applied_batch().await? {
+            true => Err(Error::Superseded),
+            false => part.list_published(later_parts, hashes),
+        };
+        let mut omitted = match published {
             // `commit_publication` will then commit nothing.
             Err(Error::Superseded) if self.is_superseded().await? => Vec::new(),
             result => result?,
