@@ -53,16 +53,17 @@ pub(super) fn list_unnumbered_readings(text: &str) -> Vec<String> {
     variants.into_iter().filter_map(remove_line_numbers).collect()
 }
 
-/// Removes the time at the end of each line, unless it is spoken and no adjacent line has one.
+/// Removes the time at the end of each line, unless all are spoken and no two are on adjacent lines.
 fn remove_timestamps<'a>(lines: &[&'a str]) -> Vec<&'a str> {
     let find_time =
         |line: &&str| Some(line.contains(':').then(|| TRAILING_TIME.find(line))??.start());
     let offsets = Vec::from_iter(lines.iter().map(find_time));
-    Vec::from_iter(lines.iter().enumerate().map(|(index, &line)| {
-        let Some(offset) = offsets[index] else { return line };
-        let window = offsets[index.saturating_sub(1)..].iter().take(index.min(1) + 2);
-        let is_spoken = window.flatten().count() == 1 && SPOKEN_TIME.is_match(line);
-        if is_spoken { line } else { &line[..offset] }
+    let has_timestamps = (0..lines.len()).any(|index| {
+        let follows_time = index > 0 && offsets[index - 1].is_some();
+        offsets[index].is_some() && (follows_time || !SPOKEN_TIME.is_match(lines[index]))
+    });
+    Vec::from_iter(lines.iter().zip(offsets).map(|(&line, offset)| {
+        offset.filter(|_| has_timestamps).map_or(line, |offset| &line[..offset])
     }))
 }
 

@@ -17,6 +17,8 @@ const TRANSPORT_HEADERS: [&str; 7] = [
 
 /// Lines before the headers of a message, such as an export program's banner.
 const MAX_LEADING_LINES: usize = 20;
+/// Form feeds in those lines. Each costs a scan of the rest of its line.
+const MAX_LEADING_PAGES: usize = 100;
 const MAX_EXAMINED_HEADER_LINES: usize = 500;
 
 /// `From sender Thu Aug  1 22:00:00 2002`, which no person types.
@@ -72,13 +74,38 @@ pub(super) fn has_mail_headers(bytes: &[u8], min_count: usize) -> bool {
 /// Returns the offset of the first of the leading lines at which [`has_mail_headers`] holds.
 pub(super) fn find_headers(bytes: &[u8], min_count: usize) -> Option<usize> {
     let mut offset = 0;
-    for line in split_lines(bytes).take(MAX_LEADING_LINES).flat_map(split_page_lines) {
+    let lines = split_lines(bytes).take(MAX_LEADING_LINES).flat_map(split_page_lines);
+    for line in lines.take(MAX_LEADING_LINES + MAX_LEADING_PAGES) {
         if has_mail_headers(&bytes[offset..], min_count) {
             return Some(offset);
         }
         offset += line.len();
     }
     None
+}
+
+/// Like [`find_headers`], but skips the `Date:` and `Subject:` lines of a cover sheet: leading lines
+/// that name no sender or recipient, and do not quote the stored message that follows them.
+pub(super) fn find_message_headers(bytes: &[u8]) -> Option<usize> {
+    let is_cover_sheet = |leading: &[u8]| {
+        let is_party = |name: &[u8]| {
+            ["from", "to", "cc"].iter().any(|party| name.eq_ignore_ascii_case(party.as_bytes()))
+        };
+        !split_page_lines(leading).filter_map(get_header_name).any(is_party)
+            && !is_quoting_text(leading)
+            && classify_leading_lines(leading) != Introduction::Certain
+    };
+    let first = find_headers(bytes, 1)?;
+    let stored = find_headers(bytes, usize::MAX).filter(|&offset| {
+        offset > first && is_cover_sheet(&bytes[..offset]) && has_sender(&bytes[offset..])
+    });
+    stored.or(Some(first))
+}
+
+/// Whether the header lines at the start of `bytes` include `From`.
+pub(super) fn has_sender(bytes: &[u8]) -> bool {
+    let lines = split_lines(bytes).filter(|line| !matches!(line[0], b' ' | b'\t'));
+    lines.map_while(get_header_name).any(|name| name.eq_ignore_ascii_case(b"from"))
 }
 
 /// How the text before some headers relates to their message.
@@ -93,9 +120,10 @@ pub(super) enum Introduction {
 }
 
 /// Classifies the last line of `text`, which precedes some headers. A heading such as
-/// `Message 1 of 20:`, an empty field of a cover sheet and a line of an earlier page introduce nothing.
+/// `Message 1 of 20:` and an empty field of a cover sheet introduce nothing. A line of an earlier
+/// page is at most a possible introduction.
 pub(super) fn classify_introduction(text: &[u8]) -> Introduction {
-    static PATTERNS: LazyLock<[Regex; 8]> = LazyLock::new(|| {
+    static PATTERNS: LazyLock<[Regex; 9]> = LazyLock::new(|| {
         let speech = "wrote|writes|said|says|reads|quoted?|schrieb|schreef|skrev";
         let pointers = "this|these|following|follows|here|had|got|i|we|he|she|they|below|see";
         let forwarded = "forwarded|weitergeleitet|urspr|transf[eé]r[eé]|reenvi|inoltrat|encaminhad|doorgestuurd|oorspronk|пересл|перенаправ|исходное|転送|元のメ|转发|原始邮件";
@@ -107,26 +135,33 @@ pub(super) fn classify_introduction(text: &[u8]) -> Introduction {
             r"(?i-u)mail|message|sent|received|replied|reply|answer|respon|note".to_owned(),
             r"(?-u:\S\s+\S+\s+[^\s:].*):\s*$|：\s*$".to_owned(),
             // A Bates number is the name of a document.
-            r"(?i-u)export|archiv|mailbox|inbox|folder|postfach|source|\b[a-z]{2,}[-_]?\d{4,}\b[^@]*$".to_owned(),
+            r"(?i-u)export|archiv|mailbox|inbox|folder|postfach|\bsource|\b[a-z]{2,}[-_]?\d{4,}\b[^@]*$".to_owned(),
             // A counter, as in `Message 1 of 20:` and `Next message (3):`.
             r"(?-u)^\D*\d+(?:\D{1,8}\d+)?[\s)\]=*-]*(?::|\xef\xbc\x9a)\s*$".to_owned(),
+            // Unlike a date, a reference or `my inbox`, these do not occur in a forwarding banner.
+            r"(?i-u)^\D*\d+ (?:of|von|sur|de|di|van) \d+\W*$|exported|exportiert|(?:message|mail) source|^\W*(?:source|folder)\b|, from (?:inbox|mailbox|folder|archive)".to_owned(),
             r"(?-u)^(?:[A-Z][\w/#.]* ?){1,4}:(?:\s|$)".to_owned(),
         ]
         .map(|pattern| Regex::new(&pattern).expect("the pattern is valid"))
     });
-    let [quotation, forwarding, pointer, mail, sentence, export, counter, field] = &*PATTERNS;
+    let [quotation, forwarding, pointer, mail, sentence, export, counter, certain_heading, field] =
+        &*PATTERNS;
     let (content, padding) = text.split_at(text.trim_ascii_end().len());
     let mut lines = content.rsplit(|&byte| byte == b'\n');
     let [line, previous] = [lines.next(), lines.next()].map(Option::unwrap_or_default);
     let is_empty_field =
         field.is_match(previous) && field.find(line).is_some_and(|name| name.end() == line.len());
     let is_heading = export.is_match(line) || counter.is_match(line);
+    let may_forward = forwarding.is_match(line) && !certain_heading.is_match(line);
     let announces_mail = forwarding.is_match(line) || pointer.is_match(line) && mail.is_match(line);
     if padding.contains(&b'\x0c') {
-        Introduction::Absent
+        if quotation.is_match(line) { Introduction::Possible } else { Introduction::Absent }
     } else if quotation.is_match(line) || announces_mail && !is_heading {
         Introduction::Certain
-    } else if pointer.is_match(line) || sentence.is_match(line) && !(is_heading || is_empty_field) {
+    } else if may_forward
+        || pointer.is_match(line)
+        || sentence.is_match(line) && !(is_heading || is_empty_field)
+    {
         Introduction::Possible
     } else {
         Introduction::Absent
@@ -170,4 +205,18 @@ pub(super) fn starts_with_separator(bytes: &[u8]) -> bool {
 pub(super) fn find_separators(bytes: &[u8]) -> impl Iterator<Item = usize> {
     let offsets = memchr::memmem::find_iter(bytes, b"\nFrom ").map(|offset| offset + 1);
     offsets.filter(|&offset| starts_with_separator(&bytes[offset..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_search_for_headers_examines_a_bounded_number_of_pages() {
+        let find_after_pages = |page_count: usize| {
+            find_headers(("word\x0c".repeat(page_count) + "Message-ID: <a@b>\n").as_bytes(), 1)
+        };
+        assert_eq!(find_after_pages(MAX_LEADING_PAGES), Some(MAX_LEADING_PAGES * 5));
+        assert_eq!(find_after_pages(MAX_LEADING_PAGES + MAX_LEADING_LINES), None);
+    }
 }

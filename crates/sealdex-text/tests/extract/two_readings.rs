@@ -108,3 +108,43 @@ fn a_time_that_ends_a_transcript_line_is_part_of_its_phrases() {
     let dense = extract_transcript(&["and one came at 10:42:15"]);
     assert_phrases(&dense, &["10:42:15 and one", "at and one"], &[]);
 }
+
+#[test]
+fn a_sparse_timestamp_after_a_preposition_does_not_break_a_phrase() {
+    let text = "1 A. We drove to 10:14:15\n2 the warehouse.\n3 Q. Who was 10:14:20\n\
+                4 present then?\n5 A. My lawyer. 10:14:25\n";
+    assert_phrases(&extract_bytes("a.txt", text), &["drove to the warehouse", "was present"], &[]);
+}
+
+#[test]
+fn a_forwarding_banner_with_a_date_or_a_reference_introduces_a_quotation() {
+    let message = format_message("bob", 9, "Agreed.");
+    for (banner, is_ambiguous) in [
+        ("Forwarded from Human Resources:", false),
+        ("Forwarded message of March 9, 2014:", true),
+        ("Forwarded at 10:42:", true),
+        ("-----Original Message-----\n\x0c", true),
+        ("Forwarded message about INV-20431:", true),
+        ("Forwarded from my inbox:", true),
+    ] {
+        let extraction = extract_bytes("a.txt", format_message("eli", 20, banner) + &message);
+        assert!(!extraction.fields.from.contains(&"bob@firm.example".into()), "{banner}");
+        assert_eq!(extraction.warning.is_some(), is_ambiguous, "{banner}");
+    }
+}
+
+#[test]
+fn a_date_or_subject_of_a_cover_sheet_does_not_hide_the_message() {
+    let message = format_message("bob", 9, "Agreed.");
+    let expected = extract_bytes("a.txt", message.clone()).fields;
+    for cover in [
+        "Cover\nDate: 1 Jan 2024\nPage one\n\x0c",
+        "Cover\n\x0cSubject: production\n\n",
+        "Date: 1 Jan 2024\nSubject: production\n\n",
+    ] {
+        let fields = extract_bytes("a.txt", format!("{cover}{message}")).fields;
+        assert_eq!((&fields.from, &fields.dates), (&expected.from, &expected.dates), "{cover}");
+    }
+    let memo = extract_bytes("a.txt", format!("Date: 1 Jan 2024\n\nBob wrote:\n{message}")).fields;
+    assert!(memo.from.is_empty() && memo.dates.len() == 1, "{memo:?}");
+}

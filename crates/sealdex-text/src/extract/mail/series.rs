@@ -6,8 +6,8 @@ use memchr::memmem;
 use super::headers;
 use crate::extract::error::Result;
 use crate::extract::mail_syntax::{
-    Introduction, classify_introduction, find_headers, find_separators, get_header_name,
-    has_mail_headers, is_envelope, split_lines, split_page_lines,
+    Introduction, classify_introduction, find_headers, find_message_headers, find_separators,
+    get_header_name, has_mail_headers, has_sender, is_envelope, split_lines, split_page_lines,
 };
 
 /// Returns the offset of the first envelope line, if it follows an empty line outside every MIME
@@ -40,10 +40,7 @@ pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
         let length: usize =
             split_lines(&bytes[offset..]).take_while(is_header).map(<[u8]>::len).sum();
         let block = &bytes[offset..offset + length];
-        let has_sender = split_lines(block)
-            .filter_map(get_header_name)
-            .any(|name| name.eq_ignore_ascii_case(b"from"));
-        if has_sender && has_mail_headers(block, usize::MAX) {
+        if has_sender(block) && has_mail_headers(block, usize::MAX) {
             if std::mem::replace(&mut has_message, true) {
                 messages.push(&bytes[start..offset]);
                 start = offset;
@@ -71,7 +68,8 @@ pub(super) fn classify_successor(previous: &[u8], message: &[u8]) -> Introductio
 }
 
 fn find_timestamp(message: &[u8]) -> Option<i64> {
-    let header_bytes = headers::split_headers(&message[find_headers(message, 2)?..]).0;
+    let offset = find_headers(message, 2)?.max(find_message_headers(message)?);
+    let header_bytes = headers::split_headers(&message[offset..]).0;
     let header_text = headers::decode_headers(header_bytes, |_, _, _| {}).ok()?;
     Some(headers::find_date(&headers::parse_headers(&header_text)?)?.to_timestamp())
 }
