@@ -234,19 +234,51 @@ def test_moved_files_of_a_reused_path_stay_deleted(cluster, drive):
         assert not cluster.search_ids("privileged")
 
 
-@known_bug("moved-deleted-file-returns-after-path-reuse")
-def test_moved_file_with_an_equal_file_stays_deleted_after_path_reuse(cluster, drive):
-    path = write_file(drive / "scan.txt", "privileged")
-    shutil.copy2(path, drive / "equal.txt")
+def reuse_path_of_deleted_file(cluster, drive, has_equal_file):
+    """Return the old and the new path of a deleted file that a second source has also had."""
+    draft, path = write_file(drive / "draft.txt", "privileged"), drive / "open/memo.txt"
+    write_file(drive / "open/keep.txt", "agenda")
     cluster.run_cli("add", drive)
+    (shutil.copy2 if has_equal_file else os.rename)(draft, path)
+    cluster.run_cli("add", drive, "--sync", "--delete")
     cluster.run_cli("delete", path)
     moved = path.rename(drive / "closed.txt")
-    write_file(path, "invoice")
+    write_file(path, "redacted")
     cluster.run_cli("add", drive, "--sync")
     assert cluster.get_labels(moved) is None
+    return path, moved
+
+
+@pytest.mark.parametrize("has_equal_file", [False, True])
+def test_moved_file_of_two_sources_stays_deleted_after_path_reuse(cluster, drive, has_equal_file):
+    path, moved = reuse_path_of_deleted_file(cluster, drive, has_equal_file)
+    for change_file in [lambda: path.write_text("edited"), path.unlink]:
+        for _ in range(2):
+            cluster.run_cli("add", drive, "--sync", "--delete")
+            assert cluster.get_labels(moved) is None
+        change_file()
     for _ in range(2):
-        cluster.try_cli("add", drive, "--sync")
+        cluster.run_cli("add", drive, "--sync", "--delete")
+        assert cluster.get_labels(moved) is None
+
+
+@known_bug("moved-deleted-file-returns-after-path-reuse")
+def test_moved_file_stays_deleted_after_a_command_for_its_reused_path(cluster, drive):
+    path, moved = reuse_path_of_deleted_file(cluster, drive, has_equal_file=False)
+    cluster.run_cli("add", path.parent, "--sync")
+    cluster.try_cli("add", drive, "--sync")
     check_behavior(cluster.get_labels(moved) is None, "the deleted document exists")
+
+
+@known_bug("moved-deleted-file-returns-at-stored-path")
+def test_file_that_moves_to_the_path_of_a_document_stays_deleted(cluster, drive):
+    path, other = write_file(drive / "a.txt", "privileged"), write_file(drive / "b.txt", "public")
+    cluster.run_cli("add", drive)
+    cluster.run_cli("delete", path)
+    other.rename(drive / "c.txt")
+    path.rename(other)
+    cluster.try_cli("add", drive, "--sync", "--delete")
+    check_behavior(not cluster.search_ids("privileged"), "the deleted document exists")
 
 
 @known_bug("rewritten-walled-file-leaves-no-evidence")

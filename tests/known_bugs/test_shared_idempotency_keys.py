@@ -53,6 +53,21 @@ def test_writer_behind_a_wall_cannot_record_a_walled_file_as_deleted(
     check_behavior(cluster.get_labels(path) is not None, "the file has no document")
 
 
+@known_bug("first-wall-fails-running-add")
+def test_unrelated_wall_does_not_fail_a_running_add(cluster, directory):
+    api_key = cluster.create_api_key("nightly", "--scope=write")
+    path = write_file(directory / "drive/memo.txt", "lease")
+
+    def set_wall(method, request_path):
+        if method == "PUT" and "/documents/" in request_path:
+            cluster.run_cli("wall", "set", "conflict", "--deny=client:other", "--everyone")
+
+    url = start_http_proxy(cluster.gateway, on_request=set_wall)
+    result = cluster.try_cli("add", path.parent, "--sync", "--api-key", api_key, url=url)
+    assert result.returncode == 0 or "Idempotency-Key" in result.stderr, result.stderr
+    check_behavior(cluster.get_labels(path) is not None, result.stderr)
+
+
 @pytest.mark.parametrize("kind", ["upload", "block"])
 def test_writer_behind_a_wall_cannot_use_the_key_of_a_pending_upload(
     cluster, directory, walled_key, kind

@@ -72,6 +72,8 @@ pub(super) struct FileStates {
     times: HashMap<(u64, u32), Vec<u32>>,
     /// The keys of the sightings of the vanished documents' bytes, each with a [`hash_source`].
     sightings: HashSet<(u64, u32)>,
+    /// The [`build_time_key`] and the time hash of each file without a document, by its inode.
+    new_files: HashMap<u64, (u64, u32)>,
 }
 
 impl FileStates {
@@ -115,7 +117,22 @@ impl FileStates {
         }
         let list_sightings = |key| history.iter_values(key).map(move |value| (key, value as u32));
         let sightings = sighting_keys.into_iter().flat_map(list_sightings).collect();
-        Ok(Self { history, times, sightings })
+        let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
+        let new_files = new_files
+            .filter_map(|file| {
+                Some((file.inode_hash?, (build_time_key(&file.sha256), file.time_hash)))
+            })
+            .collect();
+        Ok(Self { history, times, sightings, new_files })
+    }
+
+    /// Whether `inode_hash` is that of a moved file whose document a user deleted, before `source`
+    /// got the other bytes `sha256`. Only the inode tells that file from a new copy.
+    fn is_moved_deletion(&self, inode_hash: u64, source: &str, sha256: &str) -> bool {
+        self.new_files.get(&inode_hash).is_some_and(|&(key, time_hash)| {
+            key != build_time_key(sha256)
+                && self.history.has_value(key, build_time_value(time_hash, source))
+        })
     }
 
     pub fn get_pending_uploads(&self) -> PendingUploads<'_> {
@@ -221,6 +238,9 @@ impl FileStates {
         // Some file systems number their inodes anew at each mount, which must not fill the set.
         if !self.get_times(&file.sha256, hash_source(source)).is_empty() {
             for inode_hash in self.iter_other_inodes(source, file.inode_hash) {
+                if self.is_moved_deletion(inode_hash, source, &file.sha256) {
+                    continue;
+                }
                 add_inode(&mut changes.removed, inode_hash, source);
                 changes.removed.add_labels(&build_inode_identity(inode_hash), labels);
             }
@@ -246,7 +266,9 @@ impl FileStates {
         }
         for inode_hash in self.iter_other_inodes(source, current_inode) {
             changes.inserted.add_labels(&build_inode_identity(inode_hash), &document.keywords);
-            add_inode(&mut changes.removed, inode_hash, source);
+            if !self.is_moved_deletion(inode_hash, source, sha256) {
+                add_inode(&mut changes.removed, inode_hash, source);
+            }
         }
     }
 
