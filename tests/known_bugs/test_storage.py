@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import stat
 import subprocess
 import time
 from pathlib import Path
@@ -307,10 +308,10 @@ def test_fragment_that_cannot_be_opened_counts_as_lost_until_it_can(cluster):
     path = min(cluster.list_files("fragment", 100_000))
     content = path.read_bytes()
     path.unlink()
-    # ELOOP is handled like EACCES, which a test that runs as root cannot cause.
-    path.symlink_to(path.name)
+    # ENXIO is handled like EACCES, which a test that runs as root cannot cause.
+    os.mknod(path, stat.S_IFSOCK)
+    assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == 0, 20)
     assert cluster.request_json("POST", "/v1/verify")["problems"]
-    assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == 0)
 
     replacement = path.parent.parent / "replacement"
     replacement.write_bytes(content)

@@ -133,12 +133,6 @@ impl Directory {
         .map_err(convert_io_error)
     }
 
-    /// Whether the file of `key` is in the index and has its name on the disk.
-    pub fn has_file(&self, key: FileKey) -> Result<bool, ServerError> {
-        let Some(entry) = self.get_entry(key) else { return Ok(false) };
-        self.get_path(key, &entry).try_exists().map_err(convert_io_error)
-    }
-
     /// Fails with `DiskFull` unless `byte_count` more bytes leave the reserve free.
     pub fn check_space(&self, byte_count: u64, is_repair: bool) -> Result<(), ServerError> {
         let disk = fs4::statvfs(&self.path).map_err(convert_io_error)?;
