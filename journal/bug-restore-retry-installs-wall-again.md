@@ -12,3 +12,5 @@ Two attempts that install one wall at the same moment are ordered only by that w
 **Cost.** A keyed restore reads the window of request IDs once for each wall.
 
 **Test.** `retry_of_a_restore_does_not_install_a_wall_again`.
+
+**Not covered.** If the first attempt found the wall present, it wrote nothing, and the retry installs the wall after its removal. The restore then installs it once, at a moment within the request.

@@ -101,18 +101,24 @@ def test_document_of_distinct_words_stays_near_the_memory_budget(start_cluster):
     check_peak_memory(cluster)
 
 
-@known_bug("memory-budget-is-not-enforced")
-def test_stored_document_of_distinct_words_stays_near_a_lowered_memory_budget(
-    start_cluster,
-):
+def merge_table_under_a_lowered_budget(start_cluster, word_count):
     cluster = start_cluster(settings={"indexer": {"enabled": False}})
-    assert put_table(cluster, 900_000) == 200
+    assert put_table(cluster, word_count) == 200
     settings = {"memory_budget_bytes": 128 * MIB, **SMALL_SEGMENTS}
     update_gateway_settings(Path(cluster.gateway["command"][2]), settings)
     cluster.restart_process(cluster.gateway)
     cluster.wait_until_ready()
     cluster.request_json("POST", "/v1/compact")
     check_peak_memory(cluster)
+
+
+def test_stored_document_of_fewer_distinct_words_stays_near_a_lowered_memory_budget(start_cluster):
+    merge_table_under_a_lowered_budget(start_cluster, 458_752)
+
+
+@known_bug("memory-budget-is-not-enforced")
+def test_stored_document_of_distinct_words_stays_near_a_lowered_memory_budget(start_cluster):
+    merge_table_under_a_lowered_budget(start_cluster, 900_000)
 
 
 def test_small_put_succeeds_after_a_large_put_of_another_user(cluster):
