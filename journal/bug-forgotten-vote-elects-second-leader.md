@@ -7,16 +7,17 @@ Then C's request reaches D, and C wins with B's vote. Meanwhile A, B and E commi
 
 **Cause.** The quorum that confirms a leader meets the quorum of every election that has ended, but not of one that is still open. A vote's call timeout did not end it if the candidate was paused.
 
-**Fix.** A candidate counts no reply later than one call timeout after its first request. A restarted server follows a leader at once only if every other voter answers and none is in a later
-term. Otherwise it uses only reports that it requested one call timeout after its start, when each campaign that has its vote has ended.
+**Fix.** Before a candidate counts a vote, it asks that voter and all earlier ones whether they are still the processes that granted theirs. So the votes of any quorum that it counts were all held at one moment.
+A voter that restarts after that moment meets another of them in the majority that it must ask, and learns of the term. No clock is involved.
 
 | Rejected | Why |
 |---|---|
+| End a campaign after one call timeout, and let a restarted server wait that long while a voter is absent | The first fix. It needed equal timeouts on all servers, and a suspended machine's monotonic clock stops. It also delayed restarts by 1 s |
+| The same with a clock that counts suspensions | A hypervisor can stop every clock of its guest |
+| Request all votes a second time | A voter can forget both, each before the next voter is asked |
 | Skip terms after each such restart | Every restart beside a failed server would depose the leader |
-| Report granted pre-votes | It needs no clock, but they are not durable, and a transfer of leadership has none |
+| Report granted pre-votes | They are not durable, and a transfer of leadership has none |
 
-**Limit.** This compares two durations. It needs the same election timeout on the servers, and a candidate's monotonic clock that keeps running, which [a suspended machine's does not](bug-suspended-candidate-counts-forgotten-vote.md).
+**Cost.** An election takes one more round trip, without a disk write. The confirmations grow with the square of the voters, to 780 small calls for 40. A voter that fails between its vote and the last confirmation fails that campaign, and the next one succeeds.
 
-**Cost.** While a voter is down, a restarted server takes part after 1 s instead of at once.
-
-**Tests.** `campaign_counts_no_reply_after_the_call_timeout` and `restarted_server_outwaits_the_campaign_of_an_absent_voter` in `sealdex-server` check one half each. No test runs the whole schedule.
+**Tests.** `vote_counts_only_while_the_earlier_voters_still_hold_theirs` runs a candidate's calls against real servers. `restarted_voter_confirms_no_vote_of_its_previous_process` checks the voter. No test runs the whole schedule up to the lost update.

@@ -371,22 +371,12 @@ impl Log {
         let is_first_start = replica.store.get_write_count() == 0;
         loop {
             let has_listened = is_first_start || start_time.elapsed() >= LISTENING_PERIOD;
-            // A campaign that has a forgotten vote has ended by then, so the reports show its result.
-            let have_campaigns_ended =
-                is_first_start || start_time.elapsed() >= replica.network.call_timeout;
             let (reports, verdict) = self.collect_reports(replica).await;
             match verdict {
-                Verdict::IntactExceptCampaigns if !have_campaigns_ended => {
-                    self.wait_for_retry("it waits until an absent server's campaign has ended")
-                        .await
-                }
                 Verdict::IntactWithoutLeader | Verdict::IntactExceptVotes if !has_listened => {
                     self.wait_for_retry("it listens for servers that its log lacks").await
                 }
-                Verdict::Intact
-                | Verdict::IntactExceptCampaigns
-                | Verdict::IntactWithoutLeader
-                | Verdict::IntactExceptVotes => {
+                Verdict::Intact | Verdict::IntactWithoutLeader | Verdict::IntactExceptVotes => {
                     if verdict == Verdict::IntactExceptVotes {
                         replica.skip_terms().await;
                     }

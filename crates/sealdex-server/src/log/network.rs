@@ -1,11 +1,13 @@
 //! Sends openraft's calls.
 
+use std::cmp;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
+use futures::future::try_join_all;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -39,8 +41,8 @@ pub(super) struct Network {
     pub reply_times: Mutex<HashMap<NodeId, Instant>>,
     /// The nodes whose last answer was that their disk is full.
     pub full_nodes: Mutex<HashSet<NodeId>>,
-    /// The term of this server's last campaign, and when it first requested a vote.
-    pub campaign_start: Mutex<Option<(u64, Instant)>>,
+    /// The term of this server's last campaign, and the voters that have granted it.
+    pub campaign: Mutex<(u64, Vec<(NodeId, ServerAddress)>)>,
 }
 
 impl Network {
@@ -63,13 +65,6 @@ impl Network {
 
     pub fn has_full_disk(&self, node: NodeId) -> bool {
         self.full_nodes.lock().contains(&node)
-    }
-
-    /// Returns when the campaign of `term` began, which is now for its first request.
-    fn record_campaign(&self, term: u64) -> Instant {
-        let mut start = self.campaign_start.lock();
-        let current = start.filter(|&(latest, _)| latest >= term);
-        start.insert(current.unwrap_or((term, Instant::now()))).1
     }
 }
 
@@ -109,6 +104,32 @@ impl PeerClient {
         network.reply_times.lock().insert(*node, Instant::now());
         Ok(response)
     }
+
+    /// Records that this peer has granted `vote`, and fails unless each voter so far, asked only now,
+    /// is still the process that granted it.
+    ///
+    /// A voter can return with an old disk and help the previous leader to commit, as long as no
+    /// quorum knows of the campaign. So a grant counts only with those that were held at one moment.
+    async fn confirm_voters(&self, vote: Vote) -> Result<(), Unreachable<Types>> {
+        let voters = {
+            let (term, voters) = &mut *self.network.campaign.lock();
+            match vote.leader_id.term.cmp(term) {
+                cmp::Ordering::Less => return Err(Unreachable::from_string("the campaign ended")),
+                cmp::Ordering::Equal => {}
+                cmp::Ordering::Greater => (*term, *voters) = (vote.leader_id.term, Vec::new()),
+            }
+            voters.push((self.node, self.address.clone()));
+            voters.clone()
+        };
+        let confirmations = voters.into_iter().map(async |(node, address)| {
+            let voter = Self { network: self.network.clone(), node, address };
+            match voter.send_call(RaftCall::ConfirmVote(vote)).await? {
+                true => Ok(()),
+                false => Err(Unreachable::from_string("a voter has restarted or voted again")),
+            }
+        });
+        try_join_all(confirmations).await.map(drop)
+    }
 }
 
 impl RaftNetworkV2<Types> for PeerClient {
@@ -133,14 +154,12 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let start_time = self.network.record_campaign(request.vote.leader_id.term);
-        let result = self.send_call(RaftCall::Vote(request)).await;
-        // An earlier voter may have returned with an old disk by now. The call's own timeout does not
-        // cover a pause of this process.
-        if start_time.elapsed() >= self.network.call_timeout {
-            return Err(Unreachable::from_string("the campaign has timed out").into());
+        let vote = request.vote;
+        let response: VoteResponse<Types> = self.send_call(RaftCall::Vote(request)).await?;
+        if response.vote_granted {
+            self.confirm_voters(vote).await?;
         }
-        Ok(result?)
+        Ok(response)
     }
 
     async fn pre_vote(

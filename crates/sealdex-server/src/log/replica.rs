@@ -103,6 +103,8 @@ pub(super) struct Replica {
     pub reported_configuration: Mutex<Arc<Configuration>>,
     /// The longest log in the cluster at the start, or a later entry that a leader has committed.
     expected_entry: Mutex<Option<LogId>>,
+    /// The last vote that this process has granted. The disk's vote may have been rolled back since.
+    granted_vote: Mutex<Option<Vote>>,
     is_verified: AtomicBool,
     /// The stored term at the start. Leadership of that term ended with the previous process.
     initial_term: u64,
@@ -129,7 +131,7 @@ impl Replica {
             is_isolated: AtomicBool::new(false),
             reply_times: Default::default(),
             full_nodes: Default::default(),
-            campaign_start: Default::default(),
+            campaign: Default::default(),
         });
         let (initial_term, marker) = (store.get_term(), files.marker.clone());
         let config = Arc::new(create_raft_config(&options));
@@ -157,6 +159,7 @@ impl Replica {
             stop,
             reported_configuration: Mutex::default(),
             expected_entry: Mutex::default(),
+            granted_vote: Mutex::default(),
             is_verified: AtomicBool::new(false),
             initial_term,
             tasks,
@@ -382,11 +385,16 @@ impl Replica {
             }
             RaftCall::Vote(request) => {
                 self.check_candidate(request.last_log_id)?;
+                let vote = request.vote;
                 let result = self.raft.vote(request).await;
                 if result.as_ref().is_ok_and(|response| response.vote_granted) {
                     self.timer.record_vote();
+                    *self.granted_vote.lock() = Some(vote);
                 }
                 self.encode_reply(result)
+            }
+            RaftCall::ConfirmVote(vote) => {
+                self.encode_reply(Ok::<_, ServerError>(*self.granted_vote.lock() == Some(vote)))
             }
             RaftCall::TransferLeader(request) => {
                 *self.transfer_time.lock() = Some(std::time::Instant::now());

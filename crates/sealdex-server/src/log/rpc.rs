@@ -59,6 +59,8 @@ pub(super) enum RaftCall {
     },
     /// Replaces the `Append` of an isolated leader. It does not postpone the receiver's election.
     Probe,
+    /// The response says whether this is the last vote that the receiver's process has granted.
+    ConfirmVote(Vote),
 }
 
 /// The encoding of [`AppendError`].

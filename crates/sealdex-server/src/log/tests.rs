@@ -1,6 +1,7 @@
-//! Drives one follower directly, in the role of its leaders.
+//! Drives one replica directly, in the role of its leaders or of its Raft core.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,9 +10,10 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::{ClusterId, ServerAddress, ServerId};
+use sealdex_protocol::{ClusterId, ServerAddress, ServerId, codec};
+use sealdex_testkit::InProcessCluster;
 use sealdex_transport::Connections;
-use sealdex_transport::tls::CertificateAuthority;
+use sealdex_transport::tls::{CertificateAuthority, TlsIdentity};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
@@ -34,9 +36,13 @@ fn format_directory() -> TempDir {
 }
 
 async fn start_follower(directory: &TempDir) -> Arc<Replica> {
-    let files = ReplicaFiles::open(&LogDirectory::lock(directory.path()).unwrap()).unwrap();
     let identity = CertificateAuthority::generate().unwrap().issue_server(1).unwrap();
-    let connections = Connections::new(&identity).unwrap();
+    start_first_server(directory.path(), &identity).await
+}
+
+async fn start_first_server(directory: &Path, identity: &TlsIdentity) -> Arc<Replica> {
+    let files = ReplicaFiles::open(&LogDirectory::lock(directory).unwrap()).unwrap();
+    let connections = Connections::new(identity).unwrap();
     let server = ServerId { number: 1, incarnation: 0 };
     Replica::start(server, files, Default::default(), connections, Arc::default()).await.unwrap()
 }
@@ -147,17 +153,59 @@ async fn relayed_entries_do_not_continue_a_forked_log() {
 }
 
 #[tokio::test]
-async fn campaign_counts_no_reply_after_the_call_timeout() {
-    let directory = format_directory();
-    let candidate = start_follower(&directory).await;
-    let address = ServerAddress { number: 2, address: String::new() };
-    let mut peer = candidate.network.clone().new_client(2, &address).await;
-    let mut request_vote = async || {
-        let request = VoteRequest::new(Vote::new(1, candidate.node), None);
-        peer.vote(request, RPCOption::new(TIMEOUT)).await.unwrap_err().to_string()
+async fn vote_counts_only_while_the_earlier_voters_still_hold_theirs() {
+    let mut cluster = InProcessCluster::start(5).await;
+    for index in 0..3 {
+        cluster.stop_server(index).await;
+    }
+    let candidate =
+        start_first_server(&cluster.data_directory(0), &cluster.server_identity(0)).await;
+    let addresses = cluster.seeds();
+    let request_vote = async |index: usize, term| {
+        let node = to_node_id(ServerId { number: addresses[index].number, incarnation: 0 });
+        let mut voter = candidate.network.clone().new_client(node, &addresses[index]).await;
+        let request =
+            VoteRequest::new(Vote::new(term, candidate.node), Some(create_log_id(term, 1)));
+        voter.vote(request, RPCOption::new(TIMEOUT)).await.is_ok_and(|reply| reply.vote_granted)
     };
-    request_vote().await;
-    tokio::time::sleep(candidate.network.call_timeout).await;
-    let error = request_vote().await;
-    assert!(error.contains("the campaign has timed out"), "{error}");
+    // A voter refuses until the lease of its last leader has ended.
+    let wait_for_vote = async |index, term| {
+        let attempts = async {
+            while !request_vote(index, term).await {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(TIMEOUT, attempts).await.expect("the vote was never granted");
+    };
+    let term = u64::MAX / 2;
+    wait_for_vote(3, term).await;
+    wait_for_vote(4, term).await;
+
+    // The first voter may return with an old disk and follow the previous leader again.
+    wait_for_vote(3, term + 1).await;
+    cluster.stop_server(3).await;
+    assert!(!request_vote(4, term + 1).await);
+    wait_for_vote(4, term + 2).await;
+    candidate.shut_down().await;
+}
+
+#[tokio::test]
+async fn restarted_voter_confirms_no_vote_of_its_previous_process() {
+    let directory = format_directory();
+    let vote = Vote::new(1, to_node_id(ServerId { number: 2, incarnation: 0 }));
+    let is_confirmed = async |voter: &Arc<Replica>, vote| {
+        let reply = voter.run_call(RaftCall::ConfirmVote(vote), true).await.unwrap();
+        codec::decode::<(u64, bool)>(&reply).unwrap().1
+    };
+    let voter = start_follower(&directory).await;
+    let request = VoteRequest::new(vote, voter.store.get_last_log_id());
+    voter.run_call(RaftCall::Vote(request), true).await.unwrap();
+    assert!(is_confirmed(&voter, vote).await);
+    let rival = to_node_id(ServerId { number: 3, incarnation: 0 });
+    assert!(!is_confirmed(&voter, Vote::new(1, rival)).await);
+    voter.shut_down().await;
+
+    let voter = start_follower(&directory).await;
+    assert!(!is_confirmed(&voter, vote).await);
+    voter.shut_down().await;
 }

@@ -87,9 +87,6 @@ impl Report {
 pub(super) enum Verdict {
     /// No peer knows of a write that the log lacks, and a confirmed leader has every acknowledged entry.
     Intact,
-    /// The same, but a voter is absent or in a later term. Its campaign may count a vote that the
-    /// log lacks.
-    IntactExceptCampaigns,
     /// The same from all peers.
     IntactWithoutLeader,
     /// The same from a quorum and the gateways. An absent server may know of votes that the log lacks.
@@ -175,10 +172,7 @@ impl Reports {
         let verdict = match reports.find_confirmed_term() {
             Some(term) => {
                 replica.gateway_heads.record_confirmed_term(term);
-                match reports.excludes_campaigns(replica, term) {
-                    true => Verdict::Intact,
-                    false => Verdict::IntactExceptCampaigns,
-                }
+                Verdict::Intact
             }
             None => reports.verify_without_leader(replica),
         };
@@ -224,14 +218,6 @@ impl Reports {
             term.is_some() && term <= leader.leader_term
         });
         leader.leader_term.filter(|_| is_confirmed)
-    }
-
-    /// Whether every other voter has answered, and none can be a candidate of a term after `term`.
-    fn excludes_campaigns(&self, replica: &Replica, term: u64) -> bool {
-        replica.get_newest_configuration().voter_ids().all(|node| {
-            node == replica.node
-                || self.find_report(node).is_some_and(|report| report.witness_term <= Some(term))
-        })
     }
 
     /// Requires all voters of the newest configuration, or a quorum and the gateways.

@@ -2,7 +2,6 @@
 
 mod certificates;
 mod cluster;
-mod forgotten_votes;
 mod measurement;
 mod membership;
 mod permissions;
