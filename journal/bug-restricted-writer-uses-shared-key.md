@@ -20,6 +20,6 @@ upload would look unsent. Scoping all keys would make every resumption by anothe
 [can test that guess](bug-writer-tests-added-files.md), and [record it as deleted](bug-writer-records-file-as-deleted.md).
 
 **Cost.** If two API keys start and resume an `add`, and one has a restriction, the files without a document since the last checkpoint fail, and up to 128 unsent ones.
-If a caller gets its first wall during an `add`, the remaining uploads fail, and the command must be repeated.
+The same holds for an interrupted `add` whose caller [got its first wall during it](bug-first-wall-fails-running-add.md).
 
 **Test.** `tests/known_bugs/test_shared_idempotency_keys.py`.

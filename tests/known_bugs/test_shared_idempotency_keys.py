@@ -1,5 +1,6 @@
 """The idempotency keys that `sealdex add` shares among writers without a restriction."""
 
+import functools
 import hashlib
 import json
 
@@ -53,19 +54,54 @@ def test_writer_behind_a_wall_cannot_record_a_walled_file_as_deleted(
     check_behavior(cluster.get_labels(path) is not None, "the file has no document")
 
 
-@known_bug("first-wall-fails-running-add")
-def test_unrelated_wall_does_not_fail_a_running_add(cluster, directory):
+def set_unrelated_wall(cluster):
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:other", "--everyone")
+
+
+@pytest.mark.parametrize("trigger", ["/added-files/insert", "/documents/"])
+def test_unrelated_wall_does_not_fail_a_running_add(cluster, directory, trigger):
+    """The wall precedes either the start of the block or its first upload."""
     api_key = cluster.create_api_key("nightly", "--scope=write")
-    path = write_file(directory / "drive/memo.txt", "lease")
+    paths = [write_file(directory / f"drive/{index}.txt", f"lease {index}") for index in range(5)]
+    set_wall_once = functools.cache(lambda: set_unrelated_wall(cluster))
 
     def set_wall(method, request_path):
-        if method == "PUT" and "/documents/" in request_path:
-            cluster.run_cli("wall", "set", "conflict", "--deny=client:other", "--everyone")
+        if method != "GET" and trigger in request_path:
+            set_wall_once()
 
     url = start_http_proxy(cluster.gateway, on_request=set_wall)
-    result = cluster.try_cli("add", path.parent, "--sync", "--api-key", api_key, url=url)
-    assert result.returncode == 0 or "Idempotency-Key" in result.stderr, result.stderr
-    check_behavior(cluster.get_labels(path) is not None, result.stderr)
+    cluster.run_cli("add", paths[0].parent, "--sync", "--api-key", api_key, url=url)
+    assert set_wall_once.cache_info().currsize == 1
+    assert cluster.search_ids("lease") == set(map(str, paths))
+    cluster.run_cli("delete", paths[0])
+    cluster.run_cli("add", paths[0].parent, "--sync")
+    assert cluster.get_labels(paths[0]) is None
+
+
+@pytest.mark.parametrize("resumer", ["nightly", "admin"])
+def test_documents_stay_deleted_if_an_add_is_interrupted_after_its_first_wall(
+    cluster, directory, resumer
+):
+    option = "--api-key=" + cluster.create_api_key("nightly", "--scope=write")
+    paths = [write_file(directory / f"drive/{name}", name) for name in "abc"]
+
+    def interrupt_command(method, request_path):
+        if method == "PUT" and request_path.endswith("b"):
+            set_unrelated_wall(cluster)
+        elif method == "PUT" and request_path.endswith("c"):
+            cluster.kill_process(cluster.gateway)
+
+    url = start_http_proxy(cluster.gateway, interrupt_command)
+    options = ["--jobs=1", "--retry-seconds=0", option]
+    assert cluster.try_cli("add", paths[0].parent, *options, url=url).returncode
+    cluster.restart_process(cluster.gateway)
+    cluster.wait_until_ready()
+    for path in paths[:2]:
+        assert cluster.get_labels(path) is not None
+        cluster.run_cli("delete", path)
+    result = cluster.try_cli("add", paths[0].parent, "--sync", *[option] * (resumer == "nightly"))
+    assert "an interrupted command may have stored it" in result.stderr
+    assert [cluster.get_labels(path) for path in paths[:2]] == [None, None]
 
 
 @pytest.mark.parametrize("kind", ["upload", "block"])

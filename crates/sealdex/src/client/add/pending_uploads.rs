@@ -4,7 +4,7 @@
 //! Each upload has a recorded nonce, which gives its `Idempotency-Key`, and belongs to a block whose
 //! start is recorded before its first upload. The log remembers only recent keys. While it has that of
 //! the block's start, it also has those of the block's applied uploads. That also holds for a caller
-//! with another [`KeyScope`], who finds neither.
+//! with another [`KeyScope`], who finds neither. It does not hold for a block whose scope has changed.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -109,10 +109,23 @@ fn build_start_key(block_id: u32) -> u64 {
     hash_text(&format!("start of the upload block {block_id}"))
 }
 
+fn build_scope_change_key(block_id: u32) -> u64 {
+    hash_text(&format!("scope change of the upload block {block_id}"))
+}
+
 struct UploadBlock {
     id: u32,
-    scope: KeyScope,
+    initial_scope: KeyScope,
     start: OnceCell<()>,
+    /// Set once the cluster has the record that the remaining keys have [`KeyScope::Caller`].
+    scope_change: OnceCell<()>,
+}
+
+/// Whether `error` states that the caller may not use a shared key, and that nothing has applied.
+fn is_shared_key_refusal(error: &anyhow::Error) -> bool {
+    has_error_code(error, ErrorCode::Forbidden)
+        && !is_outcome_open(error)
+        && error.to_string().contains(SHARED_KEY_PREFIX)
 }
 
 /// An upload of this command.
@@ -124,16 +137,40 @@ pub(super) struct PlannedUpload {
 }
 
 impl PlannedUpload {
+    /// Calls `send` with its `Idempotency-Key`, and again with one of the caller's own scope if the
+    /// caller has got a restriction since the command started.
+    pub async fn send_request<T, F: Future<Output = Result<T>>>(
+        &self,
+        gateway: &GatewayClient,
+        send: impl Fn(String) -> F,
+    ) -> Result<T> {
+        let block = &*self.block;
+        if matches!(block.initial_scope, KeyScope::Shared) && !block.scope_change.initialized() {
+            let attempt =
+                async { send(self.prepare_request(gateway, KeyScope::Shared).await?).await };
+            match attempt.await {
+                Err(error) if is_shared_key_refusal(&error) => {}
+                result => return result,
+            }
+            let fingerprints = FileSet::from_keys([build_scope_change_key(block.id)]);
+            block
+                .scope_change
+                .get_or_try_init(|| fingerprints.insert_into_cluster(gateway))
+                .await?;
+        }
+        send(self.prepare_request(gateway, KeyScope::Caller).await?).await
+    }
+
     /// Records the start of its block if that is due, and returns its `Idempotency-Key`.
-    pub async fn prepare_request(&self, gateway: &GatewayClient) -> Result<String> {
+    async fn prepare_request(&self, gateway: &GatewayClient, scope: KeyScope) -> Result<String> {
         let record_start = || {
-            let idempotency_key = self.block.scope.build_block_key(self.block.id);
+            let idempotency_key = scope.build_block_key(self.block.id);
             async move {
                 FileSet::insert_key(gateway, build_start_key(self.block.id), &idempotency_key).await
             }
         };
         self.block.start.get_or_try_init(record_start).await?;
-        Ok(self.block.scope.build_upload_key(self.key, self.nonce))
+        Ok(scope.build_upload_key(self.key, self.nonce))
     }
 
     fn get_value(&self) -> u64 {
@@ -175,7 +212,12 @@ impl UploadPlanner {
         self.block.take_if(|_| self.count.is_multiple_of(self.block_length));
         self.count += 1;
         let create_block = || {
-            Arc::new(UploadBlock { id: rand::random(), scope: self.scope, start: OnceCell::new() })
+            Arc::new(UploadBlock {
+                id: rand::random(),
+                initial_scope: self.scope,
+                start: OnceCell::new(),
+                scope_change: OnceCell::new(),
+            })
         };
         let target_hash = hash_target(&file.id, source);
         PlannedUpload {
@@ -316,8 +358,12 @@ async fn query_outcomes(
     let started = uploads.iter().filter(|(_, value)| block_ids.contains(&get_block_id(*value)));
     let keys = started.map(|&(key, value)| scope.build_upload_key(key, value as u32));
     let applied = find_applied_keys(gateway, keys.collect()).await?;
-    // The log may forget a start between the two requests, so this one must be the second.
-    let keys = block_ids.iter().map(|&id| scope.build_block_key(id));
+    let candidates = FileSet::from_keys(block_ids.iter().copied().map(build_scope_change_key));
+    let scope_changes = candidates.find_in_cluster(gateway).await?;
+    let uniform_ids =
+        block_ids.iter().filter(|&&id| !scope_changes.has_value(build_scope_change_key(id), 0));
+    let keys = uniform_ids.map(|&id| scope.build_block_key(id));
+    // The log may forget a start between the two lookups of keys, so this one must be the second.
     let remembered_starts = find_applied_keys(gateway, keys.collect()).await?;
 
     let mut outcomes = HashMap::new();

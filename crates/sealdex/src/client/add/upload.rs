@@ -207,11 +207,21 @@ impl FileUpload<'_> {
         etag: Option<&str>,
         upload: Option<&PlannedUpload>,
     ) -> Result<Option<String>> {
+        let send = |idempotency_key| self.send_keyed_file(idempotency_key, id, form, etag);
+        match upload {
+            Some(upload) => upload.send_request(self.gateway, send).await,
+            None => send(format!("{:032x}", rand::random::<u128>())).await,
+        }
+    }
+
+    async fn send_keyed_file(
+        &self,
+        idempotency_key: String,
+        id: &str,
+        form: &UploadForm,
+        etag: Option<&str>,
+    ) -> Result<Option<String>> {
         let file = self.plan.file;
-        let idempotency_key = match upload {
-            Some(upload) => upload.prepare_request(self.gateway).await?,
-            None => format!("{:032x}", rand::random::<u128>()),
-        };
         let (error_sender, mut read_errors) = tokio::sync::mpsc::unbounded_channel();
         let attach_body = |request| {
             let request = form.attach_file(request, file, error_sender.clone());
