@@ -1,5 +1,6 @@
 //! The retry of a bulk import stores no line that an attempt with the same key has stored.
 
+use super::retries::overflow_deduplication_window;
 use super::*;
 
 /// Connects a client whose imports publish a chunk for each call of [`add_lines`].
@@ -113,4 +114,25 @@ async fn retry_in_bulk_does_not_repeat_a_batch_that_applies_late() {
     let result = retry.finish().await;
     assert_eq!(search_ids(&client, "privileged").await, ["a"]);
     assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keyed_imports_outlast_the_deduplication_window() {
+    let (servers, client) = start_cluster(1).await;
+    let chunking = connect_chunking_client(&servers).await;
+    let mut bulk = begin_keyed_import(&chunking).await;
+    add_lines(&mut bulk, "a1").await.unwrap();
+    let begin_batches = async |key| {
+        let attempt = client.begin_attempt(Some(key), None);
+        client.begin_batch_import(attempt, Restriction::default()).await.unwrap()
+    };
+    let (mut begun, mut waiting) = (begin_batches("begun").await, begin_batches("waiting").await);
+    begun.apply_batch(vec![create_document("c", "imported")]).await.unwrap();
+
+    overflow_deduplication_window(&client).await;
+    add_lines(&mut bulk, "b1").await.unwrap();
+    assert_eq!(bulk.finish().await.unwrap(), 2);
+    assert_eq!(begun.finish(vec![create_document("d", "imported")]).await.unwrap(), 2);
+    assert_eq!(waiting.finish(vec![create_document("e", "imported")]).await.unwrap(), 1);
+    assert_eq!(search_ids(&client, "imported").await, ["a", "b", "c", "d", "e"]);
 }

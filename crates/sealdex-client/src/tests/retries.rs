@@ -90,16 +90,8 @@ async fn import_with_a_used_key_is_a_replay_or_an_error() {
     assert_eq!(search_ids(&client, "all").await, ["d1"]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn attempt_older_than_the_window_applies_only_if_no_retry_has() {
-    let (_servers, client) = start_cluster(1).await;
-    let [retried, slow] = ["retried", "slow"].map(|key| client.begin_attempt(Some(key), None));
-    let without_key = begin_remote_attempt(&client);
-    without_key.synchronize().await.unwrap();
-    let slow_step = without_key.begin_step(without_key.hash_request(b"slow"));
-    put_attempt(&client, &client.begin_attempt(Some("retried"), None), "retried").await.unwrap();
-    client.delete_document("retried").await.unwrap();
-
+/// Applies more commands than the log remembers.
+pub(super) async fn overflow_deduplication_window(client: &Client) {
     let cluster = &client.0.cluster;
     let session = cluster.open_session(Task::Upload).await.unwrap();
     for _ in 0..3 {
@@ -112,6 +104,19 @@ async fn attempt_older_than_the_window_applies_only_if_no_retry_has() {
         client.synchronize().await.unwrap();
         tokio::time::sleep(Duration::from_millis(1500)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attempt_older_than_the_window_applies_only_if_no_retry_has() {
+    let (_servers, client) = start_cluster(1).await;
+    let [retried, slow] = ["retried", "slow"].map(|key| client.begin_attempt(Some(key), None));
+    let without_key = begin_remote_attempt(&client);
+    without_key.synchronize().await.unwrap();
+    let slow_step = without_key.begin_step(without_key.hash_request(b"slow"));
+    put_attempt(&client, &client.begin_attempt(Some("retried"), None), "retried").await.unwrap();
+    client.delete_document("retried").await.unwrap();
+
+    overflow_deduplication_window(&client).await;
     assert!(matches!(
         put_attempt(&client, &retried, "retried").await,
         Err(Error::Unavailable { .. })

@@ -17,7 +17,7 @@ pub struct BatchImporter {
     fence: Arc<ImportFence>,
     restriction: Restriction,
     attempt: Attempt,
-    /// The attempt of the last batch.
+    /// The attempt of the next batch. It begins early, so that a slow input cannot make it expire.
     part: Attempt,
     /// Replaces `part` if an earlier release has logged the first batch, under the request's own key.
     earlier_release_part: Option<Attempt>,
@@ -35,7 +35,7 @@ impl Client {
         restriction: Restriction,
     ) -> Result<BatchImporter> {
         let fence = Arc::new(ImportFence::open(self, attempt.clone()).await?);
-        let part = attempt.without_repeat_detection();
+        let part = fence.first_batch.clone();
         Ok(BatchImporter {
             client: self.clone(),
             fence,
@@ -145,12 +145,16 @@ impl BatchImporter {
         if self.document_count == 0 {
             self.fence.register_import().await?;
         }
-        let operation_count = operations.len() as u64;
-        self.document_count += operation_count;
-        self.part = self.part.begin_next_part();
-        if self.fence.is_superseded().await? {
-            return Ok(());
+        self.document_count += operations.len() as u64;
+        if !self.fence.is_superseded().await? {
+            self.apply_part(operations, done_flags).await?;
         }
+        self.part = self.part.begin_next_part();
+        Ok(())
+    }
+
+    async fn apply_part(&mut self, operations: Vec<Operation>, done_flags: &[bool]) -> Result<()> {
+        let operation_count = operations.len() as u64;
         match self.commit_operations(operations, done_flags).await {
             Ok(()) => {
                 self.applied_count += operation_count;

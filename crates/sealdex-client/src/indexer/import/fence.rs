@@ -59,6 +59,8 @@ pub(in crate::indexer) struct ImportFence {
     client: Client,
     cluster: Arc<Cluster>,
     attempt: Attempt,
+    /// The attempt of the request's first batch. It stays within the deduplication window only while it exists.
+    pub(super) first_batch: Attempt,
     /// Lasts for the whole import. It also tells the indexers to postpone large merges.
     session: SessionGuard,
     /// If the request was delayed between its arrival and the start of `session`, those that
@@ -93,6 +95,7 @@ pub(in crate::indexer) struct ImportFence {
 impl ImportFence {
     pub(super) async fn open(client: &Client, attempt: Attempt) -> Result<Self> {
         attempt.check_no_long_pause()?;
+        let first_batch = attempt.without_repeat_detection().begin_next_part();
         let cluster = &client.0.cluster;
         let backlog = cluster.read_state(|state| cluster.log.update_feed.subscribe(state));
         let session = cluster.open_session(Task::Import).await?;
@@ -118,6 +121,7 @@ impl ImportFence {
             client: client.clone(),
             cluster: cluster.clone(),
             attempt,
+            first_batch,
             session,
             later_imports,
             _reader: reader,
@@ -166,7 +170,7 @@ impl ImportFence {
         let hashes = records.iter().map(|new| new.hash);
         let later_parts = self.list_parts_after(part.read_index).await?;
         // Only an import in batches knows the lines of a batch, so the next retry must be one.
-        let published = match self.attempt.has_applied_batch().await? {
+        let published = match self.first_batch.is_applied().await? {
             true => Err(Error::Superseded),
             false => part.list_published(later_parts, hashes),
         };

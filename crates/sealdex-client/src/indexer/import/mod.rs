@@ -22,7 +22,7 @@ use self::chunk::Chunk;
 use self::fence::{ImportFence, hash_input_document};
 use self::input_summary::Fingerprint;
 use self::progress::ImportProgress;
-use self::spool::Spool;
+use self::spool::{Spool, get_bucket};
 use super::{Indexer, check_build_memory};
 use crate::cluster::run_blocking;
 use crate::record::Record;
@@ -121,7 +121,7 @@ impl Client {
     /// Returns which of 256 equal ranges of hashes holds the document `id`. If several clients
     /// import disjoint, contiguous ranges at once, each shard is built only once.
     pub fn get_import_bucket(&self, id: &str) -> u8 {
-        self.0.cluster.keys.hash_document_id(id.as_bytes()).0.to_be_bytes()[0]
+        get_bucket(self.0.cluster.keys.hash_document_id(id.as_bytes()))
     }
 }
 

@@ -6,10 +6,9 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use sealdex_protocol::Shard;
 use sealdex_scheme::keys::DocumentHash;
 
-use super::spool::{BUCKET_COUNT, BUCKET_DEPTH};
+use super::spool::{BUCKET_COUNT, get_bucket};
 use crate::attempt::LoggedStep;
 use crate::{Error, Result};
 
@@ -41,10 +40,6 @@ impl From<u128> for PartRecord {
         let input = InputPrefix { line_count: (bits >> 80) as u64, digest: bits as u64 };
         Self { buckets: first_bucket..=last_bucket, input }
     }
-}
-
-fn get_bucket(hash: DocumentHash) -> u8 {
-    Shard::from_hash(hash.0, BUCKET_DEPTH).prefix as u8
 }
 
 /// For each bucket, the number of input lines that are done.

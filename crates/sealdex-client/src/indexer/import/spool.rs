@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use sealdex_protocol::Shard;
 use sealdex_scheme::envelope::ObjectCipher;
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::{DocumentHash, Keys};
 
 use crate::indexer::footprint::InputSize;
 use crate::indexer::policy;
@@ -22,6 +22,10 @@ use crate::{Error, Result};
 /// A bucket is a shard at this depth.
 pub(super) const BUCKET_DEPTH: u8 = 8;
 pub(super) const BUCKET_COUNT: usize = 1 << BUCKET_DEPTH;
+
+pub(super) fn get_bucket(hash: DocumentHash) -> u8 {
+    Shard::from_hash(hash.0, BUCKET_DEPTH).prefix as u8
+}
 
 /// The records of one bucket in one spill, in input order.
 enum Block {
@@ -51,7 +55,7 @@ impl Spool {
         for record in records {
             let header = record.get_header();
             let hash = self.keys.hash_document_id(header.id);
-            let bucket = Shard::from_hash(hash.0, BUCKET_DEPTH).prefix as usize;
+            let bucket = usize::from(get_bucket(hash));
             let content_bytes = record.get_oversized_content().map_or(0, |content| content.len());
             let size = &mut self.bucket_sizes[bucket];
             size.document_count += 1;
