@@ -1,21 +1,24 @@
 # A moved deleted file returned after its old path was reused
 
-Found by a model tester. **This is still open after a command that sees the old path but not the moved file.**
+Found by model testers.
 
-**How it showed.** A document was deleted and its file moved. Another file at the old path was synchronized twice, and then deleted and moved too. The next `add --sync`
-stored the first file again, with exit status 0. It was a regression of [the fix for copies](bug-copy-of-moved-deleted-file-is-skipped.md).
+**How it showed.** A document was deleted and its file moved. `add --sync` stored that file again, with exit status 0, after any of these:
 
-**Cause.** `find_moved_deletions` noted by source alone which deleted files the inodes locate at other paths. The second file thus located the shared source. The first file's
-inode had been replaced in that source's record, so it counted as a new copy.
+- another file at the old path was synchronized twice, and then deleted and moved too. This was a regression of [the fix for copies](bug-copy-of-moved-deleted-file-is-skipped.md),
+- a second source had had its bytes and its modification time, and another file took the old path,
+- a copy of it was stored at the old path, or
+- it moved back to the old path, after another file had been there.
 
-The inode was lost because `FileStates::remove_earlier_states` and `retire_document` dropped all earlier inodes of a reused path. That alone brought a file back if a second
-source had had its bytes and its modification time, after an earlier move or as a copy: only the inode then tells it from a new copy.
+**Cause.** Times were recorded for each version, which is a source with one SHA-256, but inodes only for each source. The next file at the path dropped the inode, or located the shared
+source. A new document of the same version stood for all its files.
 
-**Fix.** A file locates its source only for its own SHA-256. A source keeps an earlier inode while the command sees a file without a document that has this inode, and the bytes
-and the modification time of a deleted version of that source.
+**Fix.** `add/instances.rs` records the inode for each version, so a file with other bytes does not touch it. Before a version without a document is stored again, its other inodes get
+tombstones. A file that returns to its own reused path fails, because an overlapping command that saw a file vanish can leave the same records.
 
-**What remains.** A command that does not see the moved file still drops the inode, and a file with such a second source then returns. The fix to try is to record an inode for
-each version of a source. It was not built.
+**Wrong guess.** The first fix kept a source's inode while the command saw the moved file. A command for only the old directory still dropped it. That rule now only keeps the inode's labels.
 
-**Test.** `test_moved_files_of_a_reused_path_stay_deleted` and `test_moved_file_of_two_sources_stays_deleted_after_path_reuse` in `tests/known_bugs/test_command_line.py`.
-`test_moved_file_stays_deleted_after_a_command_for_its_reused_path` is expected to fail.
+**Cost.** One more fingerprint of 16 bytes for each file, and one more key in the existing lookups. The time was not measured.
+
+**Tests.** `test_moved_files_of_a_reused_path_stay_deleted`, `test_moved_file_of_two_sources_stays_deleted_after_path_reuse` and
+`test_moved_file_stays_deleted_after_a_command_for_its_reused_path` in `tests/known_bugs/test_command_line.py`. `moved_file_stays_deleted_if_a_copy_is_stored_at_its_old_path` and
+`deleted_file_that_returns_to_its_reused_path_is_refused` in `crates/sealdex/tests/cli/sync_instances.rs`.

@@ -22,6 +22,7 @@ mod request_proxy;
 mod retries;
 mod sync_deletions;
 mod sync_evidence;
+mod sync_instances;
 mod sync_interruptions;
 mod sync_model;
 mod sync_moves;

@@ -20,7 +20,7 @@ pub fn interrupt_after_first_upload(cluster: &Cluster, arguments: &str) {
     output.assert_failure(&["stopped after 1 of"]);
 }
 
-fn set_modification_time(cluster: &Cluster, path: &str, seconds: u64) {
+pub fn set_modification_time(cluster: &Cluster, path: &str, seconds: u64) {
     let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
     fs::File::open(cluster.get_path(path)).unwrap().set_modified(time).unwrap();
 }

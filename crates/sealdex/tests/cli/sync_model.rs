@@ -132,8 +132,8 @@ impl Model {
         file.expected_labels.retain(|label, &mut is_present| {
             is_present || labels.is_none_or(|labels| !labels.contains(label))
         });
-        // At the path of a document, it is an edit of that document.
-        file.is_deleted &= labels.is_none();
+        // The document of an equal file stays.
+        file.is_deleted &= self.documents.get(&path).is_none_or(|old| old.content != file.content);
         self.files.insert(path, File { is_moved: true, ..file });
     }
 
@@ -282,7 +282,12 @@ impl Model {
             }
             let failures = output.stderr.lines().filter_map(|line| line.strip_prefix("failed: "));
             for (id, reason) in failures.filter_map(|line| line.split_once(": ")) {
-                if reason.contains("whose document was deleted") {
+                if reason.contains("has moved to this path")
+                    || reason.contains("may have been deleted on purpose")
+                {
+                    assert!(self.files[id].may_lack_document, "{id}: {reason}");
+                    self.remove_file(id);
+                } else if reason.contains("whose document was deleted") {
                     run_commands(&self.cluster, &[&format!("delete {id}")]);
                     let content = self.documents[id].content.clone();
                     self.deleted_documents.insert((id.to_owned(), content));

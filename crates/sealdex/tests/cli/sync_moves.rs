@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::drives::{move_path, run_commands, start_with_files, write_files};
-use crate::request_proxy::run_through_proxy;
+use crate::request_proxy::{run_through_proxy, run_with_action};
 
 const SYNC: &str = "add d --sync --delete";
 
@@ -122,4 +122,65 @@ fn equal_files_keep_the_labels_of_their_inodes() {
     move_path(&cluster, "d/final", "d/closed/original");
     run_commands(&cluster, &[SYNC]);
     assert_eq!(cluster.search_ids("signed"), ["d/closed/original"]);
+}
+
+#[test]
+fn interrupted_swap_of_equal_files_loses_no_label() {
+    let cluster = start_with_files(&["d/fixed"]);
+    let pairs = [["d/a1", "d/b1"], ["d/a2", "d/b2"]];
+    for [first, second] in pairs {
+        cluster.write_file(first, "first");
+        cluster.write_file(second, "second");
+    }
+    run_commands(&cluster, &[SYNC]);
+    for upload_limit in 0.. {
+        let mut expected = Vec::new();
+        for [first, second] in pairs {
+            for (old, new) in [(first, second), (second, first)] {
+                let label = format!("round{upload_limit}:{}", &old[2..]);
+                run_commands(&cluster, &[&format!("label {old} --add {label}")]);
+                expected.push((label, new.to_owned()));
+            }
+            ["t", first, second, "t"].windows(2).for_each(|to| move_path(&cluster, to[1], to[0]));
+        }
+        let mut upload_count = 0;
+        let output = run_through_proxy(&cluster, &format!("{SYNC} --jobs 1"), |request| {
+            upload_count += usize::from(request.starts_with("PUT"));
+            upload_count <= upload_limit
+        });
+        run_commands(&cluster, &[SYNC]);
+        assert_eq!(cluster.search_ids("first|second").len(), 4);
+        for (label, id) in expected {
+            assert!(cluster.search_ids(&label).contains(&id), "{id} lacks {label}");
+        }
+        if output.succeeded {
+            break;
+        }
+    }
+}
+
+#[test]
+fn hold_that_starts_during_a_swap_keeps_the_temporary_document_until_its_release() {
+    let cluster = start_with_files(&["d/a", "d/b"]);
+    run_commands(&cluster, &[SYNC]);
+    ["t", "d/a", "d/b", "t"].windows(2).for_each(|pair| move_path(&cluster, pair[1], pair[0]));
+    let create_hold = || run_commands(&cluster, &["hold create h lease"]);
+    let output = run_with_action(&cluster, SYNC, "DELETE", create_hold);
+    output.assert_failure(&["cannot delete this temporary document", "hold"]);
+    assert_eq!(cluster.run_command("get d/a").assert_success(), "lease d/b");
+    assert_eq!(cluster.run_command("get d/b").assert_success(), "lease d/a");
+    assert_eq!(cluster.search_ids("lease").len(), 3);
+    run_commands(&cluster, &["add d --sync", "hold release h", SYNC]);
+    assert_eq!(cluster.search_ids("lease"), ["d/a", "d/b"]);
+}
+
+#[test]
+fn refused_move_that_is_added_by_itself_gets_its_labels() {
+    let cluster = start_with_files(&["d/acme/fixed", "d/acme/draft", "d/beta/fixed"]);
+    run_commands(&cluster, &["add d --path-labels {client}", "label d/acme/draft --add review:1"]);
+    run_commands(&cluster, &["wall set w --deny client:acme --person ann"]);
+    move_path(&cluster, "d/acme/draft", "d/beta/memo");
+    cluster.run_command(SYNC).assert_failure(&["d/beta/memo", "--allow-missing-labels"]);
+    run_commands(&cluster, &["add d/beta/memo --allow-missing-labels", SYNC]);
+    assert_eq!(cluster.search_ids("review:1 client:beta -client:acme"), ["d/beta/memo"]);
 }

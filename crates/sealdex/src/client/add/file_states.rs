@@ -8,8 +8,9 @@ use sealdex_api::{DocumentResponse, hash_text};
 
 use super::added_files::{FileChanges, FileHistory, FileSet, build_shared_identity, hash_source};
 use super::input::{Input, InputFile};
+use super::instances::{Instances, MAX_EARLIER_STATES, build_instance_key, join_hashes};
 use super::pending_uploads::PendingUploads;
-use super::stored::StoredFiles;
+use super::stored::{StoredFile, StoredFiles, is_file_changed};
 use crate::client::GatewayClient;
 
 fn build_time_key(sha256: &str) -> u64 {
@@ -17,14 +18,11 @@ fn build_time_key(sha256: &str) -> u64 {
 }
 
 fn build_time_value(time_hash: u32, source: &str) -> u64 {
-    u64::from(time_hash) << 32 | u64::from(hash_source(source))
+    join_hashes(time_hash, hash_source(source))
 }
 
 /// Stands for the sources whose documents `add` has replaced or deleted.
 const RETIRED_SOURCE: &str = "";
-
-/// Bounds the inodes that stay recorded for a source whose document was deleted.
-const MAX_EARLIER_INODES: usize = 16;
 
 fn build_inode_key(source: &str) -> u64 {
     hash_text(&format!("inode of {source}"))
@@ -36,10 +34,6 @@ fn build_sighting_key(sha256: &str) -> u64 {
     hash_text(&format!("sightings of {sha256}"))
 }
 
-fn build_sighting_value(volume_hash: u32, source_hash: u32) -> u64 {
-    u64::from(volume_hash) << 32 | u64::from(source_hash)
-}
-
 /// In place of a volume, this states that `add` has replaced the document of that source.
 const REPLACED_VOLUME_HASH: u32 = 0;
 
@@ -47,7 +41,7 @@ const REPLACED_VOLUME_HASH: u32 = 0;
 const UPLOADED_VOLUME_HASH: u32 = 1;
 
 fn add_sighting_value(fingerprints: &mut FileSet, sha256: &str, volume_hash: u32, source: &str) {
-    let value = build_sighting_value(volume_hash, hash_source(source));
+    let value = join_hashes(volume_hash, hash_source(source));
     fingerprints.add_value(build_sighting_key(sha256), value);
 }
 
@@ -68,6 +62,7 @@ pub(super) fn build_inode_identity(inode_hash: u64) -> String {
 
 pub(super) struct FileStates {
     history: FileHistory,
+    pub instances: Instances,
     /// The hashes of the modification times, by their key and the [`hash_source`] of their file.
     times: HashMap<(u64, u32), Vec<u32>>,
     /// The keys of the sightings of the vanished documents' bytes, each with a [`hash_source`].
@@ -86,7 +81,8 @@ impl FileStates {
         let (mut time_keys, mut sighting_keys) = (Vec::new(), Vec::new());
         for file in &input.files {
             keys.extend(file.iter_sources().map(build_inode_key));
-            if !stored_files.contains_key(&file.id) {
+            keys.push(build_instance_key(&file.sha256));
+            if is_file_changed(file, stored_files) {
                 keys.push(build_sighting_key(&file.sha256));
             }
             time_keys.push(build_time_key(&file.sha256));
@@ -96,7 +92,9 @@ impl FileStates {
             keys.push(build_inode_key(stored.get_source()));
             time_keys.extend(sha256.map(build_time_key));
             sighting_keys.extend(sha256.filter(|_| stored.has_vanished).map(build_sighting_key));
-            keys.extend(sha256.filter(|_| stored.is_second_id()).map(build_sighting_key));
+            keys.extend(sha256.map(build_instance_key));
+            let needs_uploads = stored.is_second_id() || stored.is_outdated();
+            keys.extend(sha256.filter(|_| needs_uploads).map(build_sighting_key));
         }
         keys.extend(&sighting_keys);
         for list in [&mut keys, &mut time_keys, &mut sighting_keys] {
@@ -123,11 +121,12 @@ impl FileStates {
                 Some((file.inode_hash?, (build_time_key(&file.sha256), file.time_hash)))
             })
             .collect();
-        Ok(Self { history, times, sightings, new_files })
+        let instances = Instances::new(&history, input, stored_files);
+        Ok(Self { history, instances, times, sightings, new_files })
     }
 
     /// Whether `inode_hash` is that of a moved file whose document a user deleted, before `source`
-    /// got the other bytes `sha256`. Only the inode tells that file from a new copy.
+    /// got the other bytes `sha256`. After an edit, only the inode leads to its labels.
     fn is_moved_deletion(&self, inode_hash: u64, source: &str, sha256: &str) -> bool {
         self.new_files.get(&inode_hash).is_some_and(|&(key, time_hash)| {
             key != build_time_key(sha256)
@@ -147,17 +146,17 @@ impl FileStates {
     }
 
     /// Whether this release has uploaded the bytes and the source of `document`, under any ID. It must
-    /// be the second ID of a file.
+    /// be outdated, or the second ID of a file.
     pub fn was_uploaded(&self, document: &DocumentResponse) -> bool {
         document.sha256.as_ref().zip(document.source.as_ref()).is_some_and(|(sha256, source)| {
-            let value = build_sighting_value(UPLOADED_VOLUME_HASH, hash_source(source));
+            let value = join_hashes(UPLOADED_VOLUME_HASH, hash_source(source));
             self.history.has_value(build_sighting_key(sha256), value)
         })
     }
 
-    /// Whether the source `source_hash` had the bytes of the new `file` on the volume of that file.
+    /// Whether the source `source_hash` had the bytes of the changed `file` on the volume of that file.
     pub fn was_on_volume(&self, file: &InputFile, source_hash: u32) -> bool {
-        let value = build_sighting_value(file.volume_hash, source_hash);
+        let value = join_hashes(file.volume_hash, source_hash);
         self.history.has_value(build_sighting_key(&file.sha256), value)
     }
 
@@ -201,6 +200,15 @@ impl FileStates {
         is_stored: bool,
     ) {
         let key = build_time_key(&file.sha256);
+        if is_stored {
+            for source_hash in self.instances.revoke_deletions(&mut changes.removed, file) {
+                for &time_hash in self.get_times(&file.sha256, source_hash) {
+                    changes.removed.add_value(key, join_hashes(time_hash, source_hash));
+                    changes.inserted.add_value(key, build_time_value(time_hash, RETIRED_SOURCE));
+                }
+            }
+        }
+        self.instances.add_file(&mut changes.inserted, file, source, is_stored);
         let is_time_new = !self.history.has_value(key, build_time_value(file.time_hash, source));
         // Another command may have removed it since.
         if is_stored || is_time_new {
@@ -215,28 +223,32 @@ impl FileStates {
         }
     }
 
-    /// Whether `source` had another inode than `file`, which may now be at another path.
-    pub fn may_have_moved_inode(&self, file: &InputFile, source: &str) -> bool {
-        let inode_count = self.iter_other_inodes(source, file.inode_hash).count();
-        (1..=MAX_EARLIER_INODES).contains(&inode_count)
-    }
-
-    /// Removes the modification times and the inodes of `source` that `file` does not have.
+    /// Removes the modification times, the instances and the inodes of `source` that `file` does not have.
+    /// Unless it `has_document`, they are kept if they may be those of a deleted file that has moved.
     pub fn remove_earlier_states(
         &self,
         changes: &mut FileChanges,
         file: &InputFile,
         source: &str,
         labels: &[String],
+        has_document: bool,
     ) {
+        let times = self.get_times(&file.sha256, hash_source(source));
+        if has_document {
+            self.instances.remove_obsolete_records(&mut changes.removed, file, source);
+        } else if self.instances.has_other_instance(file, source)
+            && times.len().max(self.iter_inodes(source).count()) <= MAX_EARLIER_STATES
+        {
+            return;
+        }
         let key = build_time_key(&file.sha256);
-        for &time_hash in self.get_times(&file.sha256, hash_source(source)) {
+        for &time_hash in times {
             if time_hash != file.time_hash {
                 changes.removed.add_value(key, build_time_value(time_hash, source));
             }
         }
         // Some file systems number their inodes anew at each mount, which must not fill the set.
-        if !self.get_times(&file.sha256, hash_source(source)).is_empty() {
+        if !times.is_empty() {
             for inode_hash in self.iter_other_inodes(source, file.inode_hash) {
                 if self.is_moved_deletion(inode_hash, source, &file.sha256) {
                     continue;
@@ -247,18 +259,20 @@ impl FileStates {
         }
     }
 
-    /// Records that `add` replaces or deletes `document`, which is no decision about its file. Its
+    /// Records that `add` replaces or deletes `stored`, which is no decision about its file. Its
     /// labels stay known by each inode that its path had, other than `current_inode`.
     pub fn retire_document(
         &self,
         changes: &mut FileChanges,
-        document: &DocumentResponse,
+        stored: &StoredFile<'_>,
         current_inode: Option<u64>,
     ) {
+        let document = &stored.document;
         let Some((sha256, source)) = document.sha256.as_ref().zip(document.source.as_ref()) else {
             return;
         };
         self.get_pending_uploads().remove_document_uploads(changes, document);
+        self.instances.retire_document(changes, stored, sha256);
         for &time_hash in self.get_document_times(document) {
             let key = build_time_key(sha256);
             changes.removed.add_value(key, build_time_value(time_hash, source));
@@ -276,11 +290,7 @@ impl FileStates {
         self.history.iter_values(build_inode_key(source))
     }
 
-    pub fn iter_other_inodes(
-        &self,
-        source: &str,
-        current: Option<u64>,
-    ) -> impl Iterator<Item = u64> {
+    fn iter_other_inodes(&self, source: &str, current: Option<u64>) -> impl Iterator<Item = u64> {
         self.iter_inodes(source).filter(move |&inode_hash| Some(inode_hash) != current)
     }
 }

@@ -14,6 +14,7 @@ use sealdex_api::{get_source_directory, hash_text, iter_source_directories};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use walkdir::WalkDir;
 
+use super::added_files::hash_source;
 use super::report::Report;
 use super::sources::{PathResolver, build_directory_source, format_directory_source};
 
@@ -50,6 +51,10 @@ impl InputFile {
 
     pub fn has_source(&self, source: &str) -> bool {
         self.iter_sources().any(|own| own == source)
+    }
+
+    pub fn has_source_hash(&self, source_hash: u32) -> bool {
+        self.iter_sources().any(|own| hash_source(own) == source_hash)
     }
 
     /// Iterates over the directories whose rules and protected labels apply to the file.

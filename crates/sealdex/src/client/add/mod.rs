@@ -7,6 +7,7 @@ mod directory_rules;
 mod evidence;
 mod file_states;
 mod input;
+mod instances;
 mod label_patch;
 mod labeler;
 mod listings;

@@ -3,6 +3,9 @@
 //! A move keeps a file's bytes and its modification time. Equal bytes alone may be a new file, such
 //! as the same form in a later matter, which must be stored. A copy keeps the time too, so the inode
 //! decides among such files. Only where it cannot do the paths and the volumes count.
+//!
+//! All evidence belongs to a version, which is a source with one SHA-256. So neither a later file at
+//! the old path nor a document at the new one affects the result.
 
 use std::collections::{HashMap, HashSet};
 
@@ -17,6 +20,9 @@ pub(super) enum MovedDeletion {
     Certain,
     /// The file may as well be a new copy of an equal file.
     Possible,
+    /// It is at the path of the deleted document, which has had another file since, or `add` has
+    /// removed a document of the same inode.
+    Returned,
 }
 
 /// A changed file that has the bytes and the modification time of a deleted one.
@@ -28,11 +34,10 @@ struct Candidate<'a, 'b> {
     inode_sources: HashSet<u32>,
 }
 
-/// The SHA-256 and the [`hash_source`] of each file that is known to be at another path. A reused
-/// path has had several files, and one of them does not locate the others.
-type LocatedSources<'a> = HashSet<(&'a str, u32)>;
+/// The SHA-256 and the [`hash_source`] of each version.
+type VersionSet<'a> = HashSet<(&'a str, u32)>;
 
-/// Returns the IDs of those files of `input` that have no document for that reason.
+/// Returns the IDs of those changed files of `input` whose documents were or may have been deleted.
 pub(super) fn find_moved_deletions<'a>(
     input: &'a Input,
     stored_files: &StoredFiles<'_>,
@@ -40,28 +45,41 @@ pub(super) fn find_moved_deletions<'a>(
     states: &FileStates,
     history: &FileHistory,
 ) -> HashMap<&'a str, MovedDeletion> {
-    let deleted_versions = list_deleted_versions(input, stored_files, states, history);
+    let DeletedVersions { sources: deleted_versions, replaced } =
+        list_deleted_versions(input, stored_files, states, history);
     let hash_document_source = |stored: &StoredFile| hash_source(stored.get_source());
     let stored_sources: HashSet<_> = stored_files.values().map(hash_document_source).collect();
     let latest_documents = stored_files.values().filter(|stored| !stored.has_moved_on);
-    let latest_sources: HashSet<_> = latest_documents.map(hash_document_source).collect();
+    let latest_versions: VersionSet =
+        latest_documents.filter_map(StoredFile::get_version).collect();
     let mut deletions = HashMap::new();
-    let mut located_sources = LocatedSources::new();
-    let mut undecided = Vec::new();
-    let is_new = |file: &InputFile| !stored_files.contains_key(&file.id);
+    // Those whose files are known to be at other paths.
+    let mut located_sources = VersionSet::new();
+    let (mut undecided, no_sources) = (Vec::new(), HashSet::new());
+    let may_have_moved = |file: &InputFile| !is_latest_version(file, stored_files, states);
     for file in input.files.iter().filter(|file| is_file_changed(file, stored_files)) {
-        let Some(deleted_sources) = deleted_versions.get(&(&file.sha256, file.time_hash)) else {
+        let deleted_sources = deleted_versions.get(&(&file.sha256, file.time_hash));
+        let has_tombstone = states.instances.has_tombstone(file);
+        let Some(deleted_sources) = deleted_sources.or(has_tombstone.then_some(&no_sources)) else {
             continue;
         };
         let identity = file.inode_hash.map(build_inode_identity);
         let origins = identity.iter().flat_map(|identity| history.iter_origins(identity));
-        let inode_sources: HashSet<_> = origins.map(|origin| origin.source).collect();
+        let mut inode_sources: HashSet<_> = origins.map(|origin| origin.source).collect();
+        inode_sources.extend(states.instances.get_sources(file));
+        if !may_have_moved(file) {
+            // A copy at the old path does not locate the file that it has replaced.
+            inode_sources.retain(|&source| !file.has_source_hash(source));
+        }
         located_sources.extend(inode_sources.iter().map(|&source| (&*file.sha256, source)));
-        let is_deleted = !inode_sources.is_disjoint(deleted_sources);
+        let is_deleted = has_tombstone && file.inode_hash.is_some()
+            || !inode_sources.is_disjoint(deleted_sources);
         // The old document of an unfinished move precedes the delete. Any other with this inode is
         // a later one, or that of a link.
-        if is_deleted && inode_sources.is_disjoint(&latest_sources) {
-            deletions.extend(is_new(file).then_some((&*file.id, MovedDeletion::Certain)));
+        let has_document = |&source: &u32| latest_versions.contains(&(&*file.sha256, source));
+        if is_deleted && !inode_sources.iter().any(has_document) {
+            let deletion = classify_match(file, deleted_sources, states);
+            deletions.extend(may_have_moved(file).then_some((&*file.id, deletion)));
         } else if is_deleted || inode_sources.is_disjoint(&stored_sources) {
             undecided.push(Candidate { file, deleted_sources, inode_sources });
         }
@@ -89,7 +107,7 @@ pub(super) fn find_moved_deletions<'a>(
             let similarity = count_similarity(candidate, former);
             similarity.is_some() && similarity == max_similarities[&*former.document.id]
         });
-        is_new(candidate.file) && !is_successor
+        may_have_moved(candidate.file) && !is_successor
     });
     let mut file_counts = HashMap::<_, usize>::new();
     for Candidate { file, .. } in &undecided {
@@ -97,11 +115,28 @@ pub(super) fn find_moved_deletions<'a>(
     }
     for candidate in &undecided {
         let file_count = file_counts[&(&candidate.file.sha256, candidate.file.time_hash)];
-        if let Some(deletion) = candidate.classify_file(states, &located_sources, file_count) {
+        if let Some(deletion) =
+            candidate.classify_file(states, &located_sources, &replaced, file_count)
+        {
             deletions.insert(&candidate.file.id, deletion);
         }
     }
     deletions
+}
+
+/// `file` is the file of one of `deleted_sources`.
+fn classify_match(
+    file: &InputFile,
+    deleted_sources: &HashSet<u32>,
+    states: &FileStates,
+) -> MovedDeletion {
+    // An overlapping command that saw the file vanish can leave the same records.
+    let has_returned = file.iter_sources().any(|own| deleted_sources.contains(&hash_source(own)));
+    if has_returned || states.instances.is_retired(file) {
+        MovedDeletion::Returned
+    } else {
+        MovedDeletion::Certain
+    }
 }
 
 impl Candidate<'_, '_> {
@@ -110,71 +145,101 @@ impl Candidate<'_, '_> {
     fn classify_file(
         &self,
         states: &FileStates,
-        located_sources: &LocatedSources<'_>,
+        located_sources: &VersionSet<'_>,
+        replaced: &VersionSet<'_>,
         file_count: usize,
     ) -> Option<MovedDeletion> {
         let Self { file, deleted_sources, inode_sources } = self;
-        if !inode_sources.is_disjoint(deleted_sources) {
-            return Some(MovedDeletion::Certain);
+        let has_tombstone = states.instances.has_tombstone(file);
+        if has_tombstone && file.inode_hash.is_none() {
+            return Some(MovedDeletion::Possible);
+        }
+        if has_tombstone || !inode_sources.is_disjoint(deleted_sources) {
+            return Some(classify_match(file, deleted_sources, states));
         }
         let is_located = |source: u32| located_sources.contains(&(&*file.sha256, source));
         if deleted_sources.iter().copied().all(is_located) {
             return None;
         }
-        let source_count = states.count_equal_sources(file);
-        if source_count == 1 || file.inode_hash.is_none() && source_count == deleted_sources.len() {
-            // Otherwise at least one of these files is a copy, and no inode tells which.
-            let is_certain = file_count <= source_count;
-            return Some(if is_certain { MovedDeletion::Certain } else { MovedDeletion::Possible });
+        // This may be the deleted file, or a copy of one that has stayed at its path.
+        let is_in_doubt =
+            |&source: &u32| !is_located(source) && replaced.contains(&(&*file.sha256, source));
+        if deleted_sources.iter().any(is_in_doubt) {
+            return Some(MovedDeletion::Possible);
         }
         // A move within one volume would have kept the inode.
         let is_other_file = |&source: &u32| {
             is_located(source) || file.inode_hash.is_some() && states.was_on_volume(file, source)
         };
+        let source_count = states.count_equal_sources(file);
+        if source_count == 1 || file.inode_hash.is_none() && source_count == deleted_sources.len() {
+            // Otherwise at least one of these files is a copy, and no inode tells which. A new inode
+            // is that of a copy, or of the deleted file after a restore.
+            let is_certain = file_count <= source_count
+                && (file.inode_hash.is_none() || !deleted_sources.iter().any(is_other_file));
+            return Some(match is_certain {
+                true => classify_match(file, deleted_sources, states),
+                false => MovedDeletion::Possible,
+            });
+        }
         (!deleted_sources.iter().all(is_other_file)).then_some(MovedDeletion::Possible)
     }
 }
 
-/// Returns, by SHA-256 and modification time, the [`hash_source`] of each recorded file of the given
-/// directories that has neither its path nor its document any more, if a new file has its bytes.
-fn list_deleted_versions<'a>(
-    input: &'a Input,
+/// Whether the path of the changed `file` has had no other bytes since it was recorded with these.
+fn is_latest_version(
+    file: &InputFile,
     stored_files: &StoredFiles<'_>,
     states: &FileStates,
+) -> bool {
+    // An interrupted command has not recorded its upload as a version.
+    let is_later_upload = |stored: &StoredFile| {
+        file.has_source(stored.get_source()) && states.was_uploaded(&stored.document)
+    };
+    file.iter_sources().any(|source| states.has_version(source, &file.sha256))
+        && !stored_files.get(&file.id).is_some_and(is_later_upload)
+}
+
+/// The recorded files of the given directories that have the bytes of a changed file, have no document,
+/// and are not known to be at their paths.
+struct DeletedVersions<'a> {
+    /// The [`hash_source`] of each, by SHA-256 and modification time.
+    sources: HashMap<(&'a String, u32), HashSet<u32>>,
+    /// Those whose paths have their bytes, in what may be a later copy.
+    replaced: VersionSet<'a>,
+}
+
+fn list_deleted_versions<'a>(
+    input: &'a Input,
+    stored_files: &'a StoredFiles<'_>,
+    states: &FileStates,
     history: &FileHistory,
-) -> HashMap<(&'a String, u32), HashSet<u32>> {
-    let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
-    let times_by_inode: HashMap<_, _> = new_files
-        .clone()
-        .filter_map(|file| Some(((&file.sha256, file.inode_hash?), file.time_hash)))
-        .collect();
-    let mut existing = HashSet::new();
+) -> DeletedVersions<'a> {
+    let (mut existing, mut replaced) = (VersionSet::new(), VersionSet::new());
+    let mut changed_contents = HashSet::new();
     for file in &input.files {
-        // The recorded file can have moved, and `file` be a later copy at its old path.
-        let has_moved = |source: &str| {
-            let times = states.get_times(&file.sha256, hash_source(source));
-            let inodes = states.iter_other_inodes(source, file.inode_hash);
-            inodes
-                .filter_map(|inode_hash| times_by_inode.get(&(&file.sha256, inode_hash)))
-                .any(|time_hash| times.contains(time_hash))
-        };
-        let sources = file.iter_sources().filter(|source| !has_moved(source));
-        existing.extend(sources.map(|source| (&file.sha256, hash_source(source))));
+        let is_changed = is_file_changed(file, stored_files);
+        changed_contents.extend(is_changed.then_some(&file.sha256));
+        if is_changed && !is_latest_version(file, stored_files, states) {
+            continue;
+        }
+        for source in file.iter_sources() {
+            let is_replaced = is_changed && states.instances.has_other_instance(file, source);
+            let versions = if is_replaced { &mut replaced } else { &mut existing };
+            versions.insert((&file.sha256, hash_source(source)));
+        }
     }
-    for stored in stored_files.values() {
-        let source_hash = hash_source(stored.get_source());
-        existing.extend(stored.document.sha256.as_ref().map(|sha256| (sha256, source_hash)));
-    }
+    existing.extend(stored_files.values().filter_map(StoredFile::get_version));
     let scanned: HashSet<_> = input.list_scanned_tree().into_iter().map(hash_source).collect();
-    let mut versions = HashMap::<_, HashSet<_>>::new();
-    for sha256 in HashSet::<_>::from_iter(new_files.map(|file| &file.sha256)) {
+    let mut sources = HashMap::<_, HashSet<_>>::new();
+    for sha256 in changed_contents {
         for origin in history.iter_origins(sha256) {
             if scanned.contains(&origin.directory) && !existing.contains(&(sha256, origin.source)) {
                 for &time_hash in states.get_times(sha256, origin.source) {
-                    versions.entry((sha256, time_hash)).or_default().insert(origin.source);
+                    sources.entry((sha256, time_hash)).or_default().insert(origin.source);
                 }
             }
         }
     }
-    versions
+    DeletedVersions { sources, replaced }
 }

@@ -19,7 +19,7 @@ use tokio::sync::OnceCell;
 
 use super::added_files::{FileChanges, FileHistory, FileSet, hash_source};
 use super::input::{Input, InputFile};
-use super::stored::StoredFiles;
+use super::stored::{StoredFiles, is_file_changed};
 use crate::client::GatewayClient;
 use crate::client::error::{RequestError, has_error_code};
 
@@ -252,7 +252,7 @@ pub(super) struct PendingUploads<'a>(pub &'a FileHistory);
 #[derive(Default)]
 pub(super) struct EarlierUploads<'a> {
     pub by_id: HashMap<&'a str, EarlierUpload>,
-    /// The files that may have been stored at a path that no longer has them or their document.
+    /// The changed files that may have been stored at a path that no longer has them or their document.
     pub moved_ids: HashSet<&'a str>,
     /// The uploads to such paths that have not applied.
     pub obsolete: FileSet,
@@ -261,9 +261,9 @@ pub(super) struct EarlierUploads<'a> {
 impl PendingUploads<'_> {
     /// Returns the keys that the history must have.
     pub fn list_keys(input: &Input, stored_files: &StoredFiles<'_>) -> Vec<u64> {
-        let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
+        let changed_files = input.files.iter().filter(|file| is_file_changed(file, stored_files));
         let upload_keys = iter_upload_keys(input, stored_files).map(|key| key.0);
-        upload_keys.chain(new_files.map(build_move_key)).collect()
+        upload_keys.chain(changed_files.map(build_move_key)).collect()
     }
 
     /// Removes the uploads of `file` that earlier commands have recorded.
@@ -297,11 +297,12 @@ impl PendingUploads<'_> {
         input: &'a Input,
         stored_files: &StoredFiles<'_>,
     ) -> Result<EarlierUploads<'a>> {
-        let new_files = || input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
+        let changed_files = input.files.iter().filter(|file| is_file_changed(file, stored_files));
+        let is_new = |file: &InputFile| !stored_files.contains_key(&file.id);
         let known_keys = HashSet::<_>::from_iter(iter_upload_keys(input, stored_files));
         let scanned: HashSet<_> = input.list_scanned_tree().into_iter().map(hash_source).collect();
         let mut moved_keys = HashMap::<_, Vec<_>>::new();
-        for file in new_files() {
+        for file in changed_files.clone() {
             moved_keys.entry(build_move_key(file)).or_insert_with_key(|&move_key| {
                 let values = self.0.iter_values(move_key);
                 let values = values.filter(|value| scanned.contains(&((value >> 32) as u32)));
@@ -311,7 +312,8 @@ impl PendingUploads<'_> {
         }
         let candidates = FileSet::from_keys(moved_keys.values().flatten().map(|key| key.0));
         let moved_history = candidates.find_in_cluster(gateway).await?;
-        let own_keys = new_files().flat_map(UploadKey::iter_file_keys);
+        let new_files = input.files.iter().filter(|file| is_new(file));
+        let own_keys = new_files.flat_map(UploadKey::iter_file_keys);
         let own = own_keys.flat_map(|key| self.0.iter_values(key.0).map(move |value| (key, value)));
         let moved = moved_history.iter_pairs().map(|(key, value)| (UploadKey(key), value));
         let outcomes = query_outcomes(gateway, scope, own.chain(moved).collect()).await?;
@@ -325,10 +327,10 @@ impl PendingUploads<'_> {
             }
         }
         moved_keys.retain(|_, keys| keys.iter().any(may_have_applied));
-        for file in new_files() {
+        for file in changed_files {
             let outcome =
                 UploadKey::iter_file_keys(file).filter_map(|key| outcomes.get(&key)).max();
-            if let Some(&outcome) = outcome {
+            if let Some(&outcome) = outcome.filter(|_| is_new(file)) {
                 uploads.by_id.insert(&file.id, outcome);
             } else if moved_keys.contains_key(&build_move_key(file)) {
                 uploads.moved_ids.insert(&file.id);

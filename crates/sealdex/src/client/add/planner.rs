@@ -108,13 +108,14 @@ impl<'a> Plan<'a> {
             }
             let may_be_deleted = options.sync && stored.is_none();
             let was_added = may_be_deleted && was_added_before(file, &other_ids, &evidence.history);
-            let has_moved_since_deletion = may_be_deleted
-                && !was_added
-                && other_ids.is_empty()
-                && moved_deletions.get(&*file.id) == Some(&MovedDeletion::Certain);
+            let may_have_moved = options.sync && other_ids.iter().all(|other| other.is_outdated());
+            let deletion = moved_deletions.get(&*file.id).filter(|_| may_have_moved && !was_added);
+            // Skipping the file would leave an outdated document at its path.
+            let has_moved_since_deletion = deletion == Some(&MovedDeletion::Certain)
+                && stored.is_none()
+                && other_ids.is_empty();
             let earlier_upload = evidence.earlier_uploads.by_id.get(&*file.id);
             let has_unrecorded_upload = earlier_upload == Some(&EarlierUpload::Applied);
-            let may_have_moved = may_be_deleted && other_ids.is_empty();
             let doubt = if earlier_upload == Some(&EarlierUpload::Unknown) {
                 Some("an interrupted command may have stored it")
             } else if may_be_deleted && missing_second_ids.contains(&*file.id) {
@@ -126,11 +127,20 @@ impl<'a> Plan<'a> {
             {
                 Some("an interrupted command may have stored it at another path")
             } else {
-                (moved_deletions.get(&*file.id) == Some(&MovedDeletion::Possible)).then_some(
-                    "it is either a new copy of a file, or has moved from another volume",
-                )
+                deletion.map(|deletion| match deletion {
+                    MovedDeletion::Certain => "it has moved to the path of another document",
+                    MovedDeletion::Possible => {
+                        "it is either a new copy of a file, or that file after a move"
+                    }
+                    MovedDeletion::Returned => "it has returned after an absence",
+                })
             };
-            let refusal = refusal.or_else(|| doubt.map(|cause| describe_doubt(file, cause)));
+            let refusal = refusal.or_else(|| match deletion {
+                Some(MovedDeletion::Certain) if stored.is_some() => {
+                    Some(describe_replacement(file))
+                }
+                _ => doubt.map(|cause| describe_doubt(file, cause)),
+            });
             files.push(FilePlan {
                 file,
                 stored,
@@ -167,6 +177,15 @@ fn describe_doubt(file: &InputFile, cause: &str) -> String {
         "{cause}, and its document may have been deleted on purpose; run `sealdex add {}` to store \
          it, and then delete the document if it must stay deleted",
         shell_words::quote(&file.id)
+    )
+}
+
+/// Returns the refusal of a deleted `file` that has moved to the path of another document.
+fn describe_replacement(file: &InputFile) -> String {
+    let id = shell_words::quote(&file.id);
+    format!(
+        "a file whose document was deleted has moved to this path; run `sealdex add {id}` to store \
+         it, or `sealdex delete {id}` to delete the outdated document and keep the file skipped"
     )
 }
 

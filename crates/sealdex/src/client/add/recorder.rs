@@ -10,7 +10,7 @@ use sealdex_api::{DocumentResponse, get_source_directory, iter_source_directorie
 
 use super::added_files::{
     FileChanges, FileSet, build_host_name_identity, build_name_identity, build_shared_identity,
-    build_shared_version,
+    build_shared_version, hash_source,
 };
 use super::evidence::Evidence;
 use super::file_states::{
@@ -25,7 +25,7 @@ use super::stored::{StoredFile, StoredFiles, get_content_identity};
 use crate::client::GatewayClient;
 
 /// Bounds the links among many equal files that cannot be told apart.
-const MAX_LINKS_PER_FILE: usize = 16;
+pub(super) const MAX_LINKS_PER_FILE: usize = 16;
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// The uploads between two checkpoints take at least this many times as long as the first did.
 const CHECKPOINT_INTERVAL_FACTOR: u32 = 20;
@@ -61,6 +61,28 @@ pub(super) fn list_former_links<'a>(
         links.push(MoveLink { from_id: new_id, to_id: old_id, sha256, labels });
     }
     links
+}
+
+/// A command for a refused file alone sees no former document. These links let a later one copy the
+/// labels that the file would have inherited.
+async fn link_refused_moves(gateway: &GatewayClient, plan: &Plan<'_>) -> Result<()> {
+    let mut moves = Vec::new();
+    for file_plan @ FilePlan { file, labels, former_documents, .. } in &plan.files {
+        if file_plan.refusal.is_none() || file_plan.is_skipped || file_plan.choice.is_err() {
+            continue;
+        }
+        for StoredFile { document, .. } in former_documents.iter().take(MAX_LINKS_PER_FILE) {
+            let replaced = document.keywords.iter().filter(|label| !labels.contains(label));
+            moves.push((&document.id, file, Vec::from_iter(replaced.cloned())));
+        }
+    }
+    let links = moves.iter().map(|(from_id, file, labels)| MoveLink {
+        from_id,
+        to_id: &file.id,
+        sha256: &file.sha256,
+        labels,
+    });
+    store_links(gateway, &Vec::from_iter(links)).await
 }
 
 pub(super) struct Recorder<'a> {
@@ -117,7 +139,7 @@ impl<'a> Recorder<'a> {
                 && (file_plan.may_store_content() || is_taken_over(stored))
             {
                 let inode_hash = file.inode_hash.filter(|_| file.has_source(stored.get_source()));
-                self.states.retire_document(&mut changes, &stored.document, inode_hash);
+                self.states.retire_document(&mut changes, stored, inode_hash);
                 if let Some(sha256) = stored.get_content_identity() {
                     add_replaced_source(&mut changes.inserted, sha256, stored.get_source());
                 }
@@ -127,7 +149,10 @@ impl<'a> Recorder<'a> {
         for file_plan in plan.files.iter().filter(|file_plan| file_plan.may_store_content()) {
             let FilePlan { file, stored, former_documents, .. } = file_plan;
             self.add_labels(&mut changes.inserted, file_plan);
-            add_upload_sighting(&mut changes.inserted, file, file_plan.get_new_source());
+            let source = file_plan.get_new_source();
+            add_upload_sighting(&mut changes.inserted, file, source);
+            let times = self.states.get_times(&file.sha256, hash_source(source));
+            self.states.instances.add_tombstones(&mut changes.inserted, file, source, times);
             if let Some(upload) = &file_plan.upload {
                 upload.add_fingerprints(&mut changes.inserted, file);
                 self.states.get_pending_uploads().replace_uploads(&mut changes, upload);
@@ -142,7 +167,8 @@ impl<'a> Recorder<'a> {
         let stored = plan.files.iter().filter(|file_plan| file_plan.may_store_content());
         let files = Vec::from_iter(stored.map(|file_plan| file_plan.file));
         reset_links(gateway, &files, &links, stored_files).await?;
-        store_links(gateway, &links).await
+        store_links(gateway, &links).await?;
+        link_refused_moves(gateway, plan).await
     }
 
     /// A later wall or hold may name any label, so all are recorded.
@@ -202,9 +228,14 @@ impl<'a> Recorder<'a> {
         // The document of a moved file may only be hidden from this caller.
         if let Some(own_source) = own_source.filter(|_| !plan.has_moved_since_deletion) {
             self.states.add_file(changes, file, own_source, is_stored);
-            if source.is_some() || !self.states.may_have_moved_inode(file, own_source) {
-                self.states.remove_earlier_states(changes, file, own_source, &plan.labels);
-            }
+            let has_document = source.is_some();
+            self.states.remove_earlier_states(
+                changes,
+                file,
+                own_source,
+                &plan.labels,
+                has_document,
+            );
         }
         let Some(source) = source else { return };
         let FileChanges { inserted, removed } = changes;
@@ -286,8 +317,8 @@ pub(super) async fn record_deletions(
     states: &FileStates,
 ) -> Result<()> {
     let mut changes = FileChanges::default();
-    for StoredFile { document, .. } in documents {
-        states.retire_document(&mut changes, document, None);
+    for stored in documents {
+        states.retire_document(&mut changes, stored, None);
     }
     let FileChanges { inserted, removed } = &mut changes;
     let mut identities = HashSet::new();

@@ -1,6 +1,6 @@
 //! Orders the uploads, so that a document is replaced only after its bytes have another document.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::planner::FilePlan;
 
@@ -14,8 +14,8 @@ pub(super) struct Schedule<'a> {
     pub stages: Vec<Stage<'a>>,
     /// The files that have moved onto each other's paths, as in a swap, and those that wait for them.
     pub cyclic_stages: Vec<Stage<'a>>,
-    /// Those of them whose bytes need a temporary document first. Each cycle has at least one.
-    pub cycle_breakers: Stage<'a>,
+    /// The SHA-256 of the documents that need temporary ones first. Each cycle has at least one.
+    pub cycle_breakers: BTreeSet<&'a str>,
 }
 
 /// Returns the bytes that must be stored elsewhere before the document of `plan` is replaced.
@@ -41,8 +41,7 @@ impl<'a> Schedule<'a> {
         }
         let stages = build_stages(files, &mut waiting, &mut pending_counts);
         let cycle_breakers = find_cycle_breakers(&waiting);
-        let released =
-            cycle_breakers.iter().filter_map(|(_, plan)| waiting.remove(&*plan.file.sha256));
+        let released = cycle_breakers.iter().filter_map(|sha256| waiting.remove(sha256));
         let released = released.flatten().collect();
         let cyclic_stages = build_stages(released, &mut waiting, &mut pending_counts);
         Self { stages, cyclic_stages, cycle_breakers }
@@ -72,15 +71,15 @@ fn build_stages<'a>(
     stages
 }
 
-/// Returns one file for each target of a back edge in a depth-first search. An edge leads from the
+/// Returns each target of a back edge in a depth-first search. An edge leads from the
 /// bytes that a file awaits to its own.
-fn find_cycle_breakers<'a>(waiting: &WaitingFiles<'a>) -> Stage<'a> {
-    let mut breakers = BTreeMap::new();
+fn find_cycle_breakers<'a>(waiting: &WaitingFiles<'a>) -> BTreeSet<&'a str> {
+    let mut breakers = BTreeSet::new();
     let (mut visited, mut finished) = (HashSet::new(), HashSet::new());
     for (&root, files) in waiting {
         let mut stack = Vec::from_iter(visited.insert(root).then(|| (root, files.iter())));
         while let Some((awaited, files)) = stack.last_mut() {
-            let Some(&(index, plan)) = files.next() else {
+            let Some(&(_, plan)) = files.next() else {
                 finished.insert(*awaited);
                 stack.pop();
                 continue;
@@ -89,9 +88,9 @@ fn find_cycle_breakers<'a>(waiting: &WaitingFiles<'a>) -> Stage<'a> {
             if visited.insert(sha256) {
                 stack.push((sha256, waiting.get(sha256).map_or([].iter(), |files| files.iter())));
             } else if !finished.contains(sha256) {
-                breakers.insert(sha256, (index, plan));
+                breakers.insert(sha256);
             }
         }
     }
-    breakers.into_values().collect()
+    breakers
 }

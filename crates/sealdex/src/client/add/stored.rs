@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use reqwest::Method;
 use sealdex_api::{DocumentResponse, SearchBody, SearchResponse};
 
+use super::added_files::hash_source;
 use super::input::{Input, InputFile, ScannedDirectory};
 use super::sources::{PathResolver, is_file_missing};
 use crate::client::GatewayClient;
@@ -45,6 +46,11 @@ pub(super) struct StoredFile<'a> {
 impl StoredFile<'_> {
     pub fn get_source(&self) -> &str {
         self.document.source.as_deref().unwrap_or_default()
+    }
+
+    /// Returns the SHA-256 and the [`hash_source`].
+    pub fn get_version(&self) -> Option<(&str, u32)> {
+        Some((self.document.sha256.as_deref()?, hash_source(self.get_source())))
     }
 
     /// Iterates over the known spellings of the source, with repeats.

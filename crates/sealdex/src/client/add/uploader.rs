@@ -1,6 +1,6 @@
 //! Runs the uploads of a plan in the order of their schedule, and collects the outcomes.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -66,7 +66,7 @@ pub(super) async fn upload_files<'a>(
     let cyclic_files = cyclic_stages.concat();
     uploader.errors =
         prepare_cycles(gateway, options, &cyclic_files, &mut uploader.failed_moves).await?;
-    let documents = uploader.store_temporary_documents(cycle_breakers, &cyclic_files).await?;
+    let documents = uploader.store_temporary_documents(&cycle_breakers, &cyclic_files).await?;
     let result = uploader.upload_stages(cyclic_stages).await;
     uploader.delete_temporary_documents(&documents, result.is_ok()).await;
     result.map(|()| uploader.uploads)
@@ -148,26 +148,32 @@ impl<'a> Uploader<'a, '_> {
         Ok(error)
     }
 
+    /// Stores one for each document with the bytes of `cycle_breakers` that some of `cyclic_files`
+    /// replaces, and whose labels another of them inherits.
     async fn store_temporary_documents(
         &mut self,
-        mut files: Stage<'a>,
+        cycle_breakers: &BTreeSet<&str>,
         cyclic_files: &Stage<'a>,
     ) -> Result<Vec<TemporaryDocument<'a>>> {
         let Self { gateway, options, .. } = *self;
-        files.retain(|(_, plan)| {
-            !options.dry_run && !self.failed_moves.contains_key(&*plan.file.sha256)
-        });
-        let prepared_plans: HashMap<_, _> = cyclic_files
-            .iter()
-            .filter(|(_, plan)| !self.errors.contains_key(&*plan.file.id))
-            .map(|&(_, plan)| (&plan.file.id, plan))
-            .collect();
-        let mut results = futures::stream::iter(files)
-            .map(async |(partition, plan)| {
+        let mut successors = HashMap::<_, Vec<_>>::new();
+        for &(_, plan) in cyclic_files.iter().filter(|_| !options.dry_run) {
+            let sha256 = &*plan.file.sha256;
+            if cycle_breakers.contains(sha256) && !self.failed_moves.contains_key(sha256) {
+                for former in plan.former_documents {
+                    successors.entry(&former.document.id).or_default().push(plan);
+                }
+            }
+        }
+        let prepared = cyclic_files.iter().filter(|(_, plan)| self.check_upload(plan).is_ok());
+        let replacements = Vec::from_iter(prepared.filter_map(|&(partition, replacement)| {
+            Some((partition, replacement, successors.remove(&replacement.file.id)?))
+        }));
+        let mut results = futures::stream::iter(replacements)
+            .map(async |(partition, replacement, successors)| {
+                let plan = successors[0];
                 let upload = FileUpload { gateway, partition, plan, options };
-                let mut former_ids = plan.former_documents.iter().map(|former| &former.document.id);
-                let replacement = former_ids.find_map(|id| prepared_plans.get(id).copied());
-                (TemporaryDocument::store(upload, replacement.unwrap_or(plan)).await, plan)
+                (TemporaryDocument::store(upload, replacement, successors).await, plan)
             })
             .buffer_unordered(self.concurrency);
         let mut documents = Vec::new();
@@ -191,8 +197,9 @@ impl<'a> Uploader<'a, '_> {
         is_available: bool,
     ) {
         let delete_document = async |document: &TemporaryDocument| {
-            let id = &document.upload.plan.file.id;
-            if !is_available || !self.uploads.stored_ids.contains(&**id) {
+            let mut ids = document.successors.iter().map(|plan| &*plan.file.id);
+            if let Some(id) = ids.find(|id| !is_available || !self.uploads.stored_ids.contains(id))
+            {
                 bail!(
                     "this temporary document has the bytes of {id:?}; `add --sync --delete` of its \
                      directory deletes it"

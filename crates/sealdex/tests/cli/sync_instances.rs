@@ -1,0 +1,161 @@
+//! A delete stays with its file, whatever happens at its old and its new path, until that file is stored again.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use crate::drives::{move_path, run_commands, start_with_files};
+use crate::harness::Cluster;
+use crate::sync_evidence::{interrupt_after_first_upload, set_modification_time};
+
+const SYNC: &str = "add d --sync --delete";
+
+/// All these files have the same bytes and the same modification time.
+fn write_copy(cluster: &Cluster, path: &str) {
+    cluster.write_file(path, "terms");
+    set_modification_time(cluster, path, 1);
+}
+
+/// Starts with the file `d/a`, whose document is deleted.
+fn start_with_deleted_file() -> Cluster {
+    let cluster = start_with_files(&["d/b", "d/fixed", "d/sub/fixed"]);
+    write_copy(&cluster, "d/a");
+    run_commands(&cluster, &[SYNC, "delete d/a"]);
+    cluster
+}
+
+#[track_caller]
+fn assert_refusal(cluster: &Cluster, expected: &str) {
+    for _ in 0..2 {
+        cluster.run_command(SYNC).assert_failure(&[expected]);
+        assert!(cluster.search_ids("terms").is_empty());
+    }
+}
+
+#[test]
+fn deleted_file_at_the_path_of_a_document_is_refused() {
+    for (command, expected_ids) in [("add d/b", &["d/b"][..]), ("delete d/b", &[])] {
+        let cluster = start_with_deleted_file();
+        move_path(&cluster, "d/b", "d/c");
+        move_path(&cluster, "d/a", "d/b");
+        assert_refusal(&cluster, &format!("`sealdex {command}`"));
+        assert_eq!(cluster.search_ids("lease"), ["d/b", "d/c", "d/fixed", "d/sub/fixed"]);
+        run_commands(&cluster, &[command, SYNC]);
+        assert_eq!(cluster.search_ids("terms"), expected_ids);
+        assert_eq!(cluster.search_ids("lease"), ["d/c", "d/fixed", "d/sub/fixed"]);
+    }
+}
+
+#[test]
+fn copy_of_a_deleted_file_replaces_a_document() {
+    for deleted_path in ["d/a", "d/moved"] {
+        let cluster = start_with_deleted_file();
+        move_path(&cluster, "d/a", deleted_path);
+        write_copy(&cluster, "d/b");
+        run_commands(&cluster, &[SYNC]);
+        assert_eq!(cluster.search_ids("terms"), ["d/b"]);
+    }
+}
+
+#[test]
+fn deleted_file_of_an_interrupted_command_is_refused_at_the_path_of_a_document() {
+    let cluster = start_with_files(&["d/b", "d/fixed"]);
+    run_commands(&cluster, &[SYNC]);
+    write_copy(&cluster, "d/a");
+    cluster.write_file("d/new", "memo");
+    interrupt_after_first_upload(&cluster, SYNC);
+    run_commands(&cluster, &["delete d/a"]);
+    move_path(&cluster, "d/a", "d/b");
+    assert_refusal(&cluster, "d/b: an interrupted command may have stored it at another path");
+}
+
+#[test]
+fn deleted_file_that_returns_to_its_reused_path_is_refused() {
+    for is_interrupted in [false, true] {
+        let cluster = start_with_deleted_file();
+        move_path(&cluster, "d/a", "d/moved");
+        cluster.write_file("d/a", "memo");
+        cluster.write_file("d/new", "letter");
+        match is_interrupted {
+            true => interrupt_after_first_upload(&cluster, SYNC),
+            false => run_commands(&cluster, &[SYNC]),
+        }
+        move_path(&cluster, "d/moved", "d/a");
+        assert_refusal(&cluster, "d/a: it has returned");
+    }
+}
+
+#[test]
+fn moved_file_stays_deleted_if_a_copy_is_stored_at_its_old_path() {
+    let cluster = start_with_deleted_file();
+    move_path(&cluster, "d/a", "d/moved");
+    write_copy(&cluster, "d/a");
+    run_commands(&cluster, &["add d/a", SYNC, SYNC]);
+    assert_eq!(cluster.search_ids("terms"), ["d/a"]);
+}
+
+#[test]
+fn deleted_file_on_another_volume_is_refused_after_a_copy_to_its_old_path() {
+    let cluster = start_with_deleted_file();
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    symlink(volume.path(), cluster.get_path("d/archive")).unwrap();
+    write_copy(&cluster, "d/archive/a");
+    fs::remove_file(cluster.get_path("d/a")).unwrap();
+    write_copy(&cluster, "d/a");
+    assert_refusal(&cluster, "d/archive/a: it is either a new copy");
+}
+
+#[test]
+fn file_that_was_stored_again_after_its_delete_is_stored_after_an_absence() {
+    let cluster = start_with_deleted_file();
+    move_path(&cluster, "d/a", "d/sub/a");
+    run_commands(&cluster, &[SYNC, "add d/sub/a"]);
+    move_path(&cluster, "d/sub/a", "outside");
+    run_commands(&cluster, &["add d/sub --sync --delete"]);
+    move_path(&cluster, "outside", "d/returned");
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("terms"), ["d/returned"]);
+
+    run_commands(&cluster, &["delete d/returned"]);
+    move_path(&cluster, "d/returned", "d/closed");
+    run_commands(&cluster, &[SYNC]);
+    assert!(cluster.search_ids("terms").is_empty());
+}
+
+#[test]
+fn copy_of_a_deleted_file_that_was_added_after_a_move_is_stored() {
+    let cluster = start_with_deleted_file();
+    move_path(&cluster, "d/a", "d/moved");
+    run_commands(&cluster, &["add d/moved", "delete d/moved"]);
+    write_copy(&cluster, "d/copy");
+    fs::remove_file(cluster.get_path("d/moved")).unwrap();
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("terms"), ["d/copy"]);
+}
+
+#[test]
+fn new_inode_is_a_move_only_on_another_volume() {
+    let cluster = start_with_deleted_file();
+    write_copy(&cluster, "d/copy");
+    fs::remove_file(cluster.get_path("d/a")).unwrap();
+    assert_refusal(&cluster, "d/copy: it is either a new copy");
+
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    symlink(volume.path(), cluster.get_path("d/archive")).unwrap();
+    write_copy(&cluster, "d/archive/a");
+    fs::remove_file(cluster.get_path("d/copy")).unwrap();
+    run_commands(&cluster, &[SYNC]);
+    assert!(cluster.search_ids("terms").is_empty());
+}
+
+#[test]
+fn returning_link_of_a_deleted_file_is_refused() {
+    let cluster = start_with_files(&["d/fixed"]);
+    write_copy(&cluster, "d/a");
+    fs::hard_link(cluster.get_path("d/a"), cluster.get_path("d/link")).unwrap();
+    run_commands(&cluster, &[SYNC, "delete d/link"]);
+    fs::remove_file(cluster.get_path("d/link")).unwrap();
+    move_path(&cluster, "d/a", "outside");
+    run_commands(&cluster, &[SYNC]);
+    move_path(&cluster, "outside", "d/a");
+    assert_refusal(&cluster, "d/a: it has returned");
+}
