@@ -1,6 +1,7 @@
 //! Finds which of many documents have content, without reading the records of the others.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub struct ContentCheck {
     candidates: Mutex<ContentCandidates>,
     has_search_failed: AtomicBool,
     skipped: parking_lot::Mutex<HashSet<DocumentHash>>,
+    /// The last skipped line of each bucket.
+    skipped_lines: parking_lot::Mutex<DoneLines>,
     /// What other attempts have stored without skipping a line.
     pub(crate) stored_lines: parking_lot::Mutex<DoneLines>,
 }
@@ -39,12 +42,22 @@ pub struct ContentCheck {
 impl ContentCheck {
     /// Creates a check that ignores the documents outside `restriction`.
     pub fn new(client: Client, restriction: Restriction) -> Self {
-        let (candidates, has_search_failed, skipped, stored_lines) = Default::default();
-        Self { client, restriction, candidates, has_search_failed, skipped, stored_lines }
+        let (candidates, has_search_failed, skipped, skipped_lines, stored_lines) =
+            Default::default();
+        Self {
+            client,
+            restriction,
+            candidates,
+            has_search_failed,
+            skipped,
+            skipped_lines,
+            stored_lines,
+        }
     }
 
     /// Returns those `ids` whose current version has content, and makes the import skip their
-    /// documents without content. The caller must fail unless one with content follows each.
+    /// documents without content. The caller must pass each to [`Self::record_skipped_line`], and fail
+    /// unless one with content follows it.
     pub async fn skip_ids_with_content(&self, ids: &[String]) -> Result<HashSet<String>> {
         let found = self.find_ids_with_content(ids).await?;
         let keys = &self.client.0.cluster.keys;
@@ -52,8 +65,16 @@ impl ContentCheck {
         Ok(found)
     }
 
-    pub(crate) fn has_skipped_lines(&self) -> bool {
-        !self.skipped.lock().is_empty()
+    /// Notes that the document `id` that ends the first `line_count` of the input is skipped. Call it
+    /// before that document is added.
+    pub fn record_skipped_line(&self, line_count: u64, id: &str) {
+        let hash = self.client.0.cluster.keys.hash_document_id(id.as_bytes());
+        self.skipped_lines.lock().add_line(line_count, hash);
+    }
+
+    /// Whether a line of `buckets` was skipped that no other attempt has stored.
+    pub(crate) fn has_unstored_line(&self, buckets: RangeInclusive<u8>) -> bool {
+        !self.stored_lines.lock().contains_lines(&self.skipped_lines.lock(), buckets)
     }
 
     /// Whether another attempt has stored the document `id` that ends the first `line_count` of the input.

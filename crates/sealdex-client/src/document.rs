@@ -53,6 +53,11 @@ pub enum Body {
 pub struct StoredAnalysis(pub Bytes);
 
 impl Body {
+    /// Whether this is [`Body::Empty`] or an empty text.
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Empty) || matches!(self, Self::Text(text) if text.is_empty())
+    }
+
     /// Completes a [`Body::File`] with its text, and optionally its media type. They do not count when
     /// a retry is compared with this request, because another process may extract something else.
     pub fn add_extraction(&mut self, text: ExtractedText, detected_type: Option<String>) {

@@ -58,7 +58,7 @@ pub struct Attempt {
     _repeat_search: Option<Arc<AbortOnDropHandle<()>>>,
     /// What the next command records for [`Self::list_other_steps`].
     step_record: Option<u128>,
-    /// Replaces the step's digest as the key of its records. See [`Self::begin_single_step`].
+    /// Replaces the step's digest as the key of its records. See [`Self::with_record_name`].
     record_digest: Option<RequestDigest>,
     precondition: Option<Precondition>,
     detects_repeats: bool,
@@ -269,15 +269,28 @@ impl Attempt {
         Self { step_record: Some(record.into()), ..self.clone() }
     }
 
+    /// Returns this step with records that only the steps with the same `name` list.
+    pub(crate) fn with_record_name(&self, name: &[u8]) -> Self {
+        let derive_digest =
+            |cipher: StepCipher| RequestDigest(blake3::keyed_hash(&cipher.digest.0, name).into());
+        Self { record_digest: self.get_step_cipher().map(derive_digest), ..self.clone() }
+    }
+
     /// Returns this step for one command, or `None` if another attempt with the same key has applied
     /// the command with this `name`.
     pub async fn begin_single_step(&self, name: &[u8]) -> Result<Option<Self>> {
-        let derive_digest =
-            |cipher: StepCipher| RequestDigest(blake3::keyed_hash(&cipher.digest.0, name).into());
-        let record_digest = self.get_step_cipher().map(derive_digest);
-        let step = Self { record_digest, ..self.with_step_record(rand::random::<u128>()) };
+        let step = self.with_record_name(name).with_step_record(rand::random::<u128>());
         let (applied, _) = step.list_other_steps::<u128>(None).await?;
         Ok(applied.is_empty().then_some(step))
+    }
+
+    /// Logs this step's record without any change. Without a key, no attempt could read it.
+    pub async fn commit_step_record(&self) -> Result<()> {
+        if self.has_key() {
+            let identity = (self.hash_request(&[]), Guard::Absent);
+            self.commit_command(Command::Noop, identity, None).await??;
+        }
+        Ok(())
     }
 
     /// Sets [`StepRecord::change_count`], if this step has a record.

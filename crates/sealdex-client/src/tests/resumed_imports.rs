@@ -1,5 +1,7 @@
 //! The retry of a bulk import stores no line that an attempt with the same key has stored.
 
+use std::sync::Arc;
+
 use super::retries::overflow_deduplication_window;
 use super::*;
 
@@ -135,4 +137,28 @@ async fn keyed_imports_outlast_the_deduplication_window() {
     assert_eq!(begun.finish(vec![create_document("d", "imported")]).await.unwrap(), 2);
     assert_eq!(waiting.finish(vec![create_document("e", "imported")]).await.unwrap(), 1);
     assert_eq!(search_ids(&client, "imported").await, ["a", "b", "c", "d", "e"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_of_a_long_import_still_knows_that_a_line_was_skipped() {
+    let (servers, client) = start_cluster(1).await;
+    let chunking = connect_chunking_client(&servers).await;
+    let document = Document { body: Body::Text("lease".into()), ..create_document("a", "") };
+    client.put_document(document).await.unwrap();
+    let begin_with_skipped_line = async || {
+        let check = Arc::new(ContentCheck::new(chunking.clone(), Restriction::default()));
+        let mut importer = begin_keyed_import(&chunking).await;
+        importer.protect_content(check.clone());
+        assert!(check.skip_ids_with_content(&["a".into()]).await.unwrap().contains("a"));
+        check.record_skipped_line(1, "a");
+        add_lines(&mut importer, "a1 b1").await.unwrap();
+        (importer, check)
+    };
+    let (mut failed, _) = begin_with_skipped_line().await;
+    overflow_deduplication_window(&client).await;
+    add_lines(&mut failed, "a2 c1").await.unwrap();
+    drop(failed);
+
+    let (_retry, check) = begin_with_skipped_line().await;
+    assert!(!check.is_line_stored(1, "a"));
 }

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use sealdex_client::{Attempt, Body, ContentCheck, Document, Error, MemoryReservation};
+use sealdex_client::{Attempt, ContentCheck, Document, Error, MemoryReservation};
 
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -34,11 +34,7 @@ pub(super) struct GuardedLines(Vec<Line>);
 
 impl GuardedLines {
     pub fn add_line(&mut self, number: u64, document: &Document) {
-        let effect = match &document.body {
-            Body::Empty => Effect::Clear,
-            Body::Text(text) if text.is_empty() => Effect::Clear,
-            _ => Effect::Store,
-        };
+        let effect = if document.body.is_empty() { Effect::Clear } else { Effect::Store };
         self.0.push(Line { number, id: document.id.clone(), effect });
     }
 
@@ -89,6 +85,7 @@ impl ImportGuard {
                     self.erasing_lines.remove(&id);
                 }
                 Effect::Erase => {
+                    self.check.record_skipped_line(self.line_count, &id);
                     memory_bytes += SKIPPED_LINE_BYTES + id.len();
                     self.erasing_lines.entry(id).or_insert((number, 0)).1 = self.line_count;
                 }

@@ -274,17 +274,17 @@ impl RestoredSettings {
     /// Another wall of the same name does not protect the restored documents.
     async fn install_wall(&self, mut wall: Wall) -> Result<(), ApiError> {
         let directory = &self.state.access.directory;
-        // An admin may have removed the wall since an earlier attempt installed it.
+        // An admin may have removed the wall since an earlier attempt installed or found it.
         let Some(step) = self.step.begin_single_step(wall.name.as_bytes()).await? else {
             return Ok(());
         };
         loop {
             let entry = DirectoryEntry::Wall(wall.clone());
-            let outcome = directory.restore_entry(&entry, self.get_tombstones(), &step).await?;
-            if outcome != RestoreOutcome::Conflicting {
-                return Ok(());
+            match directory.restore_entry(&entry, self.get_tombstones(), &step).await? {
+                RestoreOutcome::Conflicting => wall.name += RESTORED_SUFFIX,
+                RestoreOutcome::Present => return Ok(step.commit_step_record().await?),
+                RestoreOutcome::Added | RestoreOutcome::Removed => return Ok(()),
             }
-            wall.name += RESTORED_SUFFIX;
         }
     }
 

@@ -44,12 +44,13 @@ async fn retry_keeps_later_changes_although_the_first_wall_was_created_or_remove
 async fn retry_of_a_restore_does_not_install_a_wall_again() {
     let (_source_system, source) = start_single_server().await;
     let wall = json!({"deny": ["matter:z"], "people": ["p"]});
-    for name in ["kept", "removed"] {
+    for name in ["kept", "removed", "present"] {
         source.request(&format!("PUT /v1/walls/{name}")).json(&wall).expect_json().await;
     }
     source.upload_file("a.bin", &generate_bytes(5 << 20), "all").expect_json().await;
     let backup = source.request("GET /v1/backup").expect_bytes().await;
     let (_system, api) = start_single_server().await;
+    api.request("PUT /v1/walls/present").json(&wall).expect_json().await;
     let restore_prefix = |length: usize, key: &str| {
         api.request("POST /v1/restore")
             .header("idempotency-key", key)
@@ -60,11 +61,13 @@ async fn retry_of_a_restore_does_not_install_a_wall_again() {
     };
 
     assert!(!restore_prefix(backup.len() - 1, "key").send().await.unwrap().status().is_success());
-    api.request("DELETE /v1/walls/removed").expect_json().await;
+    for name in ["removed", "present"] {
+        api.request(&format!("DELETE /v1/walls/{name}")).expect_json().await;
+    }
     restore_prefix(backup.len(), "key").expect_json().await;
     assert_eq!(count_walls().await, 1);
     restore_prefix(backup.len(), "other").expect_json().await;
-    assert_eq!(count_walls().await, 2);
+    assert_eq!(count_walls().await, 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -78,9 +81,9 @@ async fn retry_accepts_a_line_without_content_only_if_an_earlier_attempt_has_sto
             true => api.create_key(json!({"name": "w", "scope": "write", "deny": ["a:b"]})).await,
             false => api.clone(),
         };
-        let import_lines = async |last_line| {
-            let filler =
-                (0..3000).map(|number| json!({"id": number.to_string(), "text": " ".repeat(1000)}));
+        let import_lines = async |filler_count: usize, last_line| {
+            let filler = (0..filler_count)
+                .map(|number| json!({"id": number.to_string(), "text": " ".repeat(1000)}));
             let lines = [json!({"id": "memo"})].into_iter().chain(filler).chain([last_line]);
             writer
                 .import_lines(lines)
@@ -94,10 +97,13 @@ async fn retry_accepts_a_line_without_content_only_if_an_earlier_attempt_has_sto
         if !was_stored {
             put_text().await;
         }
-        assert_eq!(import_lines(json!("invalid")).await, 400);
-        api.request("GET /v1/documents/0").expect_json().await;
-        put_text().await;
-        let status = import_lines(json!({"id": "last"})).await;
+        // The second attempt skips the line in either case, and stores further ones.
+        for (filler_count, new_id) in [(3000, 0), (6000, 3000)] {
+            assert_eq!(import_lines(filler_count, json!("invalid")).await, 400);
+            api.request(&format!("GET /v1/documents/{new_id}")).expect_json().await;
+            put_text().await;
+        }
+        let status = import_lines(6000, json!({"id": "last"})).await;
         assert_eq!(status, if was_stored { 200 } else { 400 }, "in batches: {is_batched}");
         assert_eq!(api.search_ids("lease").await, ["memo"]);
     }

@@ -72,8 +72,15 @@ impl BatchImporter {
 
     /// Puts `documents` atomically, unless another attempt has done this import's work.
     pub async fn apply_batch(&mut self, documents: Vec<Document>) -> Result<()> {
+        let lacks_content = documents.iter().any(|document| document.body.is_empty());
         let (operations, done_flags) = self.add_input(documents).await?;
-        self.apply_operations(operations, &done_flags).await
+        self.apply_operations(operations, &done_flags).await?;
+        match &self.progress {
+            Some(progress) if lacks_content && self.applied_count == self.document_count => {
+                self.fence.record_complete_batches(progress.get_prefix()).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Like [`Self::apply_batch`] for the last `documents`. Returns the number of all documents.
@@ -158,13 +165,8 @@ impl BatchImporter {
         match self.commit_operations(operations, done_flags).await {
             Ok(()) => {
                 self.applied_count += operation_count;
-                if let Some(request) = self.part.find_applied_request().await?
-                    && self.fence.record_applied_batch(request.index)
-                {
-                    let line_count = self.document_count;
-                    self.fence
-                        .mark_stored_lines(|lines| lines.add_lines(0..=u8::MAX, line_count))
-                        .await?;
+                if let Some(request) = self.part.find_applied_request().await? {
+                    self.fence.record_applied_batch(request.index);
                 }
             }
             Err(Error::Superseded) if self.fence.is_superseded().await? => {}
@@ -189,7 +191,6 @@ impl BatchImporter {
                 Some((put.get_hash(), put.record.as_ref()?))
             })?;
         }
-        self.fence.record_skipped_lines().await?;
         let all = Arc::new(all);
         loop {
             let omitted = list_deleted(&self.fence, &all).await?;

@@ -10,7 +10,7 @@ use sealdex_protocol::command::Task;
 use super::fence::ImportFence;
 use super::label_keeper::LabelKeeper;
 use super::plan::{Part, compute_max_shared_bytes, plan_parts};
-use super::progress::{InputPrefix, PartRecord, PendingPart};
+use super::progress::{InputPrefix, PendingPart};
 use super::spool::Spool;
 use crate::cluster::{ObjectWriter, run_blocking};
 use crate::indexer::Indexer;
@@ -128,7 +128,7 @@ impl Chunk {
         pending.label_keeper = label_keeper;
         pending.excludes_conditional_updates = excludes_conditional_updates;
         let buckets = part.buckets.start as u8..=(part.buckets.end - 1) as u8;
-        let record = PartRecord { buckets, input: self.input };
+        let record = self.fence.create_part_record(buckets, self.input);
         pending.fence =
             Some((self.fence.clone(), PendingPart { record, read_index: self.read_index }));
         self.indexer.publish_runs(pending).await

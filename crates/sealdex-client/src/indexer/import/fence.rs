@@ -13,6 +13,7 @@
 //! process has stalled nothing after an import that began during the stall. An atomic import is an
 //! undivided input, so a disconnect does not affect it.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -20,13 +21,13 @@ use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Publication, Rejection, Task};
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::keys::DocumentHash;
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::concurrent_deletes::ConcurrentDeletes;
 use super::input_summary::{Fingerprint, InputHasher};
 use super::label_keeper::LabelSource;
-use super::progress::{DoneLines, ImportProgress, PartRecord, PendingPart};
+use super::progress::{DoneLines, ImportProgress, InputPrefix, PartRecord, PendingPart};
 use super::recent::{
     IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import, list_recent_imports,
 };
@@ -39,8 +40,8 @@ use crate::snapshot::HashedRecord;
 use crate::update::hash_document;
 use crate::{Client, ContentCheck, Document, Error, HoldExemption, Result};
 
-/// The name of the step which says that an attempt has skipped a line without content.
-const SKIPPED_LINES_STEP: &[u8] = b"skipped lines";
+/// The name of the steps which say that the batches so far have left out no line.
+const COMPLETE_BATCHES_STEP: &[u8] = b"complete batches";
 
 pub(super) fn hash_input_document(document: &Document) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new();
@@ -77,8 +78,6 @@ pub(in crate::indexer) struct ImportFence {
     request_step: OnceLock<(RequestDigest, Attempt)>,
     /// Commits the publications.
     publication_step: OnceLock<Attempt>,
-    /// Set once the log has [`SKIPPED_LINES_STEP`].
-    skipped_lines_step: OnceCell<()>,
     may_have_published: AtomicBool,
     /// Whether the whole input is one batch, which applies although its caller has disconnected.
     pub(super) is_atomic: AtomicBool,
@@ -131,7 +130,6 @@ impl ImportFence {
             fingerprint: OnceLock::new(),
             request_step: OnceLock::new(),
             publication_step: OnceLock::new(),
-            skipped_lines_step: OnceCell::new(),
             may_have_published: AtomicBool::new(false),
             is_atomic: AtomicBool::new(false),
             is_resumed: AtomicBool::new(false),
@@ -196,50 +194,44 @@ impl ImportFence {
             Some(progress) => progress,
             absent => {
                 let (steps, index) = self.get_publication_step().list_other_steps(None).await?;
-                steps.iter().for_each(|step| _ = self.record_applied_batch(step.index));
-                let progress = ImportProgress::new(&steps, index);
-                if !steps.is_empty() {
-                    self.mark_stored_lines(|lines| *lines = progress.done.clone()).await?;
+                steps.iter().for_each(|step| self.record_applied_batch(step.index));
+                if let Some(check) = self.content_check.get() {
+                    let (batches, _) = self.get_batch_step().list_other_steps(None).await?;
+                    let parts = steps.iter().chain(&batches).map(|step| &step.record);
+                    *check.stored_lines.lock() =
+                        DoneLines::from_parts(parts.filter(|part: &&PartRecord| part.is_complete));
                 }
-                absent.insert(progress.into())
+                absent.insert(ImportProgress::new(&steps, index).into())
             }
         })
     }
 
-    /// Lets `add_lines` exempt from the content check what other attempts have done, unless one of
-    /// them has skipped a line, which its caller may not have learned.
-    pub(super) async fn mark_stored_lines(
+    /// Returns the record of storing the lines of `input` that are in `buckets`.
+    pub(super) fn create_part_record(
         &self,
-        add_lines: impl FnOnce(&mut DoneLines),
-    ) -> Result<()> {
-        if let Some(check) = self.content_check.get()
-            && self.get_publication_step().begin_single_step(SKIPPED_LINES_STEP).await?.is_some()
-        {
-            add_lines(&mut check.stored_lines.lock());
-        }
-        Ok(())
+        buckets: RangeInclusive<u8>,
+        input: InputPrefix,
+    ) -> PartRecord {
+        let check = self.content_check.get();
+        let is_complete = !check.is_some_and(|check| check.has_unstored_line(buckets.clone()));
+        PartRecord { buckets, input, is_complete }
     }
 
-    /// Logs for [`Self::mark_stored_lines`] that a line is skipped. Call it before each change.
-    pub(super) async fn record_skipped_lines(&self) -> Result<()> {
-        if !self.attempt.has_key()
-            || !self.content_check.get().is_some_and(|check| check.has_skipped_lines())
-        {
+    /// Tells a retry if the applied batches have every line of `input`. Unlike a publication, a
+    /// batch has no room for that record.
+    pub(super) async fn record_complete_batches(&self, input: InputPrefix) -> Result<()> {
+        let record = self.create_part_record(0..=u8::MAX, input);
+        if self.content_check.get().is_none() || !record.is_complete {
             return Ok(());
         }
-        let commit_step = async || {
-            if let Some(step) =
-                self.get_publication_step().begin_single_step(SKIPPED_LINES_STEP).await?
-            {
-                let identity = (step.hash_request(&[]), Guard::Absent);
-                step.commit_command(Command::Noop, identity, None).await??;
-            }
-            Ok::<_, Error>(())
-        };
-        match self.skipped_lines_step.get_or_try_init(commit_step).await {
+        match self.get_batch_step().with_step_record(&record).commit_step_record().await {
             Err(error) if !self.attempt.is_applied().await? => Err(error),
             _ => Ok(()),
         }
+    }
+
+    fn get_batch_step(&self) -> Attempt {
+        self.get_publication_step().with_record_name(COMPLETE_BATCHES_STEP)
     }
 
     /// Returns the parts that other attempts have published after `index`.
@@ -336,12 +328,9 @@ impl ImportFence {
         }
     }
 
-    /// Notes that a batch or a part of this request applied at `index`, and returns whether that was in an
-    /// earlier attempt.
-    pub(super) fn record_applied_batch(&self, index: u64) -> bool {
-        let is_earlier = index < self.session.id.0;
-        self.is_resumed.fetch_or(is_earlier, Relaxed);
-        is_earlier
+    /// Notes that a batch or a part of this request applied at `index`.
+    pub(super) fn record_applied_batch(&self, index: u64) {
+        self.is_resumed.fetch_or(index < self.session.id.0, Relaxed);
     }
 
     /// See [`Importer::begin_step`](super::Importer::begin_step).
@@ -384,7 +373,6 @@ impl ImportFence {
         if self.is_superseded().await? {
             return Ok(Ok(()));
         }
-        self.record_skipped_lines().await?;
         self.may_have_published.store(true, Relaxed);
         let step = self.get_publication_step().with_step_record(&part.record);
         let identity = (step.hash_request(&[]), Guard::Absent);

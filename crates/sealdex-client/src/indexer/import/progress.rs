@@ -24,11 +24,14 @@ pub(in crate::indexer) struct InputPrefix {
 pub(in crate::indexer) struct PartRecord {
     pub buckets: RangeInclusive<u8>,
     pub input: InputPrefix,
+    /// Whether no line of `buckets` so far was left out because it would erase content.
+    pub is_complete: bool,
 }
 
 impl From<&PartRecord> for u128 {
-    fn from(PartRecord { buckets, input }: &PartRecord) -> Self {
-        let high = input.line_count << 16
+    fn from(PartRecord { buckets, input, is_complete }: &PartRecord) -> Self {
+        let high = input.line_count << 17
+            | u64::from(*is_complete) << 16
             | u64::from(u16::from_be_bytes([*buckets.start(), *buckets.end()]));
         u128::from(high) << 64 | u128::from(input.digest)
     }
@@ -37,13 +40,12 @@ impl From<&PartRecord> for u128 {
 impl From<u128> for PartRecord {
     fn from(bits: u128) -> Self {
         let [first_bucket, last_bucket] = ((bits >> 64) as u16).to_be_bytes();
-        let input = InputPrefix { line_count: (bits >> 80) as u64, digest: bits as u64 };
-        Self { buckets: first_bucket..=last_bucket, input }
+        let input = InputPrefix { line_count: (bits >> 81) as u64, digest: bits as u64 };
+        Self { buckets: first_bucket..=last_bucket, input, is_complete: bits >> 80 & 1 == 1 }
     }
 }
 
 /// For each bucket, the number of input lines that are done.
-#[derive(Clone)]
 pub(crate) struct DoneLines([u64; BUCKET_COUNT]);
 
 impl Default for DoneLines {
@@ -53,10 +55,27 @@ impl Default for DoneLines {
 }
 
 impl DoneLines {
-    pub(super) fn add_lines(&mut self, buckets: RangeInclusive<u8>, line_count: u64) {
+    /// Returns the lines that any of `parts` has done.
+    pub(super) fn from_parts<'a>(parts: impl Iterator<Item = &'a PartRecord>) -> Self {
+        let mut lines = Self::default();
+        parts.for_each(|part| lines.add_lines(part.buckets.clone(), part.input.line_count));
+        lines
+    }
+
+    /// Adds the first `line_count` lines of the bucket of `hash`.
+    pub fn add_line(&mut self, line_count: u64, hash: DocumentHash) {
+        self.add_lines(get_bucket(hash)..=get_bucket(hash), line_count);
+    }
+
+    fn add_lines(&mut self, buckets: RangeInclusive<u8>, line_count: u64) {
         for bucket in buckets.map(usize::from) {
             self.0[bucket] = self.0[bucket].max(line_count);
         }
+    }
+
+    /// Whether all lines that `other` has in `buckets` are done.
+    pub fn contains_lines(&self, other: &Self, buckets: RangeInclusive<u8>) -> bool {
+        buckets.map(usize::from).all(|bucket| other.0[bucket] <= self.0[bucket])
     }
 
     /// Whether the last of the first `line_count` lines is done. Its document has `hash`.
@@ -67,7 +86,7 @@ impl DoneLines {
 
 /// The publications that preceded this attempt's input, and its position in that input.
 pub(super) struct ImportProgress {
-    pub done: DoneLines,
+    done: DoneLines,
     /// The prefixes that other attempts have read, and this one has not reached.
     expected: BTreeSet<InputPrefix>,
     read_index: u64,
@@ -78,10 +97,7 @@ pub(super) struct ImportProgress {
 impl ImportProgress {
     /// `steps` are all that the other attempts have logged up to `read_index`.
     pub fn new(steps: &[LoggedStep<PartRecord>], read_index: u64) -> Self {
-        let mut done = DoneLines::default();
-        for PartRecord { buckets, input } in steps.iter().map(|step| &step.record) {
-            done.add_lines(buckets.clone(), input.line_count);
-        }
+        let done = DoneLines::from_parts(steps.iter().map(|step| &step.record));
         let expected = BTreeSet::from_iter(steps.iter().map(|step| step.record.input));
         Self { done, expected, read_index, hasher: Default::default(), line_count: 0 }
     }
