@@ -26,9 +26,7 @@ def test_sync_keeps_a_document_deleted_after_an_interrupted_add(cluster, drive):
             cluster.kill_process(cluster.gateway)
 
     url = start_http_proxy(cluster.gateway, kill_gateway)
-    assert cluster.try_cli(
-        "add", drive, "--jobs=1", "--retry-seconds=1", url=url
-    ).returncode
+    assert cluster.try_cli("add", drive, "--jobs=1", "--retry-seconds=1", url=url).returncode
     cluster.restart_process(cluster.gateway)
     cluster.wait_until_ready()
     assert cluster.get_labels(path) is not None
@@ -46,38 +44,24 @@ def test_sync_keeps_a_document_deleted_after_its_directory_is_renamed(cluster, d
     check_behavior(not cluster.search_ids("expired"), "the deleted document exists")
 
 
-def test_walled_file_that_is_moved_edited_and_renamed_stays_hidden(
-    cluster, drive, directory
-):
+def test_walled_file_that_is_moved_edited_and_renamed_stays_hidden(cluster, drive, directory):
     walled_key = cluster.create_api_key("associate")
-    cluster.run_cli(
-        "wall", "set", "conflict", "--deny=client:acme", "--person=associate"
-    )
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
     path = write_file(directory / "acme/settlement.txt", "secret terms")
     cluster.run_cli("add", path.parent, "--keyword=client:acme")
     write_file(path.rename(drive / "final.txt"), "secret terms, signed")
     cluster.try_cli("add", drive)
-    check_behavior(
-        not cluster.search_ids("secret", api_key=walled_key), "the wall is passed"
-    )
+    check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
-def test_restricted_writer_stores_no_moved_and_edited_walled_file(
-    cluster, drive, directory
-):
-    walled_key = cluster.run_cli(
-        "api-key", "create", "associate", "--scope=write"
-    ).strip()
-    cluster.run_cli(
-        "wall", "set", "conflict", "--deny=client:acme", "--person=associate"
-    )
+def test_restricted_writer_stores_no_moved_and_edited_walled_file(cluster, drive, directory):
+    walled_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
     path = write_file(directory / "acme/settlement.txt", "secret terms")
     cluster.run_cli("add", path.parent, "--keyword=client:acme")
     write_file(path.rename(drive / path.name), "secret terms, signed")
     cluster.try_cli("add", drive, f"--api-key={walled_key}")
-    check_behavior(
-        not cluster.search_ids("secret", api_key=walled_key), "the wall is passed"
-    )
+    check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
@@ -195,10 +179,7 @@ def test_moved_file_stays_deleted_after_a_copy_without_birth_times(
     cluster.run_cli("delete", path)
     moved = path.rename(drive / "closed.txt")
     copy_file(moved, path)
-    for arguments, expected_ids in [
-        ([path.parent, "--sync"], set()),
-        ([path], {str(path)}),
-    ]:
+    for arguments, expected_ids in [([path.parent, "--sync"], set()), ([path], {str(path)})]:
         assert add_files(*arguments).returncode == 0
         for _ in range(2):
             assert f"sealdex add {moved}" in add_files(drive, "--sync").stderr
@@ -209,15 +190,10 @@ def test_copy_of_an_unmoved_deleted_file_is_stored_without_birth_times(
     cluster, drive, environment_without_birth_times
 ):
     path = write_file(drive / "form.txt", "engagement letter")
-    assert (
-        run_binary("add", drive, variables=environment_without_birth_times).returncode
-        == 0
-    )
+    assert run_binary("add", drive, variables=environment_without_birth_times).returncode == 0
     cluster.run_cli("delete", path)
     copy = shutil.copy2(path, drive / "letter.txt")
-    result = run_binary(
-        "add", drive, "--sync", variables=environment_without_birth_times
-    )
+    result = run_binary("add", drive, "--sync", variables=environment_without_birth_times)
     assert result.returncode == 0
     assert cluster.search_ids("engagement") == {str(copy)}
 
@@ -239,10 +215,7 @@ def test_swap_of_equal_files_into_a_hold_leaves_no_temporary_document(cluster, d
 @pytest.mark.parametrize("field", ["name", "stage"])
 def test_swap_into_a_hold_leaves_no_temporary_document(cluster, drive, field):
     contents = {"final": "lease", "draft": "merger"}
-    paths = [
-        write_file(drive / name / f"{name}.txt", word)
-        for name, word in contents.items()
-    ]
+    paths = [write_file(drive / name / f"{name}.txt", word) for name, word in contents.items()]
     cluster.run_cli("add", drive, "--path-labels={stage}")
     query = f"({field}:final AND merger) OR ({field}:draft AND lease)"
     cluster.run_cli("hold", "create", "h", query)
@@ -264,9 +237,7 @@ def test_files_with_the_longest_ids_are_swapped(cluster, drive):
     for path, word in zip(paths, ("merger", "lease"), strict=True):
         path.write_text(word)
     cluster.run_cli("add", drive, "--sync")
-    assert [cluster.search_ids(word) for word in ("merger", "lease")] == [
-        {str(p)} for p in paths
-    ]
+    assert [cluster.search_ids(word) for word in ("merger", "lease")] == [{str(p)} for p in paths]
 
 
 def test_moved_files_of_a_reused_path_stay_deleted(cluster, drive):
@@ -296,9 +267,7 @@ def reuse_path_of_deleted_file(cluster, drive, has_equal_file):
 
 
 @pytest.mark.parametrize("has_equal_file", [False, True])
-def test_moved_file_of_two_sources_stays_deleted_after_path_reuse(
-    cluster, drive, has_equal_file
-):
+def test_moved_file_of_two_sources_stays_deleted_after_path_reuse(cluster, drive, has_equal_file):
     path, moved = reuse_path_of_deleted_file(cluster, drive, has_equal_file)
     for change_file in [lambda: path.write_text("edited"), path.unlink]:
         for _ in range(2):
@@ -318,74 +287,45 @@ def test_moved_file_stays_deleted_after_a_command_for_its_reused_path(cluster, d
 
 
 @known_bug("rewritten-walled-file-leaves-no-evidence")
-def test_walled_file_that_is_saved_as_a_new_file_elsewhere_stays_hidden(
-    cluster, drive, directory
-):
+def test_walled_file_that_is_saved_as_a_new_file_elsewhere_stays_hidden(cluster, drive, directory):
     walled_key = cluster.create_api_key("associate")
-    cluster.run_cli(
-        "wall", "set", "conflict", "--deny=client:acme", "--person=associate"
-    )
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
     path = write_file(directory / "acme/settlement.txt", "secret terms")
     cluster.run_cli("add", path.parent, "--keyword=client:acme")
     write_file(drive / "final.txt", "secret terms, signed")
     path.unlink()
     cluster.try_cli("add", drive)
-    check_behavior(
-        not cluster.search_ids("secret", api_key=walled_key), "the wall is passed"
-    )
+    check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
 @known_bug("writer-tests-added-files")
-def test_writer_behind_a_wall_cannot_test_the_content_of_a_walled_file(
-    cluster, directory
-):
-    walled_key = cluster.run_cli(
-        "api-key", "create", "associate", "--scope=write"
-    ).strip()
-    cluster.run_cli(
-        "wall", "set", "conflict", "--deny=client:acme", "--person=associate"
-    )
+def test_writer_behind_a_wall_cannot_test_the_content_of_a_walled_file(cluster, directory):
+    walled_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
     path = write_file(directory / "acme/offer.txt", "we offer 7")
     cluster.run_cli("add", path.parent, "--keyword=client:acme")
-    guesses = [
-        write_file(directory / f"own/{price}", f"we offer {price}") for price in (6, 7)
-    ]
+    guesses = [write_file(directory / f"own/{price}", f"we offer {price}") for price in (6, 7)]
     options = ["--dry-run", f"--api-key={walled_key}"]
-    exit_codes = [
-        cluster.try_cli("add", guess, *options).returncode for guess in guesses
-    ]
+    exit_codes = [cluster.try_cli("add", guess, *options).returncode for guess in guesses]
     check_behavior(exit_codes[0] == exit_codes[1], exit_codes)
 
 
-def test_writer_behind_a_wall_finds_only_the_walled_labels_of_a_guessed_path(
-    cluster, directory
-):
+def test_writer_behind_a_wall_finds_only_the_walled_labels_of_a_guessed_path(cluster, directory):
     def hash_text(text):
         return hashlib.sha256(text.encode()).hexdigest()[:16]
 
-    walled_key = cluster.run_cli(
-        "api-key", "create", "associate", "--scope=write"
-    ).strip()
-    cluster.run_cli(
-        "wall", "set", "conflict", "--deny=client:acme", "--person=associate"
-    )
+    walled_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
     path = write_file(directory / "acme/offer.txt", "we offer 7")
     cluster.run_cli("add", path.parent, "--keyword=client:acme", "--keyword=deal:vega")
     source = json.loads(cluster.run_cli("get", "--json", path))["source"]
     directory_source = source.removesuffix(path.name)
     for identity in [f"labels of {source}", f"common labels of {directory_source}"]:
         key = hash_text(identity)
-        marker = {
-            "bucket": int(key[-2:], 16),
-            "fingerprints": [key + b"\0labels\0".hex()],
-        }
-        cluster.request_json(
-            "POST", "/v1/added-files/remove", marker, api_key=walled_key
-        )
+        marker = {"bucket": int(key[-2:], 16), "fingerprints": [key + b"\0labels\0".hex()]}
+        cluster.request_json("POST", "/v1/added-files/remove", marker, api_key=walled_key)
         for api_key, expected in [(walled_key, [True, False]), (None, [True, True])]:
-            reply = cluster.request_json(
-                "POST", "/v1/added-files/find", marker, api_key=api_key
-            )
+            reply = cluster.request_json("POST", "/v1/added-files/find", marker, api_key=api_key)
             endings = [fingerprint[-12:] for fingerprint in reply["fingerprints"]]
             labels = ["client:acme", "deal:vega"]
             assert [hash_text(label)[:12] in endings for label in labels] == expected
@@ -416,9 +356,7 @@ def test_full_disk_of_the_output_causes_no_panic(cluster, drive):
     assert len(cluster.search_ids("readme")) == 1
     cluster.put_document("memo", "lease")
     with open("/dev/full", "wb") as output:
-        result = cluster.try_cli(
-            "label", drive / "readme.txt", "memo", "--add=x", stdout=output
-        )
+        result = cluster.try_cli("label", drive / "readme.txt", "memo", "--add=x", stdout=output)
     assert result.returncode == 1
     assert len(cluster.search_ids("x")) == 2
 
@@ -428,11 +366,7 @@ INVALID_TABLES = {
     "one-cell": 'id,client\na,acme\n"b,beta",\n',
     "unclosed-quotes": 'id,client\na,"acme\nb,"beta\n',
     "second-header": "id,client,matter\na,acme,\nid,matter,client\nb,,beta\n",
-    "long-id": "id,client\na,acme\n"
-    + "x" * 1100
-    + ",delta\n"
-    + "a,acme\n" * 200
-    + "b,beta\n",
+    "long-id": "id,client\na,acme\n" + "x" * 1100 + ",delta\n" + "a,acme\n" * 200 + "b,beta\n",
 }
 
 
@@ -455,9 +389,7 @@ def test_row_number_counts_empty_lines(cluster, directory):
 
 def test_delete_that_stops_at_a_hold_reports_its_count(cluster):
     ids = [f"case-{index}" for index in range(10_000)]
-    cluster.import_documents(
-        {"id": document_id, "keywords": ["case"]} for document_id in ids
-    )
+    cluster.import_documents({"id": document_id, "keywords": ["case"]} for document_id in ids)
     cluster.put_document("held", "lease", ["matter:1"])
     cluster.run_cli("hold", "create", "litigation", "matter:1")
     result = cluster.try_cli("delete", *ids, "held")
@@ -497,9 +429,7 @@ def test_gateway_that_stalls_within_an_error_reply_is_abandoned(cluster):
         connections.append(listener.accept()[0])
         with open_connection(cluster.gateway) as upstream:
             upstream.sendall(connections[0].recv(65536))
-            connections[0].sendall(
-                upstream.recv(65536).partition(b"\r\n\r\n")[0] + b"\r\n\r\n"
-            )
+            connections[0].sendall(upstream.recv(65536).partition(b"\r\n\r\n")[0] + b"\r\n\r\n")
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         start_thread(relay_head)
