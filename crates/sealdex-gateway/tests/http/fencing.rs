@@ -414,12 +414,15 @@ impl Scenario {
         assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
     }
 
-    /// Returns `false` if the request ends before it reaches `point`.
-    async fn check_pause(&self, point: usize, key: Option<&str>) -> bool {
+    /// Returns `false` if the request ends before it reaches `point`. With `is_retry_slow`, the
+    /// retry's gateway is cut off from the servers for its first [`DELAY`].
+    async fn check_pause(&self, point: usize, key: Option<&str>, is_retry_slow: bool) -> bool {
         let case = format!("{} at point {point} with the key {key:?}", self.request.0);
         let system = TestSystem::start(1).await;
         let paused = system.start_gateway_with(build_config(&system, "paused")).await;
-        let admin = system.start_gateway_with(build_config(&system, "other")).await;
+        let config = build_config(&system, "other");
+        let identity = config.client.tls.clone();
+        let admin = system.start_gateway_with(config).await;
         let other = self.create_sender(&admin).await;
         let paused = paused.with_key(&other.key);
         let build_attempt = |api, call| {
@@ -445,21 +448,32 @@ impl Scenario {
             retry =
                 create_call(&retry.0, json!({"query": "all", "expected_count": remaining_count}));
         }
-        let mut response = build_attempt(&other, &retry).send().await.unwrap();
-        // Without a key, a slow retry cannot tell that the applied attempt was the earlier one.
-        if key.is_none() && !point.is_multiple_of(2) && response.status() == 503 {
-            response = build_attempt(&other, &retry).send().await.unwrap();
+        let send_retry = async || {
+            let response = build_attempt(&other, &retry).send().await.unwrap();
+            (response.status().as_u16(), response.text().await.unwrap())
+        };
+        let delay_retry = async {
+            if is_retry_slow {
+                system.cluster.set_refused_gateway(Some(&identity));
+                tokio::time::sleep(DELAY).await;
+                system.cluster.set_refused_gateway(None);
+            }
+        };
+        let ((), (mut status, mut text)) = tokio::join!(delay_retry, send_retry());
+        // Without a key, a slow retry cannot tell that the applied attempt was the earlier one. A
+        // restore notices that after its first steps, so it cannot promise that it applied nothing.
+        let is_refused_restore = self.operation == "restore_backup"
+            && status == 504
+            && text.contains("another request may have written the same data");
+        if key.is_none() && !point.is_multiple_of(2) && (status == 503 || is_refused_restore) {
+            (status, text) = send_retry().await;
         }
         // Without a key, a name that the first attempt has taken or removed is an error. No retry can
         // authenticate with a revoked token.
         let is_repeatable = key.is_some() && self.operation != "sign_out";
         let must_succeed = is_repeatable || point.is_multiple_of(2);
         let statuses: &[u16] = if must_succeed { &[200] } else { &[200, 400, 401, 404, 409] };
-        assert!(
-            statuses.contains(&response.status().as_u16()),
-            "the retry of {case}: {:?}",
-            response.text().await
-        );
+        assert!(statuses.contains(&status), "the retry of {case} got {status}: {text}");
         let person = self.undo_request(&admin, false).await;
         let expected = read_state(&admin, &person).await;
         let expected_index = breakpoint.state.lock().last_change_index;
@@ -495,11 +509,23 @@ async fn no_route_applies_after_its_retry() {
     let cases = scenarios.iter().flat_map(|scenario| [(scenario, Some("key")), (scenario, None)]);
     let check_all_points = async |(scenario, key): (&Scenario, _)| {
         let mut point = 0;
-        while scenario.check_pause(point, key).await {
+        while scenario.check_pause(point, key, false).await {
             point += 1;
         }
     };
     futures::stream::iter(cases).for_each_concurrent(4, check_all_points).await;
+}
+
+/// A loaded machine can cause these schedules in [`no_route_applies_after_its_retry`].
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_does_not_apply_after_a_slow_retry_without_a_key() {
+    let unused_port = ReservedPort::reserve_any().unwrap();
+    let scenarios = list_administration_scenarios(&unused_port).await;
+    let restore = scenarios.iter().find(|scenario| scenario.operation == "restore_backup").unwrap();
+    let mut point = 1;
+    while restore.check_pause(point, None, true).await {
+        point += 2;
+    }
 }
 
 /// [`no_route_applies_after_its_retry`] checks that the scenarios cover the route table.
