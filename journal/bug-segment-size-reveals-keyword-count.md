@@ -33,4 +33,4 @@ A gateway reads 13 bytes for each pair of a label instead of about 1 when it loa
 The memory that a build reserves grew by the same bytes. The weight at which a run is split did not, so a build of labels can exceed its share by a third; I calculated both. With fewer than 4,096 resident keywords the heap is 112 bytes a pair, which is also its limit.
 
 **Tests.** `privacy_at_rest.rs` again requires equal headers and lengths for equal padded counts, and no change by one document's keywords. `file_sizes_do_not_reveal_keyword_frequencies` compares segments again,
-and `test_segment_size_does_not_depend_on_the_count_of_distinct_keywords` requires equal sizes. The bound on a file in `model.rs` rose from 60 to 80 bytes a pair.
+and `test_segment_size_does_not_depend_on_the_count_of_distinct_keywords` requires equal sizes. The bound on a file in `model.rs` rose from 60 to 77 bytes a pair.

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import psutil
+import pytest
 from harness import (
     BINARY,
     MIB,
@@ -302,18 +303,29 @@ def test_leader_is_elected_beside_two_quarantined_servers(start_cluster, directo
     check_behavior(wait_until(has_new_leader, 20), "status reports no leader")
 
 
-def test_fragment_that_cannot_be_opened_counts_as_lost_until_it_can(cluster):
+@pytest.mark.parametrize("error_name", ["ENXIO", "ELOOP"])
+def test_fragment_that_cannot_be_opened_counts_as_lost_until_it_can(cluster, error_name):
+    def has_status(loss_count, faults):
+        status = cluster.get_status()
+        actual_faults = [server["fault"] for server in status["servers"] if server.get("fault")]
+        return (status["tolerated_server_losses"], actual_faults) == (loss_count, faults)
+
     cluster.upload_file("scan.bin", b"\0\0" + os.urandom(300_000))
     cluster.run_cli("compact")
+    assert wait_until(lambda: has_status(1, []))
     path = min(cluster.list_files("fragment", 100_000))
     content = path.read_bytes()
-    path.unlink()
-    # ENXIO is handled like EACCES, which a test that runs as root cannot cause.
-    os.mknod(path, stat.S_IFSOCK)
-    assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == 0, 20)
+    # Both errors are handled like EACCES, which a test that runs as root cannot cause.
+    replacement = path.parent.parent / "replacement"
+    if error_name == "ENXIO":
+        os.mknod(replacement, stat.S_IFSOCK)
+    else:
+        replacement.symlink_to(path.name)
+    replacement.replace(path)
+    # A longer timeout would accept the first scrub, 30 s after the start.
+    assert wait_until(lambda: has_status(0, ["cannot open a stored file"]), 20)
     assert cluster.request_json("POST", "/v1/verify")["problems"]
 
-    replacement = path.parent.parent / "replacement"
     replacement.write_bytes(content)
     replacement.replace(path)
-    assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == 1)
+    assert wait_until(lambda: has_status(1, []))

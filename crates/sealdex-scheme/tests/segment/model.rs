@@ -106,12 +106,12 @@ fn documents_may_share_ten_thousand_keywords() {
 }
 
 #[test]
-fn file_has_at_most_80_bytes_a_pair_and_long_documents_equal_the_model() {
+fn file_has_at_most_77_bytes_a_pair_and_long_documents_equal_the_model() {
     for (document_count, max_length) in [(10_000, 120), (400, 6000)] {
         let corpus = Corpus::generate(1, document_count, 30_000, max_length);
         let pair_count: usize = corpus.0.iter().map(|document| document.numbers.len()).sum();
         for (resident_count, max_bytes) in
-            [(0, 160), (BuildOptions::default().resident_keyword_count, 80)]
+            [(0, 154), (BuildOptions::default().resident_keyword_count, 77)]
         {
             assert!(
                 corpus.build_file(1, resident_count).len() <= max_bytes * pair_count,

@@ -110,10 +110,13 @@ fn sizes_do_not_depend_on_the_length_of_the_lists() {
 
 #[test]
 fn sizes_do_not_reveal_the_exact_document_count() {
-    let [few, many] = [(17, 512), (32, 272)].map(|(document_count, keyword_count)| {
-        build_payload(&Corpus::from_fn(document_count, |_| (0..keyword_count).collect()), 1).0
-    });
-    assert_eq!(few, many);
+    // Only in the larger segments does the document count enter the size of the resident index.
+    for counts in [[(17, 512), (32, 272)], [(257, 128), (512, 65)]] {
+        let [few, many] = counts.map(|(document_count, keyword_count)| {
+            build_payload(&Corpus::from_fn(document_count, |_| (0..keyword_count).collect()), 1).0
+        });
+        assert_eq!(few, many);
+    }
 }
 
 #[test]
