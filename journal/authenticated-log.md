@@ -110,4 +110,4 @@ later check made the search fail anyway; they now also assert that the state was
 | Decoding from other holders | `object_is_read_although_the_largest_minority_...` |
 | Servers' permissions | `server_changes_only_its_own_files_...` in `sealdex-server` |
 
-No test server breaks the Raft protocol towards other servers. They lie to gateways, and put forged commands in the log.
+Only [one test](bug-forged-term-stops-log.md) breaks the Raft protocol towards another server. The other test servers lie to gateways, and put forged commands in the log.

@@ -15,4 +15,4 @@ file, which no reader can tell from one that was written so.
 
 **Cost.** Each stream is decompressed once more.
 
-**Test.** `corruption_is_reported` in `crates/sealdex-text/tests/extract/pdf_layout.rs`.
+**Test.** `corruption_is_reported` in `crates/sealdex-text/tests/extract/pdf_layout.rs`. What remains has no test: it would have to require a word that a valid file does not contain.

@@ -46,6 +46,20 @@ async fn deletion_survives_log_truncation_and_the_loss_of_all_replicas() {
     assert_eq!(search_ids(&connect_client(&servers).await, "all").await, ["d0", "d2"]);
 }
 
+/// An open bug: journal/bug-searches-wait-for-rebuild.md. The disabled indexer stands for a slow rebuild.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the search failed although 4 of 7 servers run")]
+async fn search_succeeds_while_a_minority_with_all_replicas_is_down() {
+    let (mut servers, client) = start_cluster(7).await;
+    import_documents(&client, create_corpus(3)).await;
+    stop_replicas(&mut servers, &client).await;
+    wait_until(async || client.0.cluster.run_barrier().await.is_ok()).await;
+    let result = client.search(create_search("all")).await;
+    let is_unavailable = matches!(result, Err(Error::Unavailable { .. }));
+    assert!(!is_unavailable, "the search failed although 4 of 7 servers run");
+    assert_eq!(result.unwrap().collect_ids().await.unwrap().len(), 3);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn unavailable_segment_does_not_block_deletes_or_seals() {
     let (mut servers, client) = start_cluster(7).await;

@@ -209,3 +209,31 @@ async fn restarted_voter_confirms_no_vote_of_its_previous_process() {
     assert!(!is_confirmed(&voter, vote).await);
     voter.shut_down().await;
 }
+
+/// An open bug: journal/bug-forged-term-stops-log.md.
+#[tokio::test]
+#[should_panic(expected = "the follower refuses the honest leader")]
+async fn heartbeat_with_the_highest_term_does_not_stop_the_log() {
+    let directory = format_directory();
+    let follower = start_follower(&directory).await;
+    let send_entries = async |term, number, entries| {
+        let request = AppendEntriesRequest {
+            vote: Vote::new_committed(term, to_node_id(ServerId { number, incarnation: 0 })),
+            prev_log_id: Some(create_log_id(1, 1)),
+            entries,
+            leader_commit: None,
+        };
+        _ = follower.run_call(RaftCall::Append(request), true).await;
+    };
+    let create_entry = |log_id| Entry { log_id, payload: EntryPayload::Blank };
+    append_entries(&follower, 0, 1, 1..=1, Some(1)).await;
+    send_entries(2, 2, vec![create_entry(create_log_id(2, 2))]).await;
+    assert_eq!(follower.store.get_last_log_id(), Some(create_log_id(2, 2)));
+
+    // Server 3 has won no election, and no later term can replace it.
+    send_entries(u64::MAX, 3, Vec::new()).await;
+    send_entries(3, 2, vec![create_entry(create_log_id(3, 2))]).await;
+    let last_log_id = follower.store.get_last_log_id();
+    follower.shut_down().await;
+    assert_eq!(last_log_id, Some(create_log_id(3, 2)), "the follower refuses the honest leader");
+}

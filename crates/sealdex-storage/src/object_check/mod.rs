@@ -206,6 +206,15 @@ mod tests {
         }
     }
 
+    /// An open bug: journal/bug-many-wrong-fragments-fail-read.md.
+    #[test]
+    #[should_panic(expected = "the search has not found the object")]
+    fn object_is_found_although_49_of_100_fragments_are_wrong() {
+        let (object, fragments) = create_fragments((34, 100, 49), Corruption::AllBytes);
+        let found = fragments.find_object(|_| false, |actual| actual == object);
+        assert!(found.is_some(), "the search has not found the object");
+    }
+
     #[test]
     fn object_needs_only_data_count_right_fragments() {
         for (wrong_count, is_readable) in [(3, true), (4, false)] {

@@ -1,0 +1,32 @@
+"""Files that a reader misreads without a warning."""
+
+from email.message import EmailMessage
+from pathlib import Path
+
+from harness import check_behavior, known_bug
+
+
+def is_match_or_has_warning(cluster, name, content, word):
+    cluster.upload_file(name, content)
+    return name in cluster.search_ids(f"{word} OR has:warning")
+
+
+@known_bug("undeclared-encoding-misread")
+def test_word_of_a_short_text_in_code_page_850_is_found(cluster):
+    text = "Lieferung an die Straße 5 in Berlin\n"
+    assert is_match_or_has_warning(cluster, "control.txt", text.encode("cp1252"), "Straße")
+    is_found = is_match_or_has_warning(cluster, "order.txt", text.encode("cp850"), "Straße")
+    check_behavior(is_found, "no match and no warning")
+
+
+@known_bug("small-picture-is-misread")
+def test_word_of_a_blurred_stamp_in_a_message_is_found(cluster):
+    stamp = (Path(__file__).with_name("inputs") / "blurred-stamp.png").read_bytes()
+    assert is_match_or_has_warning(cluster, "control.png", stamp, "privileged")
+    message = EmailMessage()
+    message["From"], message["Subject"] = "bob@firm.example", "Lease"
+    message["Date"] = "Sun, 9 Mar 2014 10:00:00 +0000"
+    message.set_content("Agreed.")
+    message.add_related(stamp, "image", "png", cid="<stamp>", disposition="inline")
+    is_found = is_match_or_has_warning(cluster, "a.eml", message.as_bytes(), "privileged")
+    check_behavior(is_found, "no match and no warning")
