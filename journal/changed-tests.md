@@ -22,6 +22,24 @@ Four show bugs that are still open, one is that of `add` below, and one had [ran
 | The page: an expired sign-in offers a sign-out | Stricter: it requires the provider's sign-out URL with the token, not any navigation |
 | `add` waits for the index rebuild | It does so only [if a scan of the records cannot replace its searches](bug-add-fails-during-index-rebuild.md), and then for at most `--retry-seconds` |
 
+## Changes from `02e92fa8` to `ecb3858e`
+
+| Test | Verdict |
+|---|---|
+| A fragment that cannot be opened | Stricter, since `status` must notice without `verify`. But it had dropped the symbolic link, accepted any reason for the lost server, and left a moment in which the file was missing. It now has both errors, requires a healthy cluster before and the exact fault, and replaces the file atomically. Both cases fail without the fix. Its 20 s tell the search for missing files, which runs each second, from the scrub |
+| An undecided proximity, 5 s and then 60 s | **Weaker, and both asserted speed.** It now compares CPU times in one gateway: 5,000 texts may take less than ten times as long as 50. They took 2.1 and 1.2 s. Without the shared budget 50 took 6.2 s, and 5,000 got no reply in 100 s |
+| The size of a segment, 60 and then 80 bytes a pair | The old bound contradicts the [padding](bug-segment-size-reveals-keyword-count.md): these files have 33 and 28 bytes a pair without it, and 76.2 and 76.6 with it. **The target of 60 is missed.** The bounds had slack, and are now 77, and 154 instead of 160 |
+| Collisions of probed addresses | As strict: the same two-sided tolerance, over the buckets that are no filler |
+| Segment sizes at rest, in files and on real servers | Stricter: equal sizes, instead of at most 6 changes in 30, a ratio of 1.2, or only fragments |
+| Five tests of pages in date order | They still compare whole pages, but now expect that a document created after the first page is omitted. The guarantee allows both; the third release listed it. A cursor that had to expire must now give its page |
+| Tables of distinct words | As strict. Their tables shrank to 35,000 words, since larger ones are now refused, and the allowed weight of a run shrank more |
+| The memory of a stored document, 458,752 and then 900,000 words | Right: the smaller case stays as a regular test with the same bound |
+| Repeated proximities, 64 and then 256 | As strict: the limit changed, and both sides of it are tested |
+| An ambiguous update; a refused update that applies; a chunk of an overtaken import | Stricter: real servers instead of a script, the same three outcomes, and a required final state |
+| The model of `add` | It excuses one more file: one with the path and the bytes of a deleted document, which the command has reported as skipped. That is the documented behavior |
+| The audit log's write error; a walled label on the page; reused backup names; uploads under an address space limit; the wait for reindexing | Stricter: more required outcomes, 4 GiB instead of 5.7, and 60 s instead of 600 |
+| Unread backups, now with a budget of 8 GiB | As strict: that restores its precondition under the new cap |
+
 ## Earlier changes and gaps
 
 | Test | Verdict or change |
@@ -36,12 +54,13 @@ Four show bugs that are still open, one is that of `add` below, and one had [ran
 | Segment sizes were not compared | They are again, [with padding](bug-segment-size-reveals-keyword-count.md) |
 | Token replay ran only without resident keywords | It also runs with the default count |
 | No server holds the whole index, at some time | Right: a substitute's copy is surplus until repair drops it |
-| Churn with a snapshot every 1 MiB | As strict for garbage collection. No test bounds the disk use with the default interval |
+| Churn with a snapshot every 1 MiB | As strict for garbage collection. `test_disk_use.py` bounds it with the default interval, and fails if the log is never truncated or the interval is four times as long. **A wrong guess** was a fixed bound of 48 MiB: a snapshot had 28 MiB, and the interval grows with it |
 | No test between a rotation's purge and its last command, or of a liar during a rotation | Two tests in `key_rotation.rs`. Both passed at once |
 | No test noticed a missing fsync | `write_fails_if_only_its_fsync_fails` does for the log's records, and two like it for snapshots and for `sync_file` |
 | `qualify_error` | `imports.rs` in the client's tests covers it by now |
 
-Still without a test: a real power loss, also during a rotation, and real identity providers. No test notices if writing a fragment or a segment omits the call that syncs it.
+`test_power_loss.py` restarts a cluster with only the bytes and names that an fsync has covered, also in a rotation. It fails without each of seven syncs: of the bytes and of the name of a fragment, a segment and the audit log, and of the log's records.
+Still without a test in CI: a real power loss, which can also keep a part of an unsynced write, and real identity providers.
 
 ## Tests that had not been seen to fail
 
@@ -58,7 +77,24 @@ A build had each fix, or its deciding condition, behind an environment variable.
 
 The test of a PDF page that ends with an abbreviation failed on the binary of `c6b291a`. The deadline's test of a running merge passes either way, as it should: that path needed no fix.
 **A wrong first result:** the tests of `add` and of the PDF seemed to pass without their fixes, because their processes start with an empty environment.
-The other new tests of the readers and of spellings were not checked.
+The other new tests of the readers and of spellings up to `02e92fa8` were not checked.
+
+For the tests of `02e92fa8` to `ecb3858e`, fixes were reverted or bugs planted:
+
+| Area | Tests that failed | Removed |
+|---|--:|---|
+| A standby's groups and tokens; purges | 2; 3 | both commits |
+| Segment privacy | 4 | the padding for distinct labels |
+| Readers | 25 | the readers of `02e92fa8`; those before each of the two later corrections; adjacent short words; the bound on leading pages |
+| Queries and walls | 9 | footnote numbers, soft hyphens and `10k:2019`; the higher limit of proximities; the shared steps; the check of a denied keyword |
+| The tail | 7 | the reserve; a user's share; the budget's bound; the reserve's two bounds; the reset at a seal |
+| Memory | 11 | merged lists and their shaped postings; the leaner build; merges in passes; segments for split runs; the split of a rebuild; the refusal of a document; the bound on connections |
+| The audit log | 1 | the refusal while its disk hangs |
+
+**Two missed a planted bug.** `merged_lists_of_a_prefix_give_the_answers_of_the_token_streams` passed when the merged list dropped its words of several tokens, because its hyphenated words continued with a digit and were never joined. It now has joined ones.
+`sizes_do_not_reveal_the_exact_document_count` passed when the resident index was sized by the exact count, because its segments were too small. It now has larger ones too.
+Three tests require that something stays as it was, and pass on the old code as they should: an underlined word is no insertion, and two kinds of denied keyword are accepted.
+The new tests of `add`, imports, date pages, lying leaders and the page were not checked again.
 
 ## Two cores
 
