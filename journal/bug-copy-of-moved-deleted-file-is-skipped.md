@@ -10,7 +10,7 @@ another file had that source's inode.
 **Fix.** A file is a new copy if the inodes locate all such deleted files at other paths. Without birth times, the two files look alike. If there are more
 such files than recorded sources, at least one is a copy, so `--sync` fails for each and names the command that stores it.
 
-**Cost.** On such a volume, the moved file keeps failing until it is removed, or stored and deleted again.
+**Cost.** On such a volume, a moved file that no earlier command has skipped keeps failing until it is removed, or stored and deleted again.
 
 **Tests.** `test_copy_of_a_moved_deleted_file_is_stored` and `test_copy_of_a_moved_deleted_file_is_refused_without_birth_times`, which disables `statx`, in
 `tests/known_bugs/test_command_line.py`.

@@ -9,6 +9,9 @@ Found by a model tester. The second release had stored it.
 **Fix.** Such a file fails, and the message has the command that stores it. Storing it would be wrong for a moved deleted file that a restore, or a mount that numbers inodes anew, has given a new inode.
 On another volume it still counts as moved, since `mv` copies and removes there.
 
-**Cost.** After such a restore or mount, a moved deleted file fails until it is removed, or stored and deleted again.
+**What failed.** The refusal alone failed every moved deleted file after a restore. `add` now records the path at which it has skipped one, and recognizes it there with any inode. That also keeps such
+a file deleted if it has copies, which a restore had undone. It records no version there, because a restricted caller skips a hidden file too.
 
-**Test.** `new_inode_is_a_move_only_on_another_volume` in `crates/sealdex/tests/cli/sync_instances.rs`.
+**Cost.** One fingerprint for each path of a moved deleted file. One that both moves and gets a new inode between two commands fails until it is removed, or stored and deleted again.
+
+**Tests.** `new_inode_is_a_move_only_on_another_volume` and `moved_file_stays_skipped_after_a_restore` in `crates/sealdex/tests/cli/sync_instances.rs`.

@@ -141,7 +141,7 @@ def test_copy_of_a_moved_deleted_file_is_refused_without_birth_times(
     assert f"sealdex add {copy}" in result.stderr
     assert not cluster.search_ids("engagement")
     assert add_files(copy).returncode == 0
-    add_files(drive, "--sync")
+    assert add_files(drive, "--sync").returncode == 0
     assert cluster.search_ids("engagement") == {str(copy)}
 
 

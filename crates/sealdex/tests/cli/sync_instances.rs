@@ -148,6 +148,20 @@ fn new_inode_is_a_move_only_on_another_volume() {
 }
 
 #[test]
+fn moved_file_stays_skipped_after_a_restore() {
+    for expected_ids in [&[][..], &["d/copy"]] {
+        let cluster = start_with_deleted_file();
+        move_path(&cluster, "d/a", "d/moved");
+        expected_ids.iter().for_each(|path| write_copy(&cluster, path));
+        run_commands(&cluster, &[SYNC]);
+        move_path(&cluster, "d/moved", "outside");
+        write_copy(&cluster, "d/moved");
+        run_commands(&cluster, &[SYNC]);
+        assert_eq!(cluster.search_ids("terms"), expected_ids);
+    }
+}
+
+#[test]
 fn returning_link_of_a_deleted_file_is_refused() {
     let cluster = start_with_files(&["d/fixed"]);
     write_copy(&cluster, "d/a");

@@ -40,6 +40,12 @@ pub(super) fn join_hashes(high: u32, low: u32) -> u64 {
     u64::from(high) << 32 | u64::from(low)
 }
 
+/// In place of a source, this states that a deleted file was skipped at the path of `file`. The hash of
+/// its modification time takes the place of the instance.
+fn build_skip_marker(file: &InputFile) -> String {
+    format!("skipped at {}", file.source)
+}
+
 fn add_record(fingerprints: &mut FileSet, sha256: &str, instance: u32, source: &str) {
     fingerprints.add_value(build_instance_key(sha256), join_hashes(instance, hash_source(source)));
 }
@@ -110,6 +116,18 @@ impl Instances {
         self.get_instances(&file.sha256, RETIRED_MARKER).contains(&hash_instance(file))
     }
 
+    /// Whether a moved deleted file had the path, the bytes and the modification time of `file`.
+    pub fn was_skipped(&self, file: &InputFile) -> bool {
+        self.get_instances(&file.sha256, &build_skip_marker(file)).contains(&file.time_hash)
+    }
+
+    /// Records the path of a moved deleted `file`, which identifies it after a restore has changed its inode.
+    pub fn add_skipped_file(&self, inserted: &mut FileSet, file: &InputFile) {
+        if !self.was_skipped(file) {
+            add_record(inserted, &file.sha256, file.time_hash, &build_skip_marker(file));
+        }
+    }
+
     /// `is_stored` if this command has changed the content or the source of the document of `file`.
     pub fn add_file(
         &self,
@@ -174,6 +192,9 @@ impl Instances {
             self.get_instances(&file.sha256, source).iter().filter(|&&other| other != instance)
         {
             add_record(removed, &file.sha256, other, source);
+        }
+        if self.was_skipped(file) {
+            add_record(removed, &file.sha256, file.time_hash, &build_skip_marker(file));
         }
         if self.is_retired(file) {
             add_record(removed, &file.sha256, instance, RETIRED_MARKER);

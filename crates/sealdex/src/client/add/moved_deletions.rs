@@ -161,6 +161,9 @@ impl Candidate<'_, '_> {
         if deleted_sources.iter().copied().all(is_located) {
             return None;
         }
+        if states.instances.was_skipped(file) {
+            return Some(classify_match(file, deleted_sources, states));
+        }
         // This may be the deleted file, or a copy of one that has stayed at its path.
         let is_in_doubt =
             |&source: &u32| !is_located(source) && replaced.contains(&(&*file.sha256, source));

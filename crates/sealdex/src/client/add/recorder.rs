@@ -225,8 +225,10 @@ impl<'a> Recorder<'a> {
             plan.is_changed || !file.has_source(stored.get_source())
         });
         let own_source = source.or(Some(&file.source)).filter(|source| file.has_source(source));
-        // The document of a moved file may only be hidden from this caller.
-        if let Some(own_source) = own_source.filter(|_| !plan.has_moved_since_deletion) {
+        // The document of a moved file may only be hidden from this caller, so it gets no version.
+        if plan.has_moved_since_deletion && source.is_none() {
+            self.states.instances.add_skipped_file(&mut changes.inserted, file);
+        } else if let Some(own_source) = own_source {
             self.states.add_file(changes, file, own_source, is_stored);
             let has_document = source.is_some();
             self.states.remove_earlier_states(
