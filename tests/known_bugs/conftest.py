@@ -41,3 +41,10 @@ def start_cluster(directory):
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster()
+
+
+@pytest.fixture
+def walled_key(cluster):
+    api_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
+    return api_key

@@ -2,22 +2,11 @@
 
 import functools
 import hashlib
-import json
 
 import pytest
-from harness import check_behavior, known_bug, write_file
+from added_files import create_walled_file, hash_text
+from harness import write_file
 from proxies import start_http_proxy
-
-
-@pytest.fixture
-def walled_key(cluster):
-    api_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
-    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
-    return api_key
-
-
-def hash_text(text):
-    return hashlib.sha256(text.encode()).hexdigest()[:16]
 
 
 def find_pending_keys(cluster, api_key, path, source):
@@ -30,28 +19,6 @@ def find_pending_keys(cluster, api_key, path, source):
         {"upload": f"sealdex-add-{key}{value[24:]}", "block": f"sealdex-add-block-{value[16:24]}"}
         for value in reply["fingerprints"]
     ]
-
-
-def create_walled_file(cluster, directory):
-    """Return the path and the source of a new file in a directory with a walled label."""
-    first = write_file(directory / "acme/first.txt", "engagement")
-    cluster.run_cli("add", first.parent, "--keyword=client:acme")
-    path = write_file(directory / "acme/offer.txt", "we offer 7")
-    source = json.loads(cluster.run_cli("get", "--json", first))["source"]
-    return path, source.removesuffix(first.name) + path.name
-
-
-@known_bug("writer-records-file-as-deleted")
-def test_writer_behind_a_wall_cannot_record_a_walled_file_as_deleted(
-    cluster, directory, walled_key
-):
-    path, source = create_walled_file(cluster, directory)
-    fingerprint = hash_text(source) + hash_text(hashlib.sha256(path.read_bytes()).hexdigest())
-    bucket = int(hash_text(source.removesuffix(path.name))[-2:], 16)
-    body = {"bucket": bucket, "fingerprints": [fingerprint]}
-    cluster.get_status_code("POST", "/v1/added-files/insert", body, api_key=walled_key)
-    cluster.run_cli("add", path.parent, "--sync")
-    check_behavior(cluster.get_labels(path) is not None, "the file has no document")
 
 
 def set_unrelated_wall(cluster):

@@ -89,6 +89,14 @@ impl FileFingerprint {
     /// finds only those that a wall denies or a hold selects.
     pub const LABEL_MARKER: u64 = u64::from_be_bytes(*b"\0labels\0");
 
+    /// In each bucket, the gateway keeps under this key the hashes of the labels that were denied to a
+    /// caller who inserted into it.
+    pub const DENIED_LABELS_KEY: u64 = u64::from_be_bytes(*b"\0denied\0");
+
+    pub fn from_halves(key: u64, value: u64) -> Self {
+        Self((u128::from(key) << 64 | u128::from(value)).to_be_bytes())
+    }
+
     /// Returns the key and the value.
     pub fn split_halves(&self) -> (u64, u64) {
         let bits = u128::from_be_bytes(self.0);

@@ -14,7 +14,10 @@ use serde_json::json;
 use super::directory::remove_entry;
 use crate::access::{DirectoryEntry, DirectoryEntryId};
 use crate::context::RequestContext;
-use crate::drives::{LabelFinder, ProtectedLabels, RuleSet, normalize_directory, normalize_rule};
+use crate::drives::{
+    LabelFinder, ProtectedLabels, RuleSet, normalize_directory, normalize_rule,
+    restrict_fingerprints,
+};
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_SEARCHES_PER_REQUEST;
@@ -219,10 +222,7 @@ async fn update_added_files(
 ) -> HandlerResult {
     let AddedFiles { bucket, mut fingerprints } = read_json(context, request.into_body()).await?;
     context.set_audit_target(&json!({ "bucket": bucket, "count": fingerprints.len() }));
-    if matches!(change, SetChange::Remove) && context.caller.check_unrestricted("a marker").is_err()
-    {
-        fingerprints.retain(|item| item.split_halves().1 != FileFingerprint::LABEL_MARKER);
-    }
+    restrict_fingerprints(&context.caller.restriction, change, &mut fingerprints);
     let fingerprints = Vec::from_iter(fingerprints.iter().map(|fingerprint| fingerprint.0));
     let client = &context.state.client;
     client.update_added_files(bucket, change, &fingerprints, context.get_attempt()).await?;

@@ -227,6 +227,13 @@ impl FileSet {
         set
     }
 
+    /// Like [`Self::from_keys`], for a `key` that any bucket can have.
+    pub fn from_key_in_all_buckets(key: u64) -> Self {
+        let mut set = Self::default();
+        (0..=u8::MAX).for_each(|bucket| set.add_fingerprint(bucket, key, 0));
+        set
+    }
+
     pub fn add_file(&mut self, source: &str, sha256: &str) {
         self.add_version(source, hash_text(sha256));
     }
@@ -283,8 +290,7 @@ impl FileSet {
     }
 
     fn add_fingerprint(&mut self, bucket: u8, key: u64, value: u64) {
-        let bytes = (u128::from(key) << 64 | u128::from(value)).to_be_bytes();
-        self.0.entry(bucket).or_default().push(FileFingerprint(bytes));
+        self.0.entry(bucket).or_default().push(FileFingerprint::from_halves(key, value));
     }
 
     /// Returns the cluster's fingerprints that have the first half of one of these.

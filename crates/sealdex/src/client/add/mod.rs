@@ -31,6 +31,7 @@ mod upload;
 mod upload_form;
 mod uploader;
 mod vanished;
+mod walled_writers;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -57,6 +58,7 @@ use self::stored::{build_stored_files, find_documents, is_file_changed, list_sto
 use self::unlinked_moves::UnlinkedMoves;
 use self::uploader::{Uploads, upload_files};
 use self::vanished::VanishedFiles;
+use self::walled_writers::refuse_unconfirmed_deletions;
 use super::{ConnectionArguments, GatewayClient};
 
 const FINAL_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -98,7 +100,8 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let evidence =
         Evidence::fetch(gateway, options, input, stored_files, changed_files, pending_uploads)
             .await?;
-    let plan = Plan::new(options, input, stored_files, &moves, linked_ids, states, &evidence);
+    let mut plan = Plan::new(options, input, stored_files, &moves, linked_ids, states, &evidence);
+    refuse_unconfirmed_deletions(gateway, &mut plan).await?;
     let lost_directories =
         &LostDirectories::new(gateway, stored_files, evidence.is_restricted).await?;
 

@@ -172,7 +172,7 @@ impl<'a> Plan<'a> {
 }
 
 /// Returns the refusal of a `file` whose document may have been deleted on purpose.
-fn describe_doubt(file: &InputFile, cause: &str) -> String {
+pub(super) fn describe_doubt(file: &InputFile, cause: &str) -> String {
     format!(
         "{cause}, and its document may have been deleted on purpose; run `sealdex add {}` to store \
          it, and then delete the document if it must stay deleted",
