@@ -1,6 +1,6 @@
 # A restore loses a label that was added after the backup
 
-Found by a model review. Partly open.
+Found by a model review. One case is fixed, and the other is open and has no fix.
 
 **A label that only an API key denies** was not kept, so the key read the restored document. A restore now keeps it like a wall's.
 Test: `restore_keeps_a_label_that_only_an_api_key_denies`.
@@ -39,7 +39,23 @@ The restore must answer both histories alike, so a refusal of the first also ref
 I built that refusal, with an option to override it, for clusters that have a denied keyword and have had any update. It stopped the disclosure, and I removed it again: the restores of the fault workload needed the option, as would
 every program that undoes a deletion under an earlier release. With the option, the document returns outside the wall as before.
 
-A refusal only on evidence needs a record that a walled document was deleted, which is the first option without the ID. It was not built. It would show servers such deletions, or need a field in every seal, and a firm that deletes a walled document each day would again
-get a refusal for each restore.
+## Why a refusal on recorded evidence is no fix
+
+It was not built. Let the cluster keep any record, at any cost, even one that servers cannot notice, such as a field of fixed size in every seal. The record can depend only on what has
+happened before the purge. There are three cases:
+
+| Case | What the record can do |
+|---|---|
+| The restore goes into a new cluster | Nothing, because it was lost with the old one. A restore that stops history 1 stops every recovery of a firm with a wall |
+| The wall is created after the purge | Until then, histories 1 and 2 differ only in a label that nothing protects, and the wall may name either. To tell them apart, the record must answer for any label whether the purged version had it, so it keeps that version's labels |
+| The wall precedes the deletion, in the same cluster | It can tell history 1 from 2, as follows |
+
+For the third case, let the backup have `brief` and `memo`. One gains `a:b` and the other `a:c`, and both are deleted and purged. The two choices give two histories, and each needs the other document hidden.
+
+- If the record differs between them, it tells whoever has the master key and the backup which purged document was in the walled matter. That is the tombstone above.
+- If it does not, as with a count or the time of the last such deletion, the restore cannot name the document. It can only refuse both documents, and for the same reason every other deleted one in that backup.
+  Nothing that an admin can look up or change in the cluster resolves that, so the backup never restores again. An option to override it discloses the document as before.
+
+So even a record without a false positive only turns this disclosure into a backup that does not restore, in one case of three. **No fix keeps the purge and "every backup restores", and in a new cluster none exists at all.**
 
 A backup that is taken after the labelling has the label, so that is the remedy in the README.
