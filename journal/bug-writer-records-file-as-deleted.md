@@ -23,7 +23,7 @@ and is not skipped. Each bucket takes 16 bytes for each denied label of such wri
 **What remains.**
 
 - The writer can still have a file skipped whose label was recorded for those bytes and that path: one that returns after `--delete`, or whose upload failed.
-- The writer can remove the version of a deleted walled file, so that `--sync` stores it again, with its label.
+- The writer can remove the records of a deleted walled file, so that `--sync` stores it again, with its label.
 - The check covers the labels of rules and `--keyword`. It omits denied periods, and a restricted caller finds only the labels of walls and holds.
 
 A second record of each version, whose values are the hashes of its labels, would close the first two. It must be removed wherever a version is, and a missed removal would keep a file out, so it was not built.

@@ -35,6 +35,13 @@ def change_labels(cluster, api_key, change, identities):
         cluster.request_json("POST", f"/v1/added-files/{change}", body, api_key=api_key)
 
 
+def remove_records(cluster, api_key, name):
+    key = hash_text(name)
+    body = {"bucket": int(key[-2:], 16), "fingerprints": [key + 16 * "0"]}
+    records = cluster.request_json("POST", "/v1/added-files/find", body, api_key=api_key)
+    cluster.request_json("POST", "/v1/added-files/remove", records, api_key=api_key)
+
+
 @pytest.mark.parametrize("caller", ["admin", "behind another wall"])
 def test_writer_behind_a_wall_cannot_record_a_walled_file_as_deleted(
     cluster, directory, walled_key, caller
@@ -86,10 +93,7 @@ def test_writer_behind_a_wall_cannot_remove_the_recorded_label_of_a_walled_file(
     path, source = create_walled_file(cluster, directory)
     cluster.run_cli("add", path.parent, "--sync")
     change_labels(cluster, walled_key, "remove", [source, hash_content(path)])
-    key = hash_text(f"origins of {hash_content(path)}")
-    body = {"bucket": int(key[-2:], 16), "fingerprints": [key + 16 * "0"]}
-    origins = cluster.request_json("POST", "/v1/added-files/find", body, api_key=walled_key)
-    cluster.request_json("POST", "/v1/added-files/remove", origins, api_key=walled_key)
+    remove_records(cluster, walled_key, f"origins of {hash_content(path)}")
     copy = write_file(directory / "open/copy.txt", path.read_bytes())
     result = cluster.try_cli("add", copy.parent)
     assert cluster.get_labels(copy) is None
@@ -119,5 +123,7 @@ def test_writer_behind_a_wall_cannot_undo_the_deletion_of_a_walled_file(
     cluster.run_cli("add", path.parent, "--sync")
     cluster.run_cli("delete", path)
     change_version(cluster, walled_key, "remove", path, source)
+    for kind in ["instances", "modification times", "origins"]:
+        remove_records(cluster, walled_key, f"{kind} of {hash_content(path)}")
     cluster.try_cli("add", path.parent, "--sync")
     check_behavior(cluster.get_labels(path) is None, "the document has returned")
