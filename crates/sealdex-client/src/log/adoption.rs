@@ -79,13 +79,12 @@ impl Cluster {
         })
     }
 
-    /// Whether a majority of the members says that the cluster has rotated to a key that is missing.
+    /// Whether most servers that answer say that the cluster has rotated to a key that is missing.
+    /// The others may have been removed since. While an honest majority answers, liars are outvoted.
     pub(super) async fn has_missed_rotation(&self) -> bool {
-        let membership = self.get_membership();
-        let replies = self.poll_digests(&membership, 0).await;
+        let replies = self.poll_digests(&self.get_membership(), 0).await;
         let key_ids = replies.iter().flat_map(|reply| reply.key_id);
-        2 * key_ids.filter(|&id| self.keys.find_key(id).is_none()).count()
-            > membership.members.len()
+        2 * key_ids.filter(|&id| self.keys.find_key(id).is_none()).count() > replies.len()
     }
 
     fn has_other_key_check(&self, state: &ClusterState) -> bool {

@@ -160,6 +160,36 @@ async fn client_without_both_keys_fails_and_neither_deposes_the_leader_nor_remov
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn client_that_missed_a_rotation_and_the_removal_of_most_servers_blames_no_leader() {
+    let (mut servers, client) = start_with_both_keys(3).await;
+    client.put_document(create_document("before", "case")).await.unwrap();
+    let stale = create_passive_client(&servers);
+    stale.synchronize().await.unwrap();
+    let last_index = stale.0.cluster.get_index();
+    for number in [1, 2] {
+        client.add_server(servers.add_server().await).await.unwrap();
+        wait_for_membership(&client).await;
+        client.remove_server(number).await.unwrap();
+        wait_for_membership(&client).await;
+        servers.stop_server(usize::from(number) - 1).await;
+    }
+    client.start_key_rotation().await.unwrap();
+    finish_rotation(&client).await;
+    let interceptor: Interceptor = Arc::new(move |request| {
+        // Servers send a whole state once they have dropped the commands.
+        if let Request::Sync { after_index } = request {
+            after_index.take_if(|index| *index <= last_index);
+        }
+        Box::new(|_| {})
+    });
+    (2..5).for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));
+    assert_eq!(stale.0.cluster.get_index(), last_index);
+
+    assert_wrong_key(stale.synchronize().await);
+    assert!((3..=5).all(|number| stale.0.cluster.get_failed_checks(number).is_none()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rotation_waits_for_files_that_are_written_under_the_previous_key() {
     let (servers, client) = start_with_both_keys(1).await;
     client.put_document(create_text("sealed", 1000)).await.unwrap();
