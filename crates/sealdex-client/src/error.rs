@@ -154,7 +154,7 @@ pub(crate) fn check_limit(field: &str, actual: usize, limit: usize) -> Result<()
 impl From<Rejection> for Error {
     fn from(rejection: Rejection) -> Self {
         match rejection {
-            Rejection::TailFull | Rejection::TooManySessions => {
+            Rejection::TailFull | Rejection::TooManySessions | Rejection::TooManyScans => {
                 Self::Overloaded { reason: rejection.to_string() }
             }
             Rejection::Superseded => Self::Superseded,

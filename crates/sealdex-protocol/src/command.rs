@@ -252,4 +252,9 @@ pub enum Rejection {
     Membership(#[from] MembershipError),
     #[error("another attempt of the request has finished")]
     Superseded,
+    #[error(
+        "the exports and backups in progress would keep more than {} objects in all",
+        crate::limits::MAX_SCAN_OBJECTS
+    )]
+    TooManyScans,
 }

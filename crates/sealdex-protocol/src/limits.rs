@@ -57,6 +57,8 @@ pub const MAX_INLINE_TAIL_BYTES: u64 = MAX_FRAME_BYTES as u64 / 2;
 pub const MAX_USER_RESERVE_BYTES: u64 = 8 << 20;
 /// Sessions that are open at once.
 pub const MAX_SESSIONS: usize = 4096;
+/// Object IDs of all open scans, above which no further scan opens. They fill a quarter of a frame.
+pub const MAX_SCAN_OBJECTS: usize = 1 << 22;
 /// Number of commands for which a request ID is remembered.
 pub const DEDUPLICATION_WINDOW: u64 = 1 << 18;
 /// Number of commands by which the head in an authenticator may precede its command.

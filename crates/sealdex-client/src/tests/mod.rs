@@ -44,6 +44,7 @@ mod resumed_imports;
 mod retries;
 mod rollback_evidence;
 mod safe_losses;
+mod scan_limits;
 mod searches;
 mod slow_rounds;
 mod snapshot_lock;

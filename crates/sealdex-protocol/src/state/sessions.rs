@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{ClusterState, Session};
 use crate::catalog::FileId;
 use crate::command::{Rejection, Task};
-use crate::limits::MAX_SESSIONS;
+use crate::limits::{MAX_SCAN_OBJECTS, MAX_SESSIONS};
 use crate::{RunId, SessionId};
 
 impl ClusterState {
@@ -50,7 +50,13 @@ impl ClusterState {
             Task::Seal if self.has_task(task) => return Err(Rejection::TaskClaimed),
             Task::Seal => self.min_read_index = index,
             Task::Scan => {
-                pinned_objects.extend(self.iter_envelopes().flat_map(|next| &next.objects))
+                pinned_objects.extend(self.iter_envelopes().flat_map(|next| &next.objects));
+                let scans = self.sessions.values().filter(|open| open.task == Task::Scan);
+                let pinned_count: usize = scans.map(|scan| scan.pinned_objects.len()).sum();
+                // One scan always opens, so a cluster of any size has backups.
+                if pinned_count > 0 && pinned_count + pinned_objects.len() > MAX_SCAN_OBJECTS {
+                    return Err(Rejection::TooManyScans);
+                }
             }
             Task::LegacyScan => {
                 pinned_objects.extend(self.objects.iter_range(..).map(|(id, _)| id))
