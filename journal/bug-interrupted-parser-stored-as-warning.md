@@ -18,3 +18,4 @@ Every file of an earlier release is outdated under analyzer version 4, so those 
 upgrade. So the kill of a worker that was seen with over 1 GiB resident remains a warning. On a machine that cannot give a parser that much, the retries go on.
 
 **Tests.** `tests/extract/interruptions.rs` in `sealdex-text`, and `upload_whose_parser_is_killed_is_not_stored` in `sealdex-gateway`.
+Under a cap on memory and time: `test_upload_whose_parser_is_terminated_gets_503` and `test_upload_keeps_its_text_beside_more_connections_than_descriptors` in `tests/known_bugs/test_limits.py`.

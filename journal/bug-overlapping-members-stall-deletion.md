@@ -10,4 +10,4 @@ name all of the text, so the time was the product of both. With 2,000 members of
 **Fix.** The text, fields and labels of all members are summed first. Above 1 GiB, the file counts as one that matches only in part, so the deletion keeps it and lists it.
 Refusing such an import would not have covered stored files.
 
-**Test.** `members_that_repeat_too_much_text_do_not_match` in `sealdex-client`.
+**Test.** `members_that_repeat_too_much_text_do_not_match` in `sealdex-client`, and `test_deletion_by_query_keeps_a_file_whose_members_repeat_its_text` in `tests/known_bugs/test_limits.py`.

@@ -11,4 +11,4 @@ importer before the next frame is read, which would otherwise wait for it in tur
 
 **Cost.** The largest documents are undercharged by the few megabytes of a frame.
 
-**Test.** `largest_text_of_a_memory_budget_is_restored_with_that_budget` in `restore_limits.rs`.
+**Test.** `largest_text_of_a_memory_budget_is_restored_with_that_budget` in `restore_limits.rs`, and `test_restore_does_not_wait_for_its_own_memory` in `tests/known_bugs/test_limits.py`.

@@ -9,7 +9,7 @@ its [refusal](bug-step-limit-counts-as-match.md) took minutes of one thread, or 
 
 **Fix.** The search of a run gives a text only 1,024 steps for each of its windows. If that leaves any undecided, the walls are applied, and the run is searched again
 (`decide_texts` in `search/batch.rs`). Now only the visible documents whose match depends on it get extra steps. They share a budget of 33 million, to which each adds 65,536
-(`query/steps.rs`), so a query is also refused early if each text takes just under the limit. The tail has such a budget too. Walls and holds [keep the limit for each text](bug-undecided-proximity-stalls-walls-and-holds.md).
+(`query/steps.rs`), so a query is also refused early if each text takes just under the limit. The tail has such a budget too. Walls and holds [get no extra steps](bug-undecided-proximity-stalls-walls-and-holds.md).
 
 **Rejected.**
 

@@ -165,12 +165,3 @@ def test_audit_log_has_the_last_search_after_sighup(cluster):
 
 def test_audit_log_has_the_last_search_after_sigkill(cluster):
     check_behavior(search_and_stop_gateway(cluster, signal.SIGKILL), "the record is lost")
-
-
-@known_bug("undecided-proximity-stalls-walls-and-holds")
-def test_search_behind_a_wall_on_an_undecided_proximity_gets_a_reply(cluster):
-    cluster.import_documents({"id": str(index), "text": "aa " * 11} for index in range(50_000))
-    chain = " w/99 ".join(["aa"] * 6)
-    walled_key = cluster.create_api_key("associate", f"--deny=({chain}) w/99 ({chain})")
-    status = cluster.get_status_code("POST", "/v1/search", {"query": "aa"}, walled_key, timeout=30)
-    check_behavior(status in (200, 400), f"the status is {status}")

@@ -1,14 +1,19 @@
 """Requests that exhaust a gateway or wait without end. Every gateway has `GATEWAY_LIMITS`."""
 
+import base64
 import contextlib
 import functools
+import io
+import json
 import os
 import random
 import re
 import time
+import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
 import pytest
 from harness import (
     MIB,
@@ -16,6 +21,7 @@ from harness import (
     check_behavior,
     known_bug,
     update_gateway_settings,
+    wait_until,
     write_file,
 )
 from proxies import open_connection
@@ -138,6 +144,21 @@ def test_undecided_proximity_in_many_documents_is_refused(cluster):
     assert status == 400
 
 
+def test_wall_and_hold_on_an_undecided_proximity_cover_many_documents(cluster):
+    documents = [{"id": str(index), "text": "aa " * 11} for index in range(20_000)]
+    cluster.import_documents([*documents, {"id": "miss", "text": "aa aa"}])
+    chain = " w/99 ".join(["aa"] * 6)
+    query = f"({chain}) w/99 ({chain})"
+    walled_key = cluster.create_api_key("associate", f"--deny={query}")
+    assert cluster.search_ids("aa", api_key=walled_key) == {"miss"}
+    assert cluster.get_status_code("GET", "/v1/documents/0", api_key=walled_key) == 404
+    cluster.request_json("POST", "/v1/holds", {"name": "lease", "query": query})
+    # Each unchanged text is tested against the hold.
+    cluster.import_documents(documents[:5000])
+    assert cluster.get_status_code("DELETE", "/v1/documents/0") == 409
+    cluster.request_json("DELETE", "/v1/documents/miss")
+
+
 def test_tables_of_distinct_words_are_sealed_within_the_memory_budget(start_cluster):
     cluster = start_cluster(
         settings={"memory_budget_bytes": 448 * MIB, "indexer": {"enabled": False}}
@@ -225,3 +246,107 @@ def test_phrase_with_a_prefix_of_serial_numbers_is_answered(cluster):
     assert cluster.get_status()["segment_count"] > 0
     for query in ['"acme* privileged"', "acme* w/5 privileged"]:
         assert cluster.search_ids(query) == {"7"}
+
+
+def build_archive(page_count):
+    """Return the `files` of an upload, whose last member has the word `indemnity`."""
+    content = io.BytesIO()
+    with zipfile.ZipFile(content, "w", zipfile.ZIP_DEFLATED) as archive:
+        for index in range(page_count):
+            archive.writestr(f"{index}.html", "<p>The parties agree</p>" * 40)
+        archive.writestr("last.txt", "indemnity")
+    return {"file": ("closing.zip", content.getvalue())}
+
+
+def terminate_parsers(cluster):
+    for child in psutil.Process(cluster.gateway["pid"]).children():
+        with contextlib.suppress(psutil.Error):
+            if "extract-text" in child.cmdline():
+                child.terminate()
+
+
+def test_upload_whose_parser_is_terminated_gets_503(cluster):
+    upload = functools.partial(
+        cluster.get_status_code, "PUT", "/v1/documents/closing", files=build_archive(4000)
+    )
+    with ThreadPoolExecutor(1) as executor:
+        status = executor.submit(upload)
+        while not status.done():
+            terminate_parsers(cluster)
+            time.sleep(0.005)
+    assert status.result() == 503
+    assert cluster.get_labels("closing") is None
+    assert upload() == 200
+    assert cluster.search_ids("indemnity") == {"closing"}
+
+
+def test_upload_keeps_its_text_beside_more_connections_than_descriptors(cluster):
+    cluster.restart_process(cluster.gateway, "ulimit -n 512")
+    cluster.wait_until_ready()
+    with contextlib.ExitStack() as stack:
+        for _ in range(600):
+            stack.enter_context(open_connection(cluster.gateway))
+        cluster.request_json("PUT", "/v1/documents/closing", files=build_archive(1), timeout=60)
+        assert cluster.search_ids("indemnity") == {"closing"}
+
+
+def test_export_of_a_large_file_is_imported_with_the_same_budget(start_cluster):
+    cluster = start_cluster(settings={"memory_budget_bytes": 512 * MIB})
+    content = b"\0\0" + random.Random(1).randbytes(20 * MIB)
+    cluster.upload_file("video", content)
+    export = cluster.send_request("GET", "/v1/export").content
+    cluster.request_json("DELETE", "/v1/documents/video")
+    cluster.request_json("POST", "/v1/import", export)
+    assert cluster.send_request("GET", "/v1/documents/video/content").content == content
+
+
+def test_restore_does_not_wait_for_its_own_memory(start_cluster):
+    cluster = start_cluster(settings={"memory_budget_bytes": 256 * MIB})
+    cluster.put_document("transcript", "lease " * 1_040_000)
+    backup = cluster.send_request("GET", "/v1/backup").content
+    cluster.request_json("DELETE", "/v1/documents/transcript")
+    cluster.request_json("POST", "/v1/restore", backup)
+    assert cluster.search_ids("lease") == {"transcript"}
+
+
+def test_deletion_by_query_keeps_a_file_whose_members_repeat_its_text(cluster):
+    members = [{"parts": {"start": 0, "end": 1}}] * 20_000
+    file = {
+        "name": "mailbox.mbox",
+        "media_type": "application/mbox",
+        "extracted": {"text": "Lease, " * 200_000, "members": members},
+        "content_base64": base64.b64encode(b"From ").decode(),
+    }
+    cluster.import_documents([{"id": "mailbox", "file": file}])
+    assert wait_until(lambda: cluster.get_status()["outdated_document_count"] == 0)
+    cluster.request_json("POST", "/v1/delete-by-query", {"query": "lease", "dry_run": True})
+    assert cluster.search_ids("lease") == {"mailbox"}
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_abandoned_search_stops_within_a_long_text(start_cluster, is_sealed):
+    cluster = start_cluster(settings={"indexer": {"enabled": False, "min_segment_pairs": 1 << 40}})
+    cluster.put_document("transcript", "aa bb cc dd " * 500_000)
+    if is_sealed:
+        cluster.request_json("POST", "/v1/compact")
+    gateway = psutil.Process(cluster.gateway["pid"])
+
+    def get_cpu_seconds():
+        return gateway.cpu_times().user + gateway.cpu_times().system
+
+    def is_idle():
+        before = get_cpu_seconds()
+        time.sleep(2)
+        return get_cpu_seconds() - before < 0.1
+
+    query = " OR ".join(f"(dd pre/1 cc w/{distance} aa)" for distance in range(1, 91))
+    body = json.dumps({"query": query})
+    head = f"POST /v1/search HTTP/1.1\r\nHost: gateway\r\nContent-Length: {len(body)}\r\n"
+    head += f"Content-Type: application/json\r\nAuthorization: Bearer {cluster.api_key}\r\n\r\n"
+    start_seconds = get_cpu_seconds()
+    with open_connection(cluster.gateway) as connection:
+        connection.sendall((head + body).encode())
+        assert wait_until(lambda: get_cpu_seconds() > start_seconds + 1)
+    closing_seconds = get_cpu_seconds()
+    assert wait_until(is_idle)
+    assert get_cpu_seconds() - closing_seconds < 8

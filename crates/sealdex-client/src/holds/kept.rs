@@ -31,10 +31,9 @@ impl KeptHolds {
             return new;
         }
         let old = old.upgrade();
-        let lost = self
-            .0
-            .iter()
-            .filter(|(_, query)| old.evaluate_query(query) != Some(false) && !new.matches(query));
+        let lost = self.0.iter().filter(|(_, query)| {
+            old.is_covered_by(query) && !new.matches_without_extra_steps(query)
+        });
         let lost_ids = lost.map(|(id, _)| *id).collect();
         new.keep_holds(lost_ids)
     }

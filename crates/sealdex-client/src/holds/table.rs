@@ -166,7 +166,7 @@ impl HoldTable {
         let new = new.filter(|new| new.hash_content() == old.hash_content()).map(Record::upgrade);
         // An outdated file may match any word, but its next analysis need not restore one that it lacks.
         let is_violated = |query: &Query| {
-            [Record::may_match, Record::matches].iter().any(|matches| {
+            [Record::may_match, Record::matches_without_extra_steps].iter().any(|matches| {
                 matches(old, query) && !new.as_ref().is_some_and(|new| matches(new, query))
             })
         };
@@ -177,7 +177,7 @@ impl HoldTable {
         });
         index.map_or(Ok(()), |index| {
             let hold = Some(self.holds[index].name.clone());
-            let is_uncertain = !old.matches(&self.variant_queries[index]);
+            let is_uncertain = !old.matches_without_extra_steps(&self.variant_queries[index]);
             Err(Error::OnHold { id: old.get_id(), hold, is_uncertain })
         })
     }

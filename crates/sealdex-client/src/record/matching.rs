@@ -13,13 +13,23 @@ use crate::error::{Error, Result};
 const MAX_LINEAR_SEARCHES: usize = 8;
 
 impl Record {
-    /// Like [`Self::matches`], but also true if that is undecided, or unknown until it is indexed again.
+    /// Like [`Self::is_covered_by`], but also true if the match is unknown until it is indexed again.
     pub fn may_match(&self, query: &Query) -> bool {
-        let outcome = match self.is_outdated() {
-            true => self.evaluate_query(&query.remove_leaves(Query::depends_on_analysis)),
-            false => self.evaluate_query(query),
-        };
-        outcome != Some(false)
+        match self.is_outdated() {
+            true => self.is_covered_by(&query.remove_leaves(Query::depends_on_analysis)),
+            false => self.is_covered_by(query),
+        }
+    }
+
+    /// Whether the `query` of a wall or a hold matches, or needs extra steps to decide that. Those
+    /// get none, because one request may test every document.
+    pub fn is_covered_by(&self, query: &Query) -> bool {
+        self.evaluate_with_steps(query, ExtraSteps::Zero) != Some(false)
+    }
+
+    /// Whether the `query` of a hold matches without extra steps.
+    pub fn matches_without_extra_steps(&self, query: &Query) -> bool {
+        self.evaluate_with_steps(query, ExtraSteps::Zero) == Some(true)
     }
 
     /// Whether this version of the document is known to match `query`.
@@ -33,7 +43,7 @@ impl Record {
     }
 
     /// Returns `None` if the match depends on a nested proximity that exceeds its step limit.
-    pub fn evaluate_query(&self, query: &Query) -> Option<bool> {
+    fn evaluate_query(&self, query: &Query) -> Option<bool> {
         self.evaluate_with_steps(query, ExtraSteps::PerPart)
     }
 
@@ -47,7 +57,8 @@ impl Record {
         self.evaluate_with_terms(query, ExtraSteps::PerPart, find_term) == Some(true)
     }
 
-    fn evaluate_with_terms(
+    /// Like [`Self::matches_with`], but returns `None` if `extra_steps` do not suffice.
+    pub fn evaluate_with_terms(
         &self,
         query: &Query,
         extra_steps: ExtraSteps,

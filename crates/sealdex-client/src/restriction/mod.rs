@@ -13,7 +13,7 @@ use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::Formula;
-use sealdex_text::query::Query;
+use sealdex_text::query::{ExtraSteps, Query};
 
 use self::keyword_set::build_walls;
 pub use self::keyword_set::{KeywordSet, SharedSets};
@@ -329,10 +329,13 @@ impl Restriction {
         }
         let record = record.upgrade();
         let terms = HashSet::from_iter(record.get_header().iter_keywords());
-        let matches = |query| record.matches_with(query, |term| Some(terms.contains(term)));
+        let evaluate_query = |query| {
+            record.evaluate_with_terms(query, ExtraSteps::Zero, |term| Some(terms.contains(term)))
+        };
+        let matches = |query| evaluate_query(query) == Some(true);
         let granted = self.get_granted_sets();
         self.get_required_set().is_none_or(|set| set.get_queries().iter().all(matches))
             && (granted.is_empty() || granted.iter().flat_map(KeywordSet::get_queries).any(matches))
-            && !self.iter_denied().any(matches)
+            && self.iter_denied().all(|query| evaluate_query(query) == Some(false))
     }
 }

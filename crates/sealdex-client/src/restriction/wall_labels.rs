@@ -61,16 +61,17 @@ impl WallLabels {
             old.replace_labels(&Vec::from_iter(new.list_labels().into_iter().map(str::to_owned)))
         });
         self.0.read().compound_queries.iter().any(|query| {
-            old.matches(query)
-                && !new.matches(query)
-                && !relabeled.as_ref().is_ok_and(|relabeled| relabeled.matches(query))
+            old.is_covered_by(query)
+                && !new.is_covered_by(query)
+                && !relabeled.as_ref().is_ok_and(|relabeled| relabeled.is_covered_by(query))
         })
     }
 
     /// Whether `candidate` is in a period or a conjunction that has `old` but not `new`.
     pub(crate) fn is_match_regained(&self, old: &Record, new: &Record, candidate: &Record) -> bool {
-        let is_regained =
-            |query| old.matches(query) && !new.matches(query) && candidate.matches(query);
+        let is_regained = |query| {
+            old.is_covered_by(query) && !new.is_covered_by(query) && candidate.is_covered_by(query)
+        };
         self.0.read().compound_queries.iter().any(is_regained)
     }
 

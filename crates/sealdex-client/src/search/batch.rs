@@ -145,7 +145,8 @@ impl SearchContext {
         Ok(ExecutedSearch { plan, snapshot: views.remove(0), trace })
     }
 
-    /// Returns the ordinals that match `query` in each run at `run_indexes`.
+    /// Returns the ordinals in each run at `run_indexes` that match `query`, or that need extra steps
+    /// to decide that.
     pub async fn find_candidates(
         self: &Arc<Self>,
         query: Query,
@@ -168,7 +169,7 @@ impl SearchContext {
         catalog: Arc<CatalogView>,
         run_indexes: Vec<usize>,
     ) -> Result<Vec<OrdinalSet>> {
-        let plan = SearchPlan::for_candidates(&self.snapshots.cluster.keys, formula, &catalog);
+        let plan = SearchPlan::new(&self.snapshots.cluster.keys, formula, Scope::ALL, &catalog);
         let executor = self.create_executor(vec![plan.clone()], Lane::Large, false);
         let mut fetched = Vec::from_iter(catalog.runs.iter().map(|_| FetchedLists::default()));
         for replies in executor.search_runs(&catalog, run_indexes.clone()).await? {

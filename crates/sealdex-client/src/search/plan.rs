@@ -34,37 +34,17 @@ impl SearchPlan {
     /// `catalog` must be loaded. It affects only the cost: the plan is right for any other.
     pub fn new(
         keys: &LookupKeys,
-        formula: Formula<Condition>,
-        scope: Scope,
-        catalog: &CatalogView,
-    ) -> Arc<Self> {
-        let mut plan = Self::create_plan(keys, formula, scope, catalog);
-        plan.text.defers_extra_steps = true;
-        Arc::new(plan)
-    }
-
-    /// Like [`Self::new`], for all documents. Each text gets its extra steps at once.
-    pub fn for_candidates(
-        keys: &LookupKeys,
-        formula: Formula<Condition>,
-        catalog: &CatalogView,
-    ) -> Arc<Self> {
-        Arc::new(Self::create_plan(keys, formula, Scope::ALL, catalog))
-    }
-
-    fn create_plan(
-        keys: &LookupKeys,
         mut formula: Formula<Condition>,
         scope: Scope,
         catalog: &CatalogView,
-    ) -> Self {
-        Self {
+    ) -> Arc<Self> {
+        Arc::new(Self {
             text: TextPlan::new(keys, &mut formula),
             formula: Plan::new(formula, |keyword| catalog.estimate_count(keyword)),
             scope,
             is_too_large: false.into(),
             has_used_servers: false.into(),
-        }
+        })
     }
 
     pub fn estimate_candidates(&self, catalog: &CatalogView) -> u64 {

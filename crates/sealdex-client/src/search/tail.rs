@@ -39,6 +39,15 @@ pub(super) fn needs_tail_checks(search: &PreparedSearch) -> bool {
     search.query.has_leaf(reads_text)
 }
 
+/// Stops the matching within a record, which can take minutes for many patterns and a long text.
+struct CancelOnDrop(Arc<StepBudget>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel_matching();
+    }
+}
+
 /// Removes the `candidates` that do not match, on a blocking thread that stops if this is dropped.
 pub(super) async fn check_tail_candidates(
     search: &Arc<PreparedSearch>,
@@ -50,9 +59,11 @@ pub(super) async fn check_tail_candidates(
     let search = search.clone();
     let records = std::mem::take(candidates);
     let (sender, receiver) = oneshot::channel();
+    let budget = Arc::<StepBudget>::default();
+    let _cancellation = CancelOnDrop(budget.clone());
     get_large_runtime().spawn_blocking(move || {
         let records = records.into_iter().take_while(|_| !sender.is_closed());
-        let extra_steps = ExtraSteps::Shared(&StepBudget::default(), &|_| true);
+        let extra_steps = ExtraSteps::Shared(&budget, &|_| true);
         let matches = records.filter_map(|hashed| {
             let is_match = hashed.record.evaluate_with_steps(&search.query, extra_steps);
             let is_match = is_match.ok_or_else(Error::from_undecided_query);
@@ -81,6 +92,6 @@ fn create_wall_test<'a>(denied: impl Iterator<Item = &'a Query>) -> impl Fn(&Rec
     }
     move |record| {
         record.get_header().iter_keywords().any(|keyword| terms.contains(keyword))
-            || others.iter().any(|query| record.matches(query))
+            || others.iter().any(|query| record.is_covered_by(query))
     }
 }

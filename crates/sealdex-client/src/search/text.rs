@@ -192,7 +192,11 @@ async fn search_records(
             let leaf = &plan.text.record_checks[query_index].leaf;
             let [mut matches, mut undecided] = [Vec::new(), Vec::new()];
             for ordinal in ordinals {
-                tokio::task::coop::consume_budget().await;
+                // An abandoned search stops here, and other searches get their turn.
+                match records[ordinal as usize].0.len() > MAX_FOREGROUND_RECORD_BYTES {
+                    true => tokio::task::yield_now().await,
+                    false => tokio::task::coop::consume_budget().await,
+                }
                 let outcome = search.step_limit.run_matcher(
                     |_| ordinal,
                     |extra_steps| records[ordinal as usize].evaluate_with_steps(leaf, extra_steps),

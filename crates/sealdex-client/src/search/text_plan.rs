@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::search::{FetchedLists, Formula, Plan, RunSearch};
-use sealdex_scheme::segment::{BlockRequest, StepLimit, TextQuery, TextSearch};
+use sealdex_scheme::segment::{BlockRequest, TextQuery, TextSearch};
 use sealdex_text::query::Query;
 
 use super::scope::Scope;
@@ -22,8 +22,6 @@ pub(super) struct TextPlan {
     pub queries: Vec<TextQuery>,
     /// For the others.
     pub record_checks: Vec<RecordCheck>,
-    /// Whether a text that needs extra steps stays undecided until the walls are applied.
-    pub defers_extra_steps: bool,
 }
 
 pub(super) struct RecordCheck {
@@ -85,11 +83,7 @@ impl TextPlan {
     }
 
     pub fn create_search(&self, run: &RunView) -> Box<TextSearch> {
-        let mut search = TextSearch::new(self.queries.len(), run.descriptor.document_count);
-        if self.defers_extra_steps {
-            search.step_limit = StepLimit::Deferred;
-        }
-        Box::new(search)
+        Box::new(TextSearch::new(self.queries.len(), run.descriptor.document_count))
     }
 
     fn add_conditions(

@@ -68,3 +68,43 @@ async fn expensive_texts_share_a_step_limit_that_hidden_ones_do_not_use() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn walls_and_holds_cover_each_text_that_needs_extra_steps() {
+    let chain = ["aa"; 6].join(" w/99 ");
+    let query = format!("({chain}) w/99 ({chain})");
+    // The search exhausts any step limit in the first passage, and so misses the match in the last.
+    let late_match = ["aa ".repeat(11), "bb ".repeat(2000), "aa ".repeat(12)].concat();
+    let texts = [
+        ("late-match", late_match),
+        ("match", "aa ".repeat(12)),
+        ("expensive-miss", "aa ".repeat(8)),
+        ("miss", "aa ".repeat(4)),
+    ];
+    for min_segment_pairs in [0, 1 << 20] {
+        let system = TestSystem::start(1).await;
+        let mut config = system.build_config("gateway");
+        config.client.indexer.min_segment_pairs = min_segment_pairs;
+        let api = system.start_gateway_with(config).await;
+        for (id, text) in &texts {
+            api.put_document(id, json!({"text": text})).await;
+        }
+        let clerk = json!({"name": "clerk", "scope": "write", "deny": [query]});
+        let clerk = api.create_key(clerk).await;
+        let hold = json!({"name": "h", "query": query});
+        api.request("POST /v1/holds").json(&hold).expect_json().await;
+        for _ in ["tail", "run"] {
+            for (id, _) in &texts[..3] {
+                let [get, delete] =
+                    ["GET", "DELETE"].map(|method| format!("{method} /v1/documents/{id}"));
+                clerk.request(&get).expect_error(404, "").await;
+                clerk.request(&delete).expect_error(403, "").await;
+                api.request(&delete).expect_error(409, "hold").await;
+            }
+            assert_eq!(clerk.search_ids("aa").await, ["miss"]);
+            assert_eq!(Vec::from_iter(clerk.export_documents().await.keys()), ["miss"]);
+            api.request("POST /v1/compact").expect_json().await;
+        }
+        clerk.request("DELETE /v1/documents/miss").expect_json().await;
+    }
+}

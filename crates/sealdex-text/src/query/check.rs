@@ -57,11 +57,14 @@ impl Check {
         extra_steps: ExtraSteps,
     ) -> Option<bool> {
         Some(match &self.0 {
+            Condition::Pattern(_) if extra_steps.is_cancelled() => return None,
             Condition::Pattern(pattern) => {
                 let occurrences =
                     Occurrences { extra_steps, ..Occurrences::collect(pattern, document) };
                 let parts = occurrences.classify_parts(pattern);
-                if parts.matching.is_empty() && !parts.undecided.is_empty() {
+                if parts.matching.is_empty()
+                    && (!parts.undecided.is_empty() || extra_steps.is_cancelled())
+                {
                     return None;
                 }
                 !parts.matching.is_empty()
@@ -223,6 +226,7 @@ impl<'a> Occurrences<'a> {
     /// Returns the distinct matches of `pattern`, ascending.
     fn find_spans(&self, pattern: &Pattern) -> Cow<'_, [Span]> {
         let mut spans: Vec<Span> = match pattern {
+            _ if self.extra_steps.is_cancelled() => Vec::new(),
             Pattern::Word(word) => return self.get_word_spans(word).into(),
             Pattern::Attached { word, .. } => {
                 let is_attached = |span: &Span| self.gaps.binary_search(&span.start).is_err();

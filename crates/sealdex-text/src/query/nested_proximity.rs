@@ -13,8 +13,10 @@ use super::pattern::Pattern;
 use super::proximity::{Proximity, Span, count_breaks, retain_outermost_spans};
 use super::steps::ExtraSteps;
 
-/// A part of a text may take this many steps for each of its windows, and its [`ExtraSteps`].
+/// A part of a text may take these steps for each of its windows and each token in any of them, and
+/// its [`ExtraSteps`].
 const MAX_STEPS_PER_WINDOW: u64 = 1 << 10;
+const MAX_STEPS_PER_TOKEN: u64 = 1 << 6;
 
 /// A word, prefix or phrase of the pattern.
 struct Leaf<'a> {
@@ -76,6 +78,16 @@ enum Side {
     After,
 }
 
+/// Returns the steps that `windows`, whose starts and ends ascend, get without extra ones.
+fn count_base_steps(windows: &[Span]) -> u64 {
+    let mut previous_end = 0;
+    let step_counts = windows.iter().map(|window| {
+        let start = window.start.max(std::mem::replace(&mut previous_end, window.end));
+        MAX_STEPS_PER_WINDOW + MAX_STEPS_PER_TOKEN * window.end.saturating_sub(start)
+    });
+    step_counts.sum()
+}
+
 pub(super) struct NestedProximity<'a> {
     root: Node<'a>,
     leaves: Vec<Leaf<'a>>,
@@ -115,12 +127,13 @@ impl<'a> NestedProximity<'a> {
         undecided_parts: &mut Vec<usize>,
     ) -> Vec<Span> {
         let mut spans = Vec::new();
-        let windows = self.find_windows(&self.root);
+        let windows = self.find_windows(&self.root, extra_steps);
         for part in windows.chunk_by(|left, right| left.get_part_index() == right.get_part_index())
         {
             let extra_count = extra_steps.get_limit(part[0].get_part_index());
-            self.remaining_steps.set(Some(extra_count + MAX_STEPS_PER_WINDOW * part.len() as u64));
-            let matches = part.iter().filter(|window| {
+            self.remaining_steps.set(Some(extra_count + count_base_steps(part)));
+            let windows = part.iter().take_while(|_| !extra_steps.is_cancelled());
+            let matches = windows.filter(|window| {
                 let bounds = Bounds::from_window(window.start, window.end);
                 self.visit_matches(&self.root, &bounds, &mut |_| true)
             });
@@ -174,9 +187,10 @@ impl<'a> NestedProximity<'a> {
     }
 
     /// Returns spans such that each match of `node` lies inside one. Their starts and ends ascend.
-    fn find_windows(&self, node: &Node) -> Vec<Span> {
+    fn find_windows(&self, node: &Node, extra_steps: ExtraSteps) -> Vec<Span> {
         let mut windows = Vec::new();
         match node {
+            _ if extra_steps.is_cancelled() => {}
             Node::Leaf(index) => windows.extend_from_slice(&self.leaves[*index].spans),
             Node::Any(parts) => {
                 let mut compacted_count = 0;
@@ -185,11 +199,12 @@ impl<'a> NestedProximity<'a> {
                         retain_outermost_spans(&mut windows);
                         compacted_count = windows.len();
                     }
-                    windows.extend(self.find_windows(part));
+                    windows.extend(self.find_windows(part, extra_steps));
                 }
             }
             Node::Near { operands, proximity, .. } => {
-                let [left, right] = operands.each_ref().map(|operand| self.find_windows(operand));
+                let [left, right] =
+                    operands.each_ref().map(|operand| self.find_windows(operand, extra_steps));
                 windows.extend(proximity.remove_arrangement().join_spans(&left, &right));
             }
         }

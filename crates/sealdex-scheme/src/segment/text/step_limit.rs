@@ -9,10 +9,8 @@ use crate::ordinals::OrdinalSet;
 /// A text that needs extra steps and gets none is undecided.
 #[derive(Default)]
 pub enum StepLimit {
-    /// Every text gets them.
-    #[default]
-    PerText,
     /// No text gets them.
+    #[default]
     Deferred,
     /// These documents share the budget.
     Selected(Arc<StepBudget>, OrdinalSet),
@@ -26,8 +24,7 @@ impl StepLimit {
         matcher: impl FnOnce(ExtraSteps) -> T,
     ) -> T {
         match self {
-            Self::PerText => matcher(ExtraSteps::PerPart),
-            Self::Deferred => matcher(ExtraSteps::Shared(&StepBudget::default(), &|_| false)),
+            Self::Deferred => matcher(ExtraSteps::Zero),
             Self::Selected(budget, ordinals) => {
                 matcher(ExtraSteps::Shared(budget, &|index| ordinals.contains(get_ordinal(index))))
             }
