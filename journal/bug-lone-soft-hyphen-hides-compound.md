@@ -11,7 +11,7 @@ Found by a model tester.
 **What has no fix.** Such a word stays one token, so `party` and `"third party"` do not match. Unicode defines the character as invisible, and a reader sees "thirdparty".
 "re", U+00AD, "lease" is the same bytes whether a word processor hyphenated "release" or a converter rewrote "re-lease", and `lease` must find only the second. A dictionary has both words.
 
-Inside a phrase or proximity, `third-party` [does not match either](bug-phrase-misses-soft-hyphenated-compound.md).
+Inside a phrase or proximity, `third-party` [matches since a later fix](bug-phrase-misses-soft-hyphenated-compound.md).
 
 **Cost.** One more term for each distinct word with a soft hyphen. `re-lease` finds a "release" that has one there.
 

@@ -1,7 +1,5 @@
 """Searches with missing or extra matches."""
 
-from harness import check_behavior, known_bug
-
 
 def test_amount_in_a_csv_field_is_found(cluster):
     cluster.upload_file("loans.csv", b"loan,months,rate,fee,units\nAcme,36,5%,$40,250\n")
@@ -29,10 +27,7 @@ def test_document_whose_date_changes_is_on_one_page(cluster):
     assert later_ids == {"memo-1", "memo-2"}
 
 
-@known_bug("phrase-misses-soft-hyphenated-compound")
 def test_phrase_finds_a_compound_with_a_soft_hyphen(cluster):
     cluster.put_document("memo", "all third\u00adparty claims")
-    assert cluster.search_ids("third-party") == {"memo"}
-    queries = ['"third-party claims"', "third-party w/3 claims"]
-    missed_queries = [query for query in queries if not cluster.search_ids(query)]
-    check_behavior(not missed_queries, missed_queries)
+    for query in ["third-party", '"third-party claims"', "third-party w/3 claims", "third-par*"]:
+        assert cluster.search_ids(query) == {"memo"}

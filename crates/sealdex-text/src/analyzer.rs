@@ -5,8 +5,11 @@ use indexmap::IndexSet;
 use crate::PART_SEPARATOR;
 use crate::address::list_addresses;
 use crate::compound::{is_word_or_compound, visit_broken_compounds, visit_compounds};
-use crate::fold::{Rules, fold_for_tokenizer, fold_soft_hyphenated_words, fold_words, is_unspaced};
-use crate::joined_words::list_joined_words;
+use crate::fold::{
+    Rules, fold_for_tokenizer, fold_soft_hyphenated_words, fold_words, is_unspaced,
+    locate_soft_hyphens,
+};
+use crate::joined_words::{list_joined_words, spell_soft_hyphens};
 use crate::limits::{MAX_FIELD_WORDS, MAX_STREAM_BYTES};
 use crate::stream::{Symbol, iter_symbols};
 use crate::term::{Field, Term, WORD_BREAK, has_label_term};
@@ -57,11 +60,14 @@ impl Analyzer {
         self.words.reserve((text.len() / 16).min(2048));
         for part in text.strip_suffix(PART_SEPARATOR).unwrap_or(text).split(PART_SEPARATOR) {
             let mut folded = fold_for_tokenizer(part, self.get_rules());
-            self.add_tokens(field, &folded);
+            let has_compounds = field == Field::Text && self.get_rules() == Rules::Current;
+            let hyphen_offsets =
+                if has_compounds { locate_soft_hyphens(part, &folded) } else { Vec::new() };
+            self.add_tokens(field, &folded, &hyphen_offsets);
             self.append_symbol(Symbol::PartEnd);
             folded.make_ascii_lowercase();
             self.add_compounds(field, &folded);
-            if field == Field::Text && self.get_rules() == Rules::Current {
+            if has_compounds {
                 // Any soft hyphen may be the hyphen of a compound, even if it splits no token.
                 for word in fold_soft_hyphenated_words(part) {
                     visit_broken_compounds(&word, |compound| _ = self.insert_word(compound.into()));
@@ -177,7 +183,8 @@ impl Analyzer {
         }
     }
 
-    fn add_tokens(&mut self, field: Field, folded: &str) {
+    /// `hyphen_offsets` are those of the soft hyphens that `folded` has lost.
+    fn add_tokens(&mut self, field: Field, folded: &str, hyphen_offsets: &[usize]) {
         let mut previous: Option<Token> = None;
         let rules = self.get_rules();
         visit_token_spans(folded, rules, |span, term| {
@@ -190,6 +197,15 @@ impl Analyzer {
                     if field == Field::Text || word != WORD_BREAK {
                         self.add_joined_word(field.build_term(&word), range.len() as u32);
                     }
+                }
+                if term.is_none()
+                    && let Some(compound) = spell_soft_hyphens(folded, token, hyphen_offsets)
+                {
+                    let digit_count = token.count_footnote_digits() as u32;
+                    if digit_count > 0 {
+                        self.add_joined_word(compound.as_str().into(), 1 + digit_count);
+                    }
+                    self.add_joined_word(compound.into(), 1);
                 }
                 self.add_token(field, previous, token);
                 // The unspaced characters around a footnote number may be in one word.

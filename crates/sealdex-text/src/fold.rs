@@ -44,8 +44,32 @@ pub(crate) fn fold_for_tokenizer(text: &str, rules: Rules) -> String {
     if rules == Rules::Previous {
         return fold_by_rules(text, rules, Marks::default());
     }
-    let marks =
-        Marks { keeps_soft_hyphens: has_visible_soft_hyphen(text), marks_superscripts: true };
+    fold_with_marks(text, has_visible_soft_hyphen(text))
+}
+
+/// Returns the ascending offsets in `folded` at which [`fold_for_tokenizer`] removed a soft hyphen of `text`.
+pub(crate) fn locate_soft_hyphens(text: &str, folded: &str) -> Vec<usize> {
+    let mut offsets = Vec::new();
+    if !text.contains(SOFT_HYPHEN) {
+        return offsets;
+    }
+    let mut start = 0;
+    for (marked, plain) in fold_with_marks(text, true).split(' ').zip(folded.split(' ')) {
+        // The characters around a soft hyphen may have been composed.
+        if marked.len() > plain.len() && marked.replace(SOFT_HYPHEN, "") == plain {
+            let indexes = marked.match_indices(SOFT_HYPHEN).enumerate();
+            offsets.extend(
+                indexes.map(|(count, (index, hyphen))| start + index - count * hyphen.len()),
+            );
+        }
+        start += plain.len() + 1;
+    }
+    offsets.dedup();
+    offsets
+}
+
+fn fold_with_marks(text: &str, keeps_soft_hyphens: bool) -> String {
+    let (rules, marks) = (Rules::Current, Marks { keeps_soft_hyphens, marks_superscripts: true });
     let mut folded = String::new();
     let mut start = 0;
     for (index, _) in text.match_indices("V.") {

@@ -12,6 +12,9 @@ use crate::fold::{Rules, SOFT_HYPHEN, is_digit};
 use crate::term::WORD_BREAK;
 use crate::tokenizer::{Token, iter_groups, join_group, join_number};
 
+/// A longer compound with soft hyphens has no position.
+pub(crate) const MAX_SOFT_COMPOUND_BYTES: usize = 100;
+
 /// A word, and the indexes of its tokens in their span.
 pub(crate) type JoinedWord = (Range<usize>, String);
 
@@ -35,6 +38,28 @@ pub(crate) fn list_joined_words(
         words.sort_by_key(|(range, _)| (range.start, Reverse(range.end)));
     }
     words
+}
+
+/// Returns `token` of `folded` with a hyphen at each of the ascending `hyphen_offsets` inside it, if
+/// it has any. As a joined word of one token, it lets a phrase find the compound but not its parts.
+pub(crate) fn spell_soft_hyphens(
+    folded: &str,
+    token: Token,
+    hyphen_offsets: &[usize],
+) -> Option<String> {
+    let end = folded.len() - token.following.len();
+    let start = end - token.word.len();
+    let later = &hyphen_offsets[hyphen_offsets.partition_point(|&offset| offset <= start)..];
+    let inner = &later[..later.partition_point(|&offset| offset < end)];
+    if inner.is_empty()
+        || token.is_unspaced
+        || token.word.len() + inner.len() > MAX_SOFT_COMPOUND_BYTES
+    {
+        return None;
+    }
+    let mut compound = token.word.to_owned();
+    inner.iter().rev().for_each(|offset| compound.insert(offset - start, '-'));
+    Some(compound)
 }
 
 /// Like [`list_joined_words`], without those that extend beyond `span`.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::PART_SEPARATOR;
 use crate::amount::{iter_amount_tokens, restore_amount};
-use crate::fold::{SUPERSCRIPT_DIGITS, is_unspaced};
+use crate::fold::{SOFT_HYPHEN, SUPERSCRIPT_DIGITS, is_unspaced};
 use crate::stream::{Symbol, iter_symbols};
 use crate::term::WORD_BREAK;
 
@@ -85,6 +85,13 @@ fn find_superscript(word: &str) -> Option<char> {
     SUPERSCRIPT_DIGITS.get(word.parse::<usize>().ok().filter(|_| word.len() == 1)?).copied()
 }
 
+/// Returns the token that `joined_word` spells, if it is a compound. Only soft hyphens give one.
+fn restore_soft_hyphens(joined_word: &str) -> Option<String> {
+    joined_word
+        .contains('-')
+        .then(|| joined_word.replace('-', SOFT_HYPHEN.encode_utf8(&mut [0; 2])))
+}
+
 /// Consumes the `token_count` tokens of `joined_word` from `symbols`, and returns their text. It
 /// ends with a separator that joins it to no other word.
 fn restore_joined_word(
@@ -96,14 +103,16 @@ fn restore_joined_word(
     let mut tokens = Vec::new();
     let mut abbreviation = String::new();
     let mut nested_end = 0;
+    let mut compound = restore_soft_hyphens(joined_word);
     while tokens.len() < token_count {
         match symbols.next() {
-            Some(Symbol::JoinedWord { token_count, .. }) => {
+            Some(Symbol::JoinedWord { word_index, token_count }) => {
                 nested_end = tokens.len() + token_count as usize;
+                compound = restore_soft_hyphens(words[word_index as usize]);
             }
             Some(Symbol::Word(word_index)) => {
                 let token = words[word_index as usize];
-                tokens.push(token);
+                tokens.push(compound.take().unwrap_or_else(|| token.to_owned()));
                 abbreviation.extend([token, if tokens.len() < nested_end { "." } else { ". " }]);
             }
             _ => return format!("{}{PART_SEPARATOR}", tokens.join(" ")),

@@ -88,6 +88,10 @@ fn restored_text_gives_the_same_token_stream() {
         ("$ 1,500.00 and 7", "$1,500.00; and 7 "),
         ("0.5 %, (.5%), 20 €", "0.5%; .5%; €20; "),
         ("fees¹² of $5.³ 4", "fees ¹²of $5; ³4 "),
+        (
+            "Third\u{ad}party² of mis-\nstate\u{ad}ment",
+            "third\u{ad}party ²of mis\u{200b}state\u{ad}ment ",
+        ),
         ("U.S. C. x", "u.s. c. x. ;"),
     ] {
         assert_eq!([analyze_text(text), analyze_text(expected)], [expected; 2]);
@@ -105,7 +109,7 @@ fn terms_of_every_character_are_pinned() {
             .bytes()
             .for_each(|byte| hash = (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
     }
-    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (4, 10_764_375_751_802_505_916));
+    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (4, 14_499_480_011_297_919_005));
 }
 
 #[test]

@@ -161,6 +161,23 @@ fn a_lone_soft_hyphen_may_join_a_compound() {
 }
 
 #[test]
+fn a_phrase_or_proximity_finds_a_compound_with_a_soft_hyphen() {
+    assert_queries(&[
+        [
+            "all third\u{ad}party claims",
+            r#""third-party claims";"all third-part*";third-par*;third-party w/1 claims;"all thirdparty""#,
+            r#""third party claims";"all third-party all";claims pre/3 third-party"#,
+        ],
+        ["É\u{ad}tat\u{ad}major² of covid\u{ad}19 law", r#""e-tat-major of covid-19 law""#, ""],
+        ["a non-third\u{ad}party fee", r#""a non-third-party fee";"third-party fee""#, ""],
+        ["resign the post, re\u{ad}sign it", r#""re-sign it""#, r#""re-sign the";"re-si* the""#],
+    ]);
+    let record = encode_text("all third\u{ad}party claims");
+    assert_lowered(&record, ["third-party claims", ""], Query::from_keyword_or_phrase);
+    assert!(record.matches(&parse_stored("all NOT \"third-party claims\"", Syntax::Previous)));
+}
+
+#[test]
 fn a_phrase_skips_a_footnote_number() {
     assert_queries(&[
         [

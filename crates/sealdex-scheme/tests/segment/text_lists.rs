@@ -19,12 +19,14 @@ use sealdex_text::term::{Field, can_match_prefix};
 use crate::corpus::{Searcher, create_keys, draw_keyword};
 
 /// From the commonest. Many are several tokens that also read as one word.
-const WORDS: [&str; 25] = [
+const WORDS: [&str; 27] = [
     "the",
     "of",
     "court",
     "the-\nof",
     "court's",
+    "of\u{ad}court",
+    "of-court",
     "in\u{200b}dem-\nnity",
     "courts",
     "U.S.C.",

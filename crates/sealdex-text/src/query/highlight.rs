@@ -79,11 +79,13 @@ fn get_pattern(query: &Query) -> Option<&Pattern> {
     Some(pattern)
 }
 
-fn collect_terms<'a>(pattern: &'a Pattern, terms: &mut HashSet<&'a Term>) {
-    if let Pattern::Word(term) | Pattern::Prefix(term) | Pattern::Attached { pair: term, .. } =
-        pattern
-    {
-        terms.insert(term);
+fn collect_terms(pattern: &Pattern, terms: &mut HashSet<Term>) {
+    match pattern {
+        Pattern::Word(term) | Pattern::Attached { pair: term, .. } => {
+            _ = terms.insert(term.clone())
+        }
+        Pattern::Prefix(prefix) => _ = terms.insert(prefix.replace('-', "").into()),
+        _ => {}
     }
     pattern.get_parts().iter().for_each(|part| collect_terms(part, terms));
 }
@@ -154,6 +156,8 @@ mod tests {
             ("nestle llc", &["NESTLÉ", "L.L.C"][..]),
             ("\"force majeure\" -draft client:must", &["Force\nMajeure"]),
             ("indemn* OR \"third party\"", &["third-party", "indemnities"]),
+            ("\"third-part* indemnities\"", &["third-party indemnities"]),
+            ("\"force-majeure draft\"", &["Force\nMajeure draft"]),
             ("draft w/2 party", &["draft; third-party"]),
             ("$500 usc", &["500", "U. S. C"]),
             ("契約", &["契約"]),

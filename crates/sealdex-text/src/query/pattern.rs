@@ -2,8 +2,8 @@
 
 use super::lexer::Syntax;
 use crate::amount::is_amount_symbol;
-use crate::fold::{Rules, fold_for_tokenizer};
-use crate::joined_words::list_versus_indexes;
+use crate::fold::{Rules, fold_for_tokenizer, is_letter};
+use crate::joined_words::{MAX_SOFT_COMPOUND_BYTES, list_versus_indexes};
 use crate::term::{Field, Term, truncate_to_stem};
 use crate::tokenizer::{Token, iter_groups, join_group, visit_token_spans};
 
@@ -53,8 +53,17 @@ impl Pattern {
         let mut elements = Vec::new();
         let mut token_count = 0;
         let mut previous = None;
+        // The tokens that hyphens join, each of which is one of the last `elements`.
+        let mut compound = Vec::new();
         visit_token_spans(&folded, rules, |span, term| {
             let last = span[span.len() - 1];
+            let is_word = span.len() == 1 && term.is_none() && !last.is_unspaced;
+            if !is_word || last.separator != "-" {
+                Self::add_compound_spellings(&mut elements, &std::mem::take(&mut compound));
+            }
+            if is_word && field == Field::Text && syntax == Syntax::Current {
+                compound.push(last);
+            }
             let groups = iter_groups(span).map(|group| Self::from_group(field, previous, group));
             match term {
                 Some(term) if term.contains(is_amount_symbol) => {
@@ -68,6 +77,7 @@ impl Pattern {
             token_count += span.len();
             previous = Some(last);
         });
+        Self::add_compound_spellings(&mut elements, &compound);
         let pattern = match <[Self; 1]>::try_from(elements) {
             Ok([only]) => only,
             Err(elements) if elements.is_empty() => return None,
@@ -116,6 +126,30 @@ impl Pattern {
             }
             _ => {}
         }
+    }
+
+    /// Lets the last `elements`, which are the tokens of `compound`, also match one token that has
+    /// soft hyphens. Of three words, two may be such a token.
+    fn add_compound_spellings(elements: &mut Vec<Self>, compound: &[Token]) {
+        let byte_count: usize = compound.iter().map(|token| token.word.len() + 1).sum();
+        if compound.len() < 2 || byte_count - 1 > MAX_SOFT_COMPOUND_BYTES {
+            return;
+        }
+        let join_tokens = |tokens: &[Token]| {
+            let words = Vec::from_iter(tokens.iter().map(|token| token.word));
+            Self::from_word(Field::Text, &words.join("-"), tokens[tokens.len() - 1])
+        };
+        let words = elements.split_off(elements.len() - compound.len());
+        let mut spellings = vec![Self::Sequence(words.clone()), join_tokens(compound)];
+        if let [first, _, last] = &words[..]
+            && compound
+                .iter()
+                .all(|token| token.word.starts_with(is_letter) && !token.has_wildcard())
+        {
+            spellings.push(Self::Sequence(vec![join_tokens(&compound[..2]), last.clone()]));
+            spellings.push(Self::Sequence(vec![first.clone(), join_tokens(&compound[1..])]));
+        }
+        elements.push(Self::Any(spellings));
     }
 
     /// Returns the spellings of the initials `span`, of which each `v` may also separate two parties.

@@ -121,6 +121,13 @@ fn lower_abbreviation(abbreviation: &str) -> Query {
 pub(super) fn lower_label_or_pattern(label: Query, pattern: &Pattern) -> Query {
     match (&label, get_deciding_term(pattern)) {
         (Query::Term(keyword), Some(term)) if keyword == term => label,
+        // The term of a compound also stands for its spelling with soft hyphens.
+        (Query::Term(keyword), None) if matches!(pattern, Pattern::Any(_)) => {
+            let parts = pattern.get_parts().iter();
+            let parts =
+                parts.filter(|part| !matches!(part, Pattern::Word(word) if word == keyword));
+            Query::any([label.clone()].into_iter().chain(parts.map(lower_pattern)))
+        }
         _ => Query::any([label, lower_pattern(pattern)]),
     }
 }
@@ -133,7 +140,7 @@ pub(super) fn lower_pattern(pattern: &Pattern) -> Query {
             let label_only = Query::Term(build_label_only_term(word));
             Query::all([Query::Term(word.clone()), Query::from_term(HAS_TEXT), !label_only])
         }
-        (Pattern::Prefix(prefix), _) => Query::Prefix(prefix.clone()),
+        (Pattern::Prefix(prefix), _) if !prefix.contains('-') => Query::Prefix(prefix.clone()),
         (Pattern::Any(parts), _) => Query::any(parts.iter().map(lower_pattern)),
         _ => {
             let check = Query::Check(Box::new(Check(Condition::Pattern(pattern.clone()))));
@@ -158,7 +165,8 @@ fn get_deciding_term(pattern: &Pattern) -> Option<&Term> {
 fn select_candidates(pattern: &Pattern) -> Query {
     match pattern {
         Pattern::Word(term) | Pattern::Attached { pair: term, .. } => Query::Term(term.clone()),
-        Pattern::Prefix(prefix) => Query::Prefix(prefix.clone()),
+        // A prefix by itself finds no compound, but it finds the token that has the soft hyphens.
+        Pattern::Prefix(prefix) => Query::Prefix(prefix.replace('-', "").into()),
         Pattern::Any(parts) => Query::any(parts.iter().map(select_candidates)),
         Pattern::Sequence(_) | Pattern::Near { .. } => {
             let parts = pattern.get_parts().iter().map(select_candidates);
