@@ -1,11 +1,12 @@
-# A cover sheet with `To:` hides the fields of its message
+# A cover sheet with `To:` hid the fields of its message
 
-Found by a model review. **This is still open.**
+Found by a model review.
 
-**How it shows.** In a text, a cover sheet with `From:`, `To:` or `Cc:` precedes a stored message. `from:` misses that message, and the file has no warning.
+**How it showed.** In a text, a cover sheet with `From:`, `To:` or `Cc:` preceded a stored message. `from:` missed that message, and the file had no warning.
 
-**Cause.** `find_message_headers` takes such a sheet for [a message of its own](bug-cover-sheet-line-hides-message-fields.md), such as a memo, and the later headers for its body.
+**Cause.** The sheet was taken for the only message, and the later headers for its body.
 
-**Fix to try.** Give the warning of an ambiguous quotation when stored headers begin a later page. No fix was built.
+**Fix.** `split_messages` makes the sheet a message of its own, and both have their fields if a page break separates them. On the same page, the sheet may be a memo
+that quotes the message. That is then read as a quotation, with a warning unless a line such as `Bob wrote:` introduces it.
 
-**Test.** `test_message_after_an_addressed_cover_sheet_has_its_sender` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Test.** `an_addressed_cover_sheet_and_its_message_both_have_their_fields` in `crates/sealdex-text/tests/extract/two_readings.rs`.

@@ -6,7 +6,8 @@ Found by a model tester.
 
 **Cause.** The first line with any mail header was taken for the start of the message, so the real headers were in its body.
 
-**Fix.** `find_message_headers` prefers a later block of stored headers with a sender, if the lines before it name no sender or recipient and do not quote it.
-Lines with `From:`, `To:` or `Cc:` remain a message of their own, such as a memo or a draft.
+**Fix.** `split_messages` makes the sheet a message of its own, so the file has the fields of both. A first fix [skipped the sheet](bug-own-headers-taken-for-cover-sheet.md).
+
+**Cost.** The sheet's date remains one of the file's dates, and the one by which it is sorted.
 
 **Test.** `a_date_or_subject_of_a_cover_sheet_does_not_hide_the_message` in `crates/sealdex-text/tests/extract/two_readings.rs`.

@@ -6,7 +6,7 @@ Found by a model tester. The fix of [phrases in video transcripts](bug-transcrip
 
 **Cause.** `line_numbers.rs` removed the times from its only reading.
 
-**Fix.** Text, PDF and scans have the reading with the times, and another without them. If [all times](bug-sparse-timestamp-breaks-phrase.md) follow a word such as `at`, and no two are on adjacent lines, they are spoken and there is only the first.
+**Fix.** Text, PDF and scans have the reading with the times, and another without them. If [all times](bug-sparse-timestamp-breaks-phrase.md) follow a word such as `at`, and no two are on adjacent lines, those that [the next line completes](bug-timestamp-after-at-breaks-phrase.md) are spoken, and are in both.
 
 **Rejected.** Requiring a time on most lines would lose the phrases of a transcript that stamps only some.
 

@@ -1,11 +1,14 @@
-# A transcript's timestamp after `at` breaks a phrase
+# A transcript's timestamp after `at` broke a phrase
 
-Found by a model review. **This is still open.**
+Found by a model review.
 
-**How it shows.** If every timestamp of a text or a page follows a word such as `at`, and no two are on adjacent lines, phrases across them are missed without a warning.
+**How it showed.** If every timestamp of a text or a page followed a word such as `at`, and no two were on adjacent lines, phrases across them were missed without a warning.
+So were those across any timestamp of a text with fewer than three.
 
-**Cause.** Those times look spoken, so `line_numbers.rs` adds no reading without them.
+**Cause.** Those times looked spoken or accidental, so `line_numbers.rs` added no reading without them.
 
-**Fix to try.** Always add that reading. A phrase would then also match across a time that was spoken. No fix was built.
+**Fix.** One time suffices for that reading. It keeps only a time that the next line completes, as in `at 10:42:15`, `in the evening`, and only if the text has no certain timestamp.
 
-**Test.** `test_phrase_continues_after_the_only_timestamp` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Cost.** A phrase can also match across another spoken time at the end of a numbered line.
+
+**Test.** `a_lone_timestamp_does_not_break_a_phrase` in `crates/sealdex-text/tests/extract/two_readings.rs`.

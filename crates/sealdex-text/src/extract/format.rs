@@ -146,17 +146,17 @@ impl Format {
             "html" | "htm" | "xhtml" | "svg" => Self::Html,
             _ if !is_markup
                 && find_headers(lines, usize::MAX).is_some()
-                && (text.contains("\nfrom:") || text.contains("\x0cfrom:"))
+                && text.split(['\n', '\x0c']).any(|line| line.starts_with("from:"))
                 && text.contains('@') =>
             {
                 Self::TextWithHeaders
             }
+            _ if has_mail_headers(lines, 3) && text.contains('@') => Self::TextWithHeaders,
             _ if is_plain_text => Self::Text,
             _ if is_html(prolog, root, &extension) => Self::Html,
             _ if is_markup => Self::Xml,
             "json" | "jsonl" | "ndjson" => Self::Json,
             _ if text.starts_with(['{', '[']) && text.contains("\":") => Self::Json,
-            _ if has_mail_headers(lines, 3) && text.contains('@') => Self::TextWithHeaders,
             _ => Self::Text,
         }
     }

@@ -1,5 +1,6 @@
 //! Removes the line numbers of a transcript or a pleading from text that has no coordinates.
 
+use std::borrow::Cow;
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -17,11 +18,26 @@ static LINE_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is valid")
 });
 
-/// The time of day at the end of a line of a video transcript. Without seconds, it is padded.
+/// A number like that of a list item. It is a line number only in testimony.
+static PUNCTUATED_NUMBER: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^([0-9]{1,4})[.:](?:\s+|$)").expect("the pattern is valid"));
+
+const TIME_PATTERN: &str = r"[0-9]{1,2}:[0-9]{2}(?::[0-9]{2})?";
+const MERIDIEM_PATTERN: &str = r"(?:\s?(?i:[ap]m|[ap]\.m\.))?";
+
+/// The time of day at the end of a line of a video transcript. Without seconds or brackets, it is padded.
 static TRAILING_TIME: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern =
-        r"(?:[\s·]+[0-9]{1,2}:[0-9]{2}:[0-9]{2}|(?:[\s·]{2,}|\t)[0-9]{1,2}:[0-9]{2})(?:\s?[AP]M)?$";
-    Regex::new(pattern).expect("the pattern is valid")
+    let bare = r"[\s·]+[0-9]{1,2}:[0-9]{2}:[0-9]{2}|(?:[\s·]{2,}|\t)[0-9]{1,2}:[0-9]{2}";
+    let enclosed = format!(r"[\s·]+[\[(]{TIME_PATTERN}{MERIDIEM_PATTERN}[\])]");
+    Regex::new(&format!("(?:(?:{bare}){MERIDIEM_PATTERN}|{enclosed})$"))
+        .expect("the pattern is valid")
+});
+
+/// The time of day after a line number, which is group 1, or in brackets before it.
+static LEADING_TIME: LazyLock<Regex> = LazyLock::new(|| {
+    let time = format!(r"{TIME_PATTERN}{MERIDIEM_PATTERN}[\])]?(?:[\s·]+|$)");
+    Regex::new(&format!(r"^(?:([0-9:.]{{1,10}}[\s·|]+)[\[(]?|[\[(]){time}"))
+        .expect("the pattern is valid")
 });
 
 /// A time that continues its sentence, as in `We arrived at 10:51:30`.
@@ -30,30 +46,57 @@ static SPOKEN_TIME: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!(r"(?i-u)\b(?:{words}) [0-9:]+(?: ?[AP]M)?$")).expect("the pattern is valid")
 });
 
+/// A line that completes the time before it, as in `at 10:51:30`, `7 in the evening`.
+static PART_OF_DAY: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"^[0-9\s·|]*in the (?:morning|afternoon|evening)";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
 struct NumberedLine<'a> {
     index: usize,
     number: usize,
     text: &'a str,
 }
 
-/// Returns the readings of `text` without line numbers, the likelier first: with the times that end
-/// its lines, and without those that may be timestamps. Text without line numbers has none.
+/// Returns the readings of `text` without line numbers, the likelier first: with the times at the
+/// ends of its lines, and without those that may be timestamps. Text without line numbers has none.
 pub(super) fn list_unnumbered_readings(text: &str) -> Vec<String> {
     let lines = text.split(['\n', '\r', '\x0c']);
     let lines =
         lines.map(|line| line.trim_matches(|item: char| item.is_whitespace() || item == '·'));
     let lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
     let untimed = remove_timestamps(&lines);
+    let untimed = Vec::from_iter(untimed.into_iter().map(remove_leading_time));
+    let untimed = Vec::from_iter(untimed.iter().map(|line| &**line));
     let timestamp_count = lines.iter().zip(&untimed).filter(|(a, b)| a.len() > b.len()).count();
     let variants = match timestamp_count {
-        ..MIN_NUMBERED_LINES => vec![lines],
+        0 => vec![lines],
         _ if timestamp_count * 2 > lines.len() => vec![untimed, lines],
         _ => vec![lines, untimed],
     };
-    variants.into_iter().filter_map(remove_line_numbers).collect()
+    let read_variant = |lines: Vec<&str>| {
+        let is_question = |line: &&str| {
+            line.contains('Q')
+                && PUNCTUATED_NUMBER.find(line).is_some_and(|number| {
+                    matches!(
+                        line.as_bytes()[number.end()..],
+                        [b'Q', b'.' | b':' | b' ' | b'\t', ..]
+                    )
+                })
+        };
+        let punctuated = lines.iter().any(is_question).then(|| lines.clone());
+        remove_line_numbers(lines, &LINE_NUMBER)
+            .or_else(|| remove_line_numbers(punctuated?, &PUNCTUATED_NUMBER))
+    };
+    variants.into_iter().filter_map(read_variant).collect()
 }
 
-/// Removes the time at the end of each line, unless all are spoken and no two are on adjacent lines.
+fn remove_leading_time(line: &str) -> Cow<'_, str> {
+    if line.contains(':') { LEADING_TIME.replace(line, "$1") } else { line.into() }
+}
+
+/// Removes the time at the end of each line. If all may be spoken and no two are on adjacent lines,
+/// those that the next line completes are kept.
 fn remove_timestamps<'a>(lines: &[&'a str]) -> Vec<&'a str> {
     let find_time =
         |line: &&str| Some(line.contains(':').then(|| TRAILING_TIME.find(line))??.start());
@@ -62,18 +105,19 @@ fn remove_timestamps<'a>(lines: &[&'a str]) -> Vec<&'a str> {
         let follows_time = index > 0 && offsets[index - 1].is_some();
         offsets[index].is_some() && (follows_time || !SPOKEN_TIME.is_match(lines[index]))
     });
-    Vec::from_iter(lines.iter().zip(offsets).map(|(&line, offset)| {
-        offset.filter(|_| has_timestamps).map_or(line, |offset| &line[..offset])
+    Vec::from_iter(lines.iter().zip(offsets).enumerate().map(|(index, (&line, offset))| {
+        let is_completed = || lines.get(index + 1).is_some_and(|next| PART_OF_DAY.is_match(next));
+        offset.filter(|_| has_timestamps || !is_completed()).map_or(line, |offset| &line[..offset])
     }))
 }
 
-/// Joins `lines` without line numbers, and without the footer and header between two numbered
+/// Joins `lines` without the numbers that `pattern` finds, and without the footer and header between two numbered
 /// pages. Returns `None` if they have no line numbers.
-fn remove_line_numbers(mut lines: Vec<&str>) -> Option<String> {
+fn remove_line_numbers(mut lines: Vec<&str>, pattern: &Regex) -> Option<String> {
     let numbered = Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
         // A row of a table also begins with a number.
         let is_candidate = line.starts_with(|character: char| character.is_ascii_digit());
-        let captures = is_candidate.then(|| LINE_NUMBER.captures(line))??;
+        let captures = is_candidate.then(|| pattern.captures(line))??;
         let text = &line[captures[0].len()..];
         let is_row = text.chars().skip(3).any(|character| character == '\t');
         (!is_row).then_some(NumberedLine { index, number: captures[1].parse().ok()?, text })

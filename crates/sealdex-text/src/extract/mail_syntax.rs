@@ -84,22 +84,12 @@ pub(super) fn find_headers(bytes: &[u8], min_count: usize) -> Option<usize> {
     None
 }
 
-/// Like [`find_headers`], but skips the `Date:` and `Subject:` lines of a cover sheet: leading lines
-/// that name no sender or recipient, and do not quote the stored message that follows them.
-pub(super) fn find_message_headers(bytes: &[u8]) -> Option<usize> {
-    let is_cover_sheet = |leading: &[u8]| {
-        let is_party = |name: &[u8]| {
-            ["from", "to", "cc"].iter().any(|party| name.eq_ignore_ascii_case(party.as_bytes()))
-        };
-        !split_page_lines(leading).filter_map(get_header_name).any(is_party)
-            && !is_quoting_text(leading)
-            && classify_leading_lines(leading) != Introduction::Certain
+/// Whether any line of `text` is a header that names a sender or a recipient.
+pub(super) fn has_party(text: &[u8]) -> bool {
+    let is_party = |name: &[u8]| {
+        ["from", "to", "cc"].iter().any(|party| name.eq_ignore_ascii_case(party.as_bytes()))
     };
-    let first = find_headers(bytes, 1)?;
-    let stored = find_headers(bytes, usize::MAX).filter(|&offset| {
-        offset > first && is_cover_sheet(&bytes[..offset]) && has_sender(&bytes[offset..])
-    });
-    stored.or(Some(first))
+    split_page_lines(text).filter_map(get_header_name).any(is_party)
 }
 
 /// Whether the header lines at the start of `bytes` include `From`.

@@ -2,6 +2,8 @@
 
 use crate::helpers::{assert_phrases, assert_warns, extract_bytes};
 
+const ENVELOPE: &str = "From bob@firm.example Sun Mar  9 10:00:00 2014\n";
+
 fn format_message(sender: &str, day: u8, body: &str) -> String {
     format!(
         "From: {sender}@firm.example\nTo: ann@firm.example\nDate: {day} Mar 2014 10:00 +0000\n\
@@ -143,8 +145,100 @@ fn a_date_or_subject_of_a_cover_sheet_does_not_hide_the_message() {
         "Date: 1 Jan 2024\nSubject: production\n\n",
     ] {
         let fields = extract_bytes("a.txt", format!("{cover}{message}")).fields;
-        assert_eq!((&fields.from, &fields.dates), (&expected.from, &expected.dates), "{cover}");
+        let cover_dates = extract_bytes("a.eml", cover).fields.dates;
+        assert_eq!(cover_dates.len(), cover.matches("Date:").count(), "{cover}");
+        assert_eq!(fields.from, expected.from, "{cover}");
+        assert_eq!(fields.dates, [cover_dates, expected.dates.clone()].concat(), "{cover}");
     }
     let memo = extract_bytes("a.txt", format!("Date: 1 Jan 2024\n\nBob wrote:\n{message}")).fields;
     assert!(memo.from.is_empty() && memo.dates.len() == 1, "{memo:?}");
+}
+
+#[test]
+fn a_lone_timestamp_does_not_break_a_phrase() {
+    for verb in ["parked at", "entered"] {
+        let text = format!(
+            "1 A. We {verb} 10:14:15\n2 the warehouse.\n3 Q. Who was there?\n4 A. Nobody.\n"
+        );
+        let phrases = ["", " 10:14:15"].map(|time| format!("{verb}{time} the warehouse"));
+        assert_phrases(&extract_bytes("a.txt", text), &[&phrases[0], &phrases[1]], &[]);
+    }
+}
+
+#[test]
+fn an_addressed_cover_sheet_and_its_message_both_have_their_fields() {
+    let message = format_message("bob", 9, "Agreed.");
+    for cover in
+        ["Cover\nTo: Counsel\n\nPage one\n", "From: Clerk\nTo: Counsel\nSubject: Box 4\n\n"]
+    {
+        let extract_after = |text: &str| extract_bytes("a.txt", format!("{cover}{text}{message}"));
+        let extraction = extract_after("\x0c");
+        assert_phrases(&extraction, &["Counsel", "Agreed"], &[]);
+        assert_eq!(extraction.fields.to, ["Counsel", "ann@firm.example"], "{cover}");
+        assert_eq!(extraction.fields.from.last().unwrap(), "bob@firm.example", "{cover}");
+        assert_eq!(extraction.fields.dates.len(), 1, "{cover}");
+        for (text, is_ambiguous) in [("Bob wrote:\n", false), ("For the file.\n\n", true)] {
+            let extraction = extract_after(text);
+            assert_eq!(extraction.fields.to, ["Counsel"], "{cover}{text}");
+            assert_eq!(extraction.warning.is_some(), is_ambiguous, "{cover}{text}");
+        }
+    }
+}
+
+#[test]
+fn an_irregular_line_does_not_end_the_headers_of_a_message() {
+    let message = "Date: 9 Mar 2014 10:00 +0000\nSubject: =?utf-8?q?=C3=9Cbernahme?= of the\nwarehouse\n\
+                   From: bob@firm.example\nMessage-ID: <1@firm.example>\n\nAgreed.\n";
+    let mailbox = format!("{ENVELOPE}{message}");
+    for (name, file) in [("a.mbox", &*mailbox), ("a.eml", &mailbox), ("a.txt", message)] {
+        let extraction = extract_bytes(name, file);
+        assert_phrases(&extraction, &["Übernahme"], &[]);
+        assert_eq!((extraction.fields.dates.len(), extraction.fields.from.len()), (1, 1), "{name}");
+    }
+}
+
+#[test]
+fn a_note_keeps_its_date_and_gains_no_fields_from_its_quotation() {
+    let note = "Date: 5 May 2021\nSubject: notes\n\nHe would settle. His email is below.\n\n";
+    let expected = extract_bytes("a.eml", note).fields;
+    let text = note.to_owned() + &format_message("bob", 9, "Agreed.");
+    for (name, file) in [("a.mbox", format!("{ENVELOPE}{text}")), ("a.txt", text)] {
+        let fields = extract_bytes(name, file).fields;
+        assert_eq!((&fields.dates, fields.from.len()), (&expected.dates, 0), "{name}");
+    }
+}
+
+#[test]
+fn a_message_that_was_saved_as_text_has_its_fields() {
+    for headers in [
+        "From:\tbob@firm.example\nSent:\tSunday, March 9, 2014 10:00 AM\nTo:\tAnn\nSubject:\tLease\n",
+        "From: bob@firm.example\nRe Lease\nTo: Ann\nDate: 9 Mar 2014\nMessage-ID: <1@firm.example>\n",
+    ] {
+        let extraction = extract_bytes("a.txt", format!("{headers}\nAgreed.\n"));
+        assert_phrases(&extraction, &["Lease", "2014", "Agreed"], &[]);
+        let fields = extraction.fields;
+        assert_eq!([fields.from, fields.to], [["bob@firm.example"], ["Ann"]], "{headers}");
+        assert_eq!(fields.dates.len(), 1, "{headers}");
+    }
+}
+
+#[test]
+fn a_phrase_continues_after_each_form_of_timestamp_and_line_number() {
+    let lines = ["Q. Where?", "A. We drove to", "the warehouse.", "Q. When?", "A. Later."];
+    for form in [
+        "# 10:14:15  $",
+        "#  [10:14] $",
+        "[10:14:15] #  $",
+        "#  $ (10:14:15)",
+        "#  $   10:14 a.m.",
+        "#. $",
+        "#: $",
+    ] {
+        let text = String::from_iter(lines.iter().zip(1..).map(|(line, number)| {
+            form.replace('#', &number.to_string()).replace('$', line) + "\n"
+        }));
+        assert_phrases(&extract_bytes("a.txt", text), &["drove to the warehouse"], &[]);
+    }
+    let list = "1. the first lease\n2. the second lease\n3. the third lease\n";
+    assert_phrases(&extract_bytes("a.txt", list), &[], &["lease the second"]);
 }

@@ -20,8 +20,8 @@ use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::mail_syntax::{
-    Introduction, classify_leading_lines, find_headers, find_message_headers, find_separators,
-    has_mail_headers, is_envelope, is_quoting_text, split_lines,
+    Introduction, classify_leading_lines, find_headers, find_separators, has_mail_headers,
+    is_envelope, is_quoting_text, split_lines,
 };
 use super::output::{Output, format_label};
 use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
@@ -82,8 +82,7 @@ pub(super) fn extract_mail_file(bytes: &[u8], output: &mut Output) -> Result {
 fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
     let bytes = normalize_lines(bytes)?;
     let bytes = strip_emlx_framing(bytes.trim_ascii_start());
-    let has_no_cover_sheet = !output.is_guessed_message && has_mail_headers(bytes, 1);
-    let header_offset = if has_no_cover_sheet { None } else { find_message_headers(bytes) };
+    let header_offset = if has_mail_headers(bytes, 1) { None } else { find_headers(bytes, 1) };
     let (leading, message) = bytes.split_at(header_offset.unwrap_or(0));
     let leading = Vec::from_iter(split_lines(leading).filter(|line| !is_envelope(line))).concat();
     if !leading.trim_ascii().is_empty() {
@@ -109,7 +108,7 @@ pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Re
     let lines = normalize_lines(bytes)?;
     // The body of each message of a series would be a text with headers again.
     let messages = if output.is_guessed_message { Vec::new() } else { split_messages(&lines)? };
-    let header_offset = find_message_headers(text);
+    let header_offset = find_headers(text, 1);
     if header_offset != Some(0) {
         let leading = &text[..header_offset.unwrap_or(0)];
         let is_quotation = output.is_alternative
@@ -168,8 +167,8 @@ fn extract_series(messages: &[&[u8]], first_index: usize, output: &mut Output) {
 fn decide_quotation(introduction: Introduction, output: &mut Output) -> bool {
     if introduction == Introduction::Possible {
         output.add_syntax_warning(
-            "a message after a line that ends with a colon is read as a quotation, so its sender, \
-             recipients and date are indexed only as words",
+            "a message inside a memo or after a line that ends with a colon is read as a quotation, \
+             so its sender, recipients and date are indexed only as words",
         );
     }
     introduction != Introduction::Absent

@@ -6,8 +6,9 @@ use memchr::memmem;
 use super::headers;
 use crate::extract::error::Result;
 use crate::extract::mail_syntax::{
-    Introduction, classify_introduction, find_headers, find_message_headers, find_separators,
-    get_header_name, has_mail_headers, has_sender, is_envelope, split_lines, split_page_lines,
+    Introduction, classify_introduction, classify_leading_lines, find_headers, find_separators,
+    get_header_name, has_mail_headers, has_party, has_sender, is_envelope, is_quoting_text,
+    split_lines, split_page_lines,
 };
 
 /// Returns the offset of the first envelope line, if it follows an empty line outside every MIME
@@ -26,7 +27,8 @@ pub(super) fn find_second_message(bytes: &[u8]) -> Result<Option<(usize, bool)>>
 }
 
 /// Splits a digest or an export before each later block of stored headers with a sender, except
-/// inside MIME parts. The lines before the first block belong to the first message.
+/// inside MIME parts. The lines before the first block belong to the first message, unless they are
+/// a memo or a cover sheet with headers of its own.
 pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
     let mut messages = Vec::new();
     let (mut start, mut offset, mut has_message) = (0, 0, false);
@@ -41,7 +43,7 @@ pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
             split_lines(&bytes[offset..]).take_while(is_header).map(<[u8]>::len).sum();
         let block = &bytes[offset..offset + length];
         if has_sender(block) && has_mail_headers(block, usize::MAX) {
-            if std::mem::replace(&mut has_message, true) {
+            if std::mem::replace(&mut has_message, true) || is_memo(&bytes[..offset]) {
                 messages.push(&bytes[start..offset]);
                 start = offset;
             }
@@ -58,18 +60,39 @@ pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
     Ok(messages)
 }
 
+/// Whether `text` has typed headers that nothing introduces, and an empty line or a page break ends
+/// them. Otherwise they belong to the stored headers that follow `text`.
+fn is_memo(text: &[u8]) -> bool {
+    let is_end = |line: &[u8]| line.trim_ascii().is_empty() || line.ends_with(b"\x0c");
+    find_headers(text, 1).is_some_and(|start| {
+        !split_page_lines(text).any(|line| has_mail_headers(line, usize::MAX))
+            && split_page_lines(&text[start..]).any(is_end)
+            && classify_leading_lines(&text[..start]) == Introduction::Absent
+    })
+}
+
+/// Whether `memo` may quote the message after it on the same page. A mere cover sheet has no sender,
+/// recipient or sentence.
+fn may_quote_message(memo: &[u8]) -> bool {
+    let (content, padding) = memo.split_at(memo.trim_ascii_end().len());
+    let ends_sentence = content.last().is_some_and(|last| b".?!".contains(last));
+    !padding.contains(&b'\x0c') && (has_party(memo) || ends_sentence || is_quoting_text(memo))
+}
+
 /// Returns how the `previous` message of a series introduces `message`. No message quotes a later one.
 pub(super) fn classify_successor(previous: &[u8], message: &[u8]) -> Introduction {
     let is_later = || Some(find_timestamp(message)? >= find_timestamp(previous)?);
     match classify_introduction(previous) {
+        introduction if is_memo(previous) && may_quote_message(previous) => {
+            introduction.max(Introduction::Possible)
+        }
         Introduction::Possible if is_later() == Some(true) => Introduction::Absent,
         introduction => introduction,
     }
 }
 
 fn find_timestamp(message: &[u8]) -> Option<i64> {
-    let offset = find_headers(message, 2)?.max(find_message_headers(message)?);
-    let header_bytes = headers::split_headers(&message[offset..]).0;
+    let header_bytes = headers::split_headers(&message[find_headers(message, 2)?..]).0;
     let header_text = headers::decode_headers(header_bytes, |_, _, _| {}).ok()?;
     Some(headers::find_date(&headers::parse_headers(&header_text)?)?.to_timestamp())
 }
