@@ -15,4 +15,5 @@ file, which no reader can tell from one that was written so.
 
 **Cost.** Each stream is decompressed once more.
 
-**Test.** `corruption_is_reported` in `crates/sealdex-text/tests/extract/pdf_layout.rs`. What remains has no test: it would have to require a word that a valid file does not contain.
+**Test.** `corruption_is_reported` in `crates/sealdex-text/tests/extract/pdf_layout.rs`.
+`test_corrupt_byte_of_a_message_gives_a_warning` in `tests/known_bugs/test_files.py` shows what remains, and is marked as expected to fail.

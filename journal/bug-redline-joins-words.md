@@ -15,7 +15,7 @@ An appearance counts as an insertion only in a text that has a struck run, and o
 it is adjacent to a struck run somewhere. An underlined `not` in an ordinary contract is therefore never omitted.
 In a PDF, a glyph is struck or underlined if a thin horizontal path crosses it or lies below it, and the cues are those of one page.
 
-The fix covers PDF, DOCX, DOC, RTF, OpenDocument, PPTX, XLSX, XLS and HTML with elements or inline styles. A PPT cannot store strike-through, and [OCR does not report it](bug-scanned-redline-joins-words.md).
+The fix covers PDF, DOCX, DOC, RTF, OpenDocument, PPTX, XLSX, XLS and HTML with elements or inline styles. A PPT cannot store strike-through, and OCR does not report it, so they have [another fix](bug-scanned-redline-joins-words.md).
 LibreOffice Calc can write `text-line-through-type` without a style, which the first version missed.
 
 **Cost.** A word with two colors is also indexed as its fragments. With the fixes for tables, transcripts and note markers, the 547 public test files

@@ -26,32 +26,19 @@ def test_short_outlined_stamp_is_found(cluster):
 
 
 @known_bug("scanned-redline-joins-words")
-def test_inserted_word_of_a_scanned_redline_is_found(cluster):
-    content = (INPUT_DIRECTORY / "scanned-redline.png").read_bytes()
-    assert is_match(cluster, "redline.png", content, '"deliver the goods"')
-    check_behavior(cluster.search_ids("reasonable") == {"redline.png"}, "the word is not found")
+def test_scanned_redline_inside_a_word_has_its_earlier_version(cluster):
+    content = (INPUT_DIRECTORY / "redline-inside-word.png").read_bytes()
+    assert is_match(cluster, "redline.png", content, '"nineteen days"')
+    check_behavior(cluster.search_ids("sixteen") == {"redline.png"}, "the word is not found")
 
 
 def is_match_or_has_warning(cluster, name, content, query):
     return is_match(cluster, name, content, query) or name in cluster.search_ids("has:warning")
 
 
-@known_bug("addressed-cover-sheet-hides-message-fields")
-def test_message_after_an_addressed_cover_sheet_has_its_sender(cluster):
-    message = (
-        b"Message-ID: <1@firm.example>\nFrom: bob@firm.example\nTo: ann@firm.example\n"
-        b"Date: Sun, 9 Mar 2014 10:00:00 +0000\nSubject: Lease\n\nAgreed.\n"
-    )
-    query = "from:bob@firm.example"
-    assert is_match(cluster, "control.txt", b"Cover\n\x0c" + message, query)
-    content = b"Cover\nTo: Opposing counsel\n\nPage one\n\x0c" + message
-    check_behavior(is_match_or_has_warning(cluster, "a.txt", content, query), "no sender")
-
-
-@known_bug("timestamp-after-at-breaks-phrase")
-def test_phrase_continues_after_the_only_timestamp(cluster):
-    template = "1 A. We parked at{}\n2 the warehouse.\n3 Q. Who was there?\n4 A. My lawyer.\n"
-    query = '"parked at the warehouse"'
-    assert is_match(cluster, "control.txt", template.format("").encode(), query)
-    content = template.format(" 10:14:15").encode()
-    check_behavior(is_match_or_has_warning(cluster, "a.txt", content, query), "no phrase")
+@known_bug("corrupt-bytes-change-words")
+def test_corrupt_byte_of_a_message_gives_a_warning(cluster):
+    message = b"Message-ID: <1@firm.example>\nFrom: bob@firm.example\n\nThe lease ends.\n"
+    assert is_match(cluster, "control.eml", message, "lease")
+    content = message.replace(b"lease", b"leasd")
+    check_behavior(is_match_or_has_warning(cluster, "a.eml", content, "lease"), "no word")

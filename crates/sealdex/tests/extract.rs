@@ -39,6 +39,29 @@ fn scans_are_reported_without_tesseract() {
     }
 }
 
+#[test]
+fn scanned_redline_has_both_versions_in_any_orientation() {
+    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline.png");
+    let page = image::load_from_memory(bytes).unwrap();
+    for page in [page.rotate180(), page.rotate270(), page] {
+        let mut file = Cursor::new(Vec::new());
+        page.write_to(&mut file, ImageFormat::Png).unwrap();
+        let (text, _) = extract_bytes(file.get_ref(), &[]);
+        for phrase in ["use best efforts to", "use reasonable efforts to"] {
+            assert!(text.contains(phrase), "{phrase}: {text}");
+        }
+    }
+}
+
+#[test]
+fn scanned_redline_of_one_digit_or_with_the_insertion_first_has_both_versions() {
+    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline-short.png");
+    let (text, _) = extract_bytes(bytes, &[]);
+    for count in ["5", "7", "sixty", "ninety"] {
+        assert!(text.contains(&format!("within {count} ")), "{count}: {text}");
+    }
+}
+
 fn load_first_line() -> GrayImage {
     image::load_from_memory(SCAN_TIFF).unwrap().into_luma8()
 }

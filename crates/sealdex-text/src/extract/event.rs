@@ -65,6 +65,9 @@ pub(super) enum ImageRole {
     Outlines { is_long: bool },
     /// What may be light text on the dark areas of the previous image. Like a small picture, but upright.
     LightText,
+    /// A version of the redline in the previous image. Its OCR is an alternative reading, and that
+    /// image gives the warning of uncertain words.
+    RedlineVersion,
 }
 
 impl ImageRole {

@@ -267,6 +267,7 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
         ImageRole::SmallPicture | ImageRole::Outlines { is_long: false } | ImageRole::LightText => {
             (None, uncertainty)
         }
+        ImageRole::RedlineVersion => (None, uncertainty),
         _ => (uncertainty, None),
     };
     let unnumbered = list_unnumbered_readings(&text);

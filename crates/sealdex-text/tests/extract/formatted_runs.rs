@@ -31,6 +31,12 @@ fn compared_document_has_both_versions_and_the_plain_reading() {
 }
 
 #[test]
+fn underlined_insertion_of_a_ppt_is_a_word_of_its_own() {
+    let expected = ["tenant may", "must", "400", "650 monthly", "Ostrel", "Amsel signs", "maymust"];
+    assert_phrases(&extract_fixture("ppt"), &expected, &[]);
+}
+
+#[test]
 fn note_marker_in_a_cell_or_a_character_style_is_a_word_of_its_own() {
     for extension in ["doc", "docx", "xls", "xlsx"] {
         assert_phrases(&extract_fixture(extension), &["arrears", "2,300", "excludes"], &[]);

@@ -13,9 +13,11 @@ use super::pictures::find_pictures;
 use super::revisions::{self, Revisions};
 use super::spreadsheet;
 use crate::PART_SEPARATOR;
+use crate::extract::appearance::{Appearance, hash_property};
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::format::OfficeFormat;
 use crate::extract::output::Output;
+use crate::extract::readings::Readings;
 
 /// Part of the library's notice that its table model of a sheet is truncated. That model is not used.
 const PADDING_NOTICE: &str = "rows are padded to the sheet's width";
@@ -55,7 +57,10 @@ pub(in crate::extract) fn extract_text(
         }),
         _ => String::new(),
     };
-    let alternatives = [other_readings, &[&joined_text, &earlier_versions]].concat();
+    // The callers read the formatting of the other formats, of which the library omits some.
+    let separated_text = if format == OfficeFormat::Ppt { &*parts.separated_text } else { "" };
+    let alternatives =
+        [other_readings, &[&joined_text, &earlier_versions, separated_text]].concat();
     output.add_text_with_alternatives(&parts.text, &alternatives);
     if format == OfficeFormat::Doc {
         parts.pictures.extend(find_stored_pictures(bytes));
@@ -117,6 +122,8 @@ struct Parts {
     pictures: IndexSet<Vec<u8>>,
     /// Whether superscripts and subscripts become words of their own.
     separates_scripts: bool,
+    /// The paragraphs in which the appearance changes inside a word, with a space there.
+    separated_text: String,
 }
 
 impl Parts {
@@ -176,10 +183,10 @@ impl Parts {
         elements.retain_mut(|element| {
             match element {
                 Element::Heading(heading) if self.separates_scripts => {
-                    separate_scripts(&mut heading.content)
+                    self.separate_runs(&mut heading.content)
                 }
                 Element::Paragraph(paragraph) if self.separates_scripts => {
-                    separate_scripts(&mut paragraph.content)
+                    self.separate_runs(&mut paragraph.content)
                 }
                 Element::Table(table) => {
                     let cells = table.rows.iter_mut().flat_map(|row| &mut row.cells);
@@ -199,6 +206,29 @@ impl Parts {
             }
             true
         });
+    }
+
+    fn separate_runs(&mut self, content: &mut [InlineContent]) {
+        separate_scripts(content);
+        let mut paragraph = Readings::default();
+        for inline in content {
+            let InlineContent::Text(span) = inline else {
+                paragraph.push_text(" ");
+                continue;
+            };
+            let color = span.color.filter(|&color| color != [0; 3]).map_or(0, hash_property);
+            let is_underlined = span.underline.is_some();
+            paragraph.push_formatted(
+                &span.text,
+                Appearance { color, is_underlined, ..Appearance::default() },
+            );
+        }
+        self.separated_text.extend(
+            paragraph
+                .list_format_readings()
+                .into_iter()
+                .map(|text| format!("{text}{PART_SEPARATOR}")),
+        );
     }
 
     fn detach_list_asides(&mut self, list: &mut List) {

@@ -2,6 +2,7 @@
 
 mod cleanup;
 pub(super) mod frames;
+mod redline;
 pub(super) mod tiff;
 
 use std::io::Cursor;
@@ -71,7 +72,10 @@ fn list_passes(mut page: GrayImage, bytes: Vec<u8>, role: ImageRole) -> Vec<(Vec
     let second_pass = has_hidden_ink.then(|| (encode_page(&normalized), second_role));
     let light_text =
         cleanup::isolate_light_text(&page).map(|text| (encode_page(&text), ImageRole::LightText));
-    [(original, role)].into_iter().chain(second_pass).chain(light_text).collect()
+    let version_role = if role.is_single_block() { second_role } else { ImageRole::RedlineVersion };
+    let versions = redline::draw_versions(&normalized).into_iter().flatten();
+    let versions = versions.map(|version| (encode_page(&version), version_role));
+    [(original, role)].into_iter().chain(second_pass).chain(light_text).chain(versions).collect()
 }
 
 pub(super) fn get_dimensions(bytes: &[u8]) -> Option<(u32, u32)> {
