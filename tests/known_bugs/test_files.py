@@ -30,15 +30,3 @@ def test_scanned_redline_inside_a_word_has_its_earlier_version(cluster):
     content = (INPUT_DIRECTORY / "redline-inside-word.png").read_bytes()
     assert is_match(cluster, "redline.png", content, '"nineteen days"')
     check_behavior(cluster.search_ids("sixteen") == {"redline.png"}, "the word is not found")
-
-
-def is_match_or_has_warning(cluster, name, content, query):
-    return is_match(cluster, name, content, query) or name in cluster.search_ids("has:warning")
-
-
-@known_bug("corrupt-bytes-change-words")
-def test_corrupt_byte_of_a_message_gives_a_warning(cluster):
-    message = b"Message-ID: <1@firm.example>\nFrom: bob@firm.example\n\nThe lease ends.\n"
-    assert is_match(cluster, "control.eml", message, "lease")
-    content = message.replace(b"lease", b"leasd")
-    check_behavior(is_match_or_has_warning(cluster, "a.eml", content, "lease"), "no word")

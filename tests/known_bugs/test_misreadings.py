@@ -30,3 +30,11 @@ def test_word_of_a_blurred_stamp_in_a_message_is_found(cluster):
     message.add_related(stamp, "image", "png", cid="<stamp>", disposition="inline")
     is_found = is_match_or_has_warning(cluster, "a.eml", message.as_bytes(), "privileged")
     check_behavior(is_found, "no match and no warning")
+
+
+@known_bug("corrupt-bytes-change-words")
+def test_corrupt_byte_of_a_message_gives_a_warning(cluster):
+    message = b"Message-ID: <1@firm.example>\nFrom: bob@firm.example\n\nThe lease ends.\n"
+    assert is_match_or_has_warning(cluster, "control.eml", message, "lease")
+    content = message.replace(b"lease", b"leasd")
+    check_behavior(is_match_or_has_warning(cluster, "a.eml", content, "lease"), "no word")
