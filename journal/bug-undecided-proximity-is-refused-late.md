@@ -22,5 +22,5 @@ A query that needs millions of steps in each of dozens of texts is now refused i
 
 **Tests.** `expensive_texts_share_a_step_limit_that_hidden_ones_do_not_use` in `crates/sealdex-gateway/tests/http/undecided_proximity.rs`,
 and `test_undecided_proximity_in_many_documents_is_refused` in `tests/known_bugs/test_limits.py`.
-The latter first allowed 5 s, and now has a timeout of 60 s, because tests assert no speed: they run on development builds and loaded machines. It still tells the bug from the fix, since it requires 400 and the late refusal took minutes.
+The latter first allowed 5 s and then 60 s. Tests assert no speed, so it now requires that 5,000 texts take less than ten times the CPU time of 50.
 A model tester measured 2.4 and 2.6 s for a release build under load.

@@ -427,6 +427,8 @@ fn merged_lists_of_a_prefix_give_the_answers_of_the_token_streams() {
             50..55 => format!("acme{}", rng.random_range(0..3)),
             55 => "acme".to_owned(),
             56 => "privileged".to_owned(),
+            // A line end joins only letters, so only these are words of two tokens.
+            57..62 => format!("acme-\nx{}", rng.random_range(0..30_000)),
             _ => format!("word{}", rng.random_range(0..200)),
         });
         Vec::from_iter(words).join(" ")
