@@ -137,11 +137,18 @@ def test_small_put_succeeds_after_a_large_put_of_another_user(cluster):
 
 
 def test_undecided_proximity_in_many_documents_is_refused(cluster):
-    cluster.import_documents({"id": str(index), "text": "aa " * 11} for index in range(5000))
     chain = " w/99 ".join(["aa"] * 6)
     search = {"query": f"({chain}) w/99 ({chain})"}
-    status = cluster.get_status_code("POST", "/v1/search", search, timeout=60)
-    assert status == 400
+    gateway = psutil.Process(cluster.gateway["pid"])
+    cpu_seconds = []
+    for text_count in [50, 5000]:
+        documents = ({"id": str(index), "text": "aa " * 11} for index in range(text_count))
+        cluster.import_documents(documents)
+        start_seconds = gateway.cpu_times().user
+        assert cluster.get_status_code("POST", "/v1/search", search) == 400
+        cpu_seconds.append(gateway.cpu_times().user - start_seconds)
+    # A refusal that follows the steps of every text takes 100 times as long.
+    assert cpu_seconds[1] < 10 * cpu_seconds[0]
 
 
 def test_wall_and_hold_on_an_undecided_proximity_cover_many_documents(cluster):
