@@ -8,7 +8,7 @@ Found by a model review.
 **Cause.** `convert_io_error` in `storage/directory.rs` takes only a missing file, a short file and [an error of the medium](bug-io-error-stops-server.md) for damage. Any other error may be transient,
 like a lack of file descriptors, so the scrub only logged it, however long it lasted.
 
-**Fix.** A server that could not open an assigned file at its last check has the fault "cannot open a stored file", and counts as lost in `status`. The search for missing files opens each one, since a model tester found that the first version noticed nothing before the scrub, 30 s after a start. It tries again every 5 s, and its log names the file.
+**Fix.** A server that could not open an assigned file at its last check has the fault "cannot open a stored file", and counts as lost in `status`. The search for missing files opens each one, since a model tester found that the first version noticed nothing before the scrub, 30 s after a start. It tries again every 5 s, and its log [names the first such file](bug-unopenable-files-flood-log.md).
 
 **What was rejected.** Treating the file as damaged. It is probably intact, and one wrong `chown` on all servers would then delete every spare fragment.
 

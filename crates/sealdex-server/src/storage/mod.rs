@@ -4,6 +4,7 @@
 
 mod directory;
 mod evaluation;
+mod failed_files;
 mod fragment_file;
 mod garbage;
 mod head_deposits;
@@ -58,8 +59,7 @@ pub struct Storage {
     write_pool: BlockingPool,
     evaluation: EvaluationPools,
     suspect_files: SuspectFiles,
-    /// The assigned files whose last check failed without showing damage, as with a wrong owner.
-    inaccessible_files: parking_lot::Mutex<std::collections::HashSet<FileKey>>,
+    failed_files: failed_files::FailedFiles,
     head_deposits: HeadDeposits,
     /// The files that the catalog has not listed for a grace period.
     expired_files: parking_lot::Mutex<Vec<FileKey>>,
@@ -85,7 +85,7 @@ impl Storage {
             write_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_WRITES),
             evaluation: EvaluationPools::new(),
             suspect_files: SuspectFiles::default(),
-            inaccessible_files: Default::default(),
+            failed_files: Default::default(),
             expired_files: Default::default(),
             requested_replicas: RequestedReplicas::default(),
             tasks: TaskTracker::new(),

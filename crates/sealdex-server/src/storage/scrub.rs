@@ -87,14 +87,13 @@ impl Storage {
 
     /// Whether the last check of each assigned file could read it, or found it damaged.
     pub fn can_access_files(&self) -> bool {
-        self.inaccessible_files.lock().is_empty()
+        !self.failed_files.has_inaccessible_files()
     }
 
     async fn recheck_inaccessible_files(self: &Arc<Self>) {
         loop {
             sleep(RECHECK_INTERVAL).await;
-            let keys = self.inaccessible_files.lock().clone();
-            for key in keys {
+            for key in self.failed_files.list_inaccessible_files() {
                 if self.scrub_file(key).await.is_err() {
                     break;
                 }
@@ -171,28 +170,30 @@ impl Storage {
             holder == Some(self.log.server_id())
         };
         if !is_assigned() {
-            self.inaccessible_files.lock().remove(&key);
+            self.failed_files.forget_file(key);
             return Ok(0);
         }
         let result = self.verify_file(key).await;
-        // Such a file may be intact, so it is kept, but nobody must rely on it.
-        match result {
-            Err(ServerError::Internal { .. }) => _ = self.inaccessible_files.lock().insert(key),
-            Err(ServerError::Overloaded) => {}
-            _ => _ = self.inaccessible_files.lock().remove(&key),
-        }
         match result {
             Err(error) if is_assigned() => {
-                tracing::warn!(%key, %error, "a stored file failed verification");
+                let is_new = self.failed_files.record_failure(key, &error);
                 if is_damage(&error)
                     && let Some(command) = self.create_drop_command(key, &error)
-                    && let Err(error) = self.log.propose(Command::Repair(command)).await
                 {
-                    tracing::warn!(%key, %error, "cannot remove a damaged file from the catalog");
+                    match self.log.propose(Command::Repair(command)).await {
+                        Ok(_) => self.failed_files.forget_file(key),
+                        Err(error) if is_new => {
+                            tracing::warn!(%key, %error, "cannot remove a damaged file from the catalog");
+                        }
+                        Err(_) => {}
+                    }
                 }
                 Err(error)
             }
-            _ => Ok(self.directory.get_entry(key).map_or(0, |entry| entry.disk_bytes)),
+            _ => {
+                self.failed_files.forget_file(key);
+                Ok(self.directory.get_entry(key).map_or(0, |entry| entry.disk_bytes))
+            }
         }
     }
 

@@ -20,6 +20,7 @@ mod queries;
 mod records;
 mod request_proxy;
 mod retries;
+mod server_log;
 mod sync_deletions;
 mod sync_evidence;
 mod sync_instances;
