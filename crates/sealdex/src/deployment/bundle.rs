@@ -1,5 +1,7 @@
 //! A bundle is the directory with the configuration and the credentials of one process.
 
+use std::time::SystemTime;
+
 use sealdex_client::IndexerConfig;
 pub use sealdex_process::DATA_DIRECTORY;
 use sealdex_protocol::ServerAddress;
@@ -22,6 +24,14 @@ pub const HTTPS_CERTIFICATE_FILE: &str = "https.crt";
 /// The private key of [`HTTPS_CERTIFICATE_FILE`].
 pub const HTTPS_KEY_FILE: &str = "https.key";
 
+/// One edit of an `api.key`. In `gateway.json`, it survives copies that lose the files' times.
+#[derive(Serialize, Deserialize)]
+pub struct KeyEdit {
+    #[serde(with = "hex")]
+    pub(super) key_hash: Vec<u8>,
+    pub time: SystemTime,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct GatewaySettings {
     #[serde(with = "hex")]
@@ -35,6 +45,9 @@ pub struct GatewaySettings {
     pub indexer: IndexerConfig,
     #[serde(default, skip_serializing)]
     pub memory_budget_bytes: Option<usize>,
+    /// The edit that produced the admin key. It is ignored if `api.key` holds another key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub admin_key_edit: Option<KeyEdit>,
     /// Servers to contact first.
     pub seeds: Vec<ServerAddress>,
     pub tls: TlsIdentity,

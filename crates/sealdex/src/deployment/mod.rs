@@ -1,6 +1,7 @@
 //! The deployment directory: a cluster's certificate authority, its keys, and one bundle for each
 //! process.
 
+mod admin_key;
 pub mod bundle;
 pub mod commands;
 pub mod key_file;
@@ -21,7 +22,10 @@ use sealdex_protocol::{ClusterId, ServerAddress};
 use sealdex_transport::tls::CertificateAuthority;
 use serde::{Deserialize, Serialize};
 
-use self::bundle::{API_KEY_FILE, GatewaySettings, MASTER_KEY_FILE, ServerSettings};
+pub use self::admin_key::{read_api_key, read_api_key_time};
+use self::bundle::{
+    API_KEY_FILE, DATA_DIRECTORY, GatewaySettings, KeyEdit, MASTER_KEY_FILE, ServerSettings,
+};
 pub use self::key_file::KeyFile;
 pub use self::key_set::{KeySet, WRONG_KEY_HINT};
 
@@ -150,7 +154,8 @@ impl Deployment {
         let keys = KeySet::read(&self.directory)?;
         create_private_directory(&bundle)?;
         keys.write(&bundle)?;
-        write_private_file(&bundle.join(API_KEY_FILE), self.read_latest_api_key()?.as_bytes())?;
+        let api_key = self.read_latest_api_key()?;
+        write_private_file(&bundle.join(API_KEY_FILE), api_key.as_bytes())?;
         if !address.is_loopback() {
             let hosts = [address.host.as_str(), "localhost", "127.0.0.1"].map(String::from);
             let https = authority.issue_https(&hosts)?;
@@ -167,6 +172,7 @@ impl Deployment {
             memory_budget_bytes: None,
             public_address: Some(address.clone()).filter(|address| !address.is_loopback()),
             indexer: Default::default(),
+            admin_key_edit: self.find_key_edit(&api_key),
             seeds: servers.clone(),
             tls: authority.issue_gateway()?,
         };
@@ -178,12 +184,36 @@ impl Deployment {
         Ok(bundle)
     }
 
-    /// Returns the admin key. An operator may have replaced it in a gateway's bundle only.
-    fn read_latest_api_key(&self) -> Result<String> {
+    /// Returns the directories that may have an `api.key`.
+    fn list_key_directories(&self) -> impl Iterator<Item = PathBuf> {
         let numbers = 1..=self.inventory.gateways.len();
         let bundles = numbers.map(|number| get_gateway_bundle(&self.directory, number));
-        let directories = bundles.chain([self.directory.clone()]);
-        let latest = directories
+        bundles.chain([self.directory.clone()])
+    }
+
+    /// Returns the edit that produced the key in `directory`. An unreadable file is no evidence.
+    fn find_edit_in_directory(&self, directory: &Path) -> Option<KeyEdit> {
+        match directory == self.directory {
+            // Only `init` writes this file.
+            true => KeyEdit::find_after_file(directory, CA_FILE),
+            false => KeyEdit::find_in_bundle(directory, &directory.join(DATA_DIRECTORY)).ok()?,
+        }
+    }
+
+    /// Returns the first edit that wrote `api_key`. Returns `None` if any file holds that key without
+    /// an evident edit, because the key may then be an old one that was only written again.
+    fn find_key_edit(&self, api_key: &str) -> Option<KeyEdit> {
+        let edits = self
+            .list_key_directories()
+            .filter(|directory| read_api_key(directory).is_ok_and(|key| key == api_key))
+            .map(|directory| self.find_edit_in_directory(&directory));
+        edits.collect::<Option<Vec<_>>>()?.into_iter().min_by_key(|edit| edit.time)
+    }
+
+    /// Returns the admin key. An operator may have replaced it in a gateway's bundle only.
+    fn read_latest_api_key(&self) -> Result<String> {
+        let latest = self
+            .list_key_directories()
             .max_by_key(|directory| read_api_key_time(directory).ok())
             .expect("it is not empty");
         let key = read_api_key(&latest)?;
@@ -207,6 +237,10 @@ impl Deployment {
                 let mut settings: serde_json::Map<_, _> = read_json_file(&path)?;
                 settings.remove("version");
                 settings.insert("seeds".into(), serde_json::to_value(&self.inventory.servers)?);
+                // The new time of this file would hide the edit.
+                if let Some(edit) = self.find_edit_in_directory(&bundle) {
+                    settings.insert("admin_key_edit".into(), serde_json::to_value(edit)?);
+                }
                 write_json_file(&path, &settings)?;
             }
         }
@@ -241,18 +275,6 @@ pub fn get_server_bundle(deployment_directory: &Path, number: u16) -> PathBuf {
 
 pub fn get_gateway_bundle(deployment_directory: &Path, number: usize) -> PathBuf {
     deployment_directory.join(format!("gateway-{number}"))
-}
-
-/// Reads the admin API key from a deployment directory or a gateway's bundle.
-pub fn read_api_key(directory: &Path) -> Result<String> {
-    let text = sealdex_process::files::read_text_file(&directory.join(API_KEY_FILE))?;
-    Ok(text.trim_start_matches(sealdex_process::files::BYTE_ORDER_MARK).trim().into())
-}
-
-pub fn read_api_key_time(directory: &Path) -> Result<std::time::SystemTime> {
-    let path = directory.join(API_KEY_FILE);
-    let time = path.metadata().and_then(|metadata| metadata.modified());
-    time.with_context(|| format!("cannot read the modification time of {}", path.display()))
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {

@@ -1,6 +1,7 @@
 //! The client commands, run as a user runs them, against local clusters of real processes.
 
 mod addresses;
+mod admin_key;
 mod backup;
 mod bench;
 mod deletions;
