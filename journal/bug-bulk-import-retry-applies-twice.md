@@ -13,8 +13,8 @@ its chunk at another line, this one fails, and the next retry knows the part fro
 
 **What was rejected.** Keeping the progress in the setting of recent imports: it would outlast the window of request IDs, but no command writes both it and the catalog, so a kill between them would repeat or lose a part.
 
-**Wrong guesses.** That a retry takes the same path. A tester created the first wall between two attempts, so that the retry went in checked batches. Those now skip published lines too, and a key
-that has applied a batch stays on that path. Another tester let the first batch apply only after the retry had chosen to publish in bulk; such a retry now fails, and the next one takes batches. The first version let a keyless equal import adopt a retry that had skipped parts, and so keep a version that it had to replace.
+**Wrong guesses.** That a retry takes the same path. A tester created the first wall between two attempts, so that the retry went in checked batches. Another let the first batch apply only after the retry had chosen to publish in bulk. Batches now
+[log the same record](bug-long-batch-import-retry-restores-first-line.md). The first version let a keyless equal import adopt a retry that had skipped parts, and so keep a version that it had to replace.
 
 **Cost.** A keyed import reads the window of request IDs once for each publication or batch.
 

@@ -8,6 +8,6 @@ It took 262,144 commands of other users between two publications, which is 5.5 m
 **Cause.** An attempt stays valid by looking for its request ID every second. Before each publication, the import derived the attempt of its first batch anew, and that one had not been looking.
 An import in batches likewise derived each batch's attempt only once that batch's lines had arrived.
 
-**Fix.** The first batch's attempt begins with the import, and each further one as soon as its predecessor has ended.
+**Fix.** Batches have no attempts of their own any more: they are [steps of the request](bug-long-batch-import-retry-restores-first-line.md), whose attempt exists throughout.
 
 **Test.** `keyed_imports_outlast_the_deduplication_window`.

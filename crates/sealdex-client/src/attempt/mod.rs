@@ -32,7 +32,7 @@ use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::limits::{DEDUPLICATION_WINDOW, SESSION_TIMEOUT};
 use sealdex_protocol::proposal::{Proposal, SettingVersion};
 use sealdex_scheme::keys::{Purpose, SecretKey};
-use step_record::{StepCipher, StepRecord};
+use step_record::{StepCipher, StepPayload, StepRecord};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -57,8 +57,8 @@ pub struct Attempt {
     /// The task that keeps a slow step's search for repeats within the deduplication window.
     _repeat_search: Option<Arc<AbortOnDropHandle<()>>>,
     /// What the next command records for [`Self::list_other_steps`].
-    step_record: Option<u128>,
-    /// Replaces the step's digest as the key of its records. See [`Self::with_record_name`].
+    step_record: Option<StepPayload>,
+    /// Replaces the step's digest as the key of its records. See [`Self::begin_single_step`].
     record_digest: Option<RequestDigest>,
     precondition: Option<Precondition>,
     detects_repeats: bool,
@@ -265,21 +265,17 @@ impl Attempt {
     }
 
     /// Makes a step log `record` for [`Self::list_other_steps`].
-    pub(crate) fn with_step_record(&self, record: impl Into<u128>) -> Self {
+    pub(crate) fn with_step_record(&self, record: impl Into<StepPayload>) -> Self {
         Self { step_record: Some(record.into()), ..self.clone() }
-    }
-
-    /// Returns this step with records that only the steps with the same `name` list.
-    pub(crate) fn with_record_name(&self, name: &[u8]) -> Self {
-        let derive_digest =
-            |cipher: StepCipher| RequestDigest(blake3::keyed_hash(&cipher.digest.0, name).into());
-        Self { record_digest: self.get_step_cipher().map(derive_digest), ..self.clone() }
     }
 
     /// Returns this step for one command, or `None` if another attempt with the same key has applied
     /// the command with this `name`.
     pub async fn begin_single_step(&self, name: &[u8]) -> Result<Option<Self>> {
-        let step = self.with_record_name(name).with_step_record(rand::random::<u128>());
+        let derive_digest =
+            |cipher: StepCipher| RequestDigest(blake3::keyed_hash(&cipher.digest.0, name).into());
+        let record_digest = self.get_step_cipher().map(derive_digest);
+        let step = Self { record_digest, ..self.with_step_record(rand::random::<u128>()) };
         let (applied, _) = step.list_other_steps::<u128>(None).await?;
         Ok(applied.is_empty().then_some(step))
     }
@@ -293,11 +289,19 @@ impl Attempt {
         Ok(())
     }
 
-    /// Sets [`StepRecord::change_count`], if this step has a record.
+    /// Sets [`StepRecord::change_count`], if this step has such a record.
     pub(crate) fn with_change_count(&self, change_count: u16) -> Self {
-        let step_record =
-            self.step_record.map(|record| StepRecord { change_count, ..record.into() }.into());
-        Self { step_record, ..self.clone() }
+        match self.step_record {
+            Some(StepPayload::Matches(record)) => {
+                self.with_step_record(StepRecord { change_count, ..record })
+            }
+            _ => self.clone(),
+        }
+    }
+
+    /// Whether this is a step whose caller divides an update that readers have refused.
+    pub(crate) fn is_divisible_step(&self) -> bool {
+        self.is_step() && !matches!(self.step_record, Some(StepPayload::Opaque(_)))
     }
 
     fn get_step_cipher(&self) -> Option<StepCipher> {
@@ -549,7 +553,8 @@ impl Attempt {
         match self.step.as_deref() {
             Some(step) => {
                 if let Some((cipher, record)) = self.get_step_cipher().zip(self.step_record) {
-                    (proposal.request_id, proposal.fingerprint) = cipher.encrypt_record(record);
+                    (proposal.request_id, proposal.fingerprint) =
+                        cipher.encrypt_record(record.into());
                     step.own_ids.lock().insert(proposal.request_id.0);
                 }
                 self.check_no_repeat(step).await?;

@@ -16,6 +16,35 @@ const NONCE_BITS: u32 = 12;
 const TAG_BITS: u32 = 44;
 const _: () = assert!(MAX_MATCH_BATCH_DOCUMENTS < 1 << COUNT_BITS);
 
+/// What a step logs.
+#[derive(Clone, Copy)]
+pub(crate) enum StepPayload {
+    Matches(StepRecord),
+    /// Bits that only the step's caller interprets. They describe its whole command.
+    Opaque(u128),
+}
+
+impl From<StepRecord> for StepPayload {
+    fn from(record: StepRecord) -> Self {
+        Self::Matches(record)
+    }
+}
+
+impl From<u128> for StepPayload {
+    fn from(bits: u128) -> Self {
+        Self::Opaque(bits)
+    }
+}
+
+impl From<StepPayload> for u128 {
+    fn from(payload: StepPayload) -> Self {
+        match payload {
+            StepPayload::Matches(record) => record.into(),
+            StepPayload::Opaque(bits) => bits,
+        }
+    }
+}
+
 /// The matches of one step of a change by query, which are consecutive in the order of their hashes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct StepRecord {

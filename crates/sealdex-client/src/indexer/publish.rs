@@ -82,7 +82,8 @@ impl Indexer {
             let import = pending.fence.as_ref().zip(holds.as_ref());
             let mut omitted = Vec::new();
             if let Some(((fence, part), holds)) = import {
-                omitted = fence.list_omitted(part, imported_records, holds).await?;
+                let records = imported_records.iter().map(|new| (new.hash, &new.record));
+                omitted = fence.list_omitted(part, records, holds).await?;
             }
             let mut deletions = match &pending.replaces {
                 Replaced::Runs(inputs) => translate_deletions(&catalog, inputs, &pending.runs),

@@ -1,6 +1,7 @@
 //! The retry of a bulk import stores no line that an attempt with the same key has stored.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::retries::overflow_deduplication_window;
 use super::*;
@@ -15,6 +16,11 @@ async fn connect_chunking_client(servers: &InProcessCluster) -> Client {
 async fn begin_keyed_import(client: &Client) -> Importer {
     let attempt = client.begin_attempt(Some("key"), None);
     client.begin_import_attempt(attempt, std::env::temp_dir()).await.unwrap()
+}
+
+async fn begin_keyed_batches(client: &Client, key: &str) -> BatchImporter {
+    let attempt = client.begin_attempt(Some(key), None);
+    client.begin_batch_import(attempt, Restriction::default()).await.unwrap()
 }
 
 /// Adds a document with the label `imported` and its line's text for each word of `lines`. Its ID
@@ -107,8 +113,7 @@ async fn import_does_not_adopt_a_retry_that_skipped_a_part() {
 #[tokio::test(flavor = "multi_thread")]
 async fn retry_in_bulk_does_not_repeat_a_batch_that_applies_late() {
     let (_servers, client) = start_cluster(1).await;
-    let attempt = client.begin_attempt(Some("key"), None);
-    let mut late = client.begin_batch_import(attempt, Restriction::default()).await.unwrap();
+    let mut late = begin_keyed_batches(&client, "key").await;
     let mut retry = begin_keyed_import(&client).await;
     add_lines(&mut retry, "a1 b1").await.unwrap();
     late.apply_batch(vec![create_document("a", "imported a1")]).await.unwrap();
@@ -124,11 +129,10 @@ async fn keyed_imports_outlast_the_deduplication_window() {
     let chunking = connect_chunking_client(&servers).await;
     let mut bulk = begin_keyed_import(&chunking).await;
     add_lines(&mut bulk, "a1").await.unwrap();
-    let begin_batches = async |key| {
-        let attempt = client.begin_attempt(Some(key), None);
-        client.begin_batch_import(attempt, Restriction::default()).await.unwrap()
-    };
-    let (mut begun, mut waiting) = (begin_batches("begun").await, begin_batches("waiting").await);
+    let (mut begun, mut waiting) = (
+        begin_keyed_batches(&client, "begun").await,
+        begin_keyed_batches(&client, "waiting").await,
+    );
     begun.apply_batch(vec![create_document("c", "imported")]).await.unwrap();
 
     overflow_deduplication_window(&client).await;
@@ -161,4 +165,69 @@ async fn retry_of_a_long_import_still_knows_that_a_line_was_skipped() {
 
     let (_retry, check) = begin_with_skipped_line().await;
     assert!(!check.is_line_stored(1, "a"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_of_a_long_import_repeats_no_batch_that_the_log_has_forgotten() {
+    let (_servers, client) = start_cluster(1).await;
+    let first = vec![create_document("a", "first"), create_document("b", "first")];
+    let second = vec![create_document("a", "second")];
+    let mut failed = begin_keyed_batches(&client, "key").await;
+    failed.apply_batch(first.clone()).await.unwrap();
+    overflow_deduplication_window(&client).await;
+    failed.apply_batch(second.clone()).await.unwrap();
+    drop(failed);
+    client.delete_document("b").await.unwrap();
+
+    let mut retry = begin_keyed_batches(&client, "key").await;
+    retry.apply_batch(first).await.unwrap();
+    retry.apply_batch(second).await.unwrap();
+    assert_eq!(retry.finish(vec![create_document("c", "second")]).await.unwrap(), 4);
+    assert!(search_ids(&client, "first").await.is_empty());
+    assert_eq!(search_ids(&client, "second").await, ["a", "c"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_skips_the_batches_that_a_concurrent_attempt_applies() {
+    let (_servers, client) = start_cluster(1).await;
+    let create_batch = |id| vec![create_document(id, "imported")];
+    let mut late = begin_keyed_batches(&client, "key").await;
+    let mut retry = begin_keyed_batches(&client, "key").await;
+    // An empty batch only reads the progress.
+    retry.apply_batch(Vec::new()).await.unwrap();
+    for id in ["a", "b"] {
+        late.apply_batch(create_batch(id)).await.unwrap();
+        add_label(&client, id).await;
+    }
+    for id in ["a", "b"] {
+        retry.apply_batch(create_batch(id)).await.unwrap();
+    }
+    assert_eq!(retry.finish(create_batch("c")).await.unwrap(), 3);
+    assert_eq!(search_ids(&client, "imported").await, ["a", "b", "c"]);
+    assert_eq!(search_ids(&client, "privileged").await, ["a", "b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batch_that_readers_refuse_is_neither_acknowledged_nor_taken_for_done() {
+    let (_servers, client) = start_cluster(1).await;
+    let batch = vec![create_document("a", "imported"), create_document("b", "imported")];
+    // A write after the first round's read makes readers refuse it, and the second round fails.
+    let (writer, has_written) = (client.clone(), Arc::new(AtomicBool::new(false)));
+    let write_once = move || {
+        let (writer, is_second_round) = (writer.clone(), has_written.swap(true, Relaxed));
+        async move {
+            match is_second_round {
+                true => Err(Error::Superseded),
+                false => writer.put_document(create_document("a", "edited")).await.map(drop),
+            }
+        }
+    };
+    let step = client.begin_attempt(Some("key"), None).begin_step(None);
+    let step = step.with_step_record(u128::MAX).with_precondition(write_once);
+    let operations = batch.iter().cloned().map(Operation::Put).collect();
+    let result = client.apply_attempt(operations, &step, &Restriction::default()).await;
+    assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
+
+    assert_eq!(begin_keyed_batches(&client, "key").await.finish(batch).await.unwrap(), 2);
+    assert_eq!(search_ids(&client, "imported").await, ["a", "b"]);
 }

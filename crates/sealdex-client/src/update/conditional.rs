@@ -34,8 +34,8 @@ struct Round<T> {
 
 impl Client {
     /// Applies the operations that `decide` derives from the current records, atomically with the
-    /// read. Returns `None` if an earlier attempt applied and `decide` now fails. A step of several
-    /// documents also returns `None` if readers refuse it, so that its caller can divide it.
+    /// read. Returns `None` if an earlier attempt applied and `decide` now fails. A divisible step of
+    /// several documents also returns `None` if readers refuse it, so that its caller can divide it.
     pub(crate) async fn modify_records<T: Send + 'static>(
         &self,
         update: UpdateRequest<'_>,
@@ -97,7 +97,7 @@ impl Client {
                 Some(index) if self.is_update_refused(index).await? => {}
                 _ => return Ok(output),
             }
-            if round.is_step() && update.hashes.len() > 1 {
+            if round.is_divisible_step() && update.hashes.len() > 1 {
                 return Ok(None);
             } else if round.is_optimistic() {
                 return Err(Rejection::Conflict.into());
@@ -284,7 +284,7 @@ impl Client {
         Ok(false)
     }
 
-    pub(super) async fn is_update_refused(&self, index: u64) -> Result<bool> {
+    pub(crate) async fn is_update_refused(&self, index: u64) -> Result<bool> {
         self.inspect_snapshot(index, |snapshot| snapshot.is_update_refused(&self.0.cluster, index))
             .await
     }

@@ -44,9 +44,7 @@ pub(crate) async fn import_documents(
     let reader = LineBlockReader::new(body, spooler, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
     let imported = if is_atomic {
         import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await?
-    } else if context.caller.restriction.needs_records()
-        || context.get_attempt().has_applied_batch().await?
-    {
+    } else if context.caller.restriction.needs_records() {
         import_as_checked_batches(context, reader, guard).await?
     } else {
         import_as_segments(context, reader, guard).await?
@@ -113,7 +111,7 @@ async fn import_as_checked_batches(
             for (document, line_bytes) in documents {
                 batch.push(document);
                 batch_bytes += line_bytes;
-                // Batches depend only on the lines, so that a retry skips those that applied.
+                // Batches depend only on the lines, so that concurrent attempts recognize each other's.
                 if batch.len() == CHECKED_BATCH_OPERATIONS || batch_bytes >= CHECKED_BATCH_BYTES {
                     context.check_not_revoked()?;
                     importer.apply_batch(std::mem::take(&mut batch)).await?;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use sealdex_scheme::keys::DocumentHash;
 
 use super::fence::{ImportFence, hash_input_document};
-use super::progress::ImportProgress;
+use super::progress::{ImportProgress, PendingPart};
 use crate::cluster::run_blocking;
 use crate::update::PreparedBatch;
 use crate::{Attempt, Client, ContentCheck, Document, Error, Operation, Restriction, Result};
@@ -17,43 +17,32 @@ pub struct BatchImporter {
     fence: Arc<ImportFence>,
     restriction: Restriction,
     attempt: Attempt,
-    /// The attempt of the next batch. It begins early, so that a slow input cannot make it expire.
-    part: Attempt,
-    /// Replaces `part` if an earlier release has logged the first batch, under the request's own key.
+    /// The attempt of the last batch, if an earlier release has logged the first batch, under the request's own key.
     earlier_release_part: Option<Attempt>,
-    /// What attempts in bulk have published. It is loaded at its first use.
+    /// What other attempts have stored. It is loaded at its first use.
     progress: Option<Box<ImportProgress>>,
     document_count: u64,
     applied_count: u64,
 }
 
 impl Client {
-    /// Starts an import in batches. A retry with the same key must divide its input in the same way.
+    /// Starts an import in batches. It stores no line that an attempt with the same key has stored.
     pub async fn begin_batch_import(
         &self,
         attempt: Attempt,
         restriction: Restriction,
     ) -> Result<BatchImporter> {
         let fence = Arc::new(ImportFence::open(self, attempt.clone()).await?);
-        let part = fence.first_batch.clone();
         Ok(BatchImporter {
             client: self.clone(),
             fence,
             restriction,
             attempt,
-            part,
             earlier_release_part: None,
             progress: None,
             document_count: 0,
             applied_count: 0,
         })
-    }
-}
-
-impl Attempt {
-    /// Whether an import with this key has applied a batch. Only an import in batches can skip that.
-    pub async fn has_applied_batch(&self) -> Result<bool> {
-        self.begin_next_part().is_applied().await
     }
 }
 
@@ -72,15 +61,8 @@ impl BatchImporter {
 
     /// Puts `documents` atomically, unless another attempt has done this import's work.
     pub async fn apply_batch(&mut self, documents: Vec<Document>) -> Result<()> {
-        let lacks_content = documents.iter().any(|document| document.body.is_empty());
         let (operations, done_flags) = self.add_input(documents).await?;
-        self.apply_operations(operations, &done_flags).await?;
-        match &self.progress {
-            Some(progress) if lacks_content && self.applied_count == self.document_count => {
-                self.fence.record_complete_batches(progress.get_prefix()).await
-            }
-            _ => Ok(()),
-        }
+        self.apply_operations(operations, &done_flags).await
     }
 
     /// Like [`Self::apply_batch`] for the last `documents`. Returns the number of all documents.
@@ -103,7 +85,7 @@ impl BatchImporter {
         self.finish(documents).await
     }
 
-    /// Also returns for each of `documents` whether an attempt in bulk has published it.
+    /// Also returns for each of `documents` whether another attempt has stored it.
     async fn add_input(&mut self, documents: Vec<Document>) -> Result<(Vec<Operation>, Vec<bool>)> {
         let (hashes, operations) = run_blocking(usize::MAX, move || {
             let hashes = Vec::from_iter(documents.iter().flat_map(hash_input_document));
@@ -152,40 +134,35 @@ impl BatchImporter {
         if self.document_count == 0 {
             self.fence.register_import().await?;
         }
-        self.document_count += operations.len() as u64;
-        if !self.fence.is_superseded().await? {
-            self.apply_part(operations, done_flags).await?;
-        }
-        self.part = self.part.begin_next_part();
-        Ok(())
-    }
-
-    async fn apply_part(&mut self, operations: Vec<Operation>, done_flags: &[bool]) -> Result<()> {
         let operation_count = operations.len() as u64;
-        match self.commit_operations(operations, done_flags).await {
-            Ok(()) => {
-                self.applied_count += operation_count;
-                if let Some(request) = self.part.find_applied_request().await? {
-                    self.fence.record_applied_batch(request.index);
-                }
-            }
+        self.document_count += operation_count;
+        let lines = self.fence.load_progress(&mut self.progress).await?.end_lines();
+        if self.fence.is_superseded().await? {
+            return Ok(());
+        }
+        let part = self.fence.create_part(0..=u8::MAX, lines);
+        match self.commit_operations(operations, done_flags, part.into()).await {
+            Ok(()) => self.applied_count += operation_count,
             Err(Error::Superseded) if self.fence.is_superseded().await? => {}
             Err(error) => return Err(error),
         }
         Ok(())
     }
 
-    /// Commits those `operations` whose documents were not deleted since the import began, and that
-    /// are not done. The digest covers all, so that it is equal in every attempt.
+    /// Commits those `operations` that are not done, and whose documents are not to be omitted.
     async fn commit_operations(
         &self,
         operations: Vec<Operation>,
         done_flags: &[bool],
+        part: Arc<PendingPart>,
     ) -> Result<()> {
-        let mut all = PreparedBatch::encode(&self.client.0.cluster, operations, &self.part).await?;
-        let mut done_flags = done_flags.iter();
-        all.operations.retain(|_| done_flags.next() != Some(&true));
-        let read_index = self.progress.as_ref().map_or(0, |progress| progress.get_read_index());
+        let remaining = operations.into_iter().zip(done_flags).filter(|&(_, &is_done)| !is_done);
+        let operations = Vec::from_iter(remaining.map(|(operation, _)| operation));
+        if operations.is_empty() {
+            return Ok(());
+        }
+        let step = self.fence.begin_part(&part).without_repeat_detection();
+        let mut all = PreparedBatch::encode(&self.client.0.cluster, operations, &step).await?;
         if let Some(check) = self.fence.content_check.get() {
             check.retain_valid(&mut all.operations, |put| {
                 Some((put.get_hash(), put.record.as_ref()?))
@@ -193,31 +170,39 @@ impl BatchImporter {
         }
         let all = Arc::new(all);
         loop {
-            let omitted = list_deleted(&self.fence, &all).await?;
+            let omitted = list_omitted(&self.fence, &part, &all).await?;
             let mut batch = PreparedBatch::clone(&all);
             batch.operations.retain(|put| omitted.binary_search(&put.get_hash()).is_err());
             batch.import_holds = Some(self.fence.load_holds()?);
-            let checked = (self.fence.clone(), all.clone(), omitted.clone());
-            batch.attempt = self.part.with_precondition(move || {
-                let (fence, all, omitted) = checked.clone();
+            let checked = (self.fence.clone(), part.clone(), all.clone(), omitted.clone());
+            batch.attempt = step.with_precondition(move || {
+                let (fence, part, all, omitted) = checked.clone();
                 async move {
                     let is_current = !fence.is_superseded().await?
-                        && fence.list_parts_after(read_index).await?.is_empty()
-                        && list_deleted(&fence, &all).await? == omitted;
+                        && list_omitted(&fence, &part, &all).await? == omitted;
                     if is_current { Ok(()) } else { Err(Error::Superseded) }
                 }
             });
-            match self.client.commit_batch(batch, &self.restriction, None).await {
-                Err(Error::Superseded) if list_deleted(&self.fence, &all).await? != omitted => {}
+            let result = match batch.operations.is_empty() {
+                true => batch.attempt.commit_step_record().await,
+                false => self.client.commit_batch(batch, &self.restriction, None).await,
+            };
+            match result {
+                Err(Error::Superseded)
+                    if list_omitted(&self.fence, &part, &all).await? != omitted => {}
                 result => return result,
             }
         }
     }
 }
 
-async fn list_deleted(fence: &ImportFence, batch: &PreparedBatch) -> Result<Vec<DocumentHash>> {
+async fn list_omitted(
+    fence: &ImportFence,
+    part: &PendingPart,
+    batch: &PreparedBatch,
+) -> Result<Vec<DocumentHash>> {
     let puts = batch.operations.iter();
     let records =
         Vec::from_iter(puts.filter_map(|put| Some((put.get_hash(), put.record.as_ref()?))));
-    fence.list_deleted(records.into_iter(), &*fence.load_holds()?).await
+    fence.list_omitted(part, records.into_iter(), &*fence.load_holds()?).await
 }

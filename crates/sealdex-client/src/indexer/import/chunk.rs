@@ -10,7 +10,7 @@ use sealdex_protocol::command::Task;
 use super::fence::ImportFence;
 use super::label_keeper::LabelKeeper;
 use super::plan::{Part, compute_max_shared_bytes, plan_parts};
-use super::progress::{InputPrefix, PendingPart};
+use super::progress::PendingLines;
 use super::spool::Spool;
 use crate::cluster::{ObjectWriter, run_blocking};
 use crate::indexer::Indexer;
@@ -31,10 +31,7 @@ pub(super) struct Chunk {
     pub streamed: Vec<Uploaded>,
     /// Whether the import has other chunks.
     pub is_bulk: bool,
-    /// The input up to the end of the chunk.
-    pub input: InputPrefix,
-    /// Up to this index, the publications of other attempts were left out of `spool`.
-    pub read_index: u64,
+    pub lines: PendingLines,
 }
 
 impl Chunk {
@@ -128,9 +125,7 @@ impl Chunk {
         pending.label_keeper = label_keeper;
         pending.excludes_conditional_updates = excludes_conditional_updates;
         let buckets = part.buckets.start as u8..=(part.buckets.end - 1) as u8;
-        let record = self.fence.create_part_record(buckets, self.input);
-        pending.fence =
-            Some((self.fence.clone(), PendingPart { record, read_index: self.read_index }));
+        pending.fence = Some((self.fence.clone(), self.fence.create_part(buckets, self.lines)));
         self.indexer.publish_runs(pending).await
     }
 

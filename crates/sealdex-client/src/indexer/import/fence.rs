@@ -27,11 +27,11 @@ use tokio_util::task::AbortOnDropHandle;
 use super::concurrent_deletes::ConcurrentDeletes;
 use super::input_summary::{Fingerprint, InputHasher};
 use super::label_keeper::LabelSource;
-use super::progress::{DoneLines, ImportProgress, InputPrefix, PartRecord, PendingPart};
+use super::progress::{DoneLines, ImportProgress, PartRecord, PendingLines, PendingPart};
 use super::recent::{
     IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import, list_recent_imports,
 };
-use crate::attempt::{Attempt, Guard, RequestDigest, spawn_periodically};
+use crate::attempt::{Attempt, Guard, LoggedStep, RequestDigest, spawn_periodically};
 use crate::cluster::{Cluster, POLL_INTERVAL, SessionGuard};
 use crate::holds::HoldTable;
 use crate::record::Record;
@@ -39,9 +39,6 @@ use crate::snapshot::CatalogView;
 use crate::snapshot::HashedRecord;
 use crate::update::hash_document;
 use crate::{Client, ContentCheck, Document, Error, HoldExemption, Result};
-
-/// The name of the steps which say that the batches so far have left out no line.
-const COMPLETE_BATCHES_STEP: &[u8] = b"complete batches";
 
 pub(super) fn hash_input_document(document: &Document) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new();
@@ -60,8 +57,6 @@ pub(in crate::indexer) struct ImportFence {
     client: Client,
     cluster: Arc<Cluster>,
     attempt: Attempt,
-    /// The attempt of the request's first batch. It stays within the deduplication window only while it exists.
-    pub(super) first_batch: Attempt,
     /// Lasts for the whole import. It also tells the indexers to postpone large merges.
     session: SessionGuard,
     /// If the request was delayed between its arrival and the start of `session`, those that
@@ -76,8 +71,8 @@ pub(in crate::indexer) struct ImportFence {
     pub(super) fingerprint: OnceLock<Fingerprint>,
     /// Set if the request has other steps than the import.
     request_step: OnceLock<(RequestDigest, Attempt)>,
-    /// Commits the publications.
-    publication_step: OnceLock<Attempt>,
+    /// Commits the publications or batches.
+    part_step: OnceLock<Attempt>,
     may_have_published: AtomicBool,
     /// Whether the whole input is one batch, which applies although its caller has disconnected.
     pub(super) is_atomic: AtomicBool,
@@ -94,7 +89,6 @@ pub(in crate::indexer) struct ImportFence {
 impl ImportFence {
     pub(super) async fn open(client: &Client, attempt: Attempt) -> Result<Self> {
         attempt.check_no_long_pause()?;
-        let first_batch = attempt.without_repeat_detection().begin_next_part();
         let cluster = &client.0.cluster;
         let backlog = cluster.read_state(|state| cluster.log.update_feed.subscribe(state));
         let session = cluster.open_session(Task::Import).await?;
@@ -120,7 +114,6 @@ impl ImportFence {
             client: client.clone(),
             cluster: cluster.clone(),
             attempt,
-            first_batch,
             session,
             later_imports,
             _reader: reader,
@@ -129,7 +122,7 @@ impl ImportFence {
             input,
             fingerprint: OnceLock::new(),
             request_step: OnceLock::new(),
-            publication_step: OnceLock::new(),
+            part_step: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
             is_atomic: AtomicBool::new(false),
             is_resumed: AtomicBool::new(false),
@@ -146,7 +139,7 @@ impl ImportFence {
 
     /// Returns the ascending hashes of those `records` that the import must omit, because they
     /// were deleted after it began. An atomic import omits none, like any other batch.
-    pub async fn list_deleted<'a>(
+    async fn list_deleted<'a>(
         &self,
         records: impl Iterator<Item = (DocumentHash, &'a Record)>,
         holds: &HoldTable,
@@ -158,26 +151,20 @@ impl ImportFence {
     }
 
     /// Returns the ascending hashes of those `records` of `part` that were deleted after the import
-    /// began, or that another attempt has published meanwhile.
-    pub async fn list_omitted(
+    /// began, or that another attempt has stored meanwhile.
+    pub async fn list_omitted<'a>(
         &self,
         part: &PendingPart,
-        records: &[HashedRecord],
+        records: impl Iterator<Item = (DocumentHash, &'a Record)> + Clone,
         holds: &HoldTable,
     ) -> Result<Vec<DocumentHash>> {
-        let hashes = records.iter().map(|new| new.hash);
-        let later_parts = self.list_parts_after(part.read_index).await?;
-        // Only an import in batches knows the lines of a batch, so the next retry must be one.
-        let published = match self.first_batch.is_applied().await? {
-            true => Err(Error::Superseded),
-            false => part.list_published(later_parts, hashes),
-        };
-        let mut omitted = match published {
-            // `commit_publication` will then commit nothing.
+        let hashes = records.clone().map(|(hash, _)| hash);
+        let later_parts = self.list_later_parts(part).await?;
+        let mut omitted = match part.list_published(later_parts, hashes) {
+            // The caller will then commit nothing.
             Err(Error::Superseded) if self.is_superseded().await? => Vec::new(),
             result => result?,
         };
-        let records = records.iter().map(|new| (new.hash, &new.record));
         omitted.extend(self.list_deleted(records, holds).await?);
         omitted.sort_unstable();
         omitted.dedup();
@@ -193,57 +180,60 @@ impl ImportFence {
         Ok(match progress {
             Some(progress) => progress,
             absent => {
-                let (steps, index) = self.get_publication_step().list_other_steps(None).await?;
-                steps.iter().for_each(|step| self.record_applied_batch(step.index));
+                let (steps, index) = self.list_applied_parts(|_| true).await?;
+                let is_resumed = steps.iter().any(|step| step.index < self.session.id.0);
+                self.is_resumed.store(is_resumed, Relaxed);
                 if let Some(check) = self.content_check.get() {
-                    let (batches, _) = self.get_batch_step().list_other_steps(None).await?;
-                    let parts = steps.iter().chain(&batches).map(|step| &step.record);
+                    let parts = steps.iter().map(|step| &step.record);
                     *check.stored_lines.lock() =
-                        DoneLines::from_parts(parts.filter(|part: &&PartRecord| part.is_complete));
+                        DoneLines::from_parts(parts.filter(|part| part.is_complete));
                 }
                 absent.insert(ImportProgress::new(&steps, index).into())
             }
         })
     }
 
-    /// Returns the record of storing the lines of `input` that are in `buckets`.
-    pub(super) fn create_part_record(
+    /// Returns the part that stores those of `lines` that are in `buckets`.
+    pub(super) fn create_part(
         &self,
         buckets: RangeInclusive<u8>,
-        input: InputPrefix,
-    ) -> PartRecord {
+        lines: PendingLines,
+    ) -> PendingPart {
         let check = self.content_check.get();
         let is_complete = !check.is_some_and(|check| check.has_unstored_line(buckets.clone()));
-        PartRecord { buckets, input, is_complete }
+        PendingPart { record: PartRecord { buckets, input: lines.input, is_complete }, lines }
     }
 
-    /// Tells a retry if the applied batches have every line of `input`. Unlike a publication, a
-    /// batch has no room for that record.
-    pub(super) async fn record_complete_batches(&self, input: InputPrefix) -> Result<()> {
-        let record = self.create_part_record(0..=u8::MAX, input);
-        if self.content_check.get().is_none() || !record.is_complete {
-            return Ok(());
+    /// Returns what other attempts have stored of `part` or beyond it since its progress was read.
+    async fn list_later_parts(&self, part: &PendingPart) -> Result<Vec<PartRecord>> {
+        let (steps, _) = self.list_applied_parts(|step| part.is_overlapped_by(step)).await?;
+        Ok(steps.into_iter().map(|step| step.record).collect())
+    }
+
+    /// Also returns the index up to which the list is complete.
+    async fn list_applied_parts(
+        &self,
+        is_selected: impl Fn(&LoggedStep<PartRecord>) -> bool,
+    ) -> Result<(Vec<LoggedStep<PartRecord>>, u64)> {
+        let (steps, index) = self.get_part_step().list_other_steps(None).await?;
+        let mut applied = Vec::new();
+        for step in steps {
+            if is_selected(&step) && !self.client.is_update_refused(step.index).await? {
+                applied.push(step);
+            }
         }
-        match self.get_batch_step().with_step_record(&record).commit_step_record().await {
-            Err(error) if !self.attempt.is_applied().await? => Err(error),
-            _ => Ok(()),
-        }
+        Ok((applied, index))
     }
 
-    fn get_batch_step(&self) -> Attempt {
-        self.get_publication_step().with_record_name(COMPLETE_BATCHES_STEP)
-    }
-
-    /// Returns the parts that other attempts have published after `index`.
-    pub(super) async fn list_parts_after(&self, index: u64) -> Result<Vec<PartRecord>> {
-        let (steps, _) = self.get_publication_step().list_other_steps(None).await?;
-        Ok(steps.into_iter().filter(|step| step.index > index).map(|step| step.record).collect())
-    }
-
-    fn get_publication_step(&self) -> &Attempt {
-        self.publication_step.get_or_init(|| {
+    fn get_part_step(&self) -> &Attempt {
+        self.part_step.get_or_init(|| {
             self.request_step.get().map_or(&self.attempt, |(_, step)| step).begin_step(None)
         })
+    }
+
+    /// Returns the step that stores `part`.
+    pub(super) fn begin_part(&self, part: &PendingPart) -> Attempt {
+        self.get_part_step().with_step_record(u128::from(&part.record))
     }
 
     /// Returns the held versions that a restore may replace.
@@ -328,11 +318,6 @@ impl ImportFence {
         }
     }
 
-    /// Notes that a batch or a part of this request applied at `index`.
-    pub(super) fn record_applied_batch(&self, index: u64) {
-        self.is_resumed.fetch_or(index < self.session.id.0, Relaxed);
-    }
-
     /// See [`Importer::begin_step`](super::Importer::begin_step).
     pub(super) fn begin_step(&self, request: &[u8]) -> Attempt {
         let digest = self.attempt.hash_request(request);
@@ -374,7 +359,7 @@ impl ImportFence {
             return Ok(Ok(()));
         }
         self.may_have_published.store(true, Relaxed);
-        let step = self.get_publication_step().with_step_record(&part.record);
+        let step = self.begin_part(part);
         let identity = (step.hash_request(&[]), Guard::Absent);
         match step.commit_command(Command::Publish(publication), identity, required_setting).await?
         {

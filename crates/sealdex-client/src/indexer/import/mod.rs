@@ -259,8 +259,7 @@ impl Importer {
             );
             let progress = self.fence.load_progress(&mut self.progress).await?;
             let chunk = Chunk {
-                input: progress.get_prefix(),
-                read_index: progress.get_read_index(),
+                lines: progress.end_lines(),
                 indexer: self.indexer.clone(),
                 fence: self.fence.clone(),
                 spool: Arc::new(std::mem::replace(&mut spool, empty)),

@@ -1,7 +1,7 @@
-//! Follows what the other attempts of an import have published, so that no line is stored twice.
+//! Follows what the other attempts of an import have stored, so that no line is stored twice.
 //!
-//! Each publication logs its buckets and the length of the input so far, under the idempotency key.
-//! Chunks are published in order, so every earlier line of those buckets is done.
+//! Each publication or batch logs its buckets and the length of the input so far, under the idempotency
+//! key. They apply in input order, so every earlier line of those buckets is done.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -19,7 +19,7 @@ pub(in crate::indexer) struct InputPrefix {
     digest: u64,
 }
 
-/// What one publication has done.
+/// What one publication or batch has done.
 #[derive(Clone, Debug, PartialEq)]
 pub(in crate::indexer) struct PartRecord {
     pub buckets: RangeInclusive<u8>,
@@ -84,7 +84,7 @@ impl DoneLines {
     }
 }
 
-/// The publications that preceded this attempt's input, and its position in that input.
+/// The parts that preceded this attempt's input, and its position in that input.
 pub(super) struct ImportProgress {
     done: DoneLines,
     /// The prefixes that other attempts have read, and this one has not reached.
@@ -92,6 +92,8 @@ pub(super) struct ImportProgress {
     read_index: u64,
     hasher: blake3::Hasher,
     line_count: u64,
+    /// Where the last chunk or batch ended.
+    ended_input: InputPrefix,
 }
 
 impl ImportProgress {
@@ -99,10 +101,24 @@ impl ImportProgress {
     pub fn new(steps: &[LoggedStep<PartRecord>], read_index: u64) -> Self {
         let done = DoneLines::from_parts(steps.iter().map(|step| &step.record));
         let expected = BTreeSet::from_iter(steps.iter().map(|step| step.record.input));
-        Self { done, expected, read_index, hasher: Default::default(), line_count: 0 }
+        Self {
+            done,
+            expected,
+            read_index,
+            hasher: Default::default(),
+            line_count: 0,
+            ended_input: InputPrefix::default(),
+        }
     }
 
-    pub fn get_prefix(&self) -> InputPrefix {
+    /// Ends a chunk or a batch at the current line.
+    pub fn end_lines(&mut self) -> PendingLines {
+        let input = self.get_prefix();
+        let previous_input = std::mem::replace(&mut self.ended_input, input);
+        PendingLines { input, previous_input, read_index: self.read_index }
+    }
+
+    fn get_prefix(&self) -> InputPrefix {
         let digest = u64::from_le_bytes(self.hasher.finalize().as_bytes().as_chunks().0[0]);
         InputPrefix { line_count: self.line_count, digest }
     }
@@ -133,22 +149,31 @@ impl ImportProgress {
     pub fn check_end(&self) -> Result<()> {
         if self.expected.is_empty() { Ok(()) } else { Err(Error::IdempotencyKeyReused) }
     }
-
-    /// Returns the index up to which the log was read.
-    pub fn get_read_index(&self) -> u64 {
-        self.read_index
-    }
 }
 
-/// A part that this attempt is about to publish.
+/// The lines of one chunk or batch.
+#[derive(Clone, Copy)]
+pub(in crate::indexer) struct PendingLines {
+    pub input: InputPrefix,
+    previous_input: InputPrefix,
+    /// The index up to which the other attempts' parts were read.
+    read_index: u64,
+}
+
+/// A part that this attempt is about to store.
 pub(in crate::indexer) struct PendingPart {
     pub record: PartRecord,
-    /// See [`ImportProgress::get_read_index`].
-    pub read_index: u64,
+    pub lines: PendingLines,
 }
 
 impl PendingPart {
-    /// Returns those `hashes` that other attempts have published in `later_parts`. Fails if one of
+    /// Whether `step` of another attempt may have stored a line of this part since the progress was read.
+    pub(super) fn is_overlapped_by(&self, step: &LoggedStep<PartRecord>) -> bool {
+        let PendingLines { previous_input, read_index, .. } = self.lines;
+        step.index > read_index && step.record.input.line_count > previous_input.line_count
+    }
+
+    /// Returns those `hashes` that other attempts have stored in `later_parts`. Fails if one of
     /// them divided the input in another way.
     pub(super) fn list_published(
         &self,
@@ -156,8 +181,11 @@ impl PendingPart {
         hashes: impl Iterator<Item = DocumentHash>,
     ) -> Result<Vec<DocumentHash>> {
         let mut is_published = [false; BUCKET_COUNT];
+        let input = self.record.input;
+        let has_equal_input = later_parts.iter().any(|part| part.input == input);
         for part in later_parts {
-            if part.input != self.record.input {
+            let is_continuation = has_equal_input && part.input.line_count > input.line_count;
+            if part.input != input && !is_continuation {
                 return Err(Error::Superseded);
             }
             part.buckets.for_each(|bucket| is_published[usize::from(bucket)] = true);
