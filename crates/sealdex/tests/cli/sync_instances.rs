@@ -162,6 +162,18 @@ fn moved_file_stays_skipped_after_a_restore() {
 }
 
 #[test]
+fn file_that_was_edited_under_another_spelling_stays_deleted_after_a_move() {
+    let cluster = start_with_files(&["d/fixed", "v/fixed", "v/a"]);
+    symlink("../v", cluster.get_path("d/link")).unwrap();
+    run_commands(&cluster, &["add d/link"]);
+    write_copy(&cluster, "v/a");
+    run_commands(&cluster, &[SYNC, "delete d/link/a"]);
+    move_path(&cluster, "v/a", "v/moved");
+    run_commands(&cluster, &[SYNC]);
+    assert!(cluster.search_ids("terms").is_empty());
+}
+
+#[test]
 fn returning_link_of_a_deleted_file_is_refused() {
     let cluster = start_with_files(&["d/fixed"]);
     write_copy(&cluster, "d/a");

@@ -217,6 +217,10 @@ impl<'a> Recorder<'a> {
         if !is_missing || plan.is_changed {
             changes.inserted.add_name_origin(self.get_root(file), &file.source);
             changes.inserted.add_content_origins(&file.sha256, &file.source);
+            // The modification time is recorded in the spelling that the document has.
+            if let Some(alias) = source.filter(|own| *own != file.source && file.has_source(own)) {
+                changes.inserted.add_content_origins(&file.sha256, alias);
+            }
         }
         if is_missing {
             return;
