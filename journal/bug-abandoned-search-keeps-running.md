@@ -10,6 +10,9 @@ The search's permit was released, so one user could start any number of these.
 **Fix.** Dropping the check of the tail cancels its `StepBudget`, which the matcher tests before each pattern, operand and window. A cancelled pattern is undecided, and never a miss.
 A run yields before each check of a record above 256 KiB.
 
+**A second cause** showed when I measured the fix with a query of 10 KB. The gateway detects a close by sending the reply's first byte once input is pending, which a closed socket answers with a reset.
+The unread rest of a body counted as such input. The client read that byte, closed later without a reset, and its search ran to its end. The byte is now sent only once the client has closed its sending half.
+
 **What remains.** In a run, the current pattern is finished for the current record, or for the occurrences that were read from a segment. That takes one of a fixed number of threads.
 
 **Test.** `test_abandoned_search_stops_within_a_long_text` in `tests/known_bugs/test_limits.py`.

@@ -330,8 +330,8 @@ def test_deletion_by_query_keeps_a_file_whose_members_repeat_its_text(cluster):
     assert cluster.search_ids("lease") == {"mailbox"}
 
 
-@pytest.mark.parametrize("is_sealed", [False, True])
-def test_abandoned_search_stops_within_a_long_text(start_cluster, is_sealed):
+@pytest.mark.parametrize(("is_sealed", "padding_bytes"), [(False, 0), (True, 0), (False, 200_000)])
+def test_abandoned_search_stops_within_a_long_text(start_cluster, is_sealed, padding_bytes):
     cluster = start_cluster(settings={"indexer": {"enabled": False, "min_segment_pairs": 1 << 40}})
     cluster.put_document("transcript", "aa bb cc dd " * 500_000)
     if is_sealed:
@@ -347,13 +347,17 @@ def test_abandoned_search_stops_within_a_long_text(start_cluster, is_sealed):
         return get_cpu_seconds() - before < 0.1
 
     query = " OR ".join(f"(dd pre/1 cc w/{distance} aa)" for distance in range(1, 91))
-    body = json.dumps({"query": query})
+    body = json.dumps({"query": query}) + " " * padding_bytes
     head = f"POST /v1/search HTTP/1.1\r\nHost: gateway\r\nContent-Length: {len(body)}\r\n"
     head += f"Content-Type: application/json\r\nAuthorization: Bearer {cluster.api_key}\r\n\r\n"
     start_seconds = get_cpu_seconds()
     with open_connection(cluster.gateway) as connection:
         connection.sendall((head + body).encode())
         assert wait_until(lambda: get_cpu_seconds() > start_seconds + 1)
+        # A client reads what arrives, and so closes without a reset.
+        connection.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            connection.recv(1)
     closing_seconds = get_cpu_seconds()
     assert wait_until(is_idle)
     assert get_cpu_seconds() - closing_seconds < 8

@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Interval, interval};
 
+use super::arrival::is_closed_by_peer;
 use crate::limits::DISCONNECT_POLL_INTERVAL;
 use crate::pending_read::PendingRead;
 
@@ -24,6 +25,8 @@ pub(super) struct MonitoredStream<'a, S> {
     stream: &'a mut S,
     socket: &'a Mutex<TcpStream>,
     read: &'a PendingRead,
+    /// Set once unread input has hidden the end of the input.
+    close_timer: Option<Interval>,
     /// Set while the prefix is sent, but the response is not.
     reset_timer: Option<Interval>,
     discarded_bytes: usize,
@@ -31,7 +34,7 @@ pub(super) struct MonitoredStream<'a, S> {
 
 impl<'a, S: AsyncWrite + Unpin> MonitoredStream<'a, S> {
     pub fn new(stream: &'a mut S, socket: &'a Mutex<TcpStream>, read: &'a PendingRead) -> Self {
-        Self { stream, socket, read, reset_timer: None, discarded_bytes: 0 }
+        Self { stream, socket, read, close_timer: None, reset_timer: None, discarded_bytes: 0 }
     }
 
     /// Returns `Ready` once the client is gone.
@@ -41,6 +44,11 @@ impl<'a, S: AsyncWrite + Unpin> MonitoredStream<'a, S> {
             None => {
                 // Any input may be a close, because TLS announces it with a record.
                 ready!(self.socket.lock().poll_peek(context, &mut ReadBuf::new(&mut [0])))?;
+                // It may also be a body or a request. A client that reads the prefix sends no reset.
+                while !is_closed_by_peer(&self.socket.lock()) {
+                    let create_timer = || interval(DISCONNECT_POLL_INTERVAL);
+                    ready!(self.close_timer.get_or_insert_with(create_timer).poll_tick(context));
+                }
                 ready!(Pin::new(&mut *self.stream).poll_write(context, RESPONSE_PREFIX))?;
                 self.reset_timer.insert(interval(DISCONNECT_POLL_INTERVAL))
             }
@@ -77,6 +85,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredStream<'_, S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.close_timer = None;
         if self.reset_timer.take().is_some() {
             debug_assert!(slices[0].starts_with(RESPONSE_PREFIX));
             return Poll::Ready(Ok(RESPONSE_PREFIX.len()));
