@@ -2,7 +2,7 @@
 //!
 //! Random timeouts that are short enough for a fast failover lie closer together than one fsync
 //! when there are 40 voters, which can split the vote. So followers campaign in a fixed order that
-//! starts after the last leader, one step apart.
+//! starts after the last leader, one step apart. Only a repeated campaign has a random delay.
 
 use std::sync::Arc;
 

@@ -24,6 +24,9 @@ struct TimerState {
     leader_contact_time: Instant,
     /// Campaigns since the last message from a leader.
     campaign_count: u32,
+    /// The fraction of a timeout by which the next campaign is delayed. It is random after a campaign,
+    /// because rivals that have each voted for themselves can have the same rank.
+    jitter: f64,
     has_granted_pre_vote: bool,
     /// The leader has failed a ping, and no campaign or vote has followed yet.
     is_leader_suspected: bool,
@@ -133,13 +136,15 @@ impl ElectionTimer {
             // The other followers need this long to suspect the leader too.
             (true, false) => timeout / 50,
         };
-        state.start_time + first_delay + timeout / STEPS_PER_TIMEOUT * ((rank + 1) * backoff - 1)
+        let rank_delay = timeout / STEPS_PER_TIMEOUT * ((rank + 1) * backoff - 1);
+        state.start_time + first_delay + rank_delay + timeout.mul_f64(state.jitter)
     }
 
     pub fn record_campaign(&self) {
         let mut state = self.state.lock();
         state.start_time = Instant::now();
         state.campaign_count = state.campaign_count.saturating_add(1);
+        state.jitter = rand::random();
         state.has_granted_pre_vote = false;
         state.is_leader_suspected = false;
     }
@@ -152,9 +157,27 @@ impl TimerState {
             start_time: now,
             leader_contact_time: now,
             campaign_count: 0,
+            jitter: 0.0,
             has_granted_pre_vote: false,
             is_leader_suspected: false,
             longest_logs: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rivals_of_equal_rank_drift_apart_by_the_longest_allowed_round_trip() {
+        let timeout = Duration::from_secs(3600);
+        let rivals = [ElectionTimer::new(), ElectionTimer::new()];
+        // A quarter of the rounds separates them.
+        assert!((0..200).any(|_| {
+            rivals.iter().for_each(ElectionTimer::record_campaign);
+            let [first, second] = rivals.each_ref().map(|timer| timer.get_deadline(timeout, 1));
+            first.max(second) - first.min(second) > timeout / 2
+        }));
     }
 }

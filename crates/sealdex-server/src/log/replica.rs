@@ -394,7 +394,9 @@ impl Replica {
                 self.encode_reply(result)
             }
             RaftCall::ConfirmVote(vote) => {
-                self.encode_reply(Ok::<_, ServerError>(*self.granted_vote.lock() == Some(vote)))
+                let is_confirmed = *self.granted_vote.lock() == Some(vote);
+                is_confirmed.then(|| self.timer.record_vote());
+                self.encode_reply(Ok::<_, ServerError>(is_confirmed))
             }
             RaftCall::TransferLeader(request) => {
                 *self.transfer_time.lock() = Some(std::time::Instant::now());
