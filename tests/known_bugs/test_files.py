@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-from harness import check_behavior, known_bug
-
 INPUT_DIRECTORY = Path(__file__).with_name("inputs")
 
 
@@ -23,10 +21,3 @@ def test_short_outlined_stamp_is_found(cluster):
     )
     assert is_match(cluster, "control.pdf", control, "WXC-00010457")
     assert is_match(cluster, "exhibit.pdf", content, '"PX 42"')
-
-
-@known_bug("scanned-redline-joins-words")
-def test_scanned_redline_inside_a_word_has_its_earlier_version(cluster):
-    content = (INPUT_DIRECTORY / "redline-inside-word.png").read_bytes()
-    assert is_match(cluster, "redline.png", content, '"nineteen days"')
-    check_behavior(cluster.search_ids("sixteen") == {"redline.png"}, "the word is not found")

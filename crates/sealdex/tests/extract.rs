@@ -62,6 +62,27 @@ fn scanned_redline_of_one_digit_or_with_the_insertion_first_has_both_versions() 
     }
 }
 
+#[test]
+fn scanned_redline_inside_a_word_has_both_versions_and_a_warning() {
+    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline-inside-word.png");
+    let (text, warnings) = extract_bytes(bytes, &[]);
+    // tesseract can read a gap as an underscore, which is no word.
+    let text = text.replace("_ ", "");
+    for count in ["sixteen", "nineteen"] {
+        assert!(text.contains(&format!("within {count} days")), "{count}: {text}");
+    }
+    assert!(warnings.contains("versions of struck text"), "{warnings}");
+}
+
+#[test]
+fn tilted_redline_after_the_start_of_a_word_has_both_versions() {
+    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline-tilted.png");
+    let (text, _) = extract_bytes(bytes, &[]);
+    for word in ["preventing", "landlords", "landowners", "disagree", "disapprove"] {
+        assert!(text.contains(&format!(" {word} ")), "{word}: {text}");
+    }
+}
+
 fn load_first_line() -> GrayImage {
     image::load_from_memory(SCAN_TIFF).unwrap().into_luma8()
 }

@@ -176,6 +176,7 @@ async fn extract_readable_text(
     let options = ExtractOptions {
         ocr_timeout: if excerpt_only { Duration::ZERO } else { READING_OCR_TIMEOUT },
         max_text_bytes: 2 * MAX_DISPLAYED_TEXT_BYTES,
+        reads_redline_versions: false,
         keeps_overflow: false,
         ..state.extract_options.clone()
     };

@@ -42,7 +42,7 @@ pub(super) struct Image {
     /// The prefix of warnings about the image, such as `attachment "a.pdf": page 2: `.
     pub location: String,
     pub role: ImageRole,
-    /// False if the next image is another rendering of the same page.
+    /// False if the next image is another rendering of the same page, other than a redline's version.
     pub is_last_pass: bool,
     #[serde(serialize_with = "serialize_base64", deserialize_with = "deserialize_base64")]
     pub bytes: Vec<u8>,
@@ -65,15 +65,20 @@ pub(super) enum ImageRole {
     Outlines { is_long: bool },
     /// What may be light text on the dark areas of the previous image. Like a small picture, but upright.
     LightText,
-    /// A version of the redline in the previous image. Its OCR is an alternative reading, and that
-    /// image gives the warning of uncertain words.
-    RedlineVersion,
+    /// A version of the redline in the previous image. Its OCR is an alternative reading with a
+    /// timeout of its own, and that image gives the warning of uncertain words.
+    RedlineVersion { is_single_block: bool },
 }
 
 impl ImageRole {
     /// Whether the image may be rotated, and has too few words for the detection of its layout.
     pub(super) fn is_single_block(self) -> bool {
         matches!(self, Self::SmallPicture | Self::Stamp | Self::Outlines { .. })
+            || self == Self::RedlineVersion { is_single_block: true }
+    }
+
+    pub(super) fn is_redline_version(self) -> bool {
+        matches!(self, Self::RedlineVersion { .. })
     }
 
     /// Returns the role of a stamp or of outlines whose uncertain words merit no warning.

@@ -27,3 +27,6 @@ pub(super) const MIN_LEGIBLE_SIDE_PIXELS: u32 = 8;
 pub(super) const MAX_OCR_PROCESSES: usize = 4;
 /// CPU time for the OCR of one image.
 pub(super) const MAX_IMAGE_OCR_TIME: std::time::Duration = std::time::Duration::from_secs(600);
+/// What each image for OCR adds to the parser's timeout. It covers the search for struck text in a
+/// page, or the drawing of one of its versions.
+pub(super) const PARSER_TIME_PER_IMAGE: std::time::Duration = std::time::Duration::from_millis(100);

@@ -73,6 +73,8 @@ pub struct ExtractOptions {
     pub timeout: Duration,
     /// CPU time for the OCR of all images in the file. Zero disables OCR.
     pub ocr_timeout: Duration,
+    /// Whether OCR reads the versions of redlines, which are not displayed. They get another `ocr_timeout`.
+    pub reads_redline_versions: bool,
     /// Size of the text after which only distinct words are kept, with a warning.
     pub max_text_bytes: usize,
     /// With `false`, the parser process is stopped at `max_text_bytes` instead.
@@ -87,6 +89,7 @@ impl Default for ExtractOptions {
             worker_program: None,
             timeout: Duration::from_secs(120),
             ocr_timeout: Duration::from_secs(4 * 3600),
+            reads_redline_versions: true,
             max_text_bytes: crate::limits::MAX_TEXT_BYTES,
             keeps_overflow: true,
             acquire_ocr_permit: Arc::new(|| Some(Box::new(()))),
@@ -147,14 +150,16 @@ fn read_file(
         (_, Some(program)) => {
             let has_ocr = !options.ocr_timeout.is_zero() && ocr::get_tesseract_task()?.is_some();
             let task = Task::Parse { format, has_ocr };
-            let mut queue =
-                OcrQueue::new(program, options.ocr_timeout, &options.acquire_ocr_permit, collector);
+            let mut queue = OcrQueue::new(program, options, collector);
             let mut timeout = options.timeout;
-            let result = process::run_worker(program, task, &mut timeout, file, |line| {
-                let event = serde_json::from_slice(line);
-                queue.push_event(event.map_err(|_| ExtractError::ParserFailed {
-                    reason: "incomplete output".into(),
-                })?);
+            let result = process::run_worker(program, task, &mut timeout, file, |line, time| {
+                let event = serde_json::from_slice(line).map_err(|_| {
+                    ExtractError::ParserFailed { reason: "incomplete output".into() }
+                })?;
+                if matches!(event, Event::Image(_)) {
+                    *time = time.saturating_add(limits::PARSER_TIME_PER_IMAGE);
+                }
+                queue.push_event(event);
                 if !options.keeps_overflow && queue.collector.has_overflow() {
                     return Err(ExtractError::TooLarge {
                         limit_bytes: options.max_text_bytes as u64,

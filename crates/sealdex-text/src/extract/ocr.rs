@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use super::ExtractOptions;
 use super::collector::Collector;
 use super::error::{ExtractError, Result};
 use super::event::{Event, Image, ImageRole};
@@ -54,7 +55,7 @@ impl Recognizer {
             return Err(ExtractError::Timeout(timeout));
         }
         let mut unused = timeout;
-        let result = run_worker(&self.worker_program, task, &mut unused, image, |row| {
+        let result = run_worker(&self.worker_program, task, &mut unused, image, |row, _| {
             recognition.add_row(row)
         });
         let mut remaining = lock_time();
@@ -85,6 +86,8 @@ struct PassResult {
 /// Recognizes several images at once, and passes all events on in their original order.
 pub(super) struct OcrQueue<'a> {
     recognizer: Arc<Recognizer>,
+    /// Reads the versions of redlines, which must not use the time of later pages. `None` skips them.
+    redline_recognizer: Option<Arc<Recognizer>>,
     pub collector: &'a mut Collector,
     entries: VecDeque<Entry>,
     running_count: usize,
@@ -100,17 +103,19 @@ pub(super) struct OcrQueue<'a> {
 impl<'a> OcrQueue<'a> {
     pub(super) fn new(
         worker_program: &'a Path,
-        timeout: Duration,
-        acquire_permit: &AcquireOcrPermit,
+        options: &ExtractOptions,
         collector: &'a mut Collector,
     ) -> Self {
-        let recognizer = Arc::new(Recognizer {
-            worker_program: worker_program.to_owned(),
-            acquire_permit: acquire_permit.clone(),
-            remaining_time: Mutex::new(timeout),
-        });
+        let create_recognizer = || {
+            Arc::new(Recognizer {
+                worker_program: worker_program.to_owned(),
+                acquire_permit: options.acquire_ocr_permit.clone(),
+                remaining_time: Mutex::new(options.ocr_timeout),
+            })
+        };
         Self {
-            recognizer,
+            recognizer: create_recognizer(),
+            redline_recognizer: options.reads_redline_versions.then(create_recognizer),
             collector,
             entries: VecDeque::new(),
             running_count: 0,
@@ -124,9 +129,13 @@ impl<'a> OcrQueue<'a> {
     pub(super) fn push_event(&mut self, event: Event) {
         let entry = match event {
             Event::Image(image) => {
+                let recognizer = match image.role.is_redline_version() {
+                    true => self.redline_recognizer.clone(),
+                    false => Some(self.recognizer.clone()),
+                };
+                let Some(recognizer) = recognizer else { return };
                 self.drain_entries(MAX_OCR_PROCESSES - 1);
                 self.running_count += 1;
-                let recognizer = self.recognizer.clone();
                 Entry::Running(thread::spawn(move || recognize_image(&recognizer, image)))
             }
             event => Entry::Ready(event),
@@ -267,7 +276,7 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
         ImageRole::SmallPicture | ImageRole::Outlines { is_long: false } | ImageRole::LightText => {
             (None, uncertainty)
         }
-        ImageRole::RedlineVersion => (None, uncertainty),
+        ImageRole::RedlineVersion { .. } => (None, uncertainty),
         _ => (uncertainty, None),
     };
     let unnumbered = list_unnumbered_readings(&text);

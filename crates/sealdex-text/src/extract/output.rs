@@ -263,13 +263,18 @@ impl<'a> Output<'a> {
         if !self.has_ocr {
             return Err(ExtractError::OcrUnavailable);
         }
-        let mut passes = scan::prepare_page(bytes, role).into_iter().peekable();
+        let passes = scan::prepare_page(bytes, role);
+        // OCR misreads struck letters, and an insertion is recognized only beside them.
+        if !is_small && passes.iter().any(|(_, role)| role.is_redline_version()) {
+            self.add_warning("OCR may have missed words in the versions of struck text");
+        }
+        let mut passes = passes.into_iter().peekable();
         while let Some((bytes, role)) = passes.next() {
             if bytes.len() as u64 > MAX_MEMBER_BYTES {
                 return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
             }
             self.add_text("");
-            let is_last_pass = passes.peek().is_none();
+            let is_last_pass = passes.peek().is_none_or(|(_, role)| role.is_redline_version());
             let image = Image { location: self.describe_location(), role, is_last_pass, bytes };
             (self.sink)(Event::Image(image));
         }

@@ -51,13 +51,13 @@ pub(super) enum Task {
 }
 
 /// Runs `task` on `input` in a new process of `program`. Returns the beginning of its standard error.
-/// Subtracts its running time from `remaining`, without the time in `consume_line`.
+/// Subtracts its running time from `remaining`, without the time in `consume_line`, which may add to it.
 pub(super) fn run_worker(
     program: &Path,
     task: Task,
     remaining: &mut Duration,
     mut input: impl Read + Send,
-    mut consume_line: impl FnMut(&[u8]) -> Result,
+    mut consume_line: impl FnMut(&[u8], &mut Duration) -> Result,
 ) -> Result<String> {
     let timeout = *remaining;
     let request = WorkerRequest { version: PROTOCOL_VERSION, task, timeout };
@@ -142,7 +142,7 @@ pub(super) fn run_worker(
                         format!("the worker was stopped or waited for a disk for {timeout:?}");
                     return Err(ExtractError::from_interruption(reason));
                 }
-                Ok(line) => consume_line(&line)?,
+                Ok(line) => consume_line(&line, remaining)?,
                 Err(RecvTimeoutError::Timeout) => {}
             }
         };
@@ -159,7 +159,7 @@ pub(super) fn run_worker(
         let last_line = line_reader.join().expect("the reader does not panic");
         let last_line = last_line.map_err(ExtractError::from_interruption)?;
         if !last_line.is_empty() {
-            consume_line(&last_line)?;
+            consume_line(&last_line, remaining)?;
         }
         match writer.join().expect("the writer does not panic") {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {

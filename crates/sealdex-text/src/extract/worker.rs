@@ -27,8 +27,8 @@ pub fn run_extraction_worker(request: &str) -> io::Result<()> {
     // A core dump would put plaintext on disk.
     lower_limit(Resource::Core, 0);
     // Ends an endless loop even if the parent is killed first. Rendering pages for OCR overlaps
-    // with waiting for it, so a worker can use more processor time than the timeout.
-    lower_limit(Resource::Cpu, request.timeout.as_secs().saturating_mul(5).saturating_add(10));
+    // with waiting for it and extends the timeout, so a worker can use more processor time than that.
+    lower_limit(Resource::Cpu, request.timeout.as_secs().saturating_mul(10).saturating_add(10));
     let _ = rustix::process::nice(NICENESS);
     match request.task {
         Task::Parse { format, has_ocr } => {

@@ -17,6 +17,7 @@ mod mail_syntax;
 mod markup_readings;
 mod members;
 mod metafiles;
+mod ocr_timeouts;
 mod office;
 mod pdf;
 mod pdf_layout;

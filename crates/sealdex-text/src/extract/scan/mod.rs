@@ -24,7 +24,8 @@ const MIN_WORD_STROKES: usize = 4;
 /// PGM has no field for the resolution, so a comment states it.
 pub(super) const RENDERED_PAGE_START: &[u8] = b"P5\n# 300 dpi\n";
 
-/// Returns the images that tesseract has to read for one page. The first holds the displayed text.
+/// Returns the images that tesseract has to read for one page. The first holds the displayed text,
+/// and the versions of a redline are last.
 pub(super) fn prepare_page(bytes: Vec<u8>, role: ImageRole) -> Vec<(Vec<u8>, ImageRole)> {
     // tesseract has more decoders, and reports an image that it cannot read either.
     let Ok(image) = image::load_from_memory(&bytes) else {
@@ -37,6 +38,7 @@ pub(super) fn prepare_page(bytes: Vec<u8>, role: ImageRole) -> Vec<(Vec<u8>, Ima
         let bytes = encode_page(&page, false);
         passes.extend(list_passes(page, bytes, role));
     }
+    passes.sort_by_key(|(_, role)| role.is_redline_version());
     passes
 }
 
@@ -72,7 +74,7 @@ fn list_passes(mut page: GrayImage, bytes: Vec<u8>, role: ImageRole) -> Vec<(Vec
     let second_pass = has_hidden_ink.then(|| (encode_page(&normalized), second_role));
     let light_text =
         cleanup::isolate_light_text(&page).map(|text| (encode_page(&text), ImageRole::LightText));
-    let version_role = if role.is_single_block() { second_role } else { ImageRole::RedlineVersion };
+    let version_role = ImageRole::RedlineVersion { is_single_block: role.is_single_block() };
     let versions = redline::draw_versions(&normalized).into_iter().flatten();
     let versions = versions.map(|version| (encode_page(&version), version_role));
     [(original, role)].into_iter().chain(second_pass).chain(light_text).chain(versions).collect()

@@ -3,6 +3,7 @@
 //! tesseract reports no strike-through, misreads struck letters, and joins them to their replacement.
 
 use std::borrow::Cow;
+use std::cmp;
 use std::ops::Range;
 
 use image::{GrayImage, Luma, imageops};
@@ -82,13 +83,15 @@ impl Strike {
     }
 
     /// Whether the line is too long for touching letters or precedes an underline, and the text
-    /// around it is not much higher than its depth implies.
+    /// around it extends neither much higher nor much lower than its depth implies.
     fn is_certain(&self, page: &GrayImage) -> bool {
-        let is_long = self.columns.len() >= (CERTAIN_LENGTH_PER_DEPTH * self.depth) as usize;
-        let [top_count, middle_count] =
-            [self.get_text_rows(page).start, self.rows.end + self.depth / 3]
+        let text_rows = self.get_text_rows(page);
+        let [top_count, middle_count, bottom_count] =
+            [text_rows.start, self.rows.end + self.depth / 3, text_rows.end]
                 .map(|y| count_strokes(page, &self.widen_columns(page, 10), y));
-        2 * top_count < middle_count && (is_long || self.precedes_underline(page))
+        let is_long = self.columns.len() >= (CERTAIN_LENGTH_PER_DEPTH * self.depth) as usize
+            && middle_count >= MIN_STROKES;
+        2 * top_count.max(bottom_count) < middle_count && (is_long || self.precedes_underline(page))
     }
 
     /// Returns the columns of the line, and `factor` times its depth on each side.
@@ -104,23 +107,104 @@ impl Strike {
         center.saturating_sub(extent)..page.height().min(center + extent)
     }
 
-    /// Returns the columns of the line, of an underline before it, and of the text up to the next
-    /// space that no underline crosses.
-    fn find_replacement(&self, page: &GrayImage) -> Range<u32> {
-        let mut blank_count = 0;
-        let end = (self.columns.end..page.width()).find(|&x| {
-            let has_ink = self.get_text_rows(page).any(|y| is_ink(page[(x, y)][0]));
-            blank_count = if has_ink { 0 } else { blank_count + 1 };
-            3 * blank_count >= 2 * self.depth
-        });
-        let start = self.columns.start;
-        let follows_underline =
-            start >= 2 * self.depth && self.has_underline(page, start - 2 * self.depth..start - 2);
-        let underlined = (0..start.saturating_sub(2)).rev();
-        let underlined =
-            underlined.take_while(|&x| follows_underline && self.has_underline(page, x..x + 1));
-        underlined.last().unwrap_or(start)..end.unwrap_or(page.width())
+    /// Returns the last of `columns` before the next space that no line crosses.
+    fn find_word_edge(&self, page: &GrayImage, columns: impl Iterator<Item = u32>) -> Option<u32> {
+        let (mut edge, mut blank_count) = (None, 0);
+        for x in columns {
+            if self.get_text_rows(page).any(|y| has_ink_at(page, x, y)) {
+                (edge, blank_count) = (Some(x), 0);
+            } else {
+                blank_count += 1;
+            }
+            if 3 * blank_count >= 2 * self.depth {
+                break;
+            }
+        }
+        edge
     }
+
+    /// If `columns` begin with an underline of `min_length`, returns its last column. It may be tilted.
+    fn trace_underline(
+        &self,
+        page: &GrayImage,
+        columns: impl Iterator<Item = u32> + Clone,
+        min_length: u32,
+    ) -> Option<u32> {
+        let columns = columns.skip(2);
+        let baseline = self.rows.end + self.depth;
+        let mut y = (baseline..baseline + self.depth).rfind(|&y| {
+            columns.clone().take(min_length as usize).all(|x| has_ink_at(page, x, y))
+        })?;
+        let underlined = columns.map_while(|x| {
+            y = [y, y + 1, y.saturating_sub(1)].into_iter().find(|&y| has_ink_at(page, x, y))?;
+            Some(x)
+        });
+        underlined.last()
+    }
+
+    /// Returns the columns of the underlined text before the line.
+    fn find_preceding_replacement(&self, page: &GrayImage) -> Option<Range<u32>> {
+        let end = self.columns.start;
+        Some(self.trace_underline(page, (0..end).rev(), 2 * self.depth - 2)?..end)
+    }
+
+    /// Returns the columns of the underlined text after the line. If there is none, and `is_expected`
+    /// is set, the replacement may be colored, so it extends to the next space.
+    fn find_following_replacement(&self, page: &GrayImage, is_expected: bool) -> Range<u32> {
+        let start = self.columns.end;
+        let word_end = self.find_word_edge(page, start..page.width()).map_or(start, |x| x + 1);
+        let end = match self.trace_underline(page, start..page.width(), self.depth * 5 / 4) {
+            // Noise can interrupt an underline, and a letter can overhang it.
+            Some(x)
+                if x + self.depth / 2 < word_end
+                    && !self.has_underline(page, x + 3..x + 3 + self.depth * 3 / 2) =>
+            {
+                x + 1
+            }
+            None if !is_expected => start,
+            _ => word_end,
+        };
+        start..end
+    }
+
+    /// If the erased `gap` of this line of text is inside a word, moves the word's start across it.
+    fn close_gap(&self, page: &mut GrayImage, gap: Range<u32>) {
+        let Some(start) = self.find_word_edge(page, (0..gap.start).rev()) else { return };
+        // A shorter remainder is punctuation.
+        let end = self.find_word_edge(page, gap.end..page.width());
+        if end.is_none_or(|end| end < gap.end + self.depth) {
+            return;
+        }
+        let width = page.width() as usize;
+        for y in self.get_text_rows(page) {
+            let row = &mut page.as_mut()[y as usize * width..];
+            row[start as usize..gap.end as usize].rotate_right(gap.len());
+        }
+    }
+}
+
+/// Returns the leftmost and the rightmost piece of each line, from left to right.
+/// `strikes` are in the order of their rows.
+fn merge_pieces(strikes: &[Strike]) -> Vec<[&Strike; 2]> {
+    let mut lines: Vec<(u32, [&Strike; 2])> = Vec::new();
+    let mut finished = Vec::new();
+    for strike in strikes {
+        let is_above = |&mut (bottom, _): &mut (u32, _)| bottom + 2 < strike.rows.start;
+        finished.extend(lines.extract_if(.., is_above));
+        let mut merged = (strike.rows.end, [strike; 2]);
+        let overlaps = |(_, [first, last]): &mut (u32, [&Strike; 2])| {
+            first.columns.start <= strike.columns.end && strike.columns.start <= last.columns.end
+        };
+        for (bottom, [first, last]) in lines.extract_if(.., overlaps) {
+            let first = cmp::min_by_key(first, merged.1[0], |piece| piece.columns.start);
+            let last = cmp::max_by_key(last, merged.1[1], |piece| piece.columns.end);
+            merged = (bottom.max(merged.0), [first, last]);
+        }
+        lines.push(merged);
+    }
+    let mut ends = Vec::from_iter(finished.into_iter().chain(lines).map(|(_, ends)| ends));
+    ends.sort_by_key(|[first, _]| first.columns.start);
+    ends
 }
 
 fn is_ink(value: u8) -> bool {
@@ -220,16 +304,24 @@ pub(super) fn draw_versions(page: &GrayImage) -> Option<[GrayImage; 3]> {
     let (page, strikes) = orient_page(page)?;
     let page = &*page;
     let [mut later, mut earlier] = [page.clone(), page.clone()];
-    for strike in &strikes {
-        erase_area(&mut later, strike.columns.clone(), strike.get_text_rows(page));
-        erase_area(&mut earlier, strike.find_replacement(page), strike.get_text_rows(page));
+    let lines = merge_pieces(&strikes);
+    let mut replacements = Vec::new();
+    for &[first, last] in &lines {
+        let preceding = first.find_preceding_replacement(page);
+        let following = last.find_following_replacement(page, preceding.is_none());
+        replacements.extend(preceding.map(|columns| (first, columns)));
+        replacements.push((last, following));
+    }
+    for (strike, columns) in &replacements {
+        erase_area(&mut earlier, columns.clone(), strike.get_text_rows(page));
     }
     for strike in &strikes {
+        erase_area(&mut later, strike.columns.clone(), strike.get_text_rows(page));
         for y in strike.get_text_rows(page) {
             strike.columns.clone().for_each(|x| earlier[(x, y)] = page[(x, y)]);
         }
     }
-    let struck = earlier.clone();
+    let mut struck = earlier.clone();
     for strike in &strikes {
         let rows = strike.rows.start.saturating_sub(1)..strike.rows.end + 1;
         for x in strike.columns.clone() {
@@ -237,6 +329,13 @@ pub(super) fn draw_versions(page: &GrayImage) -> Option<[GrayImage; 3]> {
                 erase_area(&mut earlier, x..x + 1, rows.clone());
             }
         }
+    }
+    for [first, last] in lines {
+        first.close_gap(&mut later, first.columns.start..last.columns.end);
+    }
+    for (strike, columns) in replacements {
+        strike.close_gap(&mut earlier, columns.clone());
+        strike.close_gap(&mut struck, columns);
     }
     Some([later, earlier, struck])
 }
