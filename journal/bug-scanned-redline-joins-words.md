@@ -1,6 +1,6 @@
 # A scanned redline had a struck word and its replacement as one word
 
-Found by a model review. **Fixed for whole words. A change inside a word of a scan is still open.**
+Found by a model review.
 
 **How it showed.** A scan shows a struck `best` directly before an underlined `reasonable`. The index had only `bestreasonable`, often without a warning, so a search or a hold on either word missed it.
 A PPT with an underlined or colored insertion had the same word. The PDF from which the picture was rendered [had both versions](bug-redline-joins-words.md).
@@ -20,12 +20,23 @@ Eight pages of court opinions in five fonts got ten replacements each. Each page
 **What failed.** Removing a line also removes the bar of an `e`, hence the reading with the lines. Serifs and touching letters gave lines on most ordinary pages when both directions were searched.
 So only the direction of the text is, and a page needs one line that is long or precedes an underline.
 
-**What remains.** The erased text leaves a gap, so a struck `six` and an inserted `nine` before `teen` do not give `sixteen`. Moving the rest of the word would close it; that needs the pieces of a tilted line merged, and is not built.
-The earlier version keeps an insertion that is not adjacent to struck text, and all but the first word of one without an underline. OCR can misread any word.
+**A change inside a word.** The first fix erased a replacement up to the next space and left a gap, so a struck `six` and an inserted `nine` before `teen` did not give `sixteen`.
+Now the pieces of a tilted line are merged, a replacement ends with its underline, and the start of the word moves across the gap. On generated pages in five fonts, as rendered and as tilted scans of 200 dpi:
 
-**Cost.** A page with such a line takes four passes of OCR instead of one, and has four times the text. Of 106 pages of public test files, 15 have one, mostly a false one in small print, a form or Chinese.
-A false line can add the fragments of one word. The search for lines takes about 13 ms on an ordinary page.
+| Phrases found | Part of a word, later version, of 80 | Earlier, of 80 | Whole word, later, of 50 | Earlier, of 50 |
+|---|--:|--:|--:|--:|
+| First fix | 34 | 17 | 47 | 50 |
+| Now | 70 | 69 | 47 | 50 |
 
-**Tests.** `scanned_redline_has_both_versions_in_any_orientation` and `scanned_redline_of_one_digit_or_with_the_insertion_first_has_both_versions` in `crates/sealdex/tests/extract.rs`, and
+Moving a word to the comma after its replacement lost two phrases, so a remainder that narrow stays.
+
+**Limits.** OCR misreads struck letters, and a line can merge with the bar of an adjacent `e`. The earlier version keeps an insertion that is not adjacent to struck text, and all but the first word of one without an underline.
+Letters after a line without an underline count as a replacement. So every file with detected struck text gets a warning, unless that is in a small picture.
+A line can also go undetected: with twice the noise, 8 of those 10 scans had none.
+
+**Cost.** A page with such a line takes four passes of OCR instead of one, and has four times the text. The search for lines takes about 13 ms on an ordinary page.
+Of 119 pages of public test files, 2 have struck text and 8 had a false line. Now a line of text must also end below the line, which leaves 6: a chart, music, Chinese, white on black, and the bar of an `e`. Of 60 generated ordinary scans, one had a false line, and none has now.
+The versions caused [two more bugs](bug-redline-versions-displace-pages.md).
+
+**Tests.** The four tests with `redline` in their names in `crates/sealdex/tests/extract.rs`, and
 `underlined_insertion_of_a_ppt_is_a_word_of_its_own` in `crates/sealdex-text/tests/extract/formatted_runs.rs`.
-`test_scanned_redline_inside_a_word_has_its_earlier_version` in `tests/known_bugs/test_files.py` is marked as expected to fail.

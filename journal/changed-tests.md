@@ -40,6 +40,20 @@ Four show bugs that are still open, one is that of `add` below, and one had [ran
 | The audit log's write error; a walled label on the page; reused backup names; uploads under an address space limit; the wait for reindexing | Stricter: more required outcomes, 4 GiB instead of 5.7, and 60 s instead of 600 |
 | Unread backups, now with a budget of 8 GiB | As strict: that restores its precondition under the new cap |
 
+## Changes after `ecb3858e`
+
+These verdicts come from reading, except where a check is named.
+
+| Test | Verdict |
+|---|---|
+| The pinned hash of every character's terms | As strict. Without the new term `a-1` of the soft hyphen, the new code gives the old hash, so no other character changed. Analyzer 4 is not released |
+| A soft-hyphenated compound; the words of `text_lists.rs`; restored texts | Stricter: exact matches instead of any, a prefix, and more inputs. Two more words change the seeded corpus, but remove no kind of word |
+| The date of a cover sheet | As strict: it still compares all dates and senders, and now also expects the sheet's own date. The old expectation [lost the date of a note](bug-own-headers-taken-for-cover-sheet.md). So `date:` also finds a file by its sheet |
+| An addressed cover sheet; a timestamp after `at` | Stricter: the same cases require the fields and the phrase, where a warning sufficed. They now test the reader, without a cluster |
+| A scanned redline | Stricter: the same picture in three orientations, and phrases of both versions. The archive of fixtures gained one file, and the others have their checksums |
+| A restore's retry without a key | It repeats one more refusal: a 504 of a restore with the text of that refusal, once, and only without a key after an applied step. The guarantees forbid 503 once a restore has applied something. The repeat must give the same statuses, and the final state is compared as before |
+| A walled writer records a file as deleted | Another outcome, as strict: the old test required a document after `--sync`, the new one an error that names the doubt, twice, and then the document from a plain `add`. Both reject the silent skip. Its forger is stronger. But the nightly run still does not store the file by itself |
+
 ## Earlier changes and gaps
 
 | Test | Verdict or change |

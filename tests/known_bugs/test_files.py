@@ -21,3 +21,18 @@ def test_short_outlined_stamp_is_found(cluster):
     )
     assert is_match(cluster, "control.pdf", control, "WXC-00010457")
     assert is_match(cluster, "exhibit.pdf", content, '"PX 42"')
+
+
+def test_deletion_keeps_a_scanned_redline_that_matches_by_a_misread_version(cluster):
+    """The scan changes Lessor to Lessee, and OCR reads one version as Lesser."""
+    content = (INPUT_DIRECTORY / "redline-misread.png").read_bytes()
+    assert is_match(cluster, "redline.png", content, "lessor lessee")
+    cluster.put_document("memo", "the lesser evil")
+    query = "lesser OR lessor"
+    reply = cluster.request_json("POST", "/v1/delete-by-query", {"query": query, "dry_run": True})
+    assert (reply["ids"], reply["excluded_ids"]) == (["memo"], ["redline.png"])
+    cluster.request_json("POST", "/v1/delete-by-query", {"query": query, "expected_count": 1})
+    assert cluster.search_ids(query) == {"redline.png"}
+    cluster.run_cli("label", "redline.png", "--add=matter:7")
+    cluster.request_json("POST", "/v1/delete-by-query", {"query": "matter:7", "expected_count": 1})
+    assert not cluster.search_ids(query)

@@ -1,11 +1,11 @@
 //! The matches of a query that a deletion leaves: mailboxes and archives of which only some members
-//! match, and documents whose match depends on content that is not indexed.
+//! match, and documents whose match depends on content that is not indexed or may be misread.
 
 use sealdex_text::query::Query;
 use sealdex_text::term::{HAS_MEMBERS, HAS_WARNING};
 
 use crate::cluster::run_blocking;
-use crate::record::exclude_unindexed_text;
+use crate::record::exclude_misread_text;
 use crate::{Client, Restriction, Result, SearchRequest};
 
 /// The record of a mailbox can have tens of megabytes.
@@ -22,8 +22,8 @@ impl Client {
         if !query.has_leaf(Query::depends_on_analysis) {
             return Ok(Vec::new());
         }
-        let has_text_exclusion = exclude_unindexed_text(query) != *query;
-        let markers = [HAS_MEMBERS].into_iter().chain(has_text_exclusion.then_some(HAS_WARNING));
+        let depends_on_text = exclude_misread_text(query) != *query;
+        let markers = [HAS_MEMBERS].into_iter().chain(depends_on_text.then_some(HAS_WARNING));
         let candidates = Query::all([query.clone(), Query::any(markers.map(Query::from_term))]);
         let request =
             SearchRequest { query: Some(candidates), restriction, ..SearchRequest::default() };

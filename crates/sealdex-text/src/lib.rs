@@ -51,3 +51,7 @@ pub use restore::restore_text;
 
 /// Separates the parts of an extracted text, such as a message and its attachment. No phrase spans it.
 pub const PART_SEPARATOR: char = '\u{1e}';
+
+/// Part of the warning of a file whose text includes the guessed versions of a scanned redline.
+/// Deletions look for it in stored warnings, so it must not change.
+pub const STRUCK_TEXT_WARNING: &str = "OCR may have misread the versions of struck text";

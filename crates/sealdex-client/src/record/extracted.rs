@@ -3,11 +3,13 @@
 use bytes::Bytes;
 use sealdex_text::query::Query;
 use sealdex_text::term::HAS_WARNING;
-use sealdex_text::{ExtractedText, FileFields, Member, PART_SEPARATOR, restore_text};
+use sealdex_text::{
+    ExtractedText, FileFields, Member, PART_SEPARATOR, STRUCK_TEXT_WARNING, restore_text,
+};
 
 use super::encode::has_unknown_members;
 use super::layout::Record;
-use super::unindexed_text::exclude_unindexed_text;
+use super::unindexed_text::{exclude_misread_text, exclude_unindexed_text};
 use crate::document::{Body, BodyKind, Document};
 
 /// The text, fields and labels of all members of one file. Those of a parser share no text and stay
@@ -36,7 +38,12 @@ impl Record {
     /// Members that exceed [`MAX_MEMBER_INPUT_BYTES`] are not tested, and do not match.
     pub fn matches_in_all_members(&self, query: &Query) -> bool {
         let warning = Query::from_term(HAS_WARNING);
-        let certain = self.matches(&warning).then(|| exclude_unindexed_text(query));
+        let certain = self.matches(&warning).then(|| {
+            match self.get_details().and_then(|details| details.warning) {
+                Some(text) if text.contains(STRUCK_TEXT_WARNING) => exclude_misread_text(query),
+                _ => exclude_unindexed_text(query),
+            }
+        });
         let query = certain.as_ref().unwrap_or(query);
         let BodyKind::File { name, .. } = self.get_kind() else {
             return self.matches(query);

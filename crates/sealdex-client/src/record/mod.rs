@@ -16,5 +16,5 @@ mod version;
 pub(crate) use encode::build_kept_hold_term;
 pub use encode::build_source_query;
 pub(crate) use layout::{ContentLocation, HoldId, Record};
-pub(crate) use unindexed_text::{assume_further_content, exclude_unindexed_text};
+pub(crate) use unindexed_text::{assume_further_content, exclude_misread_text};
 pub(crate) use version::VersionId;

@@ -27,3 +27,11 @@ pub(crate) fn exclude_unindexed_text(query: &Query) -> Query {
         _ => assume_further_content(leaf),
     })
 }
+
+/// Restricts `query` to the documents that match it even if their indexed words are misread.
+pub(crate) fn exclude_misread_text(query: &Query) -> Query {
+    exclude_unindexed_text(query).replace_leaves(&|leaf, is_positive| {
+        let is_text = is_positive && assume_further_content(leaf) == Query::from_constant(true);
+        if is_text { Query::from_constant(false) } else { leaf.clone() }
+    })
+}

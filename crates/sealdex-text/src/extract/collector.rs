@@ -11,7 +11,7 @@ use super::format::OfficeFormat;
 use super::limits::{MAX_FIELD_BYTES, MAX_FIELD_VALUES, MAX_WARNING_BYTES, MAX_WARNINGS};
 use super::members::Members;
 use crate::limits::MAX_OVERFLOW_BYTES;
-use crate::{ExtractedText, FileFields, Member, PART_SEPARATOR};
+use crate::{ExtractedText, FileFields, Member, PART_SEPARATOR, STRUCK_TEXT_WARNING};
 
 /// What was found in a file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -156,7 +156,7 @@ impl Collector {
             let end = warning.ceil_char_boundary(warning.len() - MAX_WARNING_BYTES / 2);
             warning.replace_range(start..end, "…");
         }
-        if self.warnings.len() < MAX_WARNINGS {
+        if self.warnings.len() < MAX_WARNINGS || warning == STRUCK_TEXT_WARNING {
             self.warnings.insert(warning);
         } else if !self.warnings.contains(&warning) {
             self.omitted_warning_count += 1;

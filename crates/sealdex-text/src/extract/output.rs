@@ -19,7 +19,7 @@ use super::readings::{Readings, find_new_passages};
 use super::scan;
 use super::timestamp::parse_timestamp;
 use crate::limits::MAX_TEXT_BYTES;
-use crate::{FileDate, PART_SEPARATOR};
+use crate::{FileDate, PART_SEPARATOR, STRUCK_TEXT_WARNING};
 
 /// Dispatches to the parser of a format. It is passed in, so that parsers do not import each other.
 type ParseFunction = fn(&[u8], Format, &mut Output) -> Result;
@@ -266,7 +266,7 @@ impl<'a> Output<'a> {
         let passes = scan::prepare_page(bytes, role);
         // OCR misreads struck letters, and an insertion is recognized only beside them.
         if !is_small && passes.iter().any(|(_, role)| role.is_redline_version()) {
-            self.add_warning("OCR may have missed words in the versions of struck text");
+            (self.sink)(Event::Warning(STRUCK_TEXT_WARNING.to_owned()));
         }
         let mut passes = passes.into_iter().peekable();
         while let Some((bytes, role)) = passes.next() {

@@ -1,8 +1,8 @@
-//! The versions of a scanned redline do not use the time of later pages.
+//! The versions of a scanned redline do not use the time of later pages, nor lose their warning.
 
 use std::time::Duration;
 
-use sealdex_text::{ExtractOptions, Extraction};
+use sealdex_text::{ExtractOptions, Extraction, STRUCK_TEXT_WARNING};
 
 use crate::helpers::{assert_warns, extract_with_options};
 
@@ -37,4 +37,12 @@ fn each_image_extends_the_timeout_of_the_parser() {
     let extraction = extract_with_command(&command, options);
     let page_count = extraction.text[..extraction.readable_bytes].matches("lease").count();
     assert_eq!((page_count, extraction.warning), (101, None));
+}
+
+#[test]
+fn warning_of_struck_text_is_kept_beyond_the_limit_on_warnings() {
+    let command = format!(
+        r#"for text in $(seq 30) '{STRUCK_TEXT_WARNING}'; do echo '{{"Warning":"'$text'"}}'; done"#
+    );
+    assert_warns(&extract_with_command(&command, ExtractOptions::default()), STRUCK_TEXT_WARNING);
 }

@@ -17,7 +17,10 @@ pub(super) fn print_dry_run(mut reply: DryRunResponse, verb: &str) -> Result<()>
     reply.ids.sort_unstable();
     write_output(String::from_iter(reply.ids.iter().map(|id| escape_text(id) + "\n")))?;
     for id in &reply.excluded_ids {
-        eprintln!("kept: {}: a member or its unread content may not match", escape_text(id));
+        eprintln!(
+            "kept: {}: a member, or unread or misread content, may not match",
+            escape_text(id)
+        );
     }
     eprintln!("Would {verb} {}. Nothing was changed.", format_count(reply.count, "document"));
     Ok(())
