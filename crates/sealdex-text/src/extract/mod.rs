@@ -150,7 +150,13 @@ fn read_file(
         (_, Some(program)) => {
             let has_ocr = !options.ocr_timeout.is_zero() && ocr::get_tesseract_task()?.is_some();
             let task = Task::Parse { format, has_ocr };
-            let mut queue = OcrQueue::new(program, options, collector);
+            let mut queue = OcrQueue::new(
+                program,
+                options.ocr_timeout,
+                &options.acquire_ocr_permit,
+                options.reads_redline_versions,
+                collector,
+            );
             let mut timeout = options.timeout;
             let result = process::run_worker(program, task, &mut timeout, file, |line, time| {
                 let event = serde_json::from_slice(line).map_err(|_| {

@@ -10,7 +10,6 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use super::ExtractOptions;
 use super::collector::Collector;
 use super::error::{ExtractError, Result};
 use super::event::{Event, Image, ImageRole};
@@ -103,19 +102,21 @@ pub(super) struct OcrQueue<'a> {
 impl<'a> OcrQueue<'a> {
     pub(super) fn new(
         worker_program: &'a Path,
-        options: &ExtractOptions,
+        timeout: Duration,
+        acquire_permit: &AcquireOcrPermit,
+        reads_redline_versions: bool,
         collector: &'a mut Collector,
     ) -> Self {
         let create_recognizer = || {
             Arc::new(Recognizer {
                 worker_program: worker_program.to_owned(),
-                acquire_permit: options.acquire_ocr_permit.clone(),
-                remaining_time: Mutex::new(options.ocr_timeout),
+                acquire_permit: acquire_permit.clone(),
+                remaining_time: Mutex::new(timeout),
             })
         };
         Self {
             recognizer: create_recognizer(),
-            redline_recognizer: options.reads_redline_versions.then(create_recognizer),
+            redline_recognizer: reads_redline_versions.then(create_recognizer),
             collector,
             entries: VecDeque::new(),
             running_count: 0,
