@@ -30,7 +30,10 @@ Now the pieces of a tilted line are merged, a replacement ends with its underlin
 
 Moving a word to the comma after its replacement lost two phrases, so a remainder that narrow stays.
 
-**Limits.** OCR misreads struck letters, and a line can merge with the bar of an adjacent `e`. The earlier version keeps an insertion that is not adjacent to struck text, and all but the first word of one without an underline.
+**A space before the insertion.** A model tester found that the earlier version kept an underlined `$650,000` that followed a struck `$400,000` and a space, so `"is $400,000 payable"` missed.
+An underline may now begin one space before or after the line. Such pages give 50 of 50 earlier phrases, and 49 with the insertion first. The table's figures did not change.
+
+**Limits.** OCR misreads struck letters, and a line can merge with the bar of an adjacent `e`. The earlier version keeps an insertion that is over a space away from struck text, and all but the first word of one without an underline.
 Letters after a line without an underline count as a replacement. So every file with detected struck text gets a warning, unless that is in a small picture.
 A line can also go undetected: with twice the noise, none of those 10 scans had one, against 2 before the rule below. All 10 had the warning of uncertain words.
 
@@ -38,5 +41,5 @@ A line can also go undetected: with twice the noise, none of those 10 scans had 
 Of 119 pages of public test files, 2 have struck text and 8 had a false line. Now a line of text must also end below the line, which leaves 6: a chart, music, Chinese, white on black, and the bar of an `e`. Of 60 generated ordinary scans, one had a false line, and none has now.
 The versions caused [two more bugs](bug-redline-versions-displace-pages.md).
 
-**Tests.** The four tests with `redline` in their names in `crates/sealdex/tests/extract.rs`, and
+**Tests.** The five tests with `redline` in their names in `crates/sealdex/tests/extract.rs`, and
 `underlined_insertion_of_a_ppt_is_a_word_of_its_own` in `crates/sealdex-text/tests/extract/formatted_runs.rs`.

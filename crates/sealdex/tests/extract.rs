@@ -83,6 +83,16 @@ fn tilted_redline_after_the_start_of_a_word_has_both_versions() {
     }
 }
 
+#[test]
+fn scanned_redline_with_a_space_before_the_insertion_has_both_versions() {
+    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline-space.png");
+    let (text, _) = extract_bytes(bytes, &[]);
+    let text = text.replace("_ ", "");
+    for amount in ["$400,000", "$650,000"] {
+        assert!(text.contains(&format!("is {amount} payable")), "{amount}: {text}");
+    }
+}
+
 fn load_first_line() -> GrayImage {
     image::load_from_memory(SCAN_TIFF).unwrap().into_luma8()
 }

@@ -123,14 +123,20 @@ impl Strike {
         edge
     }
 
-    /// If `columns` begin with an underline of `min_length`, returns its last column. It may be tilted.
+    /// If `columns` begin with an underline of `min_length`, or with one space and such an
+    /// underline, returns its last column. It may be tilted.
     fn trace_underline(
         &self,
         page: &GrayImage,
         columns: impl Iterator<Item = u32> + Clone,
         min_length: u32,
     ) -> Option<u32> {
-        let columns = columns.skip(2);
+        let is_blank = |&x: &u32| !self.get_text_rows(page).any(|y| has_ink_at(page, x, y));
+        let space = columns.clone().skip(2).take(3 * self.depth as usize).take_while(is_blank);
+        let columns = columns.skip(match space.count() {
+            0 => 2,
+            blank_count => blank_count + 4,
+        });
         let baseline = self.rows.end + self.depth;
         let mut y = (baseline..baseline + self.depth).rfind(|&y| {
             columns.clone().take(min_length as usize).all(|x| has_ink_at(page, x, y))
@@ -152,8 +158,11 @@ impl Strike {
     /// is set, the replacement may be colored, so it extends to the next space.
     fn find_following_replacement(&self, page: &GrayImage, is_expected: bool) -> Range<u32> {
         let start = self.columns.end;
-        let word_end = self.find_word_edge(page, start..page.width()).map_or(start, |x| x + 1);
-        let end = match self.trace_underline(page, start..page.width(), self.depth * 5 / 4) {
+        let underline_end = self.trace_underline(page, start..page.width(), self.depth * 5 / 4);
+        let remainder = underline_end.unwrap_or(start)..page.width();
+        let word_end =
+            self.find_word_edge(page, remainder.clone()).map_or(remainder.start, |x| x + 1);
+        let end = match underline_end {
             // Noise can interrupt an underline, and a letter can overhang it.
             Some(x)
                 if x + self.depth / 2 < word_end
