@@ -83,3 +83,23 @@ No request failed, and no answer was wrong.
 | `firm`, searches per CPU-second | 6,931; 6,285; 6,733 | 5,155; 5,418; 5,328 |
 | `peak`, search p50, ms | 27; 16; 10 | 33; 42; 37 |
 | An append with its fsync after the run, ms | 0.7; 1.9; 0.5 | 2.9; 2.6; 0.9 |
+
+## Hyphenated phrases, walls without extra steps, and inodes for each source
+
+`ecb3858e` and `f08dd3da` alternated three times on an idle machine, with the cluster and the first two commands of the first table (`firm` for 5 s). `peak` then ran a second time with the audit
+directories in memory, and `add --sync` of 5,000 one-line files ran twice. No request failed, and no answer was wrong.
+
+| | `ecb3858e` | `f08dd3da` |
+|---|---|---|
+| `firm`, searches a second | 57,987; 58,424; 59,604 | 54,177; 54,040; 51,625 |
+| `peak`, search p99, ms | 319; 334; 307 | 285; 289; 385 |
+| update p99 | 717; 518; 492 | 506; 590; 569 |
+| Second `peak`, search p99, ms | 2.8; 2.5; 2.7 | 2.7; 3.3; 2.8 |
+| update p99 | 10.8; 14.0; 10.5 | 10.7; 16.9; 10.9 |
+| First `add --sync`, s | 3.52; 3.41; 3.69 | 3.68; 3.54; 3.48 |
+| Unchanged `add --sync`, s | 0.95; 0.82; 0.96 | 1.03; 0.93; 0.98 |
+
+Closed-loop searches lost another 8%, in the gateways' CPU time. No profile was taken, so it is not known which fix costs that. The other ranges overlap.
+
+The second `peak` was meant to show that the audit log's fsync causes the searches' p99. It does not: the updates' stalls vanished too, so the two runs differ in more than that directory.
+It does show that the stalls are not permanent.

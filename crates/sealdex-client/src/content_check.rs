@@ -15,7 +15,7 @@ use sealdex_transport::Lane;
 use tokio::sync::Mutex;
 
 use crate::cluster::run_concurrently;
-use crate::indexer::DoneLines;
+use crate::indexer::{DoneLines, get_bucket};
 use crate::read::TailLookup;
 use crate::record::Record;
 use crate::search::SearchContext;
@@ -33,8 +33,8 @@ pub struct ContentCheck {
     candidates: Mutex<ContentCandidates>,
     has_search_failed: AtomicBool,
     skipped: parking_lot::Mutex<HashSet<DocumentHash>>,
-    /// The last skipped line of each bucket.
-    skipped_lines: parking_lot::Mutex<DoneLines>,
+    /// The last skipped line of each document for which no line with content has followed.
+    skipped_lines: parking_lot::Mutex<HashMap<DocumentHash, u64>>,
     /// What other attempts have stored without skipping a line.
     pub(crate) stored_lines: parking_lot::Mutex<DoneLines>,
 }
@@ -60,27 +60,40 @@ impl ContentCheck {
     /// unless one with content follows it.
     pub async fn skip_ids_with_content(&self, ids: &[String]) -> Result<HashSet<String>> {
         let found = self.find_ids_with_content(ids).await?;
-        let keys = &self.client.0.cluster.keys;
-        self.skipped.lock().extend(found.iter().map(|id| keys.hash_document_id(id.as_bytes())));
+        self.skipped.lock().extend(found.iter().map(|id| self.hash_id(id)));
         Ok(found)
     }
 
     /// Notes that the document `id` that ends the first `line_count` of the input is skipped. Call it
     /// before that document is added.
     pub fn record_skipped_line(&self, line_count: u64, id: &str) {
-        let hash = self.client.0.cluster.keys.hash_document_id(id.as_bytes());
-        self.skipped_lines.lock().add_line(line_count, hash);
+        self.skipped_lines.lock().insert(self.hash_id(id), line_count);
+    }
+
+    /// Notes that a line with content follows the skipped ones of `id`.
+    pub fn remove_skipped_line(&self, id: &str) {
+        self.skipped_lines.lock().remove(&self.hash_id(id));
+    }
+
+    pub(crate) fn is_skipped(&self, hash: DocumentHash) -> bool {
+        self.skipped.lock().contains(&hash)
     }
 
     /// Whether a line of `buckets` was skipped that no other attempt has stored.
     pub(crate) fn has_unstored_line(&self, buckets: RangeInclusive<u8>) -> bool {
-        !self.stored_lines.lock().contains_lines(&self.skipped_lines.lock(), buckets)
+        let stored = self.stored_lines.lock();
+        self.skipped_lines.lock().iter().any(|(&hash, &line_count)| {
+            buckets.contains(&get_bucket(hash)) && !stored.contains_line(line_count, hash)
+        })
+    }
+
+    fn hash_id(&self, id: &str) -> DocumentHash {
+        self.client.0.cluster.keys.hash_document_id(id.as_bytes())
     }
 
     /// Whether another attempt has stored the document `id` that ends the first `line_count` of the input.
     pub fn is_line_stored(&self, line_count: u64, id: &str) -> bool {
-        let hash = self.client.0.cluster.keys.hash_document_id(id.as_bytes());
-        self.stored_lines.lock().contains_line(line_count, hash)
+        self.stored_lines.lock().contains_line(line_count, self.hash_id(id))
     }
 
     /// Removes the skipped ones from `documents`, in which those of one ID are in input order.

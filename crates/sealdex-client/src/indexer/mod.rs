@@ -25,6 +25,7 @@ mod workers;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use self::import::get_bucket;
 pub(crate) use contents::Repacking;
 use footprint::InputSize;
 pub(crate) use import::progress::DoneLines;

@@ -116,7 +116,7 @@ impl Indexer {
             let mut required_setting = None;
             if let Some(((fence, _), holds)) = import {
                 if has_replacements {
-                    fence.check_content(imported_records).await?;
+                    fence.check_content(imported_records, &omitted).await?;
                 } else {
                     fence.send_cover_search(&catalog, imported_records).await;
                 }

@@ -15,12 +15,23 @@ pub(super) fn block_final_command(
     client: &Client,
 ) -> (UnboundedReceiver<()>, std::sync::mpsc::Sender<()>) {
     let session = client.0.cluster.read_state(|state| *state.sessions.keys().next().unwrap());
+    block_command(
+        servers,
+        move |command| matches!(*command, Command::CloseSession(id) if id == session),
+    )
+}
+
+/// Like [`block_final_command`], for each command that `is_blocked` selects.
+pub(super) fn block_command(
+    servers: &InProcessCluster,
+    is_blocked: impl Fn(&Command) -> bool + Send + Sync + 'static,
+) -> (UnboundedReceiver<()>, std::sync::mpsc::Sender<()>) {
     let (reached_sender, reached) = unbounded_channel();
     let (resume, resumed) = std::sync::mpsc::channel();
     let resumed = parking_lot::Mutex::new(resumed);
     let intercept_request = move |request: &mut Request| -> sealdex_testkit::ResultEditor {
         if let Request::Propose(proposal) = request
-            && matches!(*proposal.command, Command::CloseSession(id) if id == session)
+            && is_blocked(&proposal.command)
         {
             _ = reached_sender.send(());
             _ = tokio::task::block_in_place(|| resumed.lock().recv());

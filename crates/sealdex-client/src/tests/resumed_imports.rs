@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use sealdex_protocol::command::Command;
+
+use super::overlapping_imports::block_command;
 use super::retries::overflow_deduplication_window;
 use super::*;
 
@@ -151,14 +154,14 @@ async fn retry_of_a_long_import_still_knows_that_a_line_was_skipped() {
     client.put_document(document).await.unwrap();
     let begin_with_skipped_line = async || {
         let check = Arc::new(ContentCheck::new(chunking.clone(), Restriction::default()));
-        let mut importer = begin_keyed_import(&chunking).await;
+        let importer = begin_keyed_import(&chunking).await;
         importer.protect_content(check.clone());
         assert!(check.skip_ids_with_content(&["a".into()]).await.unwrap().contains("a"));
         check.record_skipped_line(1, "a");
-        add_lines(&mut importer, "a1 b1").await.unwrap();
         (importer, check)
     };
     let (mut failed, _) = begin_with_skipped_line().await;
+    add_lines(&mut failed, "a1 b1").await.unwrap();
     overflow_deduplication_window(&client).await;
     add_lines(&mut failed, "a2 c1").await.unwrap();
     drop(failed);
@@ -180,6 +183,8 @@ async fn retry_of_a_long_import_repeats_no_batch_that_the_log_has_forgotten() {
     client.delete_document("b").await.unwrap();
 
     let mut retry = begin_keyed_batches(&client, "key").await;
+    // The retry's first lines are slow to arrive.
+    overflow_deduplication_window(&client).await;
     retry.apply_batch(first).await.unwrap();
     retry.apply_batch(second).await.unwrap();
     assert_eq!(retry.finish(vec![create_document("c", "second")]).await.unwrap(), 4);
@@ -193,8 +198,6 @@ async fn retry_skips_the_batches_that_a_concurrent_attempt_applies() {
     let create_batch = |id| vec![create_document(id, "imported")];
     let mut late = begin_keyed_batches(&client, "key").await;
     let mut retry = begin_keyed_batches(&client, "key").await;
-    // An empty batch only reads the progress.
-    retry.apply_batch(Vec::new()).await.unwrap();
     for id in ["a", "b"] {
         late.apply_batch(create_batch(id)).await.unwrap();
         add_label(&client, id).await;
@@ -230,4 +233,40 @@ async fn batch_that_readers_refuse_is_neither_acknowledged_nor_taken_for_done() 
 
     assert_eq!(begin_keyed_batches(&client, "key").await.finish(batch).await.unwrap(), 2);
     assert_eq!(search_ids(&client, "imported").await, ["a", "b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn atomic_retry_with_further_lines_is_refused() {
+    let (_servers, client) = start_cluster(1).await;
+    let documents = ["a", "b"].map(|id| create_document(id, "imported")).to_vec();
+    let mut failed = begin_keyed_batches(&client, "key").await;
+    failed.apply_batch(documents[..1].to_vec()).await.unwrap();
+    drop(failed);
+    let result = begin_keyed_batches(&client, "key").await.finish_atomically(documents).await;
+    assert!(matches!(result, Err(Error::IdempotencyKeyReused)), "{result:?}");
+    assert_eq!(search_ids(&client, "imported").await, ["a"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_batch_is_not_refused_for_a_change_that_followed_its_retry() {
+    let (servers, client) = start_cluster(1).await;
+    let late_client = connect_client(&servers).await;
+    let mut late = begin_keyed_batches(&late_client, "key").await;
+    late.protect_content(ContentCheck::new(late_client.clone(), Restriction::default()).into());
+    let batch = vec![create_document("a", "imported")];
+    let is_first_update = AtomicBool::new(true);
+    let (mut reached, resume) = block_command(&servers, move |command| {
+        matches!(command, Command::Update(_)) && is_first_update.swap(false, Relaxed)
+    });
+    let retry_and_edit = async {
+        reached.recv().await;
+        begin_keyed_batches(&client, "key").await.apply_batch(batch.clone()).await.unwrap();
+        let edited =
+            Document { body: Body::Text("lease".into()), ..create_document("a", "edited") };
+        client.put_document(edited).await.unwrap();
+        drop(resume);
+    };
+    let (result, ()) = tokio::join!(late.apply_batch(batch.clone()), retry_and_edit);
+    assert!(matches!(result, Ok(()) | Err(Error::Superseded)), "{result:?}");
+    assert_eq!(search_ids(&client, "edited").await, ["a"]);
 }

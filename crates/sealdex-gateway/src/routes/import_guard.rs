@@ -11,7 +11,7 @@ use crate::context::RequestContext;
 use crate::error::ApiError;
 
 /// The memory for a skipped line, besides its ID.
-const SKIPPED_LINE_BYTES: usize = 128;
+const SKIPPED_LINE_BYTES: usize = 192;
 
 struct Line {
     number: u64,
@@ -81,8 +81,9 @@ impl ImportGuard {
         for Line { number, id, effect } in lines.0 {
             self.line_count += 1;
             match effect {
-                Effect::Store if !self.erasing_lines.is_empty() => {
+                Effect::Store if self.erasing_lines.contains_key(&id) => {
                     self.erasing_lines.remove(&id);
+                    self.check.remove_skipped_line(&id);
                 }
                 Effect::Erase => {
                     self.check.record_skipped_line(self.line_count, &id);

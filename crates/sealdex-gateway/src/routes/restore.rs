@@ -86,11 +86,9 @@ pub(crate) async fn restore_backup(
         BackupReader::open(state.client.list_master_keys(), request.into_body(), &account).await?;
     let label_state = state.clone();
     importer.keep_labels(move || list_protected_labels(&label_state));
+    let step = importer.begin_step(&reader.get_backup_id()).await?;
     let mut restore = Restore {
-        settings: RestoredSettings::new(
-            state.clone(),
-            importer.begin_step(&reader.get_backup_id()),
-        ),
+        settings: RestoredSettings::new(state.clone(), step, importer.is_resumed()),
         user: context.get_user_share(),
         reader,
         importer,

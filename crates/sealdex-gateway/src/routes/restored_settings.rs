@@ -25,6 +25,8 @@ pub(super) struct RestoredSettings {
     fingerprints: SpooledTempFile,
     bucket_lengths: BTreeMap<u8, usize>,
     has_pending_protections: bool,
+    /// Whether an earlier attempt has stored a document that follows the entries so far.
+    is_resumed: bool,
     /// See [`sealdex_client::RestoredHolds::exemptions`].
     pub hold_exemptions: Vec<HoldExemption>,
     /// Whether anything may have been stored.
@@ -34,7 +36,7 @@ pub(super) struct RestoredSettings {
 }
 
 impl RestoredSettings {
-    pub fn new(state: Arc<GatewayState>, step: Attempt) -> Self {
+    pub fn new(state: Arc<GatewayState>, step: Attempt, is_resumed: bool) -> Self {
         Self {
             fingerprints: SpooledTempFile::new_in(FRAME_BYTES, state.prepare_spool_directory()),
             bucket_lengths: BTreeMap::new(),
@@ -44,6 +46,7 @@ impl RestoredSettings {
             holds: Vec::new(),
             directory_entries: Vec::new(),
             has_pending_protections: false,
+            is_resumed,
             hold_exemptions: Vec::new(),
             has_changes: false,
             added_key_names: Vec::new(),
@@ -78,6 +81,7 @@ impl RestoredSettings {
                     let result = self.install_protections().await;
                     self.ignore_error_after_retry(result).await?;
                 }
+                self.is_resumed &= !matches!(entry, Entry::Document { .. });
                 return Ok(Some(entry));
             }
         }
@@ -239,6 +243,8 @@ impl RestoredSettings {
             let id = entry.get_id();
             let reason = match entry {
                 DirectoryEntry::Person(_) => continue,
+                // The log forgets the steps of the walls before those of the documents.
+                DirectoryEntry::Wall(_) if self.is_resumed => continue,
                 DirectoryEntry::Wall(wall) => {
                     self.install_wall(wall).await?;
                     continue;

@@ -1,5 +1,7 @@
 //! The retry of an import or a restore skips what an attempt with the same key has stored.
 
+use futures::StreamExt;
+use sealdex_protocol::limits::DEDUPLICATION_WINDOW;
 use serde_json::json;
 
 use crate::harness::{ExpectResponse, TestSystem, generate_bytes, start_single_server};
@@ -106,5 +108,49 @@ async fn retry_accepts_a_line_without_content_only_if_an_earlier_attempt_has_sto
         let status = import_lines(6000, json!({"id": "last"})).await;
         assert_eq!(status, if was_stored { 200 } else { 400 }, "in batches: {is_batched}");
         assert_eq!(api.search_ids("lease").await, ["memo"]);
+        if !was_stored {
+            // The line would no longer erase anything, but it is still not stored.
+            api.request("DELETE /v1/documents/memo").expect_json().await;
+            assert_eq!(import_lines(6000, json!({"id": "last"})).await, 400);
+        }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_of_a_long_restore_does_not_install_a_wall_that_the_log_has_forgotten() {
+    let (_source_system, source) = start_single_server().await;
+    let wall = json!({"deny": ["matter:z"], "people": ["p"]});
+    source.request("PUT /v1/walls/w").json(&wall).expect_json().await;
+    // A restore stores nothing until about a third of these documents have arrived.
+    let create_line = |number: usize| json!({"id": number.to_string(), "keywords": ["all"], "text": " ".repeat(100_000)});
+    source.import_lines((0..300).map(create_line)).expect_json().await;
+    let backup = source.request("GET /v1/backup").expect_bytes().await;
+    let system = TestSystem::start(1).await;
+    let mut config = system.build_config("gateway");
+    config.client.indexer.import_chunk_bytes = 1;
+    let api = system.start_gateway_with(config).await;
+    let client =
+        sealdex_client::Client::connect(system.build_config("other").client).await.unwrap();
+    let restore_prefix = async |length: usize| {
+        let request = api.request("POST /v1/restore").header("idempotency-key", "key");
+        request.body(backup[..length].to_vec()).send().await.unwrap().status().is_success()
+    };
+    let fill_half_window = async || {
+        let step = client.begin_attempt(Some("other"), None).begin_step(None);
+        let commit = |_| async { step.commit_step_record().await.unwrap() };
+        futures::stream::iter(0..DEDUPLICATION_WINDOW / 2).for_each_concurrent(2048, commit).await;
+    };
+    let count_walls = async || {
+        api.request("GET /v1/walls").expect_json().await["walls"].as_array().unwrap().len()
+    };
+
+    assert!(!restore_prefix(backup.len() / 20).await);
+    assert_eq!((count_walls().await, api.search_ids("all").await.len()), (1, 0));
+    fill_half_window().await;
+    assert!(!restore_prefix(backup.len() - 1).await);
+    assert!(!api.search_ids("all").await.is_empty());
+    fill_half_window().await;
+    api.request("DELETE /v1/walls/w").expect_json().await;
+    assert!(restore_prefix(backup.len()).await);
+    assert_eq!((count_walls().await, api.search_ids("all").await.len()), (0, 300));
 }

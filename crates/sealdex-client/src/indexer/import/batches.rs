@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use sealdex_scheme::keys::DocumentHash;
 
 use super::fence::{ImportFence, hash_input_document};
-use super::progress::{ImportProgress, PendingPart};
+use super::progress::{ImportProgress, LineState, PendingPart};
 use crate::cluster::run_blocking;
 use crate::update::PreparedBatch;
 use crate::{Attempt, Client, ContentCheck, Document, Error, Operation, Restriction, Result};
@@ -17,10 +17,9 @@ pub struct BatchImporter {
     fence: Arc<ImportFence>,
     restriction: Restriction,
     attempt: Attempt,
-    /// The attempt of the last batch, if an earlier release has logged the first batch, under the request's own key.
+    /// The attempt of the last batch, if an earlier release has logged the first one.
     earlier_release_part: Option<Attempt>,
-    /// What other attempts have stored. It is loaded at its first use.
-    progress: Option<Box<ImportProgress>>,
+    progress: Box<ImportProgress>,
     document_count: u64,
     applied_count: u64,
 }
@@ -35,11 +34,11 @@ impl Client {
         let fence = Arc::new(ImportFence::open(self, attempt.clone()).await?);
         Ok(BatchImporter {
             client: self.clone(),
+            progress: fence.load_progress().await?,
             fence,
             restriction,
             attempt,
             earlier_release_part: None,
-            progress: None,
             document_count: 0,
             applied_count: 0,
         })
@@ -51,7 +50,7 @@ impl BatchImporter {
     /// `check` has skipped it.
     pub fn protect_content(&mut self, check: Arc<ContentCheck>) {
         self.restriction = self.restriction.clone().with_protected_content();
-        _ = self.fence.content_check.set(check);
+        self.fence.set_content_check(check, &self.progress);
     }
 
     /// Returns the number of documents in the batches that have applied.
@@ -68,7 +67,13 @@ impl BatchImporter {
     /// Like [`Self::apply_batch`] for the last `documents`. Returns the number of all documents.
     pub async fn finish(&mut self, documents: Vec<Document>) -> Result<u64> {
         let (operations, done_flags) = self.add_input(documents).await?;
-        self.progress.iter().try_for_each(|progress| progress.check_end())?;
+        self.progress.check_end()?;
+        if self.fence.is_atomic.load(Relaxed)
+            && done_flags.contains(&true)
+            && done_flags.contains(&false)
+        {
+            return Err(Error::IdempotencyKeyReused);
+        }
         let fingerprint =
             *self.fence.fingerprint.get_or_init(|| self.fence.input.lock().end_input());
         self.apply_operations(operations, &done_flags).await?;
@@ -87,20 +92,24 @@ impl BatchImporter {
 
     /// Also returns for each of `documents` whether another attempt has stored it.
     async fn add_input(&mut self, documents: Vec<Document>) -> Result<(Vec<Operation>, Vec<bool>)> {
-        let (hashes, operations) = run_blocking(usize::MAX, move || {
-            let hashes = Vec::from_iter(documents.iter().flat_map(hash_input_document));
-            (hashes, Vec::from_iter(documents.into_iter().map(Operation::Put)))
+        let (hashes, documents) = run_blocking(usize::MAX, move || {
+            (Vec::from_iter(documents.iter().flat_map(hash_input_document)), documents)
         })
         .await?;
         self.fence.input.lock().add_hashes(&hashes);
-        let progress = self.fence.load_progress(&mut self.progress).await?;
         let keys = &self.client.0.cluster.keys;
-        let lines = operations.iter().zip(hashes.chunks(32));
-        let done_flags = lines.map(|(operation, input_hash)| {
-            progress.add_line(input_hash, || keys.hash_document_id(operation.get_id().as_bytes()))
-        });
-        let done_flags = done_flags.collect::<Result<_>>()?;
-        Ok((operations, done_flags))
+        let mut done_flags = Vec::new();
+        for (Document { id, body, .. }, input_hash) in documents.iter().zip(hashes.chunks(32)) {
+            let state =
+                self.progress.add_line(input_hash, || keys.hash_document_id(id.as_bytes()))?;
+            if let LineState::PossiblySkipped(hash) = state
+                && body.is_empty()
+            {
+                self.fence.check_possibly_skipped_line(id, hash).await?;
+            }
+            done_flags.push(state != LineState::New);
+        }
+        Ok((documents.into_iter().map(Operation::Put).collect(), done_flags))
     }
 
     /// Applies or skips `operations` as the release that began this import would. Returns `false`
@@ -136,7 +145,7 @@ impl BatchImporter {
         }
         let operation_count = operations.len() as u64;
         self.document_count += operation_count;
-        let lines = self.fence.load_progress(&mut self.progress).await?.end_lines();
+        let lines = self.progress.end_lines();
         if self.fence.is_superseded().await? {
             return Ok(());
         }
@@ -188,9 +197,13 @@ impl BatchImporter {
                 false => self.client.commit_batch(batch, &self.restriction, None).await,
             };
             match result {
-                Err(Error::Superseded)
-                    if list_omitted(&self.fence, &part, &all).await? != omitted => {}
-                result => return result,
+                Ok(()) | Err(Error::OutcomeUnknown { .. } | Error::Unavailable { .. }) => {
+                    return result;
+                }
+                // A refusal may concern a change that followed another attempt's batch.
+                Err(_) if self.fence.is_superseded().await? => return Err(Error::Superseded),
+                Err(_) if list_omitted(&self.fence, &part, &all).await? != omitted => {}
+                Err(error) => return Err(error),
             }
         }
     }

@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::concurrent_deletes::ConcurrentDeletes;
 use super::input_summary::{Fingerprint, InputHasher};
 use super::label_keeper::LabelSource;
-use super::progress::{DoneLines, ImportProgress, PartRecord, PendingLines, PendingPart};
+use super::progress::{ImportProgress, PartRecord, PendingLines, PendingPart};
 use super::recent::{
     IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import, list_recent_imports,
 };
@@ -71,13 +71,13 @@ pub(in crate::indexer) struct ImportFence {
     pub(super) fingerprint: OnceLock<Fingerprint>,
     /// Set if the request has other steps than the import.
     request_step: OnceLock<(RequestDigest, Attempt)>,
-    /// Commits the publications or batches.
-    part_step: OnceLock<Attempt>,
+    /// Commits the publications or batches, unless `request_step` is set.
+    part_step: Attempt,
     may_have_published: AtomicBool,
     /// Whether the whole input is one batch, which applies although its caller has disconnected.
     pub(super) is_atomic: AtomicBool,
     /// Whether another attempt applied a batch or a part before `session` started.
-    is_resumed: AtomicBool,
+    pub(super) is_resumed: AtomicBool,
     /// Set if documents without content must not erase content.
     pub(super) content_check: OnceLock<Arc<ContentCheck>>,
     /// Set if documents keep some labels of the versions that they replace.
@@ -113,6 +113,7 @@ impl ImportFence {
         Ok(Self {
             client: client.clone(),
             cluster: cluster.clone(),
+            part_step: attempt.begin_step(None),
             attempt,
             session,
             later_imports,
@@ -122,7 +123,6 @@ impl ImportFence {
             input,
             fingerprint: OnceLock::new(),
             request_step: OnceLock::new(),
-            part_step: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
             is_atomic: AtomicBool::new(false),
             is_resumed: AtomicBool::new(false),
@@ -171,26 +171,37 @@ impl ImportFence {
         Ok(omitted)
     }
 
-    /// Reads what other attempts have published into `progress`, unless that is set. Call it after
-    /// [`Self::begin_step`].
-    pub(super) async fn load_progress<'a>(
+    /// Returns what other attempts have stored. Call it before the input arrives, because the log may
+    /// forget that meanwhile, and again after [`Self::begin_step`].
+    pub(super) async fn load_progress(&self) -> Result<Box<ImportProgress>> {
+        let (steps, index) = self.list_applied_parts(|_| true).await?;
+        let is_resumed = steps.iter().any(|step| step.index < self.session.id.0);
+        self.is_resumed.store(is_resumed, Relaxed);
+        Ok(ImportProgress::new(&steps, index).into())
+    }
+
+    pub(super) fn set_content_check(&self, check: Arc<ContentCheck>, progress: &ImportProgress) {
+        *check.stored_lines.lock() = progress.stored.clone();
+        _ = self.content_check.set(check);
+    }
+
+    /// Fails for a line without content that another attempt may have skipped, unless this one skips
+    /// it too. Storing it now could replace a later line of `id`, or a user's change.
+    pub(super) async fn check_possibly_skipped_line(
         &self,
-        progress: &'a mut Option<Box<ImportProgress>>,
-    ) -> Result<&'a mut ImportProgress> {
-        Ok(match progress {
-            Some(progress) => progress,
-            absent => {
-                let (steps, index) = self.list_applied_parts(|_| true).await?;
-                let is_resumed = steps.iter().any(|step| step.index < self.session.id.0);
-                self.is_resumed.store(is_resumed, Relaxed);
-                if let Some(check) = self.content_check.get() {
-                    let parts = steps.iter().map(|step| &step.record);
-                    *check.stored_lines.lock() =
-                        DoneLines::from_parts(parts.filter(|part| part.is_complete));
-                }
-                absent.insert(ImportProgress::new(&steps, index).into())
-            }
-        })
+        id: &str,
+        hash: DocumentHash,
+    ) -> Result<()> {
+        if self.content_check.get().is_some_and(|check| check.is_skipped(hash))
+            || self.attempt.is_applied().await?
+        {
+            return Ok(());
+        }
+        let reason = format!(
+            "belongs to an attempt that skipped a line which would erase content, perhaps that of \
+             {id:?}; send the import again with a new key"
+        );
+        Err(Error::from_input("the idempotency key", reason))
     }
 
     /// Returns the part that stores those of `lines` that are in `buckets`.
@@ -226,9 +237,7 @@ impl ImportFence {
     }
 
     fn get_part_step(&self) -> &Attempt {
-        self.part_step.get_or_init(|| {
-            self.request_step.get().map_or(&self.attempt, |(_, step)| step).begin_step(None)
-        })
+        self.request_step.get().map_or(&self.part_step, |(_, step)| step)
     }
 
     /// Returns the step that stores `part`.
@@ -324,11 +333,17 @@ impl ImportFence {
         self.request_step.get_or_init(|| (digest, self.attempt.begin_step(digest))).1.clone()
     }
 
-    /// Fails if `records` would erase protected content. Call it after loading the catalog whose
-    /// version the publication expects.
-    pub async fn check_content(&self, records: &[HashedRecord]) -> Result<()> {
+    /// Fails if `records` that are not among the ascending `omitted` would erase protected content.
+    /// Call it after loading the catalog whose version the publication expects.
+    pub async fn check_content(
+        &self,
+        records: &[HashedRecord],
+        omitted: &[DocumentHash],
+    ) -> Result<()> {
         let Some(check) = self.content_check.get() else { return Ok(()) };
-        let empty = records.iter().filter(|new| !new.record.has_content());
+        let empty = records
+            .iter()
+            .filter(|new| !new.record.has_content() && omitted.binary_search(&new.hash).is_err());
         let ids = Vec::from_iter(empty.map(|new| new.record.get_id()));
         if !ids.is_empty()
             && let Some(id) = check.find_ids_with_content(&ids).await?.into_iter().min()

@@ -13,6 +13,7 @@ mod spool;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio_util::task::AbortOnDropHandle;
@@ -21,8 +22,9 @@ pub use self::batches::BatchImporter;
 use self::chunk::Chunk;
 use self::fence::{ImportFence, hash_input_document};
 use self::input_summary::Fingerprint;
-use self::progress::ImportProgress;
-use self::spool::{Spool, get_bucket};
+use self::progress::{ImportProgress, LineState};
+use self::spool::Spool;
+pub(crate) use self::spool::get_bucket;
 use super::{Indexer, check_build_memory};
 use crate::cluster::run_blocking;
 use crate::record::Record;
@@ -76,8 +78,7 @@ pub struct Importer {
     /// `None` after a failed or cancelled call, so that `finish` cannot succeed then.
     spool: Option<Spool>,
     pending: EncodedDocuments,
-    /// Loaded at its first use.
-    progress: Option<Box<ImportProgress>>,
+    progress: Box<ImportProgress>,
     document_count: u64,
     has_earlier_chunk: bool,
 }
@@ -105,6 +106,7 @@ impl Client {
         Ok(Importer {
             _client: self.clone(),
             indexer: self.0.indexer.clone(),
+            progress: fence.load_progress().await?,
             fence,
             spool: Some(Spool::new(
                 cluster.keys.get_data_keys().current.clone(),
@@ -112,7 +114,6 @@ impl Client {
             )),
             spool_directory,
             pending: EncodedDocuments::default(),
-            progress: None,
             document_count: 0,
             has_earlier_chunk: false,
         })
@@ -129,7 +130,7 @@ impl Importer {
     /// Makes a publication fail if a document without content would replace one that `check` finds,
     /// unless that has skipped it.
     pub fn protect_content(&self, check: Arc<crate::ContentCheck>) {
-        _ = self.fence.content_check.set(check);
+        self.fence.set_content_check(check, &self.progress);
     }
 
     /// Makes each document keep those labels of the version that it replaces which `list_labels`
@@ -160,11 +161,14 @@ impl Importer {
         self.fence.input.lock().add_hashes(&documents.hashes);
         let spool = self.spool.take();
         let cluster = &self.indexer.cluster;
-        let progress = self.fence.load_progress(&mut self.progress).await?;
         for (record, input_hash) in documents.records.into_iter().zip(documents.hashes.chunks(32)) {
             let hash_id = || cluster.keys.hash_document_id(record.get_header().id);
-            if !progress.add_line(input_hash, hash_id)? {
-                self.pending.records.push(record);
+            match self.progress.add_line(input_hash, hash_id)? {
+                LineState::New => self.pending.records.push(record),
+                LineState::PossiblySkipped(hash) if !record.has_content() => {
+                    self.fence.check_possibly_skipped_line(&record.get_id(), hash).await?;
+                }
+                _ => {}
             }
         }
         self.spool = spool;
@@ -190,10 +194,17 @@ impl Importer {
 
     /// For a request that changes more than documents, returns the attempt of those changes. They must
     /// precede [`Self::finish`]. `request` identifies the whole input. Call it before adding documents.
-    pub fn begin_step(&mut self, request: &[u8]) -> Attempt {
+    pub async fn begin_step(&mut self, request: &[u8]) -> Result<Attempt> {
         // Another request with the same documents does not do these steps, so it is no retry.
         self.fence.input.lock().add_request(request);
-        self.fence.begin_step(request)
+        let step = self.fence.begin_step(request);
+        self.progress = self.fence.load_progress().await?;
+        Ok(step)
+    }
+
+    /// Whether an earlier attempt with the same key has stored some documents.
+    pub fn is_resumed(&self) -> bool {
+        self.fence.is_resumed.load(Relaxed)
     }
 
     /// Whether some documents may be stored already.
@@ -222,7 +233,7 @@ impl Importer {
     }
 
     async fn end_input(&mut self) -> Result<Fingerprint> {
-        self.fence.load_progress(&mut self.progress).await?.check_end()?;
+        self.progress.check_end()?;
         let fingerprint = self.fence.input.lock().end_input();
         if self.fence.fingerprint.set(fingerprint).is_ok() || self.spool.is_none() {
             self.flush_records(true).await?;
@@ -257,9 +268,8 @@ impl Importer {
                 self.indexer.cluster.keys.get_data_keys().current.clone(),
                 self.spool_directory.clone(),
             );
-            let progress = self.fence.load_progress(&mut self.progress).await?;
             let chunk = Chunk {
-                lines: progress.end_lines(),
+                lines: self.progress.end_lines(),
                 indexer: self.indexer.clone(),
                 fence: self.fence.clone(),
                 spool: Arc::new(std::mem::replace(&mut spool, empty)),

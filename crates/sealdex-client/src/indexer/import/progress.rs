@@ -46,6 +46,7 @@ impl From<u128> for PartRecord {
 }
 
 /// For each bucket, the number of input lines that are done.
+#[derive(Clone)]
 pub(crate) struct DoneLines([u64; BUCKET_COUNT]);
 
 impl Default for DoneLines {
@@ -56,15 +57,10 @@ impl Default for DoneLines {
 
 impl DoneLines {
     /// Returns the lines that any of `parts` has done.
-    pub(super) fn from_parts<'a>(parts: impl Iterator<Item = &'a PartRecord>) -> Self {
+    fn from_parts<'a>(parts: impl Iterator<Item = &'a PartRecord>) -> Self {
         let mut lines = Self::default();
         parts.for_each(|part| lines.add_lines(part.buckets.clone(), part.input.line_count));
         lines
-    }
-
-    /// Adds the first `line_count` lines of the bucket of `hash`.
-    pub fn add_line(&mut self, line_count: u64, hash: DocumentHash) {
-        self.add_lines(get_bucket(hash)..=get_bucket(hash), line_count);
     }
 
     fn add_lines(&mut self, buckets: RangeInclusive<u8>, line_count: u64) {
@@ -73,20 +69,26 @@ impl DoneLines {
         }
     }
 
-    /// Whether all lines that `other` has in `buckets` are done.
-    pub fn contains_lines(&self, other: &Self, buckets: RangeInclusive<u8>) -> bool {
-        buckets.map(usize::from).all(|bucket| other.0[bucket] <= self.0[bucket])
-    }
-
     /// Whether the last of the first `line_count` lines is done. Its document has `hash`.
     pub fn contains_line(&self, line_count: u64, hash: DocumentHash) -> bool {
         line_count <= self.0[usize::from(get_bucket(hash))]
     }
 }
 
+/// What the other attempts have done with a line.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum LineState {
+    New,
+    Stored,
+    /// It is stored unless it has no content. Its document has this hash.
+    PossiblySkipped(DocumentHash),
+}
+
 /// The parts that preceded this attempt's input, and its position in that input.
 pub(super) struct ImportProgress {
     done: DoneLines,
+    /// Those of `done` among which none was skipped.
+    pub stored: DoneLines,
     /// The prefixes that other attempts have read, and this one has not reached.
     expected: BTreeSet<InputPrefix>,
     read_index: u64,
@@ -99,11 +101,11 @@ pub(super) struct ImportProgress {
 impl ImportProgress {
     /// `steps` are all that the other attempts have logged up to `read_index`.
     pub fn new(steps: &[LoggedStep<PartRecord>], read_index: u64) -> Self {
-        let done = DoneLines::from_parts(steps.iter().map(|step| &step.record));
-        let expected = BTreeSet::from_iter(steps.iter().map(|step| step.record.input));
+        let parts = steps.iter().map(|step| &step.record);
         Self {
-            done,
-            expected,
+            done: DoneLines::from_parts(parts.clone()),
+            stored: DoneLines::from_parts(parts.clone().filter(|part| part.is_complete)),
+            expected: parts.map(|part| part.input).collect(),
             read_index,
             hasher: Default::default(),
             line_count: 0,
@@ -123,17 +125,22 @@ impl ImportProgress {
         InputPrefix { line_count: self.line_count, digest }
     }
 
-    /// Advances by one line, whose document has `input_hash`. Returns whether it is stored already.
-    /// Fails if the other attempts had another input.
+    /// Advances by one line, whose document has `input_hash`. Fails if the other attempts had
+    /// another input.
     pub fn add_line(
         &mut self,
         input_hash: &[u8],
         hash_id: impl FnOnce() -> DocumentHash,
-    ) -> Result<bool> {
+    ) -> Result<LineState> {
         self.hasher.update(input_hash);
         self.line_count += 1;
-        let is_done =
-            !self.expected.is_empty() && self.done.contains_line(self.line_count, hash_id());
+        let state = match (!self.expected.is_empty()).then(hash_id) {
+            Some(hash) if self.stored.contains_line(self.line_count, hash) => LineState::Stored,
+            Some(hash) if self.done.contains_line(self.line_count, hash) => {
+                LineState::PossiblySkipped(hash)
+            }
+            _ => LineState::New,
+        };
         while let Some(&prefix) = self.expected.first()
             && prefix.line_count == self.line_count
         {
@@ -142,7 +149,7 @@ impl ImportProgress {
             }
             self.expected.pop_first();
         }
-        Ok(is_done)
+        Ok(state)
     }
 
     /// Fails if another attempt had a longer input.

@@ -23,7 +23,7 @@ use crate::{Error, Result};
 pub(super) const BUCKET_DEPTH: u8 = 8;
 pub(super) const BUCKET_COUNT: usize = 1 << BUCKET_DEPTH;
 
-pub(super) fn get_bucket(hash: DocumentHash) -> u8 {
+pub(crate) fn get_bucket(hash: DocumentHash) -> u8 {
     Shard::from_hash(hash.0, BUCKET_DEPTH).prefix as u8
 }
 
