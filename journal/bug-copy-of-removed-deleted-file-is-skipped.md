@@ -9,9 +9,8 @@ Found by a model tester. The second release had stored it.
 **Fix.** Such a file fails, and the message has the command that stores it. Storing it would be wrong for a moved deleted file that a restore, or a mount that numbers inodes anew, has given a new inode.
 On another volume it still counts as moved, since `mv` copies and removes there.
 
-**What failed.** The refusal alone failed every moved deleted file after a restore. `add` now records the path at which it has skipped one, and recognizes it there with any inode. That also keeps such
-a file deleted if it has copies, which a restore had undone. It records no version there, because a restricted caller skips a hidden file too.
+**What failed.** To spare moved deleted files that refusal after a restore, `add` skipped any inode at a path where it had skipped one before. That [lost new copies](bug-new-file-is-skipped-at-marked-path.md).
 
-**Cost.** One fingerprint for each path of a moved deleted file. One that both moves and gets a new inode between two commands fails until it is removed, or stored and deleted again.
+**Cost.** After a restore, a moved deleted file fails until it is removed, or stored and deleted again.
 
-**Tests.** `new_inode_is_a_move_only_on_another_volume` and `moved_file_stays_skipped_after_a_restore` in `crates/sealdex/tests/cli/sync_instances.rs`.
+**Tests.** `new_inode_is_a_move_only_on_another_volume` and `new_inode_at_the_path_of_a_skipped_file_is_refused` in `crates/sealdex/tests/cli/sync_instances.rs`.

@@ -13,7 +13,7 @@ Found by model testers.
 source. A new document of the same version stood for all its files.
 
 **Fix.** `add/instances.rs` records the inode for each version, so a file with other bytes does not touch it. Before a version without a document is stored again, its other inodes get
-tombstones. A file that returns to its own reused path fails, because an overlapping command that saw a file vanish can leave the same records.
+tombstones, which [skip or fail their files](bug-moved-file-gets-false-tombstone.md). A file that returns to its own reused path fails, because an overlapping command that saw a file vanish can leave the same records.
 
 **Wrong guess.** The first fix kept a source's inode while the command saw the moved file. A command for only the old directory still dropped it. That rule now only keeps the inode's labels.
 

@@ -15,4 +15,4 @@ although the file had kept its inode and its modification time.
 
 **Tests.** `deleted_file_at_the_path_of_a_document_is_refused`, `deleted_file_of_an_interrupted_command_is_refused_at_the_path_of_a_document` and, for ordinary edits,
 `copy_of_a_deleted_file_replaces_a_document` in `crates/sealdex/tests/cli/sync_instances.rs`. The seeded model in `sync_model.rs` no longer accepts such a move as an edit. It accepts
-the refusal only for a file that a delete has left without a document.
+each refusal only for a file that a delete has left without a document, and whose history has the named cause.

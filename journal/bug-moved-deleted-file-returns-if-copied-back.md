@@ -17,7 +17,7 @@ document from a hidden one. An inode number alone is reused, so it cannot justif
 
 **Wrong guess.** The first fix assumed that, without birth times, a move and a copy back look like one new copy of a file that has stayed in place. The status change time tells them apart.
 
-**Cost.** Up to 16 instances for each deleted file. After a restore of a deleted file, or a `chmod` without birth times, each new copy that keeps its time fails until `add FILE` stores it.
+**Cost.** Up to 16 instances for each deleted file. After a restore or a `chmod` of a deleted file, each new copy that keeps its time on another volume, or on one without birth times, fails until `add FILE` stores it.
 
 **The model.** Later in that seed, the skipped copy moves too and stays skipped, as documented. The model allowed that only if a complete synchronization had seen the copy
 at the deleted path. It now also counts a partial one that reported the copy as skipped.

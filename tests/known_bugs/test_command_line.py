@@ -286,6 +286,18 @@ def test_moved_file_stays_deleted_after_a_command_for_its_reused_path(cluster, d
     assert cluster.get_labels(moved) is None
 
 
+@known_bug("deleted-file-returns-after-restore-and-move")
+def test_duplicate_stays_deleted_after_a_move_and_a_restore(cluster, drive):
+    form = write_file(drive / "form.txt", "engagement letter")
+    path = shutil.copy2(form, drive / "letter.txt")
+    cluster.run_cli("add", drive)
+    cluster.run_cli("delete", path)
+    shutil.copy2(path, drive / "moved.txt")
+    path.unlink()
+    cluster.try_cli("add", drive, "--sync")
+    check_behavior(cluster.search_ids("engagement") == {str(form)}, "the deleted document exists")
+
+
 @known_bug("rewritten-walled-file-leaves-no-evidence")
 def test_walled_file_that_is_saved_as_a_new_file_elsewhere_stays_hidden(cluster, drive, directory):
     walled_key = cluster.create_api_key("associate")

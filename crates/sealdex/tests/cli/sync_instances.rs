@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use crate::drives::{move_path, run_commands, start_with_files};
+use crate::drives::{create_writer, move_path, run_commands, start_with_files};
 use crate::harness::Cluster;
 use crate::sync_evidence::{interrupt_after_first_upload, set_modification_time};
 
@@ -29,6 +29,27 @@ fn assert_refusal(cluster: &Cluster, expected: &str) {
         cluster.run_command(SYNC).assert_failure(&[expected]);
         assert!(cluster.search_ids("terms").is_empty());
     }
+}
+
+/// Gives `path` a new inode, as a restore does.
+fn replace_with_copy(cluster: &Cluster, path: &str) {
+    write_copy(cluster, "outside");
+    move_path(cluster, "outside", path);
+}
+
+/// Checks that `path` fails beside the documents `other_ids`, and that both advised commands end that.
+#[track_caller]
+fn assert_doubt_until_advice(cluster: &Cluster, path: &str, other_ids: &[&str]) {
+    for _ in 0..2 {
+        cluster.run_command(SYNC).assert_failure(&[&format!("{path}: it is either a new copy")]);
+        assert_eq!(cluster.search_ids("terms"), other_ids);
+    }
+    run_commands(cluster, &[&format!("add {path}"), SYNC]);
+    assert_eq!(cluster.search_ids("terms"), [other_ids, &[path]].concat());
+    run_commands(cluster, &[&format!("delete {path}"), SYNC]);
+    move_path(cluster, path, "d/closed");
+    run_commands(cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("terms"), other_ids);
 }
 
 #[test]
@@ -89,8 +110,45 @@ fn moved_file_stays_deleted_if_a_copy_is_stored_at_its_old_path() {
     let cluster = start_with_deleted_file();
     move_path(&cluster, "d/a", "d/moved");
     write_copy(&cluster, "d/a");
-    run_commands(&cluster, &["add d/a", SYNC, SYNC]);
+    run_commands(&cluster, &["add d/a"]);
+    assert_doubt_until_advice(&cluster, "d/moved", &["d/a"]);
+}
+
+#[test]
+fn skipped_file_stays_skipped_if_the_same_command_stores_a_copy_at_its_old_path() {
+    let cluster = start_with_deleted_file();
+    move_path(&cluster, "d/a", "d/moved");
+    cluster.write_file("d/a", "memo");
+    run_commands(&cluster, &[SYNC]);
+    cluster.write_file("d/a", "terms");
+    run_commands(&cluster, &[SYNC, SYNC]);
     assert_eq!(cluster.search_ids("terms"), ["d/a"]);
+}
+
+#[test]
+fn moved_file_is_stored_if_a_copy_at_its_old_path_gets_a_second_id() {
+    let cluster = start_with_files(&["d/fixed"]);
+    write_copy(&cluster, "d/a");
+    run_commands(&cluster, &[SYNC]);
+    move_path(&cluster, "d/a", "d/moved");
+    write_copy(&cluster, "d/a");
+    run_commands(&cluster, &["add ./d/a", SYNC]);
+    assert_eq!(cluster.search_ids("terms"), ["./d/a", "d/a", "d/moved"]);
+}
+
+#[test]
+fn moved_file_is_not_skipped_after_a_writer_has_missed_its_hidden_document() {
+    let cluster = start_with_files(&["d/fixed"]);
+    let writer = create_writer(&cluster, "writer --deny client:acme");
+    write_copy(&cluster, "d/a");
+    run_commands(&cluster, &[SYNC, "label d/a --add client:acme"]);
+    move_path(&cluster, "d/a", "d/moved");
+    write_copy(&cluster, "d/a");
+    let command = format!("add d/a --allow-missing-labels {writer}");
+    cluster.run_command(&command).assert_failure(&["failed: d/a"]);
+    cluster.run_command(SYNC).assert_failure(&["failed: d/moved"]);
+    run_commands(&cluster, &["add d/moved -k client:acme", SYNC]);
+    assert_eq!(cluster.search_ids("terms"), ["d/a", "d/moved"]);
 }
 
 #[test]
@@ -148,17 +206,52 @@ fn new_inode_is_a_move_only_on_another_volume() {
 }
 
 #[test]
-fn moved_file_stays_skipped_after_a_restore() {
-    for expected_ids in [&[][..], &["d/copy"]] {
+fn new_inode_at_the_path_of_a_skipped_file_is_refused() {
+    for other_ids in [&[][..], &["d/copy"]] {
         let cluster = start_with_deleted_file();
         move_path(&cluster, "d/a", "d/moved");
-        expected_ids.iter().for_each(|path| write_copy(&cluster, path));
+        other_ids.iter().for_each(|path| write_copy(&cluster, path));
         run_commands(&cluster, &[SYNC]);
-        move_path(&cluster, "d/moved", "outside");
-        write_copy(&cluster, "d/moved");
-        run_commands(&cluster, &[SYNC]);
-        assert_eq!(cluster.search_ids("terms"), expected_ids);
+        replace_with_copy(&cluster, "d/moved");
+        assert_doubt_until_advice(&cluster, "d/moved", other_ids);
     }
+}
+
+#[test]
+fn restored_deleted_file_does_not_return_after_a_rename() {
+    let cluster = start_with_deleted_file();
+    move_path(&cluster, "d/a", "d/moved");
+    write_copy(&cluster, "d/copy");
+    run_commands(&cluster, &[SYNC]);
+    replace_with_copy(&cluster, "d/moved");
+    cluster.run_command(SYNC).assert_failure(&["failed: d/moved"]);
+    move_path(&cluster, "d/moved", "d/renamed");
+    assert_doubt_until_advice(&cluster, "d/renamed", &["d/copy"]);
+}
+
+#[test]
+fn restored_deleted_file_does_not_continue_the_document_of_an_equal_file() {
+    let cluster = start_with_deleted_file();
+    move_path(&cluster, "d/a", "d/sub/copy");
+    write_copy(&cluster, "d/copy");
+    run_commands(&cluster, &[SYNC]);
+    move_path(&cluster, "d/copy", "d/form");
+    run_commands(&cluster, &["add d --sync"]);
+    ["d/form", "d/sub/copy"].iter().for_each(|path| replace_with_copy(&cluster, path));
+    cluster.run_command(SYNC).assert_failure(&["d/sub/copy: it is either a new copy"]);
+    assert_eq!(cluster.search_ids("terms"), ["d/copy", "d/form"]);
+}
+
+#[test]
+fn copy_of_a_stored_file_is_stored_after_the_restore_of_an_equal_deleted_file() {
+    let cluster = start_with_deleted_file();
+    write_copy(&cluster, "d/form");
+    run_commands(&cluster, &[SYNC]);
+    replace_with_copy(&cluster, "d/a");
+    run_commands(&cluster, &[SYNC]);
+    write_copy(&cluster, "d/copy");
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("terms"), ["d/copy", "d/form"]);
 }
 
 #[test]

@@ -273,6 +273,16 @@ impl Model {
         output
     }
 
+    /// Whether the history of the file `id` has the cause that the refusal `reason` names.
+    fn is_doubt_expected(&self, id: &str, reason: &str) -> bool {
+        let File { content, may_lack_document, .. } = &self.files[id];
+        let has_returned = reason.contains("returned after an absence")
+            && self.deleted_documents.contains(&(id.to_owned(), content.clone()));
+        let has_copies =
+            reason.contains("either a new copy") && self.copied_contents.contains(content);
+        *may_lack_document && (has_returned || has_copies)
+    }
+
     /// Removes what the command refuses, as its user would, until it succeeds.
     fn synchronize_completely(&mut self) {
         for _ in 0..5 {
@@ -282,10 +292,13 @@ impl Model {
             }
             let failures = output.stderr.lines().filter_map(|line| line.strip_prefix("failed: "));
             for (id, reason) in failures.filter_map(|line| line.split_once(": ")) {
-                if reason.contains("has moved to this path")
-                    || reason.contains("may have been deleted on purpose")
-                {
+                if reason.contains("has moved to this path") {
                     assert!(self.files[id].may_lack_document, "{id}: {reason}");
+                    let content = self.documents[id].content.clone();
+                    run_commands(&self.cluster, &[&format!("delete {id}")]);
+                    self.deleted_documents.insert((id.to_owned(), content));
+                } else if reason.contains("may have been deleted on purpose") {
+                    assert!(self.is_doubt_expected(id, reason), "{id}: {reason}");
                     self.remove_file(id);
                 } else if reason.contains("whose document was deleted") {
                     run_commands(&self.cluster, &[&format!("delete {id}")]);

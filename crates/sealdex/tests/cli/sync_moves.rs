@@ -175,6 +175,20 @@ fn hold_that_starts_during_a_swap_keeps_the_temporary_document_until_its_release
 }
 
 #[test]
+fn refused_move_does_not_regain_a_label_that_the_advised_keyword_replaces() {
+    for path in ["d/beta", "d/beta/memo"] {
+        let cluster = start_with_files(&["d/acme/fixed", "d/acme/draft", "d/beta/fixed"]);
+        run_commands(&cluster, &["add d/acme -k client:acme", "add d/beta/fixed -k client:beta"]);
+        run_commands(&cluster, &["label d/acme/draft --add review:1", SYNC]);
+        run_commands(&cluster, &["wall set w --deny client:beta --person ann"]);
+        move_path(&cluster, "d/acme/draft", "d/beta/memo");
+        cluster.run_command(SYNC).assert_failure(&["d/beta/memo", "--keyword client:beta"]);
+        run_commands(&cluster, &[&format!("add {path} -k client:beta"), SYNC]);
+        assert_eq!(cluster.search_ids("review:1 client:beta -client:acme"), ["d/beta/memo"]);
+    }
+}
+
+#[test]
 fn refused_move_that_is_added_by_itself_gets_its_labels() {
     let cluster = start_with_files(&["d/acme/fixed", "d/acme/draft", "d/beta/fixed"]);
     run_commands(&cluster, &["add d --path-labels {client}", "label d/acme/draft --add review:1"]);

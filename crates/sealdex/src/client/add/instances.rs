@@ -21,7 +21,7 @@ pub(super) fn build_instance_key(sha256: &str) -> u64 {
 }
 
 /// Tells `file` from its copies. Without a birth time, a rename of the file changes it too.
-fn hash_instance(file: &InputFile) -> u32 {
+pub(super) fn hash_instance(file: &InputFile) -> u32 {
     let hash = file.inode_hash.unwrap_or_else(|| {
         let (inode, _, seconds, nanoseconds) = file.change_stamp;
         hash_text(&format!("{inode} {seconds} {nanoseconds}"))
@@ -29,11 +29,22 @@ fn hash_instance(file: &InputFile) -> u32 {
     (hash >> 32) as u32
 }
 
-/// Returns the instance of a tombstone, and its marker. A tombstone states that `instance` is a deleted
-/// file, although its version has a document again. If `file` has no birth time, it applies to each
-/// such file with `time_hash`.
-fn build_tombstone(file: &InputFile, instance: u32, time_hash: u32) -> (u32, String) {
-    (file.inode_hash.map_or(0, |_| instance), format!("deleted, modified at {time_hash}"))
+/// States that an instance is a deleted file, although no version without a document has its inode.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Tombstone {
+    /// An unrestricted command has skipped that inode while it stored a copy at its former path.
+    Certain,
+    /// This fails the file, and never skips it.
+    Possible,
+}
+
+impl Tombstone {
+    /// Returns its instance and its marker. If `file` has no birth time, it applies to each such file
+    /// with `time_hash`.
+    fn build_record(self, file: &InputFile, instance: u32, time_hash: u32) -> (u32, String) {
+        let state = if self == Self::Certain { "deleted" } else { "possibly deleted" };
+        (file.inode_hash.map_or(0, |_| instance), format!("{state}, modified at {time_hash}"))
+    }
 }
 
 pub(super) fn join_hashes(high: u32, low: u32) -> u64 {
@@ -44,6 +55,11 @@ pub(super) fn join_hashes(high: u32, low: u32) -> u64 {
 /// its modification time takes the place of the instance.
 fn build_skip_marker(file: &InputFile) -> String {
     format!("skipped at {}", file.source)
+}
+
+/// Like [`build_skip_marker`], with the instance of the skipped file.
+fn build_skipped_instance_marker(file: &InputFile) -> String {
+    format!("instance skipped at {}", file.source)
 }
 
 fn add_record(fingerprints: &mut FileSet, sha256: &str, instance: u32, source: &str) {
@@ -106,9 +122,16 @@ impl Instances {
         self.get_instances(&file.sha256, source).iter().any(|&other| other != hash_instance(file))
     }
 
-    pub fn has_tombstone(&self, file: &InputFile) -> bool {
-        let (instance, marker) = build_tombstone(file, hash_instance(file), file.time_hash);
-        self.get_instances(&file.sha256, &marker).contains(&instance)
+    fn iter_tombstones(&self, file: &InputFile) -> impl Iterator<Item = Tombstone> {
+        [Tombstone::Certain, Tombstone::Possible].into_iter().filter(|tombstone| {
+            let (instance, marker) =
+                tombstone.build_record(file, hash_instance(file), file.time_hash);
+            self.get_instances(&file.sha256, &marker).contains(&instance)
+        })
+    }
+
+    pub fn find_tombstone(&self, file: &InputFile) -> Option<Tombstone> {
+        self.iter_tombstones(file).next()
     }
 
     /// Whether `add` has removed the last document of `file` while its inode had another source.
@@ -121,10 +144,27 @@ impl Instances {
         self.get_instances(&file.sha256, &build_skip_marker(file)).contains(&file.time_hash)
     }
 
-    /// Records the path of a moved deleted `file`, which identifies it after a restore has changed its inode.
+    /// Whether that was `file` itself. Any other may be a later copy, or the same file after a restore.
+    pub fn was_instance_skipped(&self, file: &InputFile) -> bool {
+        let instances = self.get_instances(&file.sha256, &build_skipped_instance_marker(file));
+        self.was_skipped(file) && instances.contains(&hash_instance(file))
+    }
+
+    /// Records the path and the instance of a moved deleted `file`.
     pub fn add_skipped_file(&self, inserted: &mut FileSet, file: &InputFile) {
         if !self.was_skipped(file) {
             add_record(inserted, &file.sha256, file.time_hash, &build_skip_marker(file));
+        }
+        self.add_file(inserted, file, &build_skipped_instance_marker(file), false);
+    }
+
+    /// Call this for a `file` that fails because it may be a deleted one. If only its path shows that,
+    /// it would otherwise be a new copy after a rename.
+    pub fn add_refused_file(&self, inserted: &mut FileSet, file: &InputFile) {
+        if file.inode_hash.is_some() && self.was_skipped(file) {
+            let (instance, marker) =
+                Tombstone::Possible.build_record(file, hash_instance(file), file.time_hash);
+            add_record(inserted, &file.sha256, instance, &marker);
         }
     }
 
@@ -142,23 +182,28 @@ impl Instances {
         }
     }
 
-    /// Call this before `file` is stored as `source`. If that version has no document, its other
-    /// instances are deleted files with `times`, which the new document would otherwise stand for.
+    /// Whether another file had the bytes of `file` as `source`, and this command sees no such document.
+    pub fn may_hide_deletion(&self, file: &InputFile, source: &str) -> bool {
+        let version = (build_instance_key(&file.sha256), hash_source(source));
+        self.has_other_instance(file, source) && !self.document_versions.contains(&version)
+    }
+
+    /// Call this before `file` is stored as `source`, if that version has no document. Its other
+    /// instances may be deleted files with `times`, and the `deleted_instances` certainly are.
     pub fn add_tombstones(
         &self,
         inserted: &mut FileSet,
         file: &InputFile,
         source: &str,
         times: &[u32],
+        deleted_instances: &HashSet<u32>,
     ) {
-        if self.document_versions.contains(&(build_instance_key(&file.sha256), hash_source(source)))
-        {
-            return;
-        }
         let recorded = self.get_instances(&file.sha256, source).iter();
         for &other in recorded.filter(|&&other| other != hash_instance(file)) {
+            let is_certain = file.inode_hash.is_some() && deleted_instances.contains(&other);
+            let tombstone = if is_certain { Tombstone::Certain } else { Tombstone::Possible };
             for &time_hash in times {
-                let (instance, marker) = build_tombstone(file, other, time_hash);
+                let (instance, marker) = tombstone.build_record(file, other, time_hash);
                 add_record(inserted, &file.sha256, instance, &marker);
             }
         }
@@ -171,8 +216,8 @@ impl Instances {
         if file.inode_hash.is_none() || self.file_counts[&instance] > 1 {
             return Vec::new();
         }
-        if self.has_tombstone(file) {
-            let (_, marker) = build_tombstone(file, instance, file.time_hash);
+        for tombstone in self.iter_tombstones(file) {
+            let (_, marker) = tombstone.build_record(file, instance, file.time_hash);
             add_record(removed, &file.sha256, instance, &marker);
         }
         let mut sources = self.get_sources(file).to_vec();
@@ -195,6 +240,10 @@ impl Instances {
         }
         if self.was_skipped(file) {
             add_record(removed, &file.sha256, file.time_hash, &build_skip_marker(file));
+            let marker = build_skipped_instance_marker(file);
+            for &skipped in self.get_instances(&file.sha256, &marker) {
+                add_record(removed, &file.sha256, skipped, &marker);
+            }
         }
         if self.is_retired(file) {
             add_record(removed, &file.sha256, instance, RETIRED_MARKER);

@@ -26,6 +26,7 @@ mod second_ids;
 mod sources;
 mod stored;
 mod temporary_document;
+mod tombstones;
 mod unlinked_moves;
 mod upload;
 mod upload_form;

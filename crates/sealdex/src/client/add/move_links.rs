@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use sealdex_api::{DocumentResponse, hash_text};
+use sealdex_api::{DocumentResponse, hash_text, is_label_replaced};
 
 use super::added_files::{FileHistory, FileSet, hash_source};
 use super::input::InputFile;
@@ -21,6 +21,9 @@ use crate::client::GatewayClient;
 /// Among the links of a version, this states that a moved file was stored as it, and has not moved
 /// on. The links to that version then outlast an edit of the file.
 const MOVE_TARGET_VALUE: u64 = u64::MAX;
+
+/// Among the labels of a link, this states that the move was refused, so its target has inherited nothing.
+pub(super) const REFUSED_MOVE_LABEL: &str = "\0refused";
 
 pub(super) struct MoveLink<'a> {
     pub from_id: &'a str,
@@ -289,11 +292,21 @@ async fn copy_changes(
     let from_labels = &from.document.keywords;
     let is_removed = |label: &&String| is_known(label) && !from_labels.contains(label);
     let removed = HashSet::from_iter(to.keywords.iter().filter(is_removed));
+    let is_refused_move = is_known(REFUSED_MOVE_LABEL);
+    let mut checked = removed.clone();
+    checked.extend(to.keywords.iter().chain(from_labels).filter(|_| is_refused_move));
     // An admin removes a held label from the old document so that it can be deleted.
-    let protected = find_protected_labels(gateway, removed.clone()).await?;
+    let protected = find_protected_labels(gateway, checked).await?;
     let mut labels = to.keywords.clone();
     labels.retain(|label| !removed.contains(label) || protected.contains(label));
-    let is_added = |label: &&String| !is_known(label) && !to.keywords.contains(label);
+    // A refusal asks for protected labels, which replace others as a rule would have.
+    let given = to.keywords.iter().filter(|label| is_refused_move && protected.contains(*label));
+    let given = Vec::from_iter(given.cloned());
+    let is_added = |label: &&String| {
+        !is_known(label)
+            && !to.keywords.contains(label)
+            && (protected.contains(*label) || !is_label_replaced(label, from_labels, &given))
+    };
     labels.extend(from_labels.iter().filter(is_added).cloned());
     let has_changed = labels != to.keywords;
 

@@ -12,6 +12,7 @@ use std::collections::{HashMap, HashSet};
 use super::added_files::{FileHistory, hash_source};
 use super::file_states::{FileStates, build_inode_identity};
 use super::input::{Input, InputFile};
+use super::instances::Tombstone;
 use super::moves::{Moves, count_common_suffix};
 use super::stored::{StoredFile, StoredFiles, is_file_changed};
 
@@ -59,7 +60,7 @@ pub(super) fn find_moved_deletions<'a>(
     let may_have_moved = |file: &InputFile| !is_latest_version(file, stored_files, states);
     for file in input.files.iter().filter(|file| is_file_changed(file, stored_files)) {
         let deleted_sources = deleted_versions.get(&(&file.sha256, file.time_hash));
-        let has_tombstone = states.instances.has_tombstone(file);
+        let has_tombstone = states.instances.find_tombstone(file).is_some();
         let Some(deleted_sources) = deleted_sources.or(has_tombstone.then_some(&no_sources)) else {
             continue;
         };
@@ -72,15 +73,13 @@ pub(super) fn find_moved_deletions<'a>(
             inode_sources.retain(|&source| !file.has_source_hash(source));
         }
         located_sources.extend(inode_sources.iter().map(|&source| (&*file.sha256, source)));
-        let is_deleted = has_tombstone && file.inode_hash.is_some()
-            || !inode_sources.is_disjoint(deleted_sources);
+        let deletion = classify_inode(file, &inode_sources, deleted_sources, states);
         // The old document of an unfinished move precedes the delete. Any other with this inode is
         // a later one, or that of a link.
         let has_document = |&source: &u32| latest_versions.contains(&(&*file.sha256, source));
-        if is_deleted && !inode_sources.iter().any(has_document) {
-            let deletion = classify_match(file, deleted_sources, states);
+        if let Some(deletion) = deletion.filter(|_| !inode_sources.iter().any(has_document)) {
             deletions.extend(may_have_moved(file).then_some((&*file.id, deletion)));
-        } else if is_deleted || inode_sources.is_disjoint(&stored_sources) {
+        } else if deletion.is_some() || inode_sources.is_disjoint(&stored_sources) {
             undecided.push(Candidate { file, deleted_sources, inode_sources });
         }
     }
@@ -92,7 +91,8 @@ pub(super) fn find_moved_deletions<'a>(
         let times = states.get_document_times(&former.document);
         let may_be_former = (times.is_empty() || times.contains(&file.time_hash))
             && (inode_sources.contains(&source)
-                || !located_sources.contains(&(&*file.sha256, source)));
+                || !located_sources.contains(&(&*file.sha256, source))
+                    && !states.instances.was_skipped(file));
         may_be_former.then(|| count_common_suffix(&former.input_source, &file.source))
     };
     let mut max_similarities = HashMap::<&str, _>::new();
@@ -124,6 +124,20 @@ pub(super) fn find_moved_deletions<'a>(
     deletions
 }
 
+/// Returns what the inode of `file` tells, which `inode_sources` have had.
+fn classify_inode(
+    file: &InputFile,
+    inode_sources: &HashSet<u32>,
+    deleted_sources: &HashSet<u32>,
+    states: &FileStates,
+) -> Option<MovedDeletion> {
+    let tombstone = file.inode_hash.and_then(|_| states.instances.find_tombstone(file));
+    if tombstone == Some(Tombstone::Certain) || !inode_sources.is_disjoint(deleted_sources) {
+        return Some(classify_match(file, deleted_sources, states));
+    }
+    tombstone.map(|_| MovedDeletion::Possible)
+}
+
 /// `file` is the file of one of `deleted_sources`.
 fn classify_match(
     file: &InputFile,
@@ -150,30 +164,29 @@ impl Candidate<'_, '_> {
         file_count: usize,
     ) -> Option<MovedDeletion> {
         let Self { file, deleted_sources, inode_sources } = self;
-        let has_tombstone = states.instances.has_tombstone(file);
-        if has_tombstone && file.inode_hash.is_none() {
-            return Some(MovedDeletion::Possible);
+        if let Some(deletion) = classify_inode(file, inode_sources, deleted_sources, states) {
+            return Some(deletion);
         }
-        if has_tombstone || !inode_sources.is_disjoint(deleted_sources) {
-            return Some(classify_match(file, deleted_sources, states));
+        if states.instances.find_tombstone(file).is_some() {
+            return Some(MovedDeletion::Possible);
         }
         let is_located = |source: u32| located_sources.contains(&(&*file.sha256, source));
         if deleted_sources.iter().copied().all(is_located) {
             return None;
         }
-        if states.instances.was_skipped(file) {
+        if states.instances.was_instance_skipped(file) {
             return Some(classify_match(file, deleted_sources, states));
-        }
-        // This may be the deleted file, or a copy of one that has stayed at its path.
-        let is_in_doubt =
-            |&source: &u32| !is_located(source) && replaced.contains(&(&*file.sha256, source));
-        if deleted_sources.iter().any(is_in_doubt) {
-            return Some(MovedDeletion::Possible);
         }
         // A move within one volume would have kept the inode.
         let is_other_file = |&source: &u32| {
             is_located(source) || file.inode_hash.is_some() && states.was_on_volume(file, source)
         };
+        // This may be the deleted file, or a copy of one that has stayed at its path.
+        let is_in_doubt =
+            |source: &u32| !is_other_file(source) && replaced.contains(&(&*file.sha256, *source));
+        if deleted_sources.iter().any(is_in_doubt) {
+            return Some(MovedDeletion::Possible);
+        }
         let source_count = states.count_equal_sources(file);
         if source_count == 1 || file.inode_hash.is_none() && source_count == deleted_sources.len() {
             // Otherwise at least one of these files is a copy, and no inode tells which. A new inode
@@ -185,7 +198,9 @@ impl Candidate<'_, '_> {
                 false => MovedDeletion::Possible,
             });
         }
-        (!deleted_sources.iter().all(is_other_file)).then_some(MovedDeletion::Possible)
+        // A restore gives a skipped file a new inode.
+        (states.instances.was_skipped(file) || !deleted_sources.iter().all(is_other_file))
+            .then_some(MovedDeletion::Possible)
     }
 }
 

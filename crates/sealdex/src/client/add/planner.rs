@@ -33,6 +33,8 @@ pub(super) struct FilePlan<'a> {
     pub is_skipped: bool,
     /// Whether that document was deleted at another path.
     pub has_moved_since_deletion: bool,
+    /// Whether it is either a new copy or a moved deleted file.
+    pub is_possible_deletion: bool,
     /// Whether that document came from an upload that an interrupted command has not recorded.
     pub has_unrecorded_upload: bool,
     /// `Some` if [`Self::may_store_content`].
@@ -150,6 +152,7 @@ impl<'a> Plan<'a> {
                 is_changed: is_file_changed(file, stored_files),
                 is_skipped: was_added || has_moved_since_deletion || has_unrecorded_upload,
                 has_moved_since_deletion,
+                is_possible_deletion: deletion == Some(&MovedDeletion::Possible),
                 has_unrecorded_upload,
                 upload: None,
                 choice,

@@ -10,18 +10,21 @@ use sealdex_api::{DocumentResponse, get_source_directory, iter_source_directorie
 
 use super::added_files::{
     FileChanges, FileSet, build_host_name_identity, build_name_identity, build_shared_identity,
-    build_shared_version, hash_source,
+    build_shared_version,
 };
 use super::evidence::Evidence;
 use super::file_states::{
     FileStates, add_replaced_source, add_upload_sighting, build_inode_identity,
 };
 use super::input::{Input, InputFile};
-use super::move_links::{LinkedIds, MoveLink, add_move_target, reset_links, store_links};
+use super::move_links::{
+    LinkedIds, MoveLink, REFUSED_MOVE_LABEL, add_move_target, reset_links, store_links,
+};
 use super::pending_uploads::is_outcome_open;
 use super::planner::{FilePlan, Plan};
 use super::sources::is_file_missing;
 use super::stored::{StoredFile, StoredFiles, get_content_identity};
+use super::tombstones::add_plan_tombstones;
 use crate::client::GatewayClient;
 
 /// Bounds the links among many equal files that cannot be told apart.
@@ -73,7 +76,8 @@ async fn link_refused_moves(gateway: &GatewayClient, plan: &Plan<'_>) -> Result<
         }
         for StoredFile { document, .. } in former_documents.iter().take(MAX_LINKS_PER_FILE) {
             let replaced = document.keywords.iter().filter(|label| !labels.contains(label));
-            moves.push((&document.id, file, Vec::from_iter(replaced.cloned())));
+            let known = replaced.cloned().chain([REFUSED_MOVE_LABEL.to_owned()]);
+            moves.push((&document.id, file, Vec::from_iter(known)));
         }
     }
     let links = moves.iter().map(|(from_id, file, labels)| MoveLink {
@@ -145,14 +149,15 @@ impl<'a> Recorder<'a> {
                 }
             }
         }
+        let is_restricted = self.evidence.is_restricted;
+        add_plan_tombstones(gateway, &mut changes.inserted, plan, self.states, is_restricted)
+            .await?;
         let mut links = Vec::new();
         for file_plan in plan.files.iter().filter(|file_plan| file_plan.may_store_content()) {
             let FilePlan { file, stored, former_documents, .. } = file_plan;
             self.add_labels(&mut changes.inserted, file_plan);
             let source = file_plan.get_new_source();
             add_upload_sighting(&mut changes.inserted, file, source);
-            let times = self.states.get_times(&file.sha256, hash_source(source));
-            self.states.instances.add_tombstones(&mut changes.inserted, file, source, times);
             if let Some(upload) = &file_plan.upload {
                 upload.add_fingerprints(&mut changes.inserted, file);
                 self.states.get_pending_uploads().replace_uploads(&mut changes, upload);
