@@ -6,7 +6,7 @@ Found by a model tester.
 
 **Cause.** `Format::detect` preferred the extension to headers that a person could also type, and looked for `From:` only after the first line.
 
-**Fix.** The content decides. Every word of the headers is still indexed.
+**Fix.** The content decides. The file is [still read as plain text](bug-text-message-loses-plain-reading.md).
 
 **Cost.** A typed memo that begins with three such headers and has an address now has these fields too, and a warning if its date is ambiguous.
 

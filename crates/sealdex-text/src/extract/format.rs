@@ -152,6 +152,10 @@ impl Format {
                 Self::TextWithHeaders
             }
             _ if has_mail_headers(lines, 3) && text.contains('@') => Self::TextWithHeaders,
+            // Outlook writes only the names of colleagues.
+            _ if is_plain_text && has_mail_headers(lines, 3) && text.contains("\nsent:") => {
+                Self::TextWithHeaders
+            }
             _ if is_plain_text => Self::Text,
             _ if is_html(prolog, root, &extension) => Self::Html,
             _ if is_markup => Self::Xml,

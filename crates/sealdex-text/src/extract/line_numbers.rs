@@ -58,22 +58,31 @@ struct NumberedLine<'a> {
     text: &'a str,
 }
 
-/// Returns the readings of `text` without line numbers, the likelier first: with the times at the
-/// ends of its lines, and without those that may be timestamps. Text without line numbers has none.
+/// Returns the readings of `text` without line numbers, the likeliest first: with the times at each
+/// end of its lines, and without those that may be timestamps. Text without line numbers has none.
 pub(super) fn list_unnumbered_readings(text: &str) -> Vec<String> {
     let lines = text.split(['\n', '\r', '\x0c']);
     let lines =
         lines.map(|line| line.trim_matches(|item: char| item.is_whitespace() || item == '·'));
     let lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
-    let untimed = remove_timestamps(&lines);
-    let untimed = Vec::from_iter(untimed.into_iter().map(remove_leading_time));
-    let untimed = Vec::from_iter(untimed.iter().map(|line| &**line));
-    let timestamp_count = lines.iter().zip(&untimed).filter(|(a, b)| a.len() > b.len()).count();
-    let variants = match timestamp_count {
-        0 => vec![lines],
-        _ if timestamp_count * 2 > lines.len() => vec![untimed, lines],
-        _ => vec![lines, untimed],
+    // A time at either end of a line may be spoken, although those at the other end are timestamps.
+    let without_trailing = remove_timestamps(&lines);
+    let shortened = [&lines, &without_trailing]
+        .map(|lines| Vec::from_iter(lines.iter().map(|line| remove_leading_time(line))));
+    let [without_leading, untimed] =
+        shortened.each_ref().map(|lines| Vec::from_iter(lines.iter().map(|line| &**line)));
+    let is_dense = |variant: &[&str]| {
+        lines.iter().zip(variant).filter(|(a, b)| a.len() > b.len()).count() * 2 > lines.len()
     };
+    let likeliest_index =
+        usize::from(is_dense(&without_trailing)) + 2 * usize::from(is_dense(&without_leading));
+    let mut variants = vec![lines, without_trailing, without_leading, untimed];
+    variants.swap(0, likeliest_index);
+    for index in (1..variants.len()).rev() {
+        if variants[..index].contains(&variants[index]) {
+            variants.remove(index);
+        }
+    }
     let read_variant = |lines: Vec<&str>| {
         let is_question = |line: &&str| {
             line.contains('Q')

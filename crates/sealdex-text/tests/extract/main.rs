@@ -28,4 +28,5 @@ mod size_limits;
 mod text_files;
 mod tracked_changes;
 mod two_readings;
+mod typed_headers;
 mod workbooks;

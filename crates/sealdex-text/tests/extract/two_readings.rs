@@ -242,3 +242,17 @@ fn a_phrase_continues_after_each_form_of_timestamp_and_line_number() {
     let list = "1. the first lease\n2. the second lease\n3. the third lease\n";
     assert_phrases(&extract_bytes("a.txt", list), &[], &["lease the second"]);
 }
+
+#[test]
+fn a_spoken_time_is_kept_at_the_end_of_a_line_that_has_no_timestamps() {
+    for (form, first, second, phrase) in [
+        ("#  $   09:12:40", "A. It rang at", "11:45 that day.", "rang at 11:45 that day"),
+        ("# 09:12:40  $", "A. It rang at 11:45:10", "that day.", "rang at 11:45:10 that day"),
+    ] {
+        let lines = ["Q. When?", first, second, "Q. Who called?", "A. Nobody."];
+        let text = String::from_iter(lines.iter().zip(1..).map(|(line, number)| {
+            form.replace('#', &number.to_string()).replace('$', line) + "\n"
+        }));
+        assert_phrases(&extract_bytes("a.txt", text), &[phrase], &[]);
+    }
+}

@@ -134,7 +134,10 @@ pub(super) fn find_date(message: &Message) -> Option<DateTime> {
 }
 
 pub(super) fn extract_date(message: &Message, output: &mut Output) {
-    match (find_date(message), list_values(message, "Date").next()) {
+    // Only a message that dates its document needs a warning for Outlook's `Sent`.
+    let sent = list_values(message, "Sent").filter(|_| !output.is_attachment);
+    let written = list_values(message, "Date").chain(sent).next();
+    match (find_date(message), written) {
         (None, Some(text)) => output.add_written_date(text),
         (date, _) => output.add_date(date),
     }

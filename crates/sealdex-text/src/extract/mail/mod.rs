@@ -15,7 +15,7 @@ use std::borrow::Cow;
 use mail_parser::decoders::base64::base64_decode;
 use mail_parser::{Message, MimeHeaders};
 
-use self::series::{classify_successor, find_second_message, split_messages};
+use self::series::{classify_successor, end_typed_headers, find_second_message, split_messages};
 use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
@@ -25,6 +25,7 @@ use super::mail_syntax::{
 };
 use super::output::{Output, format_label};
 use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
+use super::text_file;
 
 pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
     let bytes = &*normalize_lines(bytes)?;
@@ -105,10 +106,12 @@ fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
 pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Result {
     let decoded = decode_file(&normalize_lines(bytes)?)?;
     let text = decoded.trim_start().as_bytes();
+    let header_offset = find_headers(text, 1);
+    let has_typed_headers = header_offset == Some(0) && !has_mail_headers(text, usize::MAX);
     let lines = normalize_lines(bytes)?;
+    let lines = if has_typed_headers { end_typed_headers(lines) } else { lines };
     // The body of each message of a series would be a text with headers again.
     let messages = if output.is_guessed_message { Vec::new() } else { split_messages(&lines)? };
-    let header_offset = find_headers(text, 1);
     if header_offset != Some(0) {
         let leading = &text[..header_offset.unwrap_or(0)];
         let is_quotation = output.is_alternative
@@ -127,7 +130,27 @@ pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Re
         });
         return Ok(());
     }
-    if messages.len() > 1 && !output.is_alternative && find_second_message(&lines)?.is_none() {
+    let is_series =
+        messages.len() > 1 && !output.is_alternative && find_second_message(&lines)?.is_none();
+    if has_typed_headers && !output.is_alternative {
+        // Where such headers end is a guess, so the reading as mail only adds to the plain one.
+        output.begin_mail_file();
+        output.read_nested("", |output| {
+            if is_series {
+                output.begin_member();
+            }
+            text_file::extract_text(bytes, output)
+        });
+        output.read_guessed(&decoded, |output| {
+            if !is_series {
+                return extract_mail_file(&lines, output);
+            }
+            extract_series(&messages, 0, output);
+            Ok(())
+        });
+        return Ok(());
+    }
+    if is_series {
         let indexed = output.record_text(|output| {
             output.is_guessed_message = true;
             output.begin_member();

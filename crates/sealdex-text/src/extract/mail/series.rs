@@ -1,6 +1,8 @@
 //! Finds the later messages of a file that is not declared to be a mailbox.
 
 use mail_parser::MimeHeaders;
+use std::borrow::Cow;
+
 use memchr::memmem;
 
 use super::headers;
@@ -37,10 +39,7 @@ pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
             offset += line.len();
             continue;
         }
-        let is_header =
-            |line: &&[u8]| get_header_name(line).is_some() || matches!(line[0], b' ' | b'\t');
-        let length: usize =
-            split_lines(&bytes[offset..]).take_while(is_header).map(<[u8]>::len).sum();
+        let length: usize = iter_header_lines(&bytes[offset..]).map(<[u8]>::len).sum();
         let block = &bytes[offset..offset + length];
         if has_sender(block) && has_mail_headers(block, usize::MAX) {
             if std::mem::replace(&mut has_message, true) || is_memo(&bytes[..offset]) {
@@ -58,6 +57,46 @@ pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
     }
     messages.push(&bytes[start..]);
     Ok(messages)
+}
+
+/// Whether `line` begins or continues a header.
+fn is_header(line: &[u8]) -> bool {
+    get_header_name(line).is_some() || matches!(line[0], b' ' | b'\t')
+}
+
+fn iter_header_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    split_lines(bytes).take_while(|line| is_header(line))
+}
+
+/// Ends the typed headers that begin `bytes` before those of another message, if no empty line does.
+/// It inserts an empty line before a quotation, and a page break before a stored message.
+pub(super) fn end_typed_headers(bytes: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
+    let text = bytes.trim_ascii_start();
+    let has_name = |line: &[u8], name: &str| {
+        get_header_name(line).is_some_and(|other| other.eq_ignore_ascii_case(name.as_bytes()))
+    };
+    let is_date = |line: &[u8]| has_name(line, "date") || has_name(line, "sent");
+    let (mut offset, mut follows_sender, mut follows_date, mut follows_text) =
+        (0, false, false, false);
+    for line in split_lines(headers::split_headers(text).0) {
+        let (leading, remainder) = text.split_at(offset);
+        let (is_named, is_sender) = (get_header_name(line).is_some(), has_name(line, "from"));
+        if follows_sender && is_sender || follows_text && is_named && has_sender(remainder) {
+            let is_stored = has_mail_headers(remainder, usize::MAX)
+                && classify_introduction(leading) != Introduction::Certain;
+            let mut block = iter_header_lines(remainder);
+            // Without a repeated header, both blocks may be one with an irregular line.
+            if follows_sender || is_stored && follows_date && block.any(is_date) {
+                let separator: &[u8] = if is_stored { b"\x0c" } else { b"\n" };
+                return [leading, separator, remainder].concat().into();
+            }
+        }
+        follows_sender |= is_sender;
+        follows_date |= is_date(line);
+        follows_text = !is_header(line) || follows_text && !is_named;
+        offset += line.len();
+    }
+    bytes
 }
 
 /// Whether `text` has typed headers that nothing introduces, and an empty line or a page break ends
