@@ -1,8 +1,8 @@
 //! Detects that the client of a pending read has closed its connection.
 //!
 //! The end of the input does not show that: the client may have closed only its sending half. So the
-//! first byte of the response, which is always the same, is sent early. A closed socket answers it
-//! with a reset.
+//! first bytes of the response, which are always the same, are sent early. A socket that is closed
+//! before or without reading them answers with a reset.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -17,7 +17,9 @@ use super::arrival::is_closed_by_peer;
 use crate::limits::DISCONNECT_POLL_INTERVAL;
 use crate::pending_read::PendingRead;
 
-const RESPONSE_PREFIX: &[u8; 1] = b"H";
+/// The first byte is sent at any unread input, behind which a close may wait in the client's buffer.
+/// The client may read that byte, so the second is reserved for the end of the input.
+const RESPONSE_PREFIX: &[u8; 2] = b"HT";
 /// Output is discarded instead of failing, so that an update behind an abandoned read still applies.
 const MAX_DISCARDED_BYTES: usize = 64 << 10;
 
@@ -25,16 +27,16 @@ pub(super) struct MonitoredStream<'a, S> {
     stream: &'a mut S,
     socket: &'a Mutex<TcpStream>,
     read: &'a PendingRead,
-    /// Set once unread input has hidden the end of the input.
-    close_timer: Option<Interval>,
-    /// Set while the prefix is sent, but the response is not.
+    /// Set from the first unread input until the response.
     reset_timer: Option<Interval>,
+    /// The bytes of the prefix that are sent ahead of the response.
+    sent_bytes: usize,
     discarded_bytes: usize,
 }
 
 impl<'a, S: AsyncWrite + Unpin> MonitoredStream<'a, S> {
     pub fn new(stream: &'a mut S, socket: &'a Mutex<TcpStream>, read: &'a PendingRead) -> Self {
-        Self { stream, socket, read, close_timer: None, reset_timer: None, discarded_bytes: 0 }
+        Self { stream, socket, read, reset_timer: None, sent_bytes: 0, discarded_bytes: 0 }
     }
 
     /// Returns `Ready` once the client is gone.
@@ -44,20 +46,21 @@ impl<'a, S: AsyncWrite + Unpin> MonitoredStream<'a, S> {
             None => {
                 // Any input may be a close, because TLS announces it with a record.
                 ready!(self.socket.lock().poll_peek(context, &mut ReadBuf::new(&mut [0])))?;
-                // It may also be a body or a request. A client that reads the prefix sends no reset.
-                while !is_closed_by_peer(&self.socket.lock()) {
-                    let create_timer = || interval(DISCONNECT_POLL_INTERVAL);
-                    ready!(self.close_timer.get_or_insert_with(create_timer).poll_tick(context));
-                }
-                ready!(Pin::new(&mut *self.stream).poll_write(context, RESPONSE_PREFIX))?;
                 self.reset_timer.insert(interval(DISCONNECT_POLL_INTERVAL))
             }
         };
-        ready!(Pin::new(&mut *self.stream).poll_flush(context))?;
-        while self.socket.lock().take_error()?.is_none() {
+        loop {
+            let length = 1 + usize::from(is_closed_by_peer(&self.socket.lock()));
+            if self.sent_bytes < length {
+                let bytes = &RESPONSE_PREFIX[self.sent_bytes..length];
+                self.sent_bytes += ready!(Pin::new(&mut *self.stream).poll_write(context, bytes))?;
+            }
+            ready!(Pin::new(&mut *self.stream).poll_flush(context))?;
+            if self.socket.lock().take_error()?.is_some() {
+                return Poll::Ready(Ok(()));
+            }
             ready!(timer.poll_tick(context));
         }
-        Poll::Ready(Ok(()))
     }
 }
 
@@ -85,10 +88,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredStream<'_, S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.close_timer = None;
-        if self.reset_timer.take().is_some() {
+        self.reset_timer = None;
+        if self.sent_bytes > 0 {
             debug_assert!(slices[0].starts_with(RESPONSE_PREFIX));
-            return Poll::Ready(Ok(RESPONSE_PREFIX.len()));
+            return Poll::Ready(Ok(std::mem::take(&mut self.sent_bytes)));
         }
         if self.read.is_abandoned() && self.discarded_bytes < MAX_DISCARDED_BYTES {
             let length = slices.iter().map(|slice| slice.len()).sum();
