@@ -35,6 +35,11 @@ def start_cluster(start_cluster):
     return functools.partial(start_cluster, gateway_limits=GATEWAY_LIMITS)
 
 
+def get_cpu_seconds(cluster):
+    times = psutil.Process(cluster.gateway["pid"]).cpu_times()
+    return times.user + times.system
+
+
 def start_download(cluster, path, api_key):
     """Return a connection from which only the status has been read."""
     connection = open_connection(cluster.gateway)
@@ -152,18 +157,31 @@ def test_undecided_proximity_in_many_documents_is_refused(cluster):
 
 
 def test_wall_and_hold_on_an_undecided_proximity_cover_many_documents(cluster):
-    documents = [{"id": str(index), "text": "aa " * 11} for index in range(20_000)]
+    documents = [{"id": str(index), "text": "aa " * 11} for index in range(50_000)]
     cluster.import_documents([*documents, {"id": "miss", "text": "aa aa"}])
     chain = " w/99 ".join(["aa"] * 6)
     query = f"({chain}) w/99 ({chain})"
     walled_key = cluster.create_api_key("associate", f"--deny={query}")
+    start_seconds = get_cpu_seconds(cluster)
     assert cluster.search_ids("aa", api_key=walled_key) == {"miss"}
+    assert get_cpu_seconds(cluster) - start_seconds < 30
     assert cluster.get_status_code("GET", "/v1/documents/0", api_key=walled_key) == 404
     cluster.request_json("POST", "/v1/holds", {"name": "lease", "query": query})
     # Each unchanged text is tested against the hold.
     cluster.import_documents(documents[:5000])
     assert cluster.get_status_code("DELETE", "/v1/documents/0") == 409
     cluster.request_json("DELETE", "/v1/documents/miss")
+
+
+@known_bug("wall-hides-undecided-text")
+def test_wall_shows_a_text_that_nearly_matches_its_proximity(cluster):
+    cluster.put_document("miss", "aa " * 8)
+    chain = " w/99 ".join(["aa"] * 6)
+    query = f"({chain}) w/99 ({chain})"
+    assert cluster.search_ids(query) == set()
+    walled_key = cluster.create_api_key("associate", f"--deny={query}")
+    status = cluster.get_status_code("GET", "/v1/documents/miss", api_key=walled_key)
+    check_behavior(status == 200, f"the status is {status}")
 
 
 def test_tables_of_distinct_words_are_sealed_within_the_memory_budget(start_cluster):
@@ -330,34 +348,60 @@ def test_deletion_by_query_keeps_a_file_whose_members_repeat_its_text(cluster):
     assert cluster.search_ids("lease") == {"mailbox"}
 
 
-@pytest.mark.parametrize(("is_sealed", "padding_bytes"), [(False, 0), (True, 0), (False, 200_000)])
-def test_abandoned_search_stops_within_a_long_text(start_cluster, is_sealed, padding_bytes):
+def abandon_search(
+    start_cluster, is_sealed=False, padding_bytes=0, pipelined_bytes=0, reads_input=True
+):
+    """Return the CPU seconds that a slow search uses after its client has closed, up to about 8."""
     cluster = start_cluster(settings={"indexer": {"enabled": False, "min_segment_pairs": 1 << 40}})
     cluster.put_document("transcript", "aa bb cc dd " * 500_000)
     if is_sealed:
         cluster.request_json("POST", "/v1/compact")
-    gateway = psutil.Process(cluster.gateway["pid"])
 
-    def get_cpu_seconds():
-        return gateway.cpu_times().user + gateway.cpu_times().system
+    def format_request(route, body):
+        head = f"{route} HTTP/1.1\r\nHost: gateway\r\nContent-Length: {len(body)}\r\n"
+        head += f"Content-Type: application/json\r\nAuthorization: Bearer {cluster.api_key}\r\n\r\n"
+        return (head + body).encode()
 
-    def is_idle():
-        before = get_cpu_seconds()
+    def is_idle_or_over_limit():
+        before = get_cpu_seconds(cluster)
         time.sleep(2)
-        return get_cpu_seconds() - before < 0.1
+        return get_cpu_seconds(cluster) - before < 0.1 or before - closing_seconds >= 8
 
     query = " OR ".join(f"(dd pre/1 cc w/{distance} aa)" for distance in range(1, 91))
-    body = json.dumps({"query": query}) + " " * padding_bytes
-    head = f"POST /v1/search HTTP/1.1\r\nHost: gateway\r\nContent-Length: {len(body)}\r\n"
-    head += f"Content-Type: application/json\r\nAuthorization: Bearer {cluster.api_key}\r\n\r\n"
-    start_seconds = get_cpu_seconds()
+    search = format_request("POST /v1/search", json.dumps({"query": query}) + " " * padding_bytes)
+    start_seconds = get_cpu_seconds(cluster)
     with open_connection(cluster.gateway) as connection:
-        connection.sendall((head + body).encode())
-        assert wait_until(lambda: get_cpu_seconds() > start_seconds + 1)
-        # A client reads what arrives, and so closes without a reset.
+        connection.sendall(search)
+        assert wait_until(lambda: get_cpu_seconds(cluster) > start_seconds + 1)
         connection.setblocking(False)
-        with contextlib.suppress(BlockingIOError):
-            connection.recv(1)
-    closing_seconds = get_cpu_seconds()
-    assert wait_until(is_idle)
-    assert get_cpu_seconds() - closing_seconds < 8
+        if pipelined_bytes:
+            # This sends only what fits the buffers of both sockets.
+            connection.send(format_request("PUT /v1/documents/next", " " * pipelined_bytes))
+            time.sleep(1)
+        if reads_input:
+            # A client that has read all input closes without a reset.
+            with contextlib.suppress(BlockingIOError):
+                connection.recv(16)
+    closing_seconds = get_cpu_seconds(cluster)
+    assert wait_until(is_idle_or_over_limit)
+    return get_cpu_seconds(cluster) - closing_seconds
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"is_sealed": True},
+        {"padding_bytes": 200_000},
+        {"pipelined_bytes": 20_000},
+        {"pipelined_bytes": 16 * MIB, "reads_input": False},
+    ],
+)
+def test_abandoned_search_stops_within_a_long_text(start_cluster, options):
+    assert abandon_search(start_cluster, **options) < 8
+
+
+@known_bug("pipelined-request-hides-disconnect")
+def test_search_stops_when_a_client_reads_and_closes_behind_a_large_request(start_cluster):
+    cpu_seconds = abandon_search(start_cluster, pipelined_bytes=16 * MIB)
+    check_behavior(cpu_seconds < 2, f"the search used {cpu_seconds} CPU seconds after the close")

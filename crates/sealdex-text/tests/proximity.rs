@@ -2,19 +2,24 @@
 
 use rand::prelude::*;
 use sealdex_text::Analyzer;
-use sealdex_text::query::{DocumentText, Query, parse_query};
+use sealdex_text::query::{DocumentText, ExtraSteps, Query, parse_query};
 use sealdex_text::term::Field;
 
 const WORDS: [&str; 4] = ["aa", "bb", "cc", "dd"];
 
 fn matches_text(query: &str, text: &str) -> bool {
+    matches_with_steps(query, text, ExtraSteps::PerPart)
+}
+
+/// Panics if `steps` leave the match undecided.
+fn matches_with_steps(query: &str, text: &str, steps: ExtraSteps) -> bool {
     let mut analyzer = Analyzer::default();
     analyzer.add_text(Field::Text, text);
     let words = &Vec::from_iter(analyzer.iter_words().map(str::as_bytes));
     let document =
         DocumentText { words, stream: analyzer.get_stream(), dates: &[], file_dates: &[] };
     parse_query(query).unwrap().has_leaf(
-        |leaf| matches!(leaf, Query::Check(check) if check.evaluate_document(document).unwrap()),
+        |leaf| matches!(leaf, Query::Check(check) if check.evaluate_with_steps(document, steps).unwrap()),
     )
 }
 
@@ -89,4 +94,20 @@ fn many_alternative_proximities_lose_no_match() {
     let query = format!("x pre/1 ({}) pre/1 y", parts.join("|"));
     assert!(matches_text(&query, "a a a x a a a y a a a"));
     assert!(!matches_text(&query, "a a a x a y a a a"));
+}
+
+#[test]
+fn operand_without_a_match_needs_no_extra_steps() {
+    let query = "((ee w/99 aa) w/99 (aa w/99 bb)) w/99 (cc pre/2 dd)";
+    let passage = "aa bb ".repeat(40) + "ee dd cc ";
+    assert!(!matches_with_steps(query, &passage, ExtraSteps::Zero));
+    let late_match = [&passage, &"ff ".repeat(500), &passage, "dd"].concat();
+    assert!(matches_with_steps(query, &late_match, ExtraSteps::Zero));
+}
+
+#[test]
+fn long_text_with_expensive_windows_needs_no_extra_steps() {
+    let chain = ["aa"; 4].join(" w/9 ");
+    let text = ["aa ".repeat(6), "bb ".repeat(3000), "aa ".repeat(6)].concat();
+    assert!(!matches_with_steps(&format!("({chain}) w/9 ({chain})"), &text, ExtraSteps::Zero));
 }

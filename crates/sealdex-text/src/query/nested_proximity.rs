@@ -17,6 +17,11 @@ use super::steps::ExtraSteps;
 /// its [`ExtraSteps`].
 const MAX_STEPS_PER_WINDOW: u64 = 1 << 10;
 const MAX_STEPS_PER_TOKEN: u64 = 1 << 6;
+/// It also gets the squared distance from its first window to its last, up to this.
+/// So a long text can have an expensive window, and a short one stays cheap.
+const MAX_STEPS_FOR_LENGTH: u64 = 1 << 18;
+/// Most windows are decided within these further steps, and so need no search of each operand.
+const MAX_STEPS_BEFORE_PRUNING: u64 = 1 << 7;
 
 /// A word, prefix or phrase of the pattern.
 struct Leaf<'a> {
@@ -78,14 +83,15 @@ enum Side {
     After,
 }
 
-/// Returns the steps that `windows`, whose starts and ends ascend, get without extra ones.
+/// Returns the steps that one or more `windows`, whose starts and ends ascend, get without extra ones.
 fn count_base_steps(windows: &[Span]) -> u64 {
     let mut previous_end = 0;
     let step_counts = windows.iter().map(|window| {
         let start = window.start.max(std::mem::replace(&mut previous_end, window.end));
         MAX_STEPS_PER_WINDOW + MAX_STEPS_PER_TOKEN * window.end.saturating_sub(start)
     });
-    step_counts.sum()
+    let length = windows[windows.len() - 1].end - windows[0].start;
+    step_counts.sum::<u64>() + length.saturating_pow(2).min(MAX_STEPS_FOR_LENGTH)
 }
 
 pub(super) struct NestedProximity<'a> {
@@ -133,10 +139,7 @@ impl<'a> NestedProximity<'a> {
             let extra_count = extra_steps.get_limit(part[0].get_part_index());
             self.remaining_steps.set(Some(extra_count + count_base_steps(part)));
             let windows = part.iter().take_while(|_| !extra_steps.is_cancelled());
-            let matches = windows.filter(|window| {
-                let bounds = Bounds::from_window(window.start, window.end);
-                self.visit_matches(&self.root, &bounds, &mut |_| true)
-            });
+            let matches = windows.filter(|&&window| self.search_window(window));
             let matches = matches.take_while(|_| self.remaining_steps.get().is_some());
             spans.extend(matches.take(if is_first_only { 1 } else { part.len() }));
             extra_steps
@@ -146,6 +149,30 @@ impl<'a> NestedProximity<'a> {
             }
         }
         spans
+    }
+
+    /// Returns whether `window` has a match, or no step remains.
+    fn search_window(&self, window: Span) -> bool {
+        let bounds = Bounds::from_window(window.start, window.end);
+        let part_steps = self.remaining_steps.replace(Some(MAX_STEPS_BEFORE_PRUNING));
+        let has_match = self.visit_matches(&self.root, &bounds, &mut |_| true);
+        match self.remaining_steps.replace(part_steps) {
+            Some(_) => has_match,
+            None => self.match_operands_first(&self.root, &bounds),
+        }
+    }
+
+    /// Returns whether `node` has a match within `bounds`, or no step remains. Each operand is first
+    /// searched alone, since backtracking would repeat its failure for every match of the others.
+    fn match_operands_first(&self, node: &Node, bounds: &Bounds) -> bool {
+        let has_match = |operand| self.match_operands_first(operand, bounds);
+        match node {
+            Node::Leaf(_) => true,
+            Node::Any(parts) => parts.iter().any(has_match),
+            Node::Near { operands, .. } => {
+                operands.iter().all(has_match) && self.visit_matches(node, bounds, &mut |_| true)
+            }
+        }
     }
 
     /// Returns the node of `pattern`, and an estimate of its occurrences.
