@@ -16,11 +16,8 @@ fn open_session(state: &mut ClusterState, task: Task) -> Result<SessionId> {
     Ok(SessionId(state.index))
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn scans_are_refused_before_their_object_ids_fill_a_frame() {
-    let (_servers, client) = start_cluster(1).await;
-    let mut state = client.0.cluster.read_state(ClusterState::clone);
-    let session = open_session(&mut state, Task::Upload).unwrap();
+fn add_objects(state: &mut ClusterState) {
+    let session = open_session(state, Task::Upload).unwrap();
     let holders = vec![Some(state.membership.members[0].id)];
     let layout =
         std::sync::Arc::new(ObjectLayout { length: 1, generation: 0, data_fragments: 1, holders });
@@ -31,7 +28,24 @@ async fn scans_are_refused_before_their_object_ids_fill_a_frame() {
     let update = Update { records, record_bytes: 1, uploads, read_index: None };
     state.apply(&Command::Update(update)).unwrap();
     state.apply(&Command::CloseSession(session)).unwrap();
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the state has")]
+async fn open_scans_stay_within_their_limit_during_an_import() {
+    let (_servers, client) = start_cluster(1).await;
+    let mut state = client.0.cluster.read_state(ClusterState::clone);
+    (0..192).for_each(|_| _ = open_session(&mut state, Task::Scan).unwrap());
+    add_objects(&mut state);
+    let state_bytes = codec::encode(&state).len();
+    assert!(state_bytes < MAX_FRAME_BYTES / 3, "the state has {state_bytes} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scans_are_refused_before_their_object_ids_fill_a_frame() {
+    let (_servers, client) = start_cluster(1).await;
+    let mut state = client.0.cluster.read_state(ClusterState::clone);
+    add_objects(&mut state);
     let scans = Vec::from_iter((0..520).map_while(|_| open_session(&mut state, Task::Scan).ok()));
     let state_bytes = codec::encode(&state).len();
     assert!(state_bytes < MAX_FRAME_BYTES / 3, "{} scans, {state_bytes} bytes", scans.len());
