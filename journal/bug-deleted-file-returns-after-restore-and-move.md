@@ -1,6 +1,6 @@
 # A deleted file with a duplicate returned after a restore and a move
 
-Found by a model tester. **Fixed, unless the file gets both a new path and a new inode after the last `--sync` that skipped it. That remainder is open.**
+Found by a model tester. **Fixed, unless the file gets both a new path and a new inode after the last command that stored or skipped it. That remainder is open.**
 
 **How it showed.** A moved deleted file was restored, synchronized and renamed. The next `add --sync` stored it with exit status 0. It also returned at the restore, if an equal file had moved
 and still had its old document.
