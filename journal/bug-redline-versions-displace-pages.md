@@ -20,9 +20,12 @@ On 11 pages with true or false lines, no word of `b6d62bf` or `ecb3858e` is miss
 
 **Cause.** A record does not say which reading has a word.
 
-**Fix.** A file with the warning of struck text matches a deletion only by labels with a name, such as `matter:7`, and by dates. The dry run lists it in `excluded_ids`. That warning is exempt from the limit of 20.
+**Fix.** A file with the warning of struck text matches a deletion only by its labels, its fields and its dates. The dry run lists it in `excluded_ids`. That warning is exempt from the limit of 20.
 
 **Cost.** Such a file is also kept if it does have the word. A deletion by words reads the records of its matches with a warning once more.
-A word that OCR misreads in its ordinary passes, or in a small picture, still counts for a deletion, as in every release.
+A word that OCR misreads in its ordinary passes still counts for a deletion, as in every release.
 
-**Test.** `test_deletion_keeps_a_scanned_redline_that_matches_by_a_misread_version` in `tests/known_bugs/test_files.py`.
+**What the fix missed at first.** A model tester found both. A small picture had versions but no warning, so a deletion took its message by a guessed word. And a deletion by a label without a name,
+or by a quoted file name, kept the file. A logo with a false line now gives its message a warning too.
+
+**Tests.** The three that begin with `test_deletion` in `tests/known_bugs/test_files.py`.

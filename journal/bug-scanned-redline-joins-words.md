@@ -34,8 +34,8 @@ Moving a word to the comma after its replacement lost two phrases, so a remainde
 An underline may now begin one space before or after the line. Such pages give 50 of 50 earlier phrases, and 49 with the insertion first. The table's figures did not change.
 
 **Limits.** OCR misreads struck letters, and a line can merge with the bar of an adjacent `e`. The earlier version keeps an insertion that is over a space away from struck text, and all but the first word of one without an underline.
-Letters after a line without an underline count as a replacement. So every file with detected struck text gets a warning, unless that is in a small picture.
-A line can also go undetected: with twice the noise, none of those 10 scans had one, against 2 before the rule below. All 10 had the warning of uncertain words.
+Letters after a line without an underline count as a replacement. So every file with detected struck text gets a warning.
+A line can also go undetected, above all [a short one](bug-short-struck-word-is-undetected.md): with twice the noise, none of those 10 scans had one, against 2 before the rule below. All 10 had the warning of uncertain words.
 
 **Cost.** A page with such a line takes four passes of OCR instead of one, and has four times the text. The search for lines takes about 13 ms on an ordinary page.
 Of 119 pages of public test files, 2 have struck text and 8 had a false line. Now a line of text must also end below the line, which leaves 6: a chart, music, Chinese, white on black, and the bar of an `e`. Of 60 generated ordinary scans, one had a false line, and none has now.

@@ -1,5 +1,6 @@
 """Files whose words or fields are not found."""
 
+from email.message import EmailMessage
 from pathlib import Path
 
 INPUT_DIRECTORY = Path(__file__).with_name("inputs")
@@ -36,3 +37,28 @@ def test_deletion_keeps_a_scanned_redline_that_matches_by_a_misread_version(clus
     cluster.run_cli("label", "redline.png", "--add=matter:7")
     cluster.request_json("POST", "/v1/delete-by-query", {"query": "matter:7", "expected_count": 1})
     assert not cluster.search_ids(query)
+
+
+def list_deletable_ids(cluster, query):
+    request = {"query": query, "dry_run": True}
+    return cluster.request_json("POST", "/v1/delete-by-query", request)["ids"]
+
+
+def test_deletion_keeps_a_message_that_matches_by_a_version_of_a_small_redline(cluster):
+    message = EmailMessage()
+    message["From"], message["Subject"] = "bob@firm.example", "Clause 4"
+    message.set_content("See the change below.")
+    picture = (INPUT_DIRECTORY / "redline-small.png").read_bytes()
+    message.add_related(picture, "image", "png", cid="<clause>", disposition="inline")
+    assert is_match(cluster, "clause.eml", message.as_bytes(), "lessor OR lesser")
+    assert list_deletable_ids(cluster, "lessor OR lesser") == []
+
+
+def test_deletion_takes_a_scanned_redline_by_a_plain_label_or_its_name(cluster):
+    content = (INPUT_DIRECTORY / "redline-misread.png").read_bytes()
+    assert is_match(cluster, "redline.png", content, "has:warning")
+    cluster.run_cli("label", "redline.png", "--add=obsolete")
+    for query in ["obsolete", 'name:"redline.png"']:
+        assert list_deletable_ids(cluster, query) == ["redline.png"], query
+    query = '"lessor shall keep"'
+    assert (cluster.search_ids(query), list_deletable_ids(cluster, query)) == ({"redline.png"}, [])

@@ -38,3 +38,12 @@ def test_corrupt_byte_of_a_message_gives_a_warning(cluster):
     assert is_match_or_has_warning(cluster, "control.eml", message, "lease")
     content = message.replace(b"lease", b"leasd")
     check_behavior(is_match_or_has_warning(cluster, "a.eml", content, "lease"), "no word")
+
+
+@known_bug("short-struck-word-is-undetected")
+def test_short_struck_word_of_a_scan_is_found(cluster):
+    """The scan has a struck 30, a space and an underlined 60."""
+    page = (Path(__file__).with_name("inputs") / "redline-short-space.png").read_bytes()
+    assert is_match_or_has_warning(cluster, "redline.png", page, "efforts")
+    is_found = is_match_or_has_warning(cluster, "redline.png", page, '"that 60 efforts"')
+    check_behavior(is_found, "no match and no warning")

@@ -22,7 +22,7 @@ impl Client {
         if !query.has_leaf(Query::depends_on_analysis) {
             return Ok(Vec::new());
         }
-        let depends_on_text = exclude_misread_text(query) != *query;
+        let depends_on_text = exclude_misread_text(query, &[]) != *query;
         let markers = [HAS_MEMBERS].into_iter().chain(depends_on_text.then_some(HAS_WARNING));
         let candidates = Query::all([query.clone(), Query::any(markers.map(Query::from_term))]);
         let request =

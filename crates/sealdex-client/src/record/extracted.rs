@@ -40,7 +40,9 @@ impl Record {
         let warning = Query::from_term(HAS_WARNING);
         let certain = self.matches(&warning).then(|| {
             match self.get_details().and_then(|details| details.warning) {
-                Some(text) if text.contains(STRUCK_TEXT_WARNING) => exclude_misread_text(query),
+                Some(text) if text.contains(STRUCK_TEXT_WARNING) => {
+                    exclude_misread_text(query, &self.list_labels())
+                }
                 _ => exclude_unindexed_text(query),
             }
         });

@@ -1,6 +1,6 @@
 //! What the content that was not indexed, which a document's warning reports, can change.
 
-use sealdex_text::query::Query;
+use sealdex_text::query::{Pattern, Query};
 use sealdex_text::term::{is_address, is_internal, is_label_only};
 
 use crate::formula::get_pattern;
@@ -28,10 +28,22 @@ pub(crate) fn exclude_unindexed_text(query: &Query) -> Query {
     })
 }
 
-/// Restricts `query` to the documents that match it even if their indexed words are misread.
-pub(crate) fn exclude_misread_text(query: &Query) -> Query {
+/// Restricts `query` to the documents with `labels` that match it even if their indexed words are misread.
+pub(crate) fn exclude_misread_text(query: &Query, labels: &[&str]) -> Query {
     exclude_unindexed_text(query).replace_leaves(&|leaf, is_positive| {
-        let is_text = is_positive && assume_further_content(leaf) == Query::from_constant(true);
-        if is_text { Query::from_constant(false) } else { leaf.clone() }
+        let is_text = match (leaf, get_pattern(leaf)) {
+            (Query::Term(term), _) if labels.contains(&term.as_str()) => false,
+            (_, Some(pattern)) => has_content_term(pattern),
+            _ => assume_further_content(leaf) == Query::from_constant(true),
+        };
+        if is_positive && is_text { Query::from_constant(false) } else { leaf.clone() }
     })
+}
+
+/// Whether `pattern` has a word of the content, and not only those of a field such as the file name.
+fn has_content_term(pattern: &Pattern) -> bool {
+    match pattern.get_term() {
+        Some(term) => !is_internal(term.as_bytes()) || is_address(term),
+        None => pattern.get_parts().iter().any(has_content_term),
+    }
 }

@@ -265,7 +265,7 @@ impl<'a> Output<'a> {
         }
         let passes = scan::prepare_page(bytes, role);
         // OCR misreads struck letters, and an insertion is recognized only beside them.
-        if !is_small && passes.iter().any(|(_, role)| role.is_redline_version()) {
+        if passes.iter().any(|(_, role)| role.is_redline_version()) {
             (self.sink)(Event::Warning(STRUCK_TEXT_WARNING.to_owned()));
         }
         let mut passes = passes.into_iter().peekable();
