@@ -1,7 +1,7 @@
 //! Finds which of many documents have content, without reading the records of the others.
 
 use std::collections::HashSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -33,8 +33,8 @@ pub struct ContentCheck {
     candidates: Mutex<ContentCandidates>,
     has_search_failed: AtomicBool,
     skipped: parking_lot::Mutex<HashSet<DocumentHash>>,
-    /// The last skipped line of each document for which no line with content has followed.
-    skipped_lines: parking_lot::Mutex<HashMap<DocumentHash, u64>>,
+    /// For each document, from its last skipped line up to the next one with content.
+    skipped_lines: parking_lot::Mutex<HashMap<DocumentHash, Range<u64>>>,
     /// What other attempts have stored without skipping a line.
     pub(crate) stored_lines: parking_lot::Mutex<DoneLines>,
 }
@@ -67,23 +67,29 @@ impl ContentCheck {
     /// Notes that the document `id` that ends the first `line_count` of the input is skipped. Call it
     /// before that document is added.
     pub fn record_skipped_line(&self, line_count: u64, id: &str) {
-        self.skipped_lines.lock().insert(self.hash_id(id), line_count);
+        self.skipped_lines.lock().insert(self.hash_id(id), line_count..u64::MAX);
     }
 
-    /// Notes that a line with content follows the skipped ones of `id`.
-    pub fn remove_skipped_line(&self, id: &str) {
-        self.skipped_lines.lock().remove(&self.hash_id(id));
+    /// Notes that the line that ends the first `line_count` gives content to the skipped document `id`.
+    pub fn record_content_line(&self, line_count: u64, id: &str) {
+        self.skipped_lines
+            .lock()
+            .entry(self.hash_id(id))
+            .and_modify(|lines| lines.end = line_count);
     }
 
     pub(crate) fn is_skipped(&self, hash: DocumentHash) -> bool {
         self.skipped.lock().contains(&hash)
     }
 
-    /// Whether a line of `buckets` was skipped that no other attempt has stored.
-    pub(crate) fn has_unstored_line(&self, buckets: RangeInclusive<u8>) -> bool {
+    /// Whether a line of `buckets` was skipped that no other attempt has stored, and that none of the
+    /// first `line_count` replaces.
+    pub(crate) fn has_unstored_line(&self, buckets: RangeInclusive<u8>, line_count: u64) -> bool {
         let stored = self.stored_lines.lock();
-        self.skipped_lines.lock().iter().any(|(&hash, &line_count)| {
-            buckets.contains(&get_bucket(hash)) && !stored.contains_line(line_count, hash)
+        self.skipped_lines.lock().iter().any(|(&hash, lines)| {
+            buckets.contains(&get_bucket(hash))
+                && line_count < lines.end
+                && !stored.contains_line(lines.start, hash)
         })
     }
 

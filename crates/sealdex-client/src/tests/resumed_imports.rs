@@ -270,3 +270,38 @@ async fn late_batch_is_not_refused_for_a_change_that_followed_its_retry() {
     assert!(matches!(result, Ok(()) | Err(Error::Superseded)), "{result:?}");
     assert_eq!(search_ids(&client, "edited").await, ["a"]);
 }
+
+/// Begins an import whose first line, that of the document `a`, would erase its content.
+async fn begin_skipping_batches(client: &Client) -> (BatchImporter, Arc<ContentCheck>) {
+    let document = Document { body: Body::Text("lease".into()), ..create_document("a", "") };
+    client.put_document(document).await.unwrap();
+    let check = Arc::new(ContentCheck::new(client.clone(), Restriction::default()));
+    let mut importer = begin_keyed_batches(client, "key").await;
+    importer.protect_content(check.clone());
+    check.skip_ids_with_content(&["a".into()]).await.unwrap();
+    check.record_skipped_line(1, "a");
+    (importer, check)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn skipped_line_is_not_stored_by_a_later_line_that_was_only_read() {
+    let (_servers, client) = start_cluster(1).await;
+    let batch = ["a", "b"].map(|id| create_document(id, "imported")).to_vec();
+    let (mut failed, check) = begin_skipping_batches(&client).await;
+    check.record_content_line(3, "a");
+    failed.apply_batch(batch.clone()).await.unwrap();
+    drop(failed);
+    let result = begin_keyed_batches(&client, "key").await.finish(batch).await;
+    assert!(matches!(result, Err(Error::InvalidInput { .. })), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attempt_does_not_acknowledge_a_line_that_a_concurrent_one_has_skipped() {
+    let (_servers, client) = start_cluster(1).await;
+    let batch = ["a", "b"].map(|id| create_document(id, "imported")).to_vec();
+    let (mut skipping, _) = begin_skipping_batches(&client).await;
+    let mut replacing = begin_keyed_batches(&client, "key").await;
+    skipping.apply_batch(batch.clone()).await.unwrap();
+    let result = replacing.finish(batch).await;
+    assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
+}

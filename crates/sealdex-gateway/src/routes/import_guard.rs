@@ -83,7 +83,7 @@ impl ImportGuard {
             match effect {
                 Effect::Store if self.erasing_lines.contains_key(&id) => {
                     self.erasing_lines.remove(&id);
-                    self.check.remove_skipped_line(&id);
+                    self.check.record_content_line(self.line_count, &id);
                 }
                 Effect::Erase => {
                     self.check.record_skipped_line(self.line_count, &id);

@@ -154,3 +154,20 @@ async fn retry_of_a_long_restore_does_not_install_a_wall_that_the_log_has_forgot
     assert!(restore_prefix(backup.len()).await);
     assert_eq!((count_walls().await, api.search_ids("all").await.len()), (0, 300));
 }
+
+/// An open bug: see `journal/bug-valid-import-retry-is-refused.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "with a new key")]
+async fn retry_succeeds_if_a_line_with_content_follows_the_skipped_one() {
+    let (_system, api) = start_single_server().await;
+    let writer = api.create_key(json!({"name": "w", "scope": "write", "deny": ["a:b"]})).await;
+    api.put_document("memo", json!({"text": "lease"})).await;
+    let import_lines = |last_line| {
+        let filler =
+            (0..3000).map(|number| json!({"id": number.to_string(), "text": " ".repeat(1000)}));
+        let lines = [json!({"id": "memo"}), json!({"id": "empty"})].into_iter().chain(filler);
+        writer.import_lines(lines.chain([last_line])).header("idempotency-key", "key")
+    };
+    assert_eq!(import_lines(json!("invalid")).send().await.unwrap().status(), 400);
+    import_lines(json!({"id": "memo", "text": "deed"})).expect_json().await;
+}

@@ -211,7 +211,8 @@ impl ImportFence {
         lines: PendingLines,
     ) -> PendingPart {
         let check = self.content_check.get();
-        let is_complete = !check.is_some_and(|check| check.has_unstored_line(buckets.clone()));
+        let is_complete = !check
+            .is_some_and(|check| check.has_unstored_line(buckets.clone(), lines.input.line_count));
         PendingPart { record: PartRecord { buckets, input: lines.input, is_complete }, lines }
     }
 

@@ -15,7 +15,7 @@ use crate::{Error, Result};
 /// The first lines of an input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::indexer) struct InputPrefix {
-    line_count: u64,
+    pub line_count: u64,
     digest: u64,
 }
 
@@ -181,7 +181,7 @@ impl PendingPart {
     }
 
     /// Returns those `hashes` that other attempts have stored in `later_parts`. Fails if one of
-    /// them divided the input in another way.
+    /// them has skipped a line, or divided the input in another way.
     pub(super) fn list_published(
         &self,
         later_parts: Vec<PartRecord>,
@@ -192,7 +192,7 @@ impl PendingPart {
         let has_equal_input = later_parts.iter().any(|part| part.input == input);
         for part in later_parts {
             let is_continuation = has_equal_input && part.input.line_count > input.line_count;
-            if part.input != input && !is_continuation {
+            if !part.is_complete || (part.input != input && !is_continuation) {
                 return Err(Error::Superseded);
             }
             part.buckets.for_each(|bucket| is_published[usize::from(bucket)] = true);
