@@ -29,6 +29,7 @@ A campaign of 500 faults runs the scenario about eight times.
 
 Default campaigns with `--rate 300 --clients 8` on a release build of `65a75939` injected 516 faults and checked 1,126,745 operations, with no violation:
 seeds 61 and 64 with `--faults 80`, and 62 and 63 with 170. That run of seed 61 was its second; the first is below.
+With the confirmation of votes, seeds 71 to 74 with `--faults 128` on `31efeb12` injected 557 faults and checked 1,080,825 operations, with no violation.
 
 ## Unexplained
 

@@ -122,3 +122,6 @@ All 1,203 unit and integration tests of `02e92fa8` passed at their first run und
 | `object_written_before_the_cluster_grew_cannot_commit` | Starvation. 32 copies on two shared cores, with 224 servers, failed 40 of 96 runs, all because no leader answered within 5 s. Two copies there failed 0 of 30. Unchanged |
 | `no_route_applies_after_its_retry`, once with "the import's session expired" at a load of 220 | Not established: its log was lost, and it did not recur. By reading, that needs about 9 s without a durable renewal, as on a stalled disk, and 503 is then the promised reply. **A wrong guess:** that the breakpoint caught a late `CloseSession` of the setup and blocked the retry's connection. It caught none, even when those were delayed |
 | The same test, always, since removed numbers are refused | It undid a removal by adding the number again. It now requires that refusal, and so cannot show a late removal. `late_removal_does_not_undo_the_cancellation_of_its_retry` does, with a voter, and fails without the fence |
+
+`chunk_of_one_attempt_does_not_override_a_later_line_of_another` failed once an import [read its progress at the start](bug-slow-import-retry-forgets-progress.md). Its third case needs an attempt that reads the progress after
+the other's publications, and relied on the delayed read for that. That attempt now begins after them. The assertions are unchanged.

@@ -189,17 +189,22 @@ async fn chunk_of_one_attempt_does_not_override_a_later_line_of_another() {
     let cases = [(None, true, false), (key, true, false), (key, false, false), (key, false, true)];
     for (key, is_stale_attempt_first, has_read_progress) in cases {
         let (servers, client) = start_cluster(1).await;
-        let first = begin_chunked_import(&servers, key).await;
-        let second = begin_chunked_import(&servers, key).await;
-        let (mut stale, mut awaited) =
-            if is_stale_attempt_first { (first, second) } else { (second, first) };
-        if has_read_progress {
-            stale.add_documents(EncodedDocuments::default()).await.unwrap();
-        }
+        // An attempt reads the progress when it begins.
+        let begin_if = async |is_due: bool| match is_due {
+            true => Some(begin_chunked_import(&servers, key).await),
+            false => None,
+        };
+        let earlier = begin_if(is_stale_attempt_first).await;
+        let mut awaited = begin_chunked_import(&servers, key).await;
+        let concurrent = begin_if(has_read_progress).await;
         for keyword in ["old", "new"] {
             add_document(&mut awaited, "d", keyword).await.unwrap();
         }
         assert!(awaited.publish_documents().await.unwrap());
+        let mut stale = match earlier.or(concurrent) {
+            Some(importer) => importer,
+            None => begin_chunked_import(&servers, key).await,
+        };
         _ = add_document(&mut stale, "d", "old").await;
         let result = awaited.finish().await;
         // It has published, so no error may say that it applied nothing.
