@@ -32,3 +32,6 @@ A search and a get can disagree on such a text. Neither shows a match. Counting 
 
 **Tests.** `operand_without_a_match_needs_no_extra_steps` and `long_text_with_expensive_windows_needs_no_extra_steps` in `crates/sealdex-text/tests/proximity.rs`.
 Expected to fail: `test_wall_shows_a_text_that_nearly_matches_its_proximity` in `tests/known_bugs/test_limits.py`.
+
+**The fix can also undo a decision.** A model tester constructed a query and a text of 32 words for which the search of one operand alone takes all the steps, where the plain search needed a few hundred.
+That search now gets 400, and a wall hides the text. Of 2,461 random walls on licenses, none hid more than before, and 58 hid less. A share of the steps for those searches would end it, and was not built.

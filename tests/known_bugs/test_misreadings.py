@@ -47,3 +47,16 @@ def test_short_struck_word_of_a_scan_is_found(cluster):
     assert is_match_or_has_warning(cluster, "redline.png", page, "efforts")
     is_found = is_match_or_has_warning(cluster, "redline.png", page, '"that 60 efforts"')
     check_behavior(is_found, "no match and no warning")
+
+
+@known_bug("titled-cover-sheet-hides-date")
+def test_message_directly_below_a_dated_cover_sheet_has_its_date(cluster):
+    sheet = b"COVER SHEET\nDate: 2 Feb 2023\nBox 7\n"
+    message = (
+        b"From: kim@firm.example\nTo: eve@firm.example\nDate: 9 Mar 2014 10:00 +0000\n"
+        b"Message-ID: <1@firm.example>\n\nAgreed.\n"
+    )
+    query = "date:2014-03-09"
+    assert is_match_or_has_warning(cluster, "control.txt", sheet + b"\n" + message, query)
+    is_found = is_match_or_has_warning(cluster, "a.txt", sheet + message, query)
+    check_behavior(is_found, "no match and no warning")

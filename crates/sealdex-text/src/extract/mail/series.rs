@@ -78,6 +78,8 @@ pub(super) fn end_typed_headers(bytes: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
     let is_date = |line: &[u8]| has_name(line, "date") || has_name(line, "sent");
     let (mut offset, mut follows_sender, mut follows_date, mut follows_text) =
         (0, false, false, false);
+    // A memo can have a line for each of its authors.
+    let mut is_in_senders = false;
     for line in split_lines(headers::split_headers(text).0) {
         let (leading, remainder) = text.split_at(offset);
         let (is_named, is_sender) = (get_header_name(line).is_some(), has_name(line, "from"));
@@ -91,7 +93,8 @@ pub(super) fn end_typed_headers(bytes: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
                 return [leading, separator, remainder].concat().into();
             }
         }
-        follows_sender |= is_sender;
+        follows_sender |= is_in_senders && !is_sender;
+        is_in_senders = is_sender;
         follows_date |= is_date(line);
         follows_text = !is_header(line) || follows_text && !is_named;
         offset += line.len();
