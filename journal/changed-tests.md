@@ -125,3 +125,4 @@ All 1,203 unit and integration tests of `02e92fa8` passed at their first run und
 
 `chunk_of_one_attempt_does_not_override_a_later_line_of_another` failed once an import [read its progress at the start](bug-slow-import-retry-forgets-progress.md). Its third case needs an attempt that reads the progress after
 the other's publications, and relied on the delayed read for that. That attempt now begins after them. The assertions are unchanged.
+A model review found it as strict on safety. The former schedule of that case is now the fourth, which expects an unknown outcome, and no case has an earlier attempt that reads the progress late.

@@ -65,6 +65,6 @@ def test_deletion_takes_a_scanned_redline_by_a_plain_label_or_its_name(cluster):
 
 
 def test_memo_with_a_line_for_each_author_has_its_date(cluster):
-    authors = b"From: ann@firm.example\nFrom: joe@firm.example\n"
+    authors = b"From: Ann Lee\n <ann@firm.example>\nFrom: joe@firm.example\n"
     memo = authors + b"To: bob@firm.example\nDate: 9 Mar 2014 10:00 +0000\n\nPlease review.\n"
     assert is_match(cluster, "memo.txt", memo, "date:2014-03-09 to:bob@firm.example")

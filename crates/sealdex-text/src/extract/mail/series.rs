@@ -93,8 +93,10 @@ pub(super) fn end_typed_headers(bytes: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
                 return [leading, separator, remainder].concat().into();
             }
         }
-        follows_sender |= is_in_senders && !is_sender;
-        is_in_senders = is_sender;
+        let is_folded = matches!(line.first(), Some(b' ' | b'\t'));
+        let continues_senders = is_sender || is_in_senders && is_folded;
+        follows_sender |= is_in_senders && !continues_senders;
+        is_in_senders = continues_senders;
         follows_date |= is_date(line);
         follows_text = !is_header(line) || follows_text && !is_named;
         offset += line.len();
