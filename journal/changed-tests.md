@@ -126,3 +126,6 @@ All 1,203 unit and integration tests of `02e92fa8` passed at their first run und
 `chunk_of_one_attempt_does_not_override_a_later_line_of_another` failed once an import [read its progress at the start](bug-slow-import-retry-forgets-progress.md). Its third case needs an attempt that reads the progress after
 the other's publications, and relied on the delayed read for that. That attempt now begins after them. The assertions are unchanged.
 A model review found it as strict on safety. The former schedule of that case is now the fourth, which expects an unknown outcome, and no case has an earlier attempt that reads the progress late.
+
+`test_content_survives_a_key_rotation` failed once, because its harness read a file's record as that of a directory. Records were named by inode number, and the descriptors that reserve a number
+end with their process, which that test restarts. That cause is inferred from the traceback. Records now include the birth time. No assertion changed.

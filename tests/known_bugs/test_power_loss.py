@@ -46,7 +46,11 @@ def cut_power(cluster, monkeypatch):
     monkeypatch.delenv("LD_PRELOAD")
     for process in processes:
         path = Path(process["data_dir"])
-        inode = path.stat().st_ino
+        inode = (
+            subprocess.check_output(["stat", "-c", "%i-%.9W", path], text=True)
+            .strip()
+            .replace(",", ".")
+        )
         shutil.rmtree(path)
         write_synced_directory(cluster, inode, path)
 
