@@ -6,6 +6,7 @@ import os
 import shutil
 import socket
 import subprocess
+from functools import partial
 
 import pytest
 from harness import MIB, check_behavior, known_bug, run_binary, write_file
@@ -124,24 +125,26 @@ def environment_without_birth_times(cluster, directory):
     return cluster.build_variables(None) | {"LD_PRELOAD": str(library)}
 
 
-def test_copy_of_a_moved_deleted_file_is_refused_without_birth_times(
-    cluster, drive, environment_without_birth_times
-):
-    def add_files(*arguments):
-        return run_binary("add", *arguments, variables=environment_without_birth_times)
+@pytest.fixture
+def add_without_birth_times(environment_without_birth_times):
+    return partial(run_binary, "add", variables=environment_without_birth_times)
 
+
+def test_copy_of_a_moved_deleted_file_is_refused_without_birth_times(
+    cluster, drive, add_without_birth_times
+):
     path = write_file(drive / "old/form.txt", "engagement letter")
-    assert add_files(drive).returncode == 0
+    assert add_without_birth_times(drive).returncode == 0
     cluster.run_cli("delete", path)
     path = path.rename(drive / "form.txt")
-    assert add_files(drive, "--sync").returncode == 0
+    assert add_without_birth_times(drive, "--sync").returncode == 0
     copy = shutil.copy2(path, drive / "letter.txt")
-    result = add_files(drive, "--sync")
+    result = add_without_birth_times(drive, "--sync")
     assert result.returncode == 1
     assert f"sealdex add {copy}" in result.stderr
     assert not cluster.search_ids("engagement")
-    assert add_files(copy).returncode == 0
-    assert add_files(drive, "--sync").returncode == 0
+    assert add_without_birth_times(copy).returncode == 0
+    assert add_without_birth_times(drive, "--sync").returncode == 0
     assert cluster.search_ids("engagement") == {str(copy)}
 
 
@@ -169,20 +172,17 @@ def test_moved_file_stays_deleted_if_a_copy_appears_at_its_old_path(
 
 @pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2])
 def test_moved_file_stays_deleted_after_a_copy_without_birth_times(
-    cluster, drive, environment_without_birth_times, copy_file
+    cluster, drive, add_without_birth_times, copy_file
 ):
-    def add_files(*arguments):
-        return run_binary("add", *arguments, variables=environment_without_birth_times)
-
     path = write_file(drive / "open/form.txt", "engagement letter")
-    assert add_files(drive).returncode == 0
+    assert add_without_birth_times(drive).returncode == 0
     cluster.run_cli("delete", path)
     moved = path.rename(drive / "closed.txt")
     copy_file(moved, path)
     for arguments, expected_ids in [([path.parent, "--sync"], set()), ([path], {str(path)})]:
-        assert add_files(*arguments).returncode == 0
+        assert add_without_birth_times(*arguments).returncode == 0
         for _ in range(2):
-            assert f"sealdex add {moved}" in add_files(drive, "--sync").stderr
+            assert f"sealdex add {moved}" in add_without_birth_times(drive, "--sync").stderr
             assert cluster.search_ids("engagement") == expected_ids
 
 

@@ -475,7 +475,7 @@ impl Attempt {
     }
 
     /// Returns the final command of an attempt with this key, if the replica has it.
-    pub(crate) async fn find_applied_request(&self) -> Result<Option<AppliedRequest>> {
+    async fn find_applied_request(&self) -> Result<Option<AppliedRequest>> {
         let Some((identity, _)) = &self.identity else { return Ok(None) };
         self.synchronize().await?;
         identity.find_request(self.get_cluster())

@@ -25,9 +25,9 @@ mod workers;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use self::import::get_bucket;
 pub(crate) use contents::Repacking;
 use footprint::InputSize;
+pub(crate) use import::get_bucket;
 pub(crate) use import::progress::DoneLines;
 pub use import::{BatchImporter, EncodedDocuments, Importer};
 use parking_lot::Mutex;

@@ -33,17 +33,14 @@ pub(crate) fn exclude_misread_text(query: &Query, labels: &[&str]) -> Query {
     exclude_unindexed_text(query).replace_leaves(&|leaf, is_positive| {
         let is_text = match (leaf, get_pattern(leaf)) {
             (Query::Term(term), _) if labels.contains(&term.as_str()) => false,
-            (_, Some(pattern)) => has_content_term(pattern),
+            (_, Some(pattern)) => pattern.has_leaf(&is_content_term),
             _ => assume_further_content(leaf) == Query::from_constant(true),
         };
         if is_positive && is_text { Query::from_constant(false) } else { leaf.clone() }
     })
 }
 
-/// Whether `pattern` has a word of the content, and not only those of a field such as the file name.
-fn has_content_term(pattern: &Pattern) -> bool {
-    match pattern.get_term() {
-        Some(term) => !is_internal(term.as_bytes()) || is_address(term),
-        None => pattern.get_parts().iter().any(has_content_term),
-    }
+/// Whether `leaf` is a word of the content, and not of a field such as the file name.
+fn is_content_term(leaf: &Pattern) -> bool {
+    leaf.get_term().is_some_and(|term| !is_internal(term.as_bytes()) || is_address(term))
 }

@@ -110,7 +110,7 @@ impl Pattern {
     }
 
     /// Whether `predicate` holds for any pattern without parts.
-    pub(super) fn has_leaf(&self, predicate: &impl Fn(&Self) -> bool) -> bool {
+    pub fn has_leaf(&self, predicate: &impl Fn(&Self) -> bool) -> bool {
         self.get_term().is_some() && predicate(self)
             || self.get_parts().iter().any(|part| part.has_leaf(predicate))
     }

@@ -1,8 +1,8 @@
 //! Finds the later messages of a file that is not declared to be a mailbox.
 
-use mail_parser::MimeHeaders;
 use std::borrow::Cow;
 
+use mail_parser::MimeHeaders;
 use memchr::memmem;
 
 use super::headers;
@@ -61,7 +61,11 @@ pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
 
 /// Whether `line` begins or continues a header.
 fn is_header(line: &[u8]) -> bool {
-    get_header_name(line).is_some() || matches!(line[0], b' ' | b'\t')
+    get_header_name(line).is_some() || is_folded(line)
+}
+
+fn is_folded(line: &[u8]) -> bool {
+    matches!(line.first(), Some(b' ' | b'\t'))
 }
 
 fn iter_header_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -93,8 +97,7 @@ pub(super) fn end_typed_headers(bytes: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
                 return [leading, separator, remainder].concat().into();
             }
         }
-        let is_folded = matches!(line.first(), Some(b' ' | b'\t'));
-        let continues_senders = is_sender || is_in_senders && is_folded;
+        let continues_senders = is_sender || is_in_senders && is_folded(line);
         follows_sender |= is_in_senders && !continues_senders;
         is_in_senders = continues_senders;
         follows_date |= is_date(line);
