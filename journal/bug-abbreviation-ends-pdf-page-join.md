@@ -13,4 +13,4 @@ and the word is not in a short list of abbreviations that a capital can follow, 
 a smaller paragraph that continued in lower case was also joined to the sentence before it.
 
 **Test.** `test_phrase_continues_on_the_next_page_after_an_abbreviation` in `tests/known_bugs/test_files.py`,
-and `phrase_spans_a_page_break_after_a_long_abbreviation` in `crates/sealdex-text/tests/extract/reading_order.rs`.
+and `phrase_spans_a_page_break_after_a_long_abbreviation` in `crates/sealdex-extract/tests/extract/reading_order.rs`.

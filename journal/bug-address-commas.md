@@ -11,4 +11,4 @@ split after each address, and each piece is a value of the field.
 
 **Cost.** In a list of names without addresses, a phrase can span two names.
 
-**Test.** `mailboxes_are_found_whatever_their_commas` in `crates/sealdex-text/tests/extract/mail_syntax.rs`.
+**Test.** `mailboxes_are_found_whatever_their_commas` in `crates/sealdex-extract/tests/extract/mail_syntax.rs`.

@@ -9,4 +9,4 @@ Found by a model review.
 **Fix.** `split_messages` makes the sheet a message of its own, and both have their fields if a page break separates them. On the same page, the sheet may be a memo
 that quotes the message. That is then read as a quotation, with a warning unless a line such as `Bob wrote:` introduces it.
 
-**Test.** `an_addressed_cover_sheet_and_its_message_both_have_their_fields` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `an_addressed_cover_sheet_and_its_message_both_have_their_fields` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

@@ -11,4 +11,4 @@ Found by a model tester. The fix of [a record that was read as one amount](bug-c
 **Cost.** `$500,120,350` finds the record `Retainer $500,120,350` again, as does `$500`. That record has the structure of `Settlement $1,250,375`, so a rule that
 rejects the first amount misses the second. The test that forbade the match now requires the fields first and the amount after them, and forbids it for `Deposit,$700,110`.
 
-**Test.** `an_amount_after_a_first_line_with_commas_is_kept` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `an_amount_after_a_first_line_with_commas_is_kept` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

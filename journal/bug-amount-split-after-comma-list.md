@@ -12,4 +12,4 @@ amount begins in a column in which the previous record has no digit.
 
 **Cost.** Directly under its header, `Total,$48,750` is still three fields, as in any spreadsheet program.
 
-**Test.** `an_amount_after_a_list_with_commas_stays_whole` in `crates/sealdex-text/tests/extract/lookalikes.rs`.
+**Test.** `an_amount_after_a_list_with_commas_stays_whole` in `crates/sealdex-extract/tests/extract/lookalikes.rs`.

@@ -13,4 +13,4 @@ The tests' binary files now start with two zeros.
 
 **Cost.** A text that another program has damaged that much also gets the warning.
 
-**Test.** `binary_file_that_starts_like_utf16_gets_a_warning` in `crates/sealdex-text/tests/extract/text_files.rs`.
+**Test.** `binary_file_that_starts_like_utf16_gets_a_warning` in `crates/sealdex-extract/tests/extract/text_files.rs`.

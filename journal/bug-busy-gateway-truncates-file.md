@@ -8,4 +8,4 @@ Found by a model review.
 
 **Fix.** The short waits are added up, and charged like a long one.
 
-**Test.** `waiting_for_a_cpu_between_events_does_not_count_toward_the_timeout` in `crates/sealdex-text/tests/extract/interruptions.rs`.
+**Test.** `waiting_for_a_cpu_between_events_does_not_count_toward_the_timeout` in `crates/sealdex-extract/tests/extract/interruptions.rs`.

@@ -17,4 +17,4 @@ decoded. The MSG inputs are built by the tests; Outlook was not run.
 
 **Cost.** Text in a legacy multibyte encoding gets one more reading, of nonsense.
 
-**Test.** `crates/sealdex-text/tests/extract/charsets.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/charsets.rs`.

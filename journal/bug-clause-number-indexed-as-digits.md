@@ -10,4 +10,4 @@ Found by a model tester.
 and Thai formats. Any other format gets a warning, and so do words and ordinals in a DOC or DOCX whose default language is
 not English.
 
-**Test.** `crates/sealdex-text/tests/extract/clause_numbers.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/clause_numbers.rs`.

@@ -13,4 +13,4 @@ turn an extra match into a miss.
 
 **Recall,** together with the warning for [small pictures](bug-small-picture-is-misread.md). On the 547 public files it is 95.88%, and was 95.87% in the third release; no format's fell. 81 files get a warning, and 84 did.
 
-**Test.** `escapes_and_control_codes_are_decoded` in `crates/sealdex-text/tests/extract/text_files.rs`.
+**Test.** `escapes_and_control_codes_are_decoded` in `crates/sealdex-extract/tests/extract/text_files.rs`.

@@ -9,4 +9,4 @@ plain text.
 
 **Fix.** Both forms begin a card.
 
-**Test.** `concatenated_cards_are_decoded` in `crates/sealdex-text/tests/extract/markup_readings.rs`.
+**Test.** `concatenated_cards_are_decoded` in `crates/sealdex-extract/tests/extract/markup_readings.rs`.

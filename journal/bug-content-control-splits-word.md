@@ -8,4 +8,4 @@ Found by a model tester.
 
 **Fix.** Inside `sdtPr`, the element separates words only in the alternative reading, so that adjacent controls are still found singly.
 
-**Tests.** `plain_text_control_continues_its_word` in `crates/sealdex-text/tests/extract/formatted_runs.rs`.
+**Tests.** `plain_text_control_continues_its_word` in `crates/sealdex-extract/tests/extract/formatted_runs.rs`.

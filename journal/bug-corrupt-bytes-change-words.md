@@ -15,5 +15,5 @@ file, which no reader can tell from one that was written so.
 
 **Cost.** Each stream is decompressed once more.
 
-**Test.** `corruption_is_reported` in `crates/sealdex-text/tests/extract/pdf_layout.rs`.
+**Test.** `corruption_is_reported` in `crates/sealdex-extract/tests/extract/pdf_layout.rs`.
 `test_corrupt_byte_of_a_message_gives_a_warning` in `tests/known_bugs/test_misreadings.py` shows what remains, and is marked as expected to fail.

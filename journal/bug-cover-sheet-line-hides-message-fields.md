@@ -10,4 +10,4 @@ Found by a model tester.
 
 **Cost.** The sheet's date remains one of the file's dates, and the one by which it is sorted.
 
-**Test.** `a_date_or_subject_of_a_cover_sheet_does_not_hide_the_message` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_date_or_subject_of_a_cover_sheet_does_not_hide_the_message` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

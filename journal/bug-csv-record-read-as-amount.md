@@ -11,4 +11,4 @@ A sentence that follows no record and ends with a word keeps only its amount.
 
 Variants of that file then showed that a line end in a quoted field ended the table, so later records kept their numbers joined. Such a field now continues its record.
 
-**Tests.** `only_the_fields_of_a_record_are_separated` in `delimited.rs`, and `a_record_that_resembles_a_sentence_has_its_fields` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Tests.** `only_the_fields_of_a_record_are_separated` in `delimited.rs`, and `a_record_that_resembles_a_sentence_has_its_fields` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

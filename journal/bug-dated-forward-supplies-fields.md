@@ -9,4 +9,4 @@ Found by a model tester. The fix of [export headings](bug-export-heading-drops-m
 **Fix.** A forwarding banner is a heading only with a counter such as `2 of 20` or an export's wording. With another number or a word such as `inbox` it is ambiguous:
 a later message supplies its fields, and any other is a quotation, with a warning. So it is if a form feed follows `-----Original Message-----`.
 
-**Test.** `a_forwarding_banner_with_a_date_or_a_reference_introduces_a_quotation` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_forwarding_banner_with_a_date_or_a_reference_introduces_a_quotation` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

@@ -16,4 +16,4 @@ then keep a whole mailbox from a deletion by date.
 **Cost.** The protocol between the gateway and its parser process has a new event, and version 4.
 
 **Tests.** `a_mailbox_that_ends_early_has_an_unknown_member` and `an_archive_whose_parser_crashes_has_an_unknown_member` in
-`crates/sealdex-text/tests/extract/members.rs`.
+`crates/sealdex-extract/tests/extract/members.rs`.

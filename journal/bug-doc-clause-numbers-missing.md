@@ -16,4 +16,4 @@ caps by their property, so a paragraph `A` no longer joins `typical`.
 **Cost.** A DOC with lists indexes up to twice its text. The displayed text is still the library's, without the numbers.
 Warning for every list would have put most contracts under every hold.
 
-**Test.** `crates/sealdex-text/tests/extract/clause_numbers.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/clause_numbers.rs`.

@@ -13,4 +13,4 @@ is read again with their values, so both texts are found. ActiveX controls get a
 **What failed.** LibreOffice also stores a caption as the result, and writing both broke the phrase around it. The caption
 is now used only without a result.
 
-**Test.** `crates/sealdex-text/tests/extract/displayed_text.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/displayed_text.rs`.

@@ -15,4 +15,4 @@ the current numbers.
 inserted mark belongs to the old text. A number is therefore written before the first run that its version has. The expected
 numbers follow ECMA-376; Word was not run.
 
-**Test.** `crates/sealdex-text/tests/extract/clause_numbers.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/clause_numbers.rs`.

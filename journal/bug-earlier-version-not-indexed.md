@@ -19,4 +19,4 @@ program here writes Word 95, so its test builds the file from the format's descr
 contracts took 1.2 CPU seconds instead of 0.5 as Windows-1252 text, and 2.5 instead of 0.7 as HTML with a deletion in every
 paragraph (one run each, on a busy machine).
 
-**Test.** `crates/sealdex-text/tests/extract/tracked_changes.rs` and `clause_numbers.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/tracked_changes.rs` and `clause_numbers.rs`.

@@ -9,4 +9,4 @@ Found by a model tester.
 **Fix.** The text is built from the cells, with a separator after each sheet, comment, header and shape. As in an ODS, an
 empty row ends no phrase.
 
-**Test.** `crates/sealdex-text/tests/extract/workbooks.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/workbooks.rs`.

@@ -9,4 +9,4 @@ Found by a model tester. The fix of [lost fields after a colon](bug-exported-mes
 **Fix.** A line with either is a heading, [unless it may be a forwarding banner](bug-dated-forward-supplies-fields.md). If it also points ahead, as `The following messages were exported:`, it is a possible introduction:
 a later message supplies its fields, and any other gives a warning.
 
-**Test.** `a_heading_that_names_an_original_or_forwarded_message_keeps_its_fields` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_heading_that_names_an_original_or_forwarded_message_keeps_its_fields` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

@@ -13,4 +13,4 @@ What remains is truly ambiguous: an export that is sorted newest first has the s
 
 **Rejected.** A `Message-ID` is no sign of an export, because pasted headers have one too.
 
-**Test.** `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/two_readings.rs`.

@@ -12,4 +12,4 @@ any final colon for the start of one.
 quotation: see bug-forwarded-message-supplies-fields.md. Before a series, not even that counts,
 since it is more often an export.
 
-**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/exported_mail.rs`.

@@ -8,4 +8,4 @@ Found by a model tester.
 
 **Fix.** `split_messages` and `find_headers` also look after each form feed.
 
-**Test.** `a_message_directly_after_a_form_feed_has_its_fields` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_message_directly_after_a_form_feed_has_its_fields` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

@@ -8,4 +8,4 @@ Found by a model tester. The fix of [a message after a form feed](bug-form-feed-
 
 **Fix.** It also limits the leading pages, to 100.
 
-**Test.** `the_search_for_headers_examines_a_bounded_number_of_pages` in `crates/sealdex-text/src/extract/mail_syntax.rs`.
+**Test.** `the_search_for_headers_examines_a_bounded_number_of_pages` in `crates/sealdex-extract/src/mail_syntax.rs`.

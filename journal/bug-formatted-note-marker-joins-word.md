@@ -12,4 +12,4 @@ a marker that is raised by its character style. There was no warning.
 
 **Cost.** The sheets of an XLSX are decompressed once more, and parsed again if they have formatted runs. The readings of a cell do not include its neighbors.
 
-**Tests.** `note_marker_in_a_cell_or_a_character_style_is_a_word_of_its_own` in `crates/sealdex-text/tests/extract/formatted_runs.rs`.
+**Tests.** `note_marker_in_a_cell_or_a_character_style_is_a_word_of_its_own` in `crates/sealdex-extract/tests/extract/formatted_runs.rs`.

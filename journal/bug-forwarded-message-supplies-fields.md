@@ -13,4 +13,4 @@ ends with a colon, unless it is a counter such as `Message 2 of 20:` or names an
 **Cost.** It remains a guess. A message after another heading of three words and a colon is taken for a quotation, and one after a
 shorter unknown introduction supplies fields.
 
-**Test.** `a_forwarded_message_supplies_no_fields_in_any_language` in `crates/sealdex-text/tests/extract/lookalikes.rs`.
+**Test.** `a_forwarded_message_supplies_no_fields_in_any_language` in `crates/sealdex-extract/tests/extract/lookalikes.rs`.

@@ -16,5 +16,5 @@ public file, and was undone.
 
 **Cost.** HTML that is sent as `text/plain` is also found by its tags, which a mail program displays too.
 
-**Test.** `crates/sealdex-text/tests/extract/guessed_formats.rs`, and `typed_lines_that_resemble_headers_are_indexed` in
+**Test.** `crates/sealdex-extract/tests/extract/guessed_formats.rs`, and `typed_lines_that_resemble_headers_are_indexed` in
 `mail_syntax.rs`.

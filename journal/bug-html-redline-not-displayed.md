@@ -11,4 +11,4 @@ page.
 
 **Cost.** A page with changes is tokenized twice.
 
-**Test.** `doc_and_html_have_both_versions` in `crates/sealdex-text/tests/extract/tracked_changes.rs`.
+**Test.** `doc_and_html_have_both_versions` in `crates/sealdex-extract/tests/extract/tracked_changes.rs`.

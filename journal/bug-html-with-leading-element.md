@@ -10,4 +10,4 @@ were missed.
 **Fix.** The usual elements of HTML and the header of an EDGAR filing can precede it. Any other XML with an `html` element is
 also rendered as a page.
 
-**Test.** `a_page_after_another_element_is_rendered` in `crates/sealdex-text/tests/extract/markup_readings.rs`.
+**Test.** `a_page_after_another_element_is_rendered` in `crates/sealdex-extract/tests/extract/markup_readings.rs`.

@@ -14,4 +14,4 @@ OCR could then exceed the parsing timeout. A dense invisible text is trusted wit
 
 **Cost.** A sparse page with an earlier OCR is rendered, and is recognized again if it has a signature or a logo.
 
-**Test.** `invisible_text_hides_only_the_pictures_that_it_covers` in `crates/sealdex-text/tests/extract/pdf.rs`.
+**Test.** `invisible_text_hides_only_the_pictures_that_it_covers` in `crates/sealdex-extract/tests/extract/pdf.rs`.

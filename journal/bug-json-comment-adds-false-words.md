@@ -8,4 +8,4 @@ Found by a model review.
 
 **Fix.** The check ignores comments and trailing commas. A comment with a backslash is also indexed as it is written.
 
-**Test.** `json_with_comments_has_no_false_words` in `crates/sealdex-text/tests/extract/lookalikes.rs`.
+**Test.** `json_with_comments_has_no_false_words` in `crates/sealdex-extract/tests/extract/lookalikes.rs`.

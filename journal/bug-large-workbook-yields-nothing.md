@@ -15,5 +15,5 @@ own limit. Its notice about padded rows concerns a model that is not used, and n
 
 **Cost.** Several sheets of over 512 MiB in all lose their number formats and names.
 
-**Test.** `crates/sealdex-text/tests/extract/size_limits.rs`, and `text_that_exceeds_one_line_of_the_worker_is_read` in
+**Test.** `crates/sealdex-extract/tests/extract/size_limits.rs`, and `text_that_exceeds_one_line_of_the_worker_is_read` in
 `crates/sealdex/tests/extract.rs`.

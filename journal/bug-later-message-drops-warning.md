@@ -10,4 +10,4 @@ lacked `has:warning`.
 **Fix.** The default is reversed. Only `add_syntax_warning`, for faults such as a missing boundary, is silent in a
 quotation.
 
-**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/exported_mail.rs`.

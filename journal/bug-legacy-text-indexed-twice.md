@@ -9,4 +9,4 @@ Found by a model tester.
 **Fix.** That reading is added if the invalid bytes exceed the valid characters by at most 32. Otherwise it has only the
 lines that are mostly UTF-8, or, in a single-byte encoding, that have such a word.
 
-**Test.** `legacy_text_is_not_also_indexed_as_utf8` in `crates/sealdex-text/tests/extract/markup_readings.rs`.
+**Test.** `legacy_text_is_not_also_indexed_as_utf8` in `crates/sealdex-extract/tests/extract/markup_readings.rs`.

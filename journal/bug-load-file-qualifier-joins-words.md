@@ -11,4 +11,4 @@ An Icelandic `þ` inside a field stays. Such delimiters no longer count as a sig
 
 **Cost.** The text of a load file is indexed twice.
 
-**Tests.** `qualifiers_of_a_load_file_are_no_part_of_its_words` in `crates/sealdex-text/tests/extract/reading_order.rs`.
+**Tests.** `qualifiers_of_a_load_file_are_no_part_of_its_words` in `crates/sealdex-extract/tests/extract/reading_order.rs`.

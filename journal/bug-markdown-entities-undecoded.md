@@ -8,4 +8,4 @@ Found by a model tester.
 
 **Fix.** Any plain text gets a further reading with its entities and backslash escapes decoded (`text_file.rs`).
 
-**Test.** `escapes_and_control_codes_are_decoded` in `crates/sealdex-text/tests/extract/text_files.rs`.
+**Test.** `escapes_and_control_codes_are_decoded` in `crates/sealdex-extract/tests/extract/text_files.rs`.

@@ -11,4 +11,4 @@ reading.
 
 **Cost.** Such a page is tokenized twice.
 
-**Test.** `markup_in_a_cdata_section_is_rendered` in `crates/sealdex-text/tests/extract/markup_readings.rs`.
+**Test.** `markup_in_a_cdata_section_is_rendered` in `crates/sealdex-extract/tests/extract/markup_readings.rs`.

@@ -12,4 +12,4 @@ plain message were not found.
 **What failed.** That alone indexed `=BDuvre` from a message that was pasted into a quoted-printable body. A message without
 transport headers therefore keeps the escapes of the first.
 
-**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/exported_mail.rs`.

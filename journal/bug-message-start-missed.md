@@ -14,4 +14,4 @@ envelope, is a mailbox. A message without headers gets a warning.
 **What failed, and what remains.** Displaying every irregular envelope line put it before the subject, so a lone one is only
 indexed. For a body that quotes a whole envelope and headers, see `bug-quoted-envelope-splits-message.md`.
 
-**Test.** `crates/sealdex-text/tests/extract/mail_syntax.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/mail_syntax.rs`.

@@ -10,4 +10,4 @@ glyph indexes were indexed as if they were characters.
 **Fix.** Those records and the compressed images of EMF+ are read. Glyph indexes give a warning, because the font is not in the
 file. The test inputs are built by hand from the record layouts; no file from Windows was available.
 
-**Test.** `crates/sealdex-text/tests/extract/metafiles.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/metafiles.rs`.

@@ -11,4 +11,4 @@ refers to them.
 
 **Cost.** A deleted item continues the latest list of its style, which is wrong if a whole list was deleted.
 
-**Test.** `each_version_of_an_open_document_has_its_own_numbers` in `crates/sealdex-text/tests/extract/clause_numbers.rs`.
+**Test.** `each_version_of_an_open_document_has_its_own_numbers` in `crates/sealdex-extract/tests/extract/clause_numbers.rs`.

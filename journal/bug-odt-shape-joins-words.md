@@ -8,4 +8,4 @@ Found by a model tester.
 
 **Fix.** Every drawing shape is. List boxes, date fields and the labels of controls are now indexed too.
 
-**Test.** `crates/sealdex-text/tests/extract/displayed_text.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/displayed_text.rs`.

@@ -15,4 +15,4 @@ skipped the shape property `pib`.
 and can skip real pictures. `pictures.rs` also tests the instance and the length.
 
 **Test.** `ppt_comments_are_read` and `floating_pictures_are_passed_to_ocr` in
-`crates/sealdex-text/tests/extract/records.rs`.
+`crates/sealdex-extract/tests/extract/records.rs`.

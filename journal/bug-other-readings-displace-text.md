@@ -13,4 +13,4 @@ other reading, and got a warning that the third release did not give.
 
 **Cost.** The text of one file can take twice the memory. An upload reserves it once the length is known.
 
-**Test.** `other_readings_do_not_displace_the_text` in `crates/sealdex-text/tests/extract/lookalikes.rs`.
+**Test.** `other_readings_do_not_displace_the_text` in `crates/sealdex-extract/tests/extract/lookalikes.rs`.

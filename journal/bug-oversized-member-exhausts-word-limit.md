@@ -12,4 +12,4 @@ last, smallest first.
 
 **Cost.** Up to 1 GiB of nested archives is decompressed twice. Smaller members can still reach the limits, with a warning.
 
-**Test.** `member_with_a_large_nested_file_is_read_last` in `crates/sealdex-text/tests/extract/text_files.rs`.
+**Test.** `member_with_a_large_nested_file_is_read_last` in `crates/sealdex-extract/tests/extract/text_files.rs`.

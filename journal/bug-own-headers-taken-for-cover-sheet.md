@@ -10,4 +10,4 @@ A dated note without `From:` lost its date, and got the sender of the message th
 **Fix.** That guess is gone: the first headers always supply their fields. Only in a text, and only after an empty line or a page break, can stored headers begin a second message.
 After a sentence on the same page, it is a quotation, with a warning.
 
-**Tests.** `an_irregular_line_does_not_end_the_headers_of_a_message` and `a_note_keeps_its_date_and_gains_no_fields_from_its_quotation` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Tests.** `an_irregular_line_does_not_end_the_headers_of_a_message` and `a_note_keeps_its_date_and_gains_no_fields_from_its_quotation` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

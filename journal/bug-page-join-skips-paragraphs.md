@@ -15,4 +15,4 @@ recurs in the contract.
 **Cost.** A footer that is a sentence interrupts a phrase unless the adjacent page has it too. A short heading can still be
 skipped.
 
-**Test.** `a_phrase_skips_no_paragraph_at_a_page_number` in `crates/sealdex-text/tests/extract/lookalikes.rs`.
+**Test.** `a_phrase_skips_no_paragraph_at_a_page_number` in `crates/sealdex-extract/tests/extract/lookalikes.rs`.

@@ -18,5 +18,5 @@ case. Those breaks were not measured again.
 **What cannot be detected.** If it begins with a capital, the file is the same as one with a header that does not recur. Both
 joins stay indexed, because a miss is worse than an extra match.
 
-**Test.** `body_lines_near_the_edge_are_no_header_or_footer` in `crates/sealdex-text/tests/extract/pdf.rs`, and
+**Test.** `body_lines_near_the_edge_are_no_header_or_footer` in `crates/sealdex-extract/tests/extract/pdf.rs`, and
 `continued_sentence_near_the_edge_is_no_header` in `pdf_layout.rs` beside it.

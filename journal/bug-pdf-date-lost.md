@@ -10,4 +10,4 @@ written dates are lost too.
 **Fix.** `pdf/dates.rs` reads the raw string, with or without the prefix, then ISO and written forms, then XMP. An invalid or
 ambiguous date gives a warning. hayro does not expose the trailer, so its `/Info` reference is found in the bytes.
 
-**Test.** `creation_date_is_read_in_any_form_or_reported` in `crates/sealdex-text/tests/extract/pdf_layout.rs`.
+**Test.** `creation_date_is_read_in_any_form_or_reported` in `crates/sealdex-extract/tests/extract/pdf_layout.rs`.

@@ -18,4 +18,4 @@ the body than its lines, and a long indented quotation was ordered as a second c
 **Cost.** More joins are indexed, and a join that skips a short heading inside a sentence is an extra match.
 
 **Test.** `phrase_spans_a_page_break_inside_a_quotation`, `long_quotation_is_no_column_and_no_footnote` and
-`phrases_span_headers_and_footers_that_do_not_recur` in `crates/sealdex-text/tests/extract/pdf_layout.rs`.
+`phrases_span_headers_and_footers_that_do_not_recur` in `crates/sealdex-extract/tests/extract/pdf_layout.rs`.

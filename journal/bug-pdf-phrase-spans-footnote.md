@@ -13,4 +13,4 @@ still run into a quotation.
 **What failed.** A long footer in the size of the body hid the footnotes above it. In double spacing, the gap before a quotation
 passed for that of a footnote, so a rule or a mark now takes precedence.
 
-**Test.** `footnotes_are_a_part_of_their_own` in `crates/sealdex-text/tests/extract/pdf_layout.rs`.
+**Test.** `footnotes_are_a_part_of_their_own` in `crates/sealdex-extract/tests/extract/pdf_layout.rs`.

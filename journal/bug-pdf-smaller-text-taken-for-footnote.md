@@ -14,4 +14,4 @@ sentence.
 **Cost.** 10-point text that follows a wide gap and ends its page is still a part of its own, unless the next page continues in
 that size.
 
-**Test.** `smaller_body_text_continues_on_the_next_page` in `crates/sealdex-text/tests/extract/lookalikes.rs`.
+**Test.** `smaller_body_text_continues_on_the_next_page` in `crates/sealdex-extract/tests/extract/lookalikes.rs`.

@@ -10,4 +10,4 @@ without OCR. The inputs are PDFs from LibreOffice with that one mapping removed.
 **Fix.** One word with an unmapped glyph suffices for the OCR of its page. The warning about the font still needs 1% of the
 words. A bullet or symbol that stands alone causes neither.
 
-**Test.** `one_unmapped_glyph_among_many_words_needs_ocr` in `crates/sealdex-text/tests/extract/pdf_layout.rs`.
+**Test.** `one_unmapped_glyph_among_many_words_needs_ocr` in `crates/sealdex-extract/tests/extract/pdf_layout.rs`.

@@ -11,4 +11,4 @@ bitmap in an SVG.
 animation are read, with a warning if it has more. The `image` element of SVG is read like `img`.
 
 **Test.** `white_text_on_transparency_is_recognized` and `later_frames_are_recognized_or_reported` in
-`crates/sealdex/tests/extract.rs`; `bitmap_in_a_drawing_needs_ocr` in `crates/sealdex-text/tests/extract/metafiles.rs`.
+`crates/sealdex/tests/extract.rs`; `bitmap_in_a_drawing_needs_ocr` in `crates/sealdex-extract/tests/extract/metafiles.rs`.

@@ -8,4 +8,4 @@ Found by a model review.
 
 **Fix.** The second reading skips each named MIME part that the file has already supplied.
 
-**Test.** `an_attachment_of_a_quoted_message_is_read_once` in `crates/sealdex-text/tests/extract/lookalikes.rs`.
+**Test.** `an_attachment_of_a_quoted_message_is_read_once` in `crates/sealdex-extract/tests/extract/lookalikes.rs`.

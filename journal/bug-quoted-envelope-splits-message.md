@@ -16,4 +16,4 @@ messages.
 **Cost.** Such a file is parsed twice.
 
 **Test.** `text_after_a_quoted_envelope_keeps_the_encoding_of_its_message` in
-`crates/sealdex-text/tests/extract/quoted_mail.rs`.
+`crates/sealdex-extract/tests/extract/quoted_mail.rs`.

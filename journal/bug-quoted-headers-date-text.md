@@ -13,4 +13,4 @@ or a quotation mark is open. A quotation adds words, but no fields, and warnings
 **What failed, and what remains.** Dropping the fields for all leading lines would hide exported messages from holds on
 `from:`. The rule is a guess, and where it sees no quotation, the fields stay.
 
-**Test.** `quoted_headers_add_no_fields_and_no_warning` in `crates/sealdex-text/tests/extract/quoted_mail.rs`.
+**Test.** `quoted_headers_add_no_fields_and_no_warning` in `crates/sealdex-extract/tests/extract/quoted_mail.rs`.

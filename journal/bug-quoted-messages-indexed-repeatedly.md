@@ -17,4 +17,4 @@ a multipart message without its closing delimiter.
 **Cost.** A guessed reading is held in memory until it is compared.
 
 **Test.** `a_series_of_quoted_messages_is_indexed_once` and `every_message_of_a_series_is_decoded` in
-`crates/sealdex-text/tests/extract/quoted_mail.rs`.
+`crates/sealdex-extract/tests/extract/quoted_mail.rs`.

@@ -22,4 +22,4 @@ LibreOffice Calc can write `text-line-through-type` without a style, which the f
 yield 5% more words of text, lose no word and get no other warning.
 
 **Tests.** `compared_document_has_both_versions_and_the_plain_reading`, `compared_web_page_has_both_versions`,
-`printed_redline_has_both_versions_across_lines_and_pages` and `color_alone_separates_words_of_a_pdf` in `crates/sealdex-text/tests/extract/formatted_runs.rs`.
+`printed_redline_has_both_versions_across_lines_and_pages` and `color_alone_separates_words_of_a_pdf` in `crates/sealdex-extract/tests/extract/formatted_runs.rs`.

@@ -12,7 +12,7 @@ On 11 pages with true or false lines, no word of `b6d62bf` or `ecb3858e` is miss
 
 **Cost.** A file can take 8 CPU hours of OCR, and one with many images 20 minutes of parsing instead of 10.
 
-**Tests.** `crates/sealdex-text/tests/extract/ocr_timeouts.rs`. Both tests of timeouts fail without the fix.
+**Tests.** `crates/sealdex-extract/tests/extract/ocr_timeouts.rs`. Both tests of timeouts fail without the fix.
 
 ## Deletions
 

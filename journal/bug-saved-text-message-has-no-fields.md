@@ -10,4 +10,4 @@ Found by a model tester.
 
 **Cost.** A typed memo that begins with three such headers and has an address now has these fields too, and a warning if its date is ambiguous.
 
-**Test.** `a_message_that_was_saved_as_text_has_its_fields` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_message_that_was_saved_as_text_has_its_fields` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

@@ -16,4 +16,4 @@ rotation.
 CPU seconds in a development build.
 
 **Test.** `a_phrase_spans_the_footer_of_a_scan` in `crates/sealdex/tests/extract.rs`; `phrases_span_line_numbers` and
-`phrases_span_page_breaks` in `crates/sealdex-text/tests/extract/text_files.rs`.
+`phrases_span_page_breaks` in `crates/sealdex-extract/tests/extract/text_files.rs`.

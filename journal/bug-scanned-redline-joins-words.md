@@ -42,4 +42,4 @@ Of 119 pages of public test files, 2 have struck text and 8 had a false line. No
 The versions caused [two more bugs](bug-redline-versions-displace-pages.md).
 
 **Tests.** The five tests with `redline` in their names in `crates/sealdex/tests/extract.rs`, and
-`underlined_insertion_of_a_ppt_is_a_word_of_its_own` in `crates/sealdex-text/tests/extract/formatted_runs.rs`.
+`underlined_insertion_of_a_ppt_is_a_word_of_its_own` in `crates/sealdex-extract/tests/extract/formatted_runs.rs`.

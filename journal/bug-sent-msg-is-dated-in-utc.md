@@ -19,4 +19,4 @@ Only the appointment has a time zone, and that is the zone of its event.
 - Refusing the file would lose all its words. Refusing a date query that such a message borders would refuse nearly every one in a collection with sent mail.
 - A warning on each sent message would put all of them under every hold, and hide the files with unread text.
 
-**Test.** `a_sent_outlook_message_has_the_day_of_its_writer` in `crates/sealdex-text/tests/extract/lookalikes.rs`, marked `should_panic`.
+**Test.** `a_sent_outlook_message_has_the_day_of_its_writer` in `crates/sealdex-extract/tests/extract/lookalikes.rs`, marked `should_panic`.

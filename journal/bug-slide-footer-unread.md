@@ -8,4 +8,4 @@ Found by a model tester.
 
 **Fix.** The three declarations and the strings of every header and footer container are read.
 
-**Test.** `crates/sealdex-text/tests/extract/displayed_text.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/displayed_text.rs`.

@@ -11,5 +11,5 @@ for part of the cell's word.
 **Fix.** A capital after a capital is a legacy letter, except `Â` and `Ã`, which begin most UTF-8 letters. Titles are counted in
 any case. A value is repeated only if a letter or digit adjoins it.
 
-**Test.** `crates/sealdex-text/tests/extract/lookalikes.rs`, and `times_and_texts_are_in_their_formats` in `workbooks.rs` beside
+**Test.** `crates/sealdex-extract/tests/extract/lookalikes.rs`, and `times_and_texts_are_in_their_formats` in `workbooks.rs` beside
 it.

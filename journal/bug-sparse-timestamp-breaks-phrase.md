@@ -10,4 +10,4 @@ Found by a model tester. The fix of [spoken times](bug-spoken-time-breaks-transc
 
 **Cost.** In a transcript with both kinds of time, a phrase can also match across a spoken one.
 
-**Test.** `a_sparse_timestamp_after_a_preposition_does_not_break_a_phrase` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_sparse_timestamp_after_a_preposition_does_not_break_a_phrase` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

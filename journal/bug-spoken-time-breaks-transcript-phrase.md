@@ -12,4 +12,4 @@ Found by a model tester. The fix of [phrases in video transcripts](bug-transcrip
 
 **Cost.** A video transcript has one more reading to index. A page of a scan is joined to the next as written and in the likelier reading only.
 
-**Test.** `a_time_that_ends_a_transcript_line_is_part_of_its_phrases` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_time_that_ends_a_transcript_line_is_part_of_its_phrases` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

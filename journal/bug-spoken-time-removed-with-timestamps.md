@@ -10,4 +10,4 @@ Found by a model tester.
 
 **Cost.** A transcript with times at both ends has up to four readings instead of two. Only their new passages are stored.
 
-**Test.** `a_spoken_time_is_kept_at_the_end_of_a_line_that_has_no_timestamps` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_spoken_time_is_kept_at_the_end_of_a_line_that_has_no_timestamps` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

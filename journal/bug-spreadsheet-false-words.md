@@ -9,4 +9,4 @@ Found by a model tester.
 **Fix.** The text is built from the cells and strings, and times have their own format. Dates keep their ISO form beside the
 displayed one. The formats of text cells, the captions of buttons and the headers of chart sheets are now indexed too.
 
-**Test.** `crates/sealdex-text/tests/extract/workbooks.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/workbooks.rs`.

@@ -17,4 +17,4 @@ ways. There its words are found, but not a phrase that skips its replacement.
 **Cost.** A DOC with such text is parsed a third time. The deleted part of a word is also a word in an ODT.
 
 **Test.** `text_that_was_inserted_and_then_deleted_is_a_version_of_its_own` and
-`adjacent_deletions_of_two_authors_are_also_separate_words` in `crates/sealdex-text/tests/extract/tracked_changes.rs`.
+`adjacent_deletions_of_two_authors_are_also_separate_words` in `crates/sealdex-extract/tests/extract/tracked_changes.rs`.

@@ -8,4 +8,4 @@ Found by a model tester.
 
 **Fix.** The font is also reset at the end of a run and at the start of a part.
 
-**Test.** `the_symbol_font_ends_with_its_run` in `crates/sealdex-text/tests/extract/lookalikes.rs`.
+**Test.** `the_symbol_font_ends_with_its_run` in `crates/sealdex-extract/tests/extract/lookalikes.rs`.

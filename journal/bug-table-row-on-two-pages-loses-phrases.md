@@ -16,4 +16,4 @@ The tables lost 821 pairs of adjacent words before, 778 after the first fix, and
 **Cost.** Geometry does not tell such a row from prose in two columns, whose left columns are now joined too. That can add a phrase which the text lacks.
 
 **Tests.** `phrases_span_a_page_break_in_each_cell_of_a_row` and `phrases_span_the_lines_of_cells_that_are_a_word_gap_apart`
-in `crates/sealdex-text/tests/extract/reading_order.rs`.
+in `crates/sealdex-extract/tests/extract/reading_order.rs`.

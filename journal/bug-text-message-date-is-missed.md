@@ -12,4 +12,4 @@ Indexing every `Date:` would not do: a member has one date of its own.
 
 **Cost.** More files have a warning, and a hold on words covers them.
 
-**Tests.** `a_cover_sheet_without_an_empty_line_does_not_hide_the_date`, `an_ambiguous_date_of_sending_gives_a_warning` and `an_outlook_text_without_an_address_has_its_fields` in `crates/sealdex-text/tests/extract/typed_headers.rs`.
+**Tests.** `a_cover_sheet_without_an_empty_line_does_not_hide_the_date`, `an_ambiguous_date_of_sending_gives_a_warning` and `an_outlook_text_without_an_address_has_its_fields` in `crates/sealdex-extract/tests/extract/typed_headers.rs`.

@@ -10,4 +10,4 @@ Found by a model tester. A regression of the [fix that gave such a text its fiel
 
 **Cost.** Such a file is read twice. A file without an extension now displays the names of its headers, as a `.txt` does.
 
-**Tests.** `typed_headers_keep_the_readings_of_plain_text` and `a_quotation_without_an_empty_line_supplies_no_fields` in `crates/sealdex-text/tests/extract/typed_headers.rs`.
+**Tests.** `typed_headers_keep_the_readings_of_plain_text` and `a_quotation_without_an_empty_line_supplies_no_fields` in `crates/sealdex-extract/tests/extract/typed_headers.rs`.

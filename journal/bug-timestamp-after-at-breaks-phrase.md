@@ -11,4 +11,4 @@ So were those across any timestamp of a text with fewer than three.
 
 **Cost.** A phrase can also match across another spoken time at the end of a numbered line.
 
-**Test.** `a_lone_timestamp_does_not_break_a_phrase` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_lone_timestamp_does_not_break_a_phrase` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

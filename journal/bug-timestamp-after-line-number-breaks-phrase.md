@@ -10,4 +10,4 @@ Found by a model tester.
 
 **Not changed.** Typed line numbers in RTF or HTML are text. The manual lists this reading for PDF, scans and plain text.
 
-**Test.** `a_phrase_continues_after_each_form_of_timestamp_and_line_number` in `crates/sealdex-text/tests/extract/two_readings.rs`.
+**Test.** `a_phrase_continues_after_each_form_of_timestamp_and_line_number` in `crates/sealdex-extract/tests/extract/two_readings.rs`.

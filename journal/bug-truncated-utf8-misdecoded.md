@@ -16,4 +16,4 @@ as text that is cut after the first byte of a Chinese character. It is read as W
 is lost but that last one.
 
 **Test.** `text_that_ends_inside_a_character_is_reported` and `truncated_office_part_stays_utf8` in
-`crates/sealdex-text/tests/extract/text_files.rs`.
+`crates/sealdex-extract/tests/extract/text_files.rs`.

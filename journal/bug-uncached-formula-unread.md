@@ -12,4 +12,4 @@ result, as XlsxWriter writes it. Formulas are not evaluated: a partial evaluator
 **What failed.** The library's cell is the same for a missing result and an empty string, which is common. A workbook with
 such a cell is therefore read a second time, which checks the type in the XML.
 
-**Test.** `crates/sealdex-text/tests/extract/workbooks.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/workbooks.rs`.

@@ -24,5 +24,5 @@ Western file, and a warning on each would hide the real ones.
 **Cost.** Short Windows-1252 files get more misspelled extra words: 10% of their words in French instead of 7%, and 13% in
 Spanish instead of 5%. In Czech and Polish the extra words rose from about 40% to over 100%.
 
-**Test.** `short_legacy_text_is_indexed_in_each_plausible_encoding` in `crates/sealdex-text/tests/extract/text_files.rs`.
+**Test.** `short_legacy_text_is_indexed_in_each_plausible_encoding` in `crates/sealdex-extract/tests/extract/text_files.rs`.
 `test_word_of_a_short_text_in_code_page_850_is_found` in `tests/known_bugs/test_misreadings.py` shows what remains, and is marked as expected to fail.

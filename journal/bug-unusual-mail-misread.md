@@ -12,4 +12,4 @@ UTF-8. A label always overrode the page.
 **Fix.** An invalid time or zone keeps the day. Lines are joined by quotation depth. Headers with a shift sequence are
 decoded. A page labelled ASCII, UTF-8 or Latin-1 is also read in the character set that it declares.
 
-**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/exported_mail.rs`.

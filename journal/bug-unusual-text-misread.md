@@ -11,4 +11,4 @@ decoded. Word's optional hyphen 0x1F splits a word of plain text.
 0x1F resolved, and one of the UTF-16 that was appended to it.
 
 **Test.** `escapes_and_control_codes_are_decoded` and `appended_utf16_is_read` in
-`crates/sealdex-text/tests/extract/text_files.rs`; titles and JSON in `exported_mail.rs` beside it.
+`crates/sealdex-extract/tests/extract/text_files.rs`; titles and JSON in `exported_mail.rs` beside it.

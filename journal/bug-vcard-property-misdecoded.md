@@ -10,4 +10,4 @@ Found by a model tester.
 **Fix.** `mail/calendar.rs` unfolds by encoding and tokenizes parameters. It applies `CHARSET` to 8-bit values too, and
 reads a folded line of vCard 2.1 with and without its space.
 
-**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/exported_mail.rs`.

@@ -13,4 +13,4 @@ each of a DOCX, ODT, ODS and PPTX did.
 another valid file. Words changed silently in 27 of 200 copies of a DOC with 1 to 20 changed bytes, and in 20 of 200 of an
 XLS with 1 to 3.
 
-**Test.** `a_wrong_checksum_of_the_cells_gives_a_warning` in `crates/sealdex-text/tests/extract/workbooks.rs`.
+**Test.** `a_wrong_checksum_of_the_cells_gives_a_warning` in `crates/sealdex-extract/tests/extract/workbooks.rs`.

@@ -9,4 +9,4 @@ found.
 
 **Fix.** Such a file is XML if it is named so, or if the page is in a CDATA section. The XML reader adds the HTML reading.
 
-**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/exported_mail.rs`.

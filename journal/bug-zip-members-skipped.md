@@ -16,4 +16,4 @@ An Office package with a repeated part only gets a warning.
 
 **Cost.** One copy of an archive that has repeated names.
 
-**Test.** `crates/sealdex-text/tests/extract/archives.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/archives.rs`.

@@ -14,4 +14,4 @@ outside those directories is read like an attachment, and so is text under `medi
 **What failed, and what remains.** Requiring a media type in every `mimetype` failed an existing test, so an empty one still
 counts. Files beside a real package date nothing.
 
-**Test.** `crates/sealdex-text/tests/extract/archives.rs`.
+**Test.** `crates/sealdex-extract/tests/extract/archives.rs`.

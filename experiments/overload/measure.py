@@ -17,7 +17,7 @@ from pathlib import Path
 
 CLIENT_TIMEOUT_SECONDS = 2.0
 STEP_SECONDS = 15
-SCAN = Path(__file__).parents[2] / "crates/sealdex-text/tests/fixtures/scan.pdf"
+SCAN = Path(__file__).parents[2] / "crates/sealdex-extract/tests/fixtures/scan.pdf"
 
 
 @dataclass

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use sealdex_client::ClientConfig;
-use sealdex_text::ExtractOptions;
+use sealdex_extract::ExtractOptions;
 use serde::{Deserialize, Serialize};
 
 use crate::key_files::KeyFiles;

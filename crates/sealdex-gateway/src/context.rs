@@ -9,7 +9,7 @@ use axum::extract::Request;
 use bytes::Bytes;
 use sealdex_api::{LOG_INDEX_HEADER, SHARED_KEY_PREFIX};
 use sealdex_client::{Arrival, Attempt, Client, Importer, SearchRequest};
-use sealdex_text::ExtractOptions;
+use sealdex_extract::ExtractOptions;
 use sealdex_text::query::Query;
 use sealdex_transport::priority::get_core_count;
 use serde::Serialize;

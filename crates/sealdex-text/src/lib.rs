@@ -1,4 +1,4 @@
-//! Turns text, files and typed queries into keywords.
+//! Turns text and typed queries into keywords.
 //!
 //! ```
 //! use sealdex_text::{extract_words, normalize_keyword};
@@ -14,8 +14,6 @@ mod amount;
 mod analyzer;
 mod compound;
 mod date;
-#[cfg(feature = "extract")]
-mod extract;
 mod extracted;
 mod fold;
 mod folded_text;
@@ -34,11 +32,6 @@ mod tokenizer;
 
 pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;
-#[cfg(feature = "extract")]
-pub use extract::{
-    AcquireOcrPermit, ExtractOptions, Extraction, WORKER_SUBCOMMAND, extract_file,
-    run_extraction_worker,
-};
 pub use extracted::{ExtractedText, FileDate, FileFields, Member};
 pub use label::remove_label_quotes;
 pub use label_selection::LabelSelection;

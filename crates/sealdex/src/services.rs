@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use sealdex_client::ClientConfig;
+use sealdex_extract::ExtractOptions;
 use sealdex_gateway::{GatewayConfig, GatewayError, HttpsConfig, KeyFiles};
 use sealdex_process::ServiceArguments;
 use sealdex_process::files::{read_json_file, read_text_file};
 use sealdex_protocol::ClusterId;
-use sealdex_text::ExtractOptions;
 
 use crate::deployment::bundle::{self, GatewaySettings, KeyEdit};
 use crate::deployment::{KeySet, WRONG_KEY_HINT, read_api_key, read_api_key_time};

@@ -6,8 +6,8 @@ use std::process::Command;
 use image::codecs::gif::GifEncoder;
 use image::{DynamicImage, Frame, GrayAlphaImage, GrayImage, ImageFormat, Luma, LumaA, imageops};
 
-const SCAN_PDF: &[u8] = include_bytes!("../../sealdex-text/tests/fixtures/scan.pdf");
-const SCAN_TIFF: &[u8] = include_bytes!("../../sealdex-text/tests/fixtures/scan.tiff");
+const SCAN_PDF: &[u8] = include_bytes!("../../sealdex-extract/tests/fixtures/scan.pdf");
+const SCAN_TIFF: &[u8] = include_bytes!("../../sealdex-extract/tests/fixtures/scan.tiff");
 const FIRST_LINE: &str = "Notice of default";
 
 /// Returns standard output and standard error.
@@ -41,7 +41,7 @@ fn scans_are_reported_without_tesseract() {
 
 #[test]
 fn scanned_redline_has_both_versions_in_any_orientation() {
-    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline.png");
+    let bytes = include_bytes!("../../sealdex-extract/tests/fixtures/redline.png");
     let page = image::load_from_memory(bytes).unwrap();
     for page in [page.rotate180(), page.rotate270(), page] {
         let mut file = Cursor::new(Vec::new());
@@ -55,7 +55,7 @@ fn scanned_redline_has_both_versions_in_any_orientation() {
 
 #[test]
 fn scanned_redline_of_one_digit_or_with_the_insertion_first_has_both_versions() {
-    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline-short.png");
+    let bytes = include_bytes!("../../sealdex-extract/tests/fixtures/redline-short.png");
     let (text, _) = extract_bytes(bytes, &[]);
     for count in ["5", "7", "sixty", "ninety"] {
         assert!(text.contains(&format!("within {count} ")), "{count}: {text}");
@@ -64,7 +64,7 @@ fn scanned_redline_of_one_digit_or_with_the_insertion_first_has_both_versions() 
 
 #[test]
 fn scanned_redline_inside_a_word_has_both_versions_and_a_warning() {
-    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline-inside-word.png");
+    let bytes = include_bytes!("../../sealdex-extract/tests/fixtures/redline-inside-word.png");
     let (text, warnings) = extract_bytes(bytes, &[]);
     // tesseract can read a gap as an underscore, which is no word.
     let text = text.replace("_ ", "");
@@ -76,7 +76,7 @@ fn scanned_redline_inside_a_word_has_both_versions_and_a_warning() {
 
 #[test]
 fn tilted_redline_after_the_start_of_a_word_has_both_versions() {
-    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline-tilted.png");
+    let bytes = include_bytes!("../../sealdex-extract/tests/fixtures/redline-tilted.png");
     let (text, _) = extract_bytes(bytes, &[]);
     for word in ["preventing", "landlords", "landowners", "disagree", "disapprove"] {
         assert!(text.contains(&format!(" {word} ")), "{word}: {text}");
@@ -85,7 +85,7 @@ fn tilted_redline_after_the_start_of_a_word_has_both_versions() {
 
 #[test]
 fn scanned_redline_with_a_space_before_the_insertion_has_both_versions() {
-    let bytes = include_bytes!("../../sealdex-text/tests/fixtures/redline-space.png");
+    let bytes = include_bytes!("../../sealdex-extract/tests/fixtures/redline-space.png");
     let (text, _) = extract_bytes(bytes, &[]);
     let text = text.replace("_ ", "");
     for amount in ["$400,000", "$650,000"] {
@@ -274,7 +274,7 @@ fn a_missing_language_is_reported() {
 #[test]
 fn a_ruled_table_is_recognized_without_a_stated_resolution() {
     // Pillow drew this page. Its resolution is 300 dpi.
-    let page = include_bytes!("../../sealdex-text/tests/fixtures/table.png");
+    let page = include_bytes!("../../sealdex-extract/tests/fixtures/table.png");
     let (text, warnings) = extract_bytes(page, &[]);
     for word in ["tenant", "Amsel", "Essex", "Castle", "Timber"] {
         assert!(text.contains(word), "{word}: {text} {warnings}");
@@ -291,7 +291,7 @@ fn text_that_exceeds_one_line_of_the_worker_is_read() {
 
 #[test]
 fn a_phrase_spans_the_footer_of_a_scan() {
-    let scan = include_bytes!("../../sealdex-text/tests/fixtures/scan-with-footer.pdf");
+    let scan = include_bytes!("../../sealdex-extract/tests/fixtures/scan-with-footer.pdf");
     let (text, warnings) = extract_bytes(scan, &[]);
     assert!(text.contains("the quiet enjoyment of"), "{text} {warnings}");
 }

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use sealdex_client::{BodyKind, Condition, StoredDocument};
+use sealdex_extract::ExtractOptions;
+use sealdex_text::PART_SEPARATOR;
 use sealdex_text::query::{Query, find_matches};
-use sealdex_text::{ExtractOptions, PART_SEPARATOR};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

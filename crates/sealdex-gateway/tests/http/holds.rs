@@ -120,7 +120,7 @@ async fn held_file_cannot_be_imported_without_the_word_that_its_hold_matches() {
 #[tokio::test(flavor = "multi_thread")]
 async fn hold_on_words_covers_an_unreadable_file_unless_labels_or_dates_exclude_it() {
     let (_system, api) = start_single_server().await;
-    let encrypted = include_bytes!("../../../sealdex-text/tests/fixtures/password.pdf");
+    let encrypted = include_bytes!("../../../sealdex-extract/tests/fixtures/password.pdf");
     let query = "\"merger plan\" acqui* matter:a date:2020 -reviewed:yes";
     api.request("POST /v1/holds").json(&json!({"name": "h", "query": query})).expect_json().await;
     for is_compacted in [false, true] {

@@ -6,7 +6,8 @@ use crate::harness::{ExpectResponse, TestSystem};
 async fn upload_whose_parser_is_killed_is_not_stored() {
     let system = TestSystem::start(1).await;
     let mut config = system.build_config("gateway");
-    let program = concat!(env!("CARGO_MANIFEST_DIR"), "/../sealdex-text/tests/scripted-worker.sh");
+    let program =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../sealdex-extract/tests/scripted-worker.sh");
     config.extract_options.worker_program = Some(program.into());
     let api = system.start_gateway_with(config).await;
     let upload = |name: &str, command: &str| {

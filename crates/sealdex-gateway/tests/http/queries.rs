@@ -111,7 +111,7 @@ async fn a_rare_phrase_of_common_words_is_counted_without_reading_every_candidat
 async fn no_search_waits_for_the_extraction_of_an_imported_file() {
     let system = TestSystem::start(1).await;
     let mut config = system.build_config("gateway");
-    let worker = concat!(env!("CARGO_MANIFEST_DIR"), "/../sealdex-text/tests/hanging-worker.sh");
+    let worker = concat!(env!("CARGO_MANIFEST_DIR"), "/../sealdex-extract/tests/hanging-worker.sh");
     config.extract_options.worker_program = Some(worker.into());
     config.extract_options.timeout = sealdex_protocol::limits::REINDEXING_TIMEOUT * 3 / 2;
     let api = system.start_gateway_with(config).await;

@@ -18,7 +18,7 @@ from playwright.sync_api import expect, sync_playwright
 from sealdex import Client, Put, SealdexError
 
 CASE_IDS = [f"case-{index:02}" for index in range(30)]
-FIXTURE_DIRECTORY = Path(__file__).parents[3] / "sealdex-text/tests/fixtures"
+FIXTURE_DIRECTORY = Path(__file__).parents[3] / "sealdex-extract/tests/fixtures"
 expect.set_options(timeout=30_000)
 
 

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use sealdex_text::{ExtractOptions, PART_SEPARATOR, extract_file};
+use sealdex_extract::{ExtractOptions, extract_file};
+use sealdex_text::PART_SEPARATOR;
 
 use super::output::{escape_text, write_output};
 

@@ -67,7 +67,7 @@ pub enum ClientCommand {
     /// Print the text that a gateway would index of a local file
     Extract(extract::ExtractArguments),
     /// Parse one file for a gateway
-    #[command(name = sealdex_text::WORKER_SUBCOMMAND, hide = true)]
+    #[command(name = sealdex_extract::WORKER_SUBCOMMAND, hide = true)]
     ExtractText { request: String },
 }
 
@@ -91,7 +91,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Access(command) => access::run_access_command(command).await,
         ClientCommand::Extract(arguments) => extract::print_text(arguments),
         ClientCommand::ExtractText { request } => {
-            Ok(sealdex_text::run_extraction_worker(&request)?)
+            Ok(sealdex_extract::run_extraction_worker(&request)?)
         }
     };
     match result {

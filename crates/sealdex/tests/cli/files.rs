@@ -2,8 +2,8 @@
 
 use crate::harness::Cluster;
 
-const LEASE_PDF: &[u8] = include_bytes!("../../../sealdex-text/tests/fixtures/lease.pdf");
-const LEASE_DOCX: &[u8] = include_bytes!("../../../sealdex-text/tests/fixtures/lease.docx");
+const LEASE_PDF: &[u8] = include_bytes!("../../../sealdex-extract/tests/fixtures/lease.pdf");
+const LEASE_DOCX: &[u8] = include_bytes!("../../../sealdex-extract/tests/fixtures/lease.docx");
 
 #[test]
 fn mixed_directory_is_stored_and_every_problem_is_reported() {

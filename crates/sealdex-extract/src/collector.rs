@@ -1,0 +1,217 @@
+//! Accumulates the text, fields and warnings of one file, within their limits.
+
+use std::hash::BuildHasher;
+
+use foldhash::HashSet;
+use foldhash::quality::RandomState;
+use indexmap::IndexSet;
+
+use super::event::{Event, Field};
+use super::format::OfficeFormat;
+use super::limits::{MAX_FIELD_BYTES, MAX_FIELD_VALUES, MAX_WARNING_BYTES, MAX_WARNINGS};
+use super::members::Members;
+use sealdex_text::limits::MAX_OVERFLOW_BYTES;
+use sealdex_text::{ExtractedText, FileFields, Member, PART_SEPARATOR, STRUCK_TEXT_WARNING};
+
+/// What was found in a file.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Extraction {
+    /// The media type, judged by content and then by file name.
+    pub media_type: String,
+    /// The text in reading order, with [`PART_SEPARATOR`] between parts.
+    pub text: String,
+    /// The length of the prefix of `text` that is for display. Alternative readings follow it.
+    pub readable_bytes: usize,
+    /// Senders, recipients and dates.
+    pub fields: FileFields,
+    /// See [`ExtractedText::members`](sealdex_text::ExtractedText::members).
+    pub members: Vec<Member>,
+    /// Why `text` is empty or incomplete. It may quote the file, so do not log it.
+    pub warning: Option<String>,
+    /// A failure that the file did not cause, such as a killed parser. The result must then not be
+    /// stored, and the extraction may be repeated. It never quotes the file.
+    pub interruption: Option<String>,
+}
+
+impl From<Extraction> for ExtractedText {
+    fn from(Extraction { text, fields, warning, members, .. }: Extraction) -> Self {
+        Self { text, fields, warning, members }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Collector {
+    max_text_bytes: usize,
+    text: String,
+    is_text_truncated: bool,
+    /// They have a limit of `max_text_bytes` of their own.
+    alternatives: String,
+    /// The distinct words that followed `max_text_bytes`, each as a part.
+    overflow: String,
+    overflow_hashes: HashSet<u64>,
+    hasher: RandomState,
+    fields: IndexSet<Field>,
+    members: Members,
+    format: Option<OfficeFormat>,
+    warnings: IndexSet<String>,
+    omitted_warning_count: usize,
+    pub interruption: Option<String>,
+}
+
+impl Collector {
+    pub(super) fn new(max_text_bytes: usize) -> Self {
+        Self { max_text_bytes, ..Self::default() }
+    }
+
+    pub(super) fn add_event(&mut self, event: Event) {
+        match event {
+            Event::Text(text) => self.add_text(&text),
+            Event::Alternative(text) => {
+                append_text(&mut self.alternatives, &format!("{PART_SEPARATOR}{text}"));
+                self.limit_alternatives();
+            }
+            Event::TextPage(_) => {}
+            Event::Field(field) => self.add_field(field, false),
+            Event::OwnDate(date) => self.add_field(Field::Date(date), true),
+            Event::Member { depth } => {
+                append_text(&mut self.text, &PART_SEPARATOR.to_string());
+                self.members.begin_member(depth, self.text.len());
+            }
+            Event::UnreadMembers => self.members.add_unread_members(),
+            Event::Warning(warning) => self.add_warning(warning),
+            Event::Format(format) => self.format = Some(format),
+            Event::Image(image) => {
+                self.add_warning(image.location + "the image was not read by OCR")
+            }
+        }
+    }
+
+    fn add_field(&mut self, mut field: Field, is_own_date: bool) {
+        if self.fields.len() >= MAX_FIELD_VALUES {
+            return self.add_warning(format!(
+                "only the first {MAX_FIELD_VALUES} senders, recipients and dates are indexed as fields"
+            ));
+        }
+        if let Field::From(mailbox) | Field::To(mailbox) = &mut field {
+            mailbox.truncate(mailbox.floor_char_boundary(MAX_FIELD_BYTES));
+        }
+        let is_own = is_own_date || !matches!(field, Field::Date(_));
+        let (field_index, _) = self.fields.insert_full(field);
+        if is_own {
+            self.members.add_field(field_index);
+        }
+    }
+
+    fn add_text(&mut self, text: &str) {
+        let available = if self.is_text_truncated {
+            0
+        } else {
+            self.max_text_bytes.saturating_sub(self.text.len())
+        };
+        let kept = self.limit_text(text, available);
+        self.is_text_truncated |= kept.len() < text.len();
+        append_text(&mut self.text, kept);
+    }
+
+    fn limit_alternatives(&mut self) {
+        let mut alternatives = std::mem::take(&mut self.alternatives);
+        let kept_bytes = self.limit_text(&alternatives, self.max_text_bytes).len();
+        alternatives.truncate(kept_bytes);
+        self.alternatives = alternatives;
+    }
+
+    /// Returns the words in the first `available` bytes of `text`, and keeps the new words of the rest.
+    fn limit_text<'a>(&mut self, text: &'a str, available: usize) -> &'a str {
+        if text.len() <= available {
+            return text;
+        }
+        let is_separator =
+            |character: char| character.is_whitespace() || character == PART_SEPARATOR;
+        let end = text[..text.floor_char_boundary(available)].rfind(is_separator);
+        let (kept, remainder) = text.split_at(end.unwrap_or(0));
+        for word in remainder.split(is_separator).filter(|word| !word.is_empty()) {
+            if self.overflow.len() + word.len() > MAX_OVERFLOW_BYTES {
+                self.add_warning(
+                    "the end of the text exceeds the limit on distinct words and is not indexed"
+                        .to_owned(),
+                );
+                break;
+            }
+            if self.overflow_hashes.insert(self.hasher.hash_one(word)) {
+                self.overflow.push(PART_SEPARATOR);
+                self.overflow.push_str(word);
+            }
+        }
+        kept
+    }
+
+    pub(super) fn has_overflow(&self) -> bool {
+        !self.overflow.is_empty()
+    }
+
+    fn add_warning(&mut self, mut warning: String) {
+        if warning.len() > MAX_WARNING_BYTES {
+            // The location is at the start, and the cause at the end.
+            let start = warning.floor_char_boundary(MAX_WARNING_BYTES / 2);
+            let end = warning.ceil_char_boundary(warning.len() - MAX_WARNING_BYTES / 2);
+            warning.replace_range(start..end, "…");
+        }
+        if self.warnings.len() < MAX_WARNINGS || warning == STRUCK_TEXT_WARNING {
+            self.warnings.insert(warning);
+        } else if !self.warnings.contains(&warning) {
+            self.omitted_warning_count += 1;
+        }
+    }
+
+    /// `media_type` applies unless a parser identified the format more exactly.
+    pub(super) fn into_extraction(self, media_type: &str) -> Extraction {
+        let mut warnings = Vec::from_iter(self.warnings);
+        if self.omitted_warning_count > 0 {
+            warnings.push(format!("{} more warnings", self.omitted_warning_count));
+        }
+        if !self.overflow.is_empty() {
+            let limit = self.max_text_bytes;
+            warnings.push(format!(
+                "phrases and proximity are searchable only in the first {limit} bytes of text"
+            ));
+        }
+        let mut text = self.text;
+        text.truncate(text.trim_end_matches(PART_SEPARATOR).len());
+        let readable_bytes = text.len();
+        if !self.alternatives.is_empty() {
+            text.push(PART_SEPARATOR);
+        }
+        text.extend([self.alternatives, self.overflow]);
+        if !text.contains(char::is_alphanumeric) {
+            warnings.insert(0, "no text was found".to_owned());
+        }
+        let (fields, members) = self.members.finish(&text[..readable_bytes], self.fields);
+        Extraction {
+            media_type: self
+                .format
+                .and_then(OfficeFormat::get_media_type)
+                .unwrap_or(media_type)
+                .to_owned(),
+            text,
+            readable_bytes,
+            fields,
+            members,
+            warning: (!warnings.is_empty()).then(|| warnings.join("; ")),
+            interruption: self.interruption,
+        }
+    }
+}
+
+/// Appends `text` without creating empty parts.
+fn append_text(destination: &mut String, text: &str) {
+    let is_at_part_start = |text: &str| text.is_empty() || text.ends_with(PART_SEPARATOR);
+    for (index, part) in text.split(PART_SEPARATOR).enumerate() {
+        if index > 0 {
+            destination.truncate(destination.trim_end().len());
+            if !is_at_part_start(destination) {
+                destination.push(PART_SEPARATOR);
+            }
+        }
+        destination.push_str(if is_at_part_start(destination) { part.trim_start() } else { part });
+    }
+}

@@ -1,0 +1,214 @@
+//! Extracts the text of a file. `docs/files.md` lists the formats.
+//!
+//! [`extract_file`] detects the `format` and starts a `worker`, which enters the `sandbox` and calls
+//! a parser through `dispatch`. Parsers write to an `output`, and their events return through `ocr`
+//! to the `collector`.
+
+#![forbid(unsafe_code)]
+
+mod appearance;
+mod archive;
+mod binary;
+mod charset;
+mod collector;
+mod compound;
+mod delimited;
+mod dispatch;
+mod error;
+mod escapes;
+mod event;
+mod format;
+mod html;
+mod input;
+mod limits;
+mod line_numbers;
+mod load_file;
+mod mail;
+mod mail_syntax;
+mod members;
+mod metafile;
+mod ocr;
+mod office;
+mod output;
+mod pagination;
+mod pdf;
+mod plain_text;
+mod process;
+mod readings;
+mod recognition;
+#[cfg(target_os = "linux")]
+mod sandbox;
+mod scan;
+mod storage;
+mod text_file;
+mod timestamp;
+mod worker;
+mod zip_directory;
+
+use std::fs::File;
+use std::io::{self, Read, Seek};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use collector::Collector;
+pub use collector::Extraction;
+use error::{ExtractError, Result};
+use event::Event;
+use format::Format;
+use input::MonitoredInput;
+pub use ocr::AcquireOcrPermit;
+use ocr::OcrQueue;
+use process::Task;
+pub use process::WORKER_SUBCOMMAND;
+pub use worker::run_extraction_worker;
+
+/// Isolation and limits of one extraction.
+#[derive(Clone)]
+pub struct ExtractOptions {
+    /// A program that calls [`run_extraction_worker`] when given [`WORKER_SUBCOMMAND`].
+    ///
+    /// With `None`, there is no OCR, and parsers run unconfined in the calling process, which a
+    /// malformed file can abort. The `sealdex` binary always passes its own path.
+    pub worker_program: Option<PathBuf>,
+    /// Time after which the parser process is killed. Waiting for a CPU does not count.
+    pub timeout: Duration,
+    /// CPU time for the OCR of all images in the file. Zero disables OCR.
+    pub ocr_timeout: Duration,
+    /// Whether OCR reads the versions of redlines, which are not displayed. They get another `ocr_timeout`.
+    pub reads_redline_versions: bool,
+    /// Size of the text after which only distinct words are kept, with a warning.
+    pub max_text_bytes: usize,
+    /// With `false`, the parser process is stopped at `max_text_bytes` instead.
+    pub keeps_overflow: bool,
+    /// Limits the OCR processes of all files together.
+    pub acquire_ocr_permit: AcquireOcrPermit,
+}
+
+impl Default for ExtractOptions {
+    fn default() -> Self {
+        Self {
+            worker_program: None,
+            timeout: Duration::from_secs(120),
+            ocr_timeout: Duration::from_secs(4 * 3600),
+            reads_redline_versions: true,
+            max_text_bytes: sealdex_text::limits::MAX_TEXT_BYTES,
+            keeps_overflow: true,
+            acquire_ocr_permit: Arc::new(|| Some(Box::new(()))),
+        }
+    }
+}
+
+/// Extracts the text of the file at `path`, whose original name is `file_name`. Blocks.
+///
+/// A failure is reported in [`Extraction::warning`], beside the text that was read before it.
+/// One that the file did not cause is also in [`Extraction::interruption`].
+pub fn extract_file(path: &Path, file_name: &str, options: &ExtractOptions) -> Extraction {
+    let mut collector = Collector::new(options.max_text_bytes);
+    let (format, result) = match open_file(path, file_name) {
+        Ok((file, format)) => (format, read_input(file, format, options, &mut collector)),
+        Err(error) => (Format::Unsupported, Err(ExtractError::from_interruption(error))),
+    };
+    if let Err(error) = result {
+        collector.interruption = error.describe_interruption().or(collector.interruption);
+        collector.add_event(Event::Warning(error.to_string()));
+        collector.add_event(Event::UnreadMembers);
+    }
+    collector.into_extraction(format.get_media_type(file_name))
+}
+
+fn open_file(path: &Path, file_name: &str) -> io::Result<(File, Format)> {
+    let mut file = File::open(path)?;
+    let mut head = Vec::new();
+    (&file).take(format::HEAD_BYTES as u64).read_to_end(&mut head)?;
+    file.rewind()?;
+    Ok((file, Format::detect(&head, file_name)))
+}
+
+/// Like [`read_file`], but a read error of `input` is an interruption, whatever the parser reports.
+fn read_input(
+    input: impl Read + Send,
+    format: Format,
+    options: &ExtractOptions,
+    collector: &mut Collector,
+) -> Result {
+    let mut input = MonitoredInput::new(input);
+    let result = read_file(&mut input, format, options, collector);
+    input.check_reads().and(result)
+}
+
+fn read_file(
+    file: impl Read + Send,
+    format: Format,
+    options: &ExtractOptions,
+    collector: &mut Collector,
+) -> Result {
+    match (format, &options.worker_program) {
+        (Format::Unsupported, _) => Err(ExtractError::Unsupported),
+        (Format::Text, _) | (_, None) => {
+            dispatch::parse_stream(file, format, false, &mut |event| collector.add_event(event));
+            Ok(())
+        }
+        (_, Some(program)) => {
+            let has_ocr = !options.ocr_timeout.is_zero() && ocr::get_tesseract_task()?.is_some();
+            let task = Task::Parse { format, has_ocr };
+            let mut queue = OcrQueue::new(
+                program,
+                options.ocr_timeout,
+                &options.acquire_ocr_permit,
+                options.reads_redline_versions,
+                collector,
+            );
+            let mut timeout = options.timeout;
+            let result = process::run_worker(program, task, &mut timeout, file, |line, time| {
+                let event = serde_json::from_slice(line).map_err(|_| {
+                    ExtractError::ParserFailed { reason: "incomplete output".into() }
+                })?;
+                if matches!(event, Event::Image(_)) {
+                    *time = time.saturating_add(limits::PARSER_TIME_PER_IMAGE);
+                }
+                queue.push_event(event);
+                if !options.keeps_overflow && queue.collector.has_overflow() {
+                    return Err(ExtractError::TooLarge {
+                        limit_bytes: options.max_text_bytes as u64,
+                    });
+                }
+                Ok(())
+            });
+            queue.drain_entries(0);
+            result.map(drop)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct FailingReader;
+
+    impl Read for FailingReader {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            Err(io::Error::other("planted"))
+        }
+    }
+
+    #[test]
+    fn read_error_after_the_head_is_an_interruption() {
+        // This worker fails, as a parser may on an input that ends early.
+        let worker = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/scripted-worker.sh");
+        for worker_program in [None, Some(worker.into())] {
+            let options = ExtractOptions {
+                worker_program,
+                ocr_timeout: Duration::ZERO,
+                ..Default::default()
+            };
+            for format in [Format::Text, Format::Pdf] {
+                let input = b"%PDF-1.4\ncat >/dev/null; exit 1\n".chain(FailingReader);
+                let result = read_input(input, format, &options, &mut Collector::new(1 << 20));
+                let reason = result.unwrap_err().describe_interruption().unwrap();
+                assert!(reason.contains("planted"), "{reason}");
+            }
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Outlook items (MSG): MAPI properties in the streams of a compound file.
+
+use std::path::Path;
+
+use encoding_rs::Encoding;
+use indexmap::IndexSet;
+use mail_parser::DateTime;
+
+use super::body::extract_plain_text;
+use super::headers;
+use crate::binary::read_u32;
+use crate::error::{ExtractError, Result};
+use crate::event::Field;
+use crate::format::Format;
+use crate::html;
+use crate::output::{Output, format_label};
+use crate::plain_text::{decode_labeled, decode_utf16};
+use crate::storage::Storages;
+
+pub(crate) const PROPERTIES_STREAM: &str = "__properties_version1.0";
+const ATTACHED_STORAGE: &str = "__substg1.0_3701000D";
+
+// Property identifiers. A list is in order of preference.
+const SUBJECT: &[u16] = &[0x0037, 0x0e1d];
+const TRANSPORT_HEADERS: &[u16] = &[0x007d];
+const PLAIN_BODY: &[u16] = &[0x1000];
+const RTF_BODY: u16 = 0x1009;
+const HTML_BODY: u16 = 0x1013;
+const DISPLAY_NAME: &[u16] = &[0x3001];
+const RECIPIENT_ADDRESS: &[u16] = &[0x39fe, 0x3003, 0x403e];
+const RECIPIENT_LISTS: [u16; 3] = [0x0e04, 0x0e03, 0x0e02];
+const ATTACHMENT_NAME: &[u16] = &[0x3707, 0x3704, 0x3001];
+const ATTACHMENT_DATA: u16 = 0x3701;
+/// The name and address of the sender, and of the person on whose behalf the message was sent.
+const SENDERS: [(&[u16], &[u16]); 2] =
+    [(&[0x0c1a], &[0x5d01, 0x0c1f]), (&[0x0042], &[0x5d02, 0x0065])];
+/// Names and SMTP addresses: of both senders, both receivers, the creator and the last modifier.
+const SMTP_MAILBOXES: [(u16, u16); 6] = [
+    (0x0c1a, 0x5d01),
+    (0x0042, 0x5d02),
+    (0x0040, 0x5d07),
+    (0x0044, 0x5d08),
+    (0x3ff8, 0x5d0a),
+    (0x3ffa, 0x5d0b),
+];
+/// Submission, delivery and creation time.
+const TIME: &[u16] = &[0x0039, 0x0e06, 0x3007];
+const INTERNET_CODE_PAGE: u16 = 0x3fde;
+const MESSAGE_CODE_PAGE: u16 = 0x3ffd;
+const MESSAGE_LOCALE: u16 = 0x3ff1;
+const MESSAGE_CLASS: &[u16] = &[0x001a];
+
+const FILETIME_TICKS_PER_SECOND: i64 = 10_000_000;
+const SECONDS_FROM_1601_TO_1970: i64 = 11_644_473_600;
+
+struct Item<'a, 'file> {
+    storages: &'a mut Storages<'file>,
+    path: &'a Path,
+    fixed_properties: Vec<u8>,
+    /// The strings in each other code page that they may have.
+    other_decodings: IndexSet<String>,
+}
+
+pub(crate) fn extract_message(storages: &mut Storages, path: &Path, output: &mut Output) -> Result {
+    let fixed_properties = storages.read_stream(path, PROPERTIES_STREAM)?.unwrap_or_default();
+    let mut item = Item { storages, path, fixed_properties, other_decodings: IndexSet::new() };
+    output.read_nested("", |output| item.extract_headers(output));
+    output.is_attachment = true;
+    output.read_nested("", |output| item.extract_bodies(output));
+    for attachment in item.storages.list_storages(path, "__attach") {
+        let name = item.read_string(&attachment, ATTACHMENT_NAME)?;
+        output.add_part(&name);
+        output.read_nested(&format_label("attachment", &name), |output| {
+            item.extract_attachment(&attachment, &name, output)
+        });
+    }
+    item.other_decodings.iter().for_each(|text| output.add_alternative(text));
+    Ok(())
+}
+
+impl Item<'_, '_> {
+    fn extract_headers(&mut self, output: &mut Output) -> Result {
+        let path = self.path;
+        output.add_part(&self.read_string(path, SUBJECT)?);
+        for (name, address) in SENDERS {
+            let name = self.read_string(path, name)?;
+            output.add_mailbox(&name, &self.find_address(path, &name, address)?, Some(Field::From));
+        }
+        let recipients = self.storages.list_storages(path, "__recip");
+        for recipient in &recipients {
+            let name = self.read_string(recipient, DISPLAY_NAME)?;
+            output.add_mailbox(
+                &name,
+                &self.find_address(recipient, &name, RECIPIENT_ADDRESS)?,
+                Some(Field::To),
+            );
+        }
+        // Contacts, appointments and tasks keep their text in contact and named properties.
+        if !self.read_string(path, MESSAGE_CLASS)?.starts_with("IPM.Note") {
+            for identifier in (0x3a00..0x3a70).chain(0x8000..0x8200) {
+                output.add_part(&self.read_string(path, &[identifier])?);
+            }
+        }
+        output.is_alternative = !recipients.is_empty();
+        for identifier in RECIPIENT_LISTS {
+            for name in self.read_string(path, &[identifier])?.split(';') {
+                output.add_mailbox(name.trim(), "", Some(Field::To));
+            }
+        }
+        // These have the time zone, and SMTP addresses where the properties have Exchange names.
+        let transport_headers = self.read_string(path, TRANSPORT_HEADERS)? + "\n\n";
+        let message = headers::parse_headers(&transport_headers);
+        message.iter().for_each(|message| headers::extract_headers(message, output));
+        output.add_date(message.as_ref().and_then(headers::find_date).or_else(|| {
+            let seconds = self.get_number(TIME)? / FILETIME_TICKS_PER_SECOND;
+            Some(DateTime::from_timestamp(seconds - SECONDS_FROM_1601_TO_1970))
+        }));
+        Ok(())
+    }
+
+    /// Prefers an SMTP address to an Exchange name, also one that another role of `name` has.
+    fn find_address(&mut self, storage: &Path, name: &str, identifiers: &[u16]) -> Result<String> {
+        let mut candidates = Vec::new();
+        for &identifier in identifiers {
+            candidates.push(self.read_string(storage, &[identifier])?);
+        }
+        for (name_identifier, address_identifier) in SMTP_MAILBOXES {
+            if !name.is_empty() && self.read_string(self.path, &[name_identifier])? == name {
+                candidates.push(self.read_string(self.path, &[address_identifier])?);
+            }
+        }
+        let address = candidates.into_iter().find(|address| address.contains('@'));
+        address.map_or_else(|| self.read_string(storage, identifiers), Ok)
+    }
+
+    /// Displays the first of the plain, HTML and RTF bodies, and indexes all.
+    fn extract_bodies(&mut self, output: &mut Output) -> Result {
+        let text = self.read_string(self.path, PLAIN_BODY)?;
+        output.read_nested("", |output| extract_plain_text(&text, output));
+        output.is_alternative |= !text.trim().is_empty();
+        let charset = self.get_code_page(INTERNET_CODE_PAGE).and_then(get_charset);
+        let (page, charset) = match self.read_binary(self.path, HTML_BODY)? {
+            Some(bytes) => (bytes, charset),
+            None => (self.read_string(self.path, &[HTML_BODY])?.into_bytes(), Some("utf-8")),
+        };
+        output.read_nested("", |output| html::extract_page(&page, charset, output));
+        output.is_alternative |= !page.is_empty();
+        let Some(mut compressed) = self.read_binary(self.path, RTF_BODY)? else { return Ok(()) };
+        let Some(length) = read_u32(&compressed, 0) else { return Ok(()) };
+        compressed.truncate(length + 4);
+        let rtf = compressed_rtf::decompress_rtf(&compressed)
+            .map_err(|error| ExtractError::damaged("RTF body", error))?;
+        // The library returns each byte as one character.
+        let bytes: Vec<u8> = rtf.chars().map(|character| character as u8).collect();
+        output.parse_bytes(&bytes, Format::Rtf)
+    }
+
+    fn extract_attachment(&mut self, attachment: &Path, name: &str, output: &mut Output) -> Result {
+        let storage = attachment.join(ATTACHED_STORAGE);
+        if let Some(content) = self.read_binary(attachment, ATTACHMENT_DATA)? {
+            const CONTENT_ID: &[u16] = &[0x3712];
+            let is_inline = !self.read_string(attachment, CONTENT_ID)?.is_empty();
+            if is_inline && Format::detect(&content, name) == Format::Image {
+                output.add_picture(&content);
+                return Ok(());
+            }
+            output.parse_file(name, &content)
+        } else if self.storages.has_entry(&storage, PROPERTIES_STREAM) {
+            extract_message(self.storages, &storage, output)
+        } else if self.storages.has_entry(attachment, ATTACHED_STORAGE) {
+            output.parse_file("", &self.storages.export_storage(&storage)?)
+        } else {
+            Err(ExtractError::damaged("MSG", "the attachment has no content"))
+        }
+    }
+
+    /// Finds a property of fixed size. Entries have 16 bytes, after a header of 8, 24 or 32.
+    fn get_number(&self, identifiers: &[u16]) -> Option<i64> {
+        identifiers.iter().find_map(|identifier| {
+            let mut entries = self.fixed_properties.rchunks_exact(16);
+            let entry = entries.find(|entry| entry[2..4] == identifier.to_le_bytes())?;
+            Some(i64::from_le_bytes(*entry.last_chunk()?))
+        })
+    }
+
+    fn get_code_page(&self, identifier: u16) -> Option<u16> {
+        Some(self.get_number(&[identifier])? as u16)
+    }
+
+    /// Decodes a string that is not in Unicode. Without a message code page, it is in the Windows
+    /// code page of its writer, at which the internet code page and the locale only hint.
+    fn decode_ansi_string(&mut self, bytes: &[u8]) -> Result<String> {
+        if let Some(charset) = self.get_code_page(MESSAGE_CODE_PAGE).and_then(get_charset) {
+            return Ok(decode_labeled(bytes, Some(charset))?);
+        }
+        let internet = self.get_code_page(INTERNET_CODE_PAGE);
+        let locale = self.get_number(&[MESSAGE_LOCALE]).and_then(|identifier| {
+            let language = <&lcid::LanguageId>::try_from(identifier as u32 & 0xffff).ok()?;
+            Some(u32::from(language.ansi_code_page?) as u16)
+        });
+        let code_pages = [internet.and_then(get_windows_code_page), locale, internet];
+        let charsets = code_pages.into_iter().flatten().filter_map(get_charset).map(Some);
+        let mut decodings = IndexSet::new();
+        for charset in charsets.chain([None]) {
+            decodings.insert(decode_labeled(bytes, charset)?);
+        }
+        let mut decodings = decodings.into_iter();
+        let text = decodings.next().unwrap_or_default();
+        self.other_decodings.extend(decodings);
+        Ok(text)
+    }
+
+    fn read_binary(&mut self, storage: &Path, identifier: u16) -> Result<Option<Vec<u8>>> {
+        self.storages.read_stream(storage, &format!("__substg1.0_{identifier:04X}0102"))
+    }
+
+    /// Returns the first of `identifiers` that has a value, or an empty string.
+    fn read_string(&mut self, storage: &Path, identifiers: &[u16]) -> Result<String> {
+        for identifier in identifiers {
+            let mut read_typed = |kind| {
+                self.storages.read_stream(storage, &format!("__substg1.0_{identifier:04X}{kind}"))
+            };
+            let text = match read_typed("001F")? {
+                Some(bytes) => decode_utf16(&bytes),
+                None => match read_typed("001E")? {
+                    Some(bytes) => self.decode_ansi_string(&bytes)?,
+                    None => continue,
+                },
+            };
+            let text = text.trim_end_matches('\0');
+            if !text.is_empty() {
+                return Ok(text.to_owned());
+            }
+        }
+        Ok(String::new())
+    }
+}
+
+fn get_charset(code_page: u16) -> Option<&'static str> {
+    codepage::to_encoding(code_page).map(Encoding::name)
+}
+
+/// Returns the Windows code page of the script of `internet_code_page`, unless any system uses that.
+fn get_windows_code_page(internet_code_page: u16) -> Option<u16> {
+    Some(match internet_code_page {
+        874 | 932 | 936 | 949 | 950 | 1250 | 1251 | 1253..=1258 => internet_code_page,
+        20932 | 50220..=50222 | 51932 => 932,
+        20936 | 50227 | 51936 | 52936 | 54936 => 936,
+        50225 | 51949 => 949,
+        852 | 28592 => 1250,
+        866 | 20866 | 21866 | 28595 => 1251,
+        28597 => 1253,
+        28599 => 1254,
+        28598 | 38598 => 1255,
+        708 | 28596 => 1256,
+        28594 | 28603 => 1257,
+        _ => return None,
+    })
+}
