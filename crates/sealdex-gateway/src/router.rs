@@ -19,6 +19,7 @@ use tower_service::Service;
 use crate::access::CallerKind;
 use crate::admission::RequestClass;
 use crate::audit::AuditRecord;
+use crate::conditions;
 use crate::context::{ConnectionMonitor, GatewayState, RequestContext};
 use crate::endpoint::{Endpoint, HandlerResult};
 use crate::error::{ApiError, ErrorCode};
@@ -27,7 +28,7 @@ use crate::pending_read::PendingRead;
 use crate::request::read_query_parameters;
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
-use crate::routes::{cluster, conditions, openapi, sign_in, web};
+use crate::routes::{cluster, openapi, sign_in, web};
 
 /// Turns requests into responses.
 #[derive(Clone)]

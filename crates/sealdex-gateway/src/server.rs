@@ -18,10 +18,10 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
 use crate::context::GatewayState;
+use crate::extraction::reindexer::run_reindexer;
 use crate::head_exchange::HttpHeadTransport;
 use crate::limits::{INDEX_LOAD_TIMEOUT, MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::public_url::build_public_url;
-use crate::reindexer::run_reindexer;
 use crate::router::Dispatcher;
 
 const LISTEN_BACKLOG: u32 = 8192;

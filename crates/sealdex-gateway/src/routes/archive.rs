@@ -17,15 +17,15 @@ use sealdex_client::MatchedVersion;
 use sealdex_text::DocumentDate;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::manifest::Manifest;
-use super::matches::prepare_search;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
+use crate::export::manifest::Manifest;
+use crate::export::scan::{ContentStream, start_content_read};
 use crate::limits::MEMORY_PER_QUERY_REQUEST;
 use crate::request::read_json;
 use crate::response::{BodyWriter, respond_with_body, stream_body};
-use crate::scan::{ContentStream, start_content_read};
+use crate::search::matches::prepare_search;
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// A document's row in the manifest and its entry in the archive's directory.

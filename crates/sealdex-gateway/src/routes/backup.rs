@@ -5,17 +5,17 @@ use futures::TryStreamExt;
 use sealdex_client::{BodyKind, StoredDocument};
 use sealdex_scheme::keys::MasterKey;
 
-use super::backup_base::BackupBase;
 use crate::access::{DirectoryEntry, DirectoryStore, list_snapshot_entries};
-use crate::backup_format::{
+use crate::backup::base::BackupBase;
+use crate::backup::format::{
     BASE_KEY_ERROR, BackupReader, BackupWriter, ChainPosition, Entry, EntryKind, FRAME_BYTES,
     build_error,
 };
+use crate::backup::version_set::VersionSet;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
+use crate::export::scan::DocumentScan;
 use crate::response::{BodyWriter, respond_with_body, stream_body};
-use crate::scan::DocumentScan;
-use crate::version_set::VersionSet;
 
 const VERSIONS_PER_ENTRY: usize = 128;
 

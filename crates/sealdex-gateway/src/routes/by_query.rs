@@ -10,12 +10,12 @@ use sealdex_text::query::Query;
 use serde::Serialize;
 use serde_json::json;
 
-use super::matches::find_matches;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::request::read_json;
 use crate::response::respond_with_json;
+use crate::search::matches::find_matches;
 
 /// Add labels to every match of a query, and remove others
 #[utoipa::path(post, path = "/v1/update-by-query", request_body = UpdateByQueryBody,

@@ -8,7 +8,7 @@ use sealdex_api::access::Permission;
 use sealdex_api::{DocumentIds, DocumentKind, DocumentResponse};
 use sealdex_client::{BodyKind, StoredDocument};
 
-use super::conditions::{attach_etag, check_read_condition, format_etag, read_condition};
+use crate::conditions::{attach_etag, check_read_condition, format_etag, read_condition};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};

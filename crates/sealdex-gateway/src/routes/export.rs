@@ -9,13 +9,13 @@ use futures::TryStreamExt;
 use sealdex_api::DocumentLine;
 use sealdex_client::{BodyKind, StoredDocument};
 
-use super::exported_analysis::encode_analysis;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
+use crate::export::analysis::encode_analysis;
+use crate::export::scan::{ContentStream, DocumentScan};
 use crate::request::read_boolean_parameter;
 use crate::response::{BodyWriter, append_json, respond_with_body, stream_body};
-use crate::scan::{ContentStream, DocumentScan};
 
 /// Get every document of one snapshot, in the import format
 #[utoipa::path(get, path = "/v1/export",

@@ -7,15 +7,15 @@ use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, ImportResponse};
 use sealdex_client::{BatchImporter, ContentCheck, EncodedDocuments};
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 
-use super::import_guard::ImportGuard;
-use super::import_parser::{BLOCK_BYTES, ParallelParser, SizedDocuments};
 use crate::content_encoding::decode_body;
-use crate::content_spooler::ContentSpooler;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
+use crate::import::content_spooler::ContentSpooler;
+use crate::import::guard::ImportGuard;
+use crate::import::line_blocks::LineBlockReader;
+use crate::import::parser::{BLOCK_BYTES, ParallelParser, SizedDocuments};
 use crate::limits::{MAX_BUCKET_REQUEST_BYTES, MAX_DOCUMENT_JSON_BYTES, MEMORY_PER_TEXT_BYTE};
-use crate::line_blocks::LineBlockReader;
 use crate::request::{read_boolean_parameters, read_json_with_limit};
 use crate::response::respond_with_json;
 

@@ -7,8 +7,6 @@ use sealdex_api::{SearchBody, SearchResponse};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::query_parsing::QueryParser;
-use super::search_reply::{MAX_INLINE_IDS, SearchReply, prepare_search};
 use crate::admission::RequestPermit;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -16,6 +14,8 @@ use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_SEARCHES_PER_REQUEST;
 use crate::request::read_json;
 use crate::response::{BodyWriter, JSON_MEDIA_TYPE, respond_with_body, stream_body};
+use crate::search::query_parsing::QueryParser;
+use crate::search::reply::{MAX_INLINE_IDS, SearchReply, prepare_search};
 
 const BODY_START: &[u8] = br#"{"results":["#;
 const BODY_END: &[u8] = b"]}";

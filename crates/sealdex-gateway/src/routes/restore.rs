@@ -17,13 +17,14 @@ use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::backup_lineage::LineageCheck;
-use super::restored_settings::RestoredSettings;
 use crate::access::DirectoryEntry;
 use crate::admission::UserShare;
-use crate::backup_format::{
+use crate::backup::format::{
     BackupReader, ChainPosition, Entry, EntryKind, FRAME_BYTES, build_error,
 };
+use crate::backup::lineage::LineageCheck;
+use crate::backup::restored_settings::RestoredSettings;
+use crate::backup::version_set::VersionSet;
 use crate::context::{GatewayState, RequestContext};
 use crate::drives::ProtectedLabels;
 use crate::endpoint::HandlerResult;
@@ -32,7 +33,6 @@ use crate::limits::{MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_FILE_BYTE, MEMOR
 use crate::request::read_boolean_parameter;
 use crate::reservation::resize_reservation;
 use crate::response::respond_with_json;
-use crate::version_set::VersionSet;
 
 /// A larger content waits for its document in the spool directory.
 const MAX_BUFFERED_CONTENT_BYTES: usize = 4 << 20;

@@ -4,9 +4,6 @@ use axum::extract::Request;
 use axum::http::header::ACCEPT_ENCODING;
 use sealdex_api::{SearchBody, SearchResponse, prefers_zstd};
 
-use super::query_parsing::QueryParser;
-use super::search_reply::{MAX_INLINE_IDS, SearchReply, prepare_search};
-use super::source_scan::{get_listed_directory, scan_source};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::request::read_json;
@@ -14,6 +11,9 @@ use crate::response::{
     BodyWriter, JSON_MEDIA_TYPE, compress_streamed_response, respond_with_body, respond_with_json,
     stream_body,
 };
+use crate::search::query_parsing::QueryParser;
+use crate::search::reply::{MAX_INLINE_IDS, SearchReply, prepare_search};
+use crate::search::source_scan::{get_listed_directory, scan_source};
 
 /// Find the documents that match all conditions
 #[utoipa::path(post, path = "/v1/search", request_body = SearchBody,

@@ -16,14 +16,13 @@ use sealdex_text::query::{Query, find_matches};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::conditions::{check_read_condition, read_condition};
 use super::documents::find_permitted_document;
-use super::extraction::{estimate_parser_memory, extract_spooled_file, spool_content};
-use super::query_parsing::{QueryParser, parse_query_field};
 use crate::admission::RequestClass;
+use crate::conditions::{check_read_condition, read_condition};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
+use crate::extraction::parsing::{estimate_parser_memory, extract_spooled_file, spool_content};
 use crate::limits::{
     MAX_CONTENT_READ_MEMORY_BYTES, MAX_DISPLAYED_TEXT_BYTES, MAX_EXCERPTED_FILE_BYTES,
     MEMORY_PER_TEXT_BYTE, READING_OCR_TIMEOUT,
@@ -31,6 +30,7 @@ use crate::limits::{
 use crate::request::read_json;
 use crate::reservation::resize_reservation;
 use crate::response::respond_with_json;
+use crate::search::query_parsing::{QueryParser, parse_query_field};
 
 const EXCERPT_BYTES: usize = 280;
 const EXCERPT_LEADING_BYTES: usize = 90;

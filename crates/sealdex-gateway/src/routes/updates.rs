@@ -5,18 +5,19 @@ use sealdex_api::{
     BatchBody, BatchOperation, BatchResponse, OperationKind, PatchBody, PatchResponse, PutBody,
     UpdateResponse,
 };
-use sealdex_client::{Body, Condition, Document, Error, LabelChange, Operation};
+use sealdex_client::{Condition, Error, LabelChange, Operation};
 use sealdex_protocol::limits::{MAX_BATCH_OPERATIONS, MAX_ID_BYTES};
 use serde_json::json;
 
-use super::conditions::{attach_etag, read_condition};
-use super::upload::{UploadForm, find_multipart_boundary, receive_upload};
+use crate::conditions::{attach_etag, read_condition};
 use crate::context::RequestContext;
+use crate::document::build_document;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::limits::MAX_DOCUMENT_JSON_BYTES;
 use crate::request::{read_document_id, read_json, read_json_with_limit};
 use crate::response::respond_with_json;
+use crate::upload::form::{UploadForm, find_multipart_boundary, receive_upload};
 
 /// Add a document, or replace its whole earlier version
 #[utoipa::path(put, path = "/v1/documents/{id}",
@@ -161,15 +162,6 @@ async fn apply_conditionally(
 /// With an `Idempotency-Key`, the commit of a put or a delete can check the caller's rights instead.
 async fn synchronize_unless_keyed(context: &mut RequestContext) -> Result<(), ApiError> {
     if context.get_attempt().has_key() { Ok(()) } else { context.synchronize_caller().await }
-}
-
-pub(super) fn build_document(
-    id: String,
-    keywords: Option<Vec<String>>,
-    text: Option<String>,
-) -> Document {
-    let body = text.map_or(Body::Empty, Body::Text);
-    Document { id, keywords: keywords.unwrap_or_default(), body }
 }
 
 fn convert_operation((index, operation): (usize, BatchOperation)) -> Result<Operation, ApiError> {

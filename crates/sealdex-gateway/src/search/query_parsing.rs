@@ -14,7 +14,7 @@ const MAX_INLINE_MEMORY_BYTES: usize = 256 << 10;
 const COPY_COUNT: usize = 3;
 
 /// Counts what the parsed queries of one request hold.
-pub(super) struct QueryParser {
+pub(crate) struct QueryParser {
     json_memory_bytes: usize,
     query_memory_bytes: usize,
 }
@@ -47,7 +47,7 @@ impl QueryParser {
 }
 
 /// Parses the field `query` of a request. Returns `None` if it is absent or blank.
-pub(super) fn parse_query_field(text: Option<&str>) -> Result<Option<Query>, ApiError> {
+pub(crate) fn parse_query_field(text: Option<&str>) -> Result<Option<Query>, ApiError> {
     let Some(text) = text.filter(|text| !text.trim().is_empty()) else { return Ok(None) };
     let query = parse_query(text);
     let query = query.map_err(|error| ApiError::invalid_input(error).with_location("query"))?;

@@ -10,24 +10,24 @@ use sealdex_client::{Body, Document, EncodedDocuments, MemoryReservation};
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::exported_analysis::apply_analysis;
-use super::extraction::{estimate_parser_memory, extract_bytes, extract_spooled_file};
-use super::import_guard::{GuardedLines, ImportGuard};
-use super::updates::build_document;
 use crate::admission::{RequestClass, UserShare};
-use crate::content_spooler::{SpooledContent, SpooledContents};
 use crate::context::{GatewayState, RequestContext};
+use crate::document::build_document;
 use crate::error::ApiError;
+use crate::export::analysis::apply_analysis;
+use crate::extraction::parsing::{estimate_parser_memory, extract_bytes, extract_spooled_file};
+use crate::import::content_spooler::{SpooledContent, SpooledContents};
+use crate::import::guard::{GuardedLines, ImportGuard};
+use crate::import::line_blocks::{LineBlock, LineBlockReader};
 use crate::limits::{MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_FILE_BYTE, MEMORY_PER_TEXT_BYTE};
-use crate::line_blocks::{LineBlock, LineBlockReader};
 use crate::request::{estimate_json_memory, parse_json_object};
 use crate::reservation::resize_reservation;
 
-pub(super) const BLOCK_BYTES: usize = 1 << 20;
+pub(crate) const BLOCK_BYTES: usize = 1 << 20;
 const MAX_PARALLEL_BLOCKS: usize = 16;
 
 /// The documents of one block.
-pub(super) trait DocumentCollection: Default + Send + 'static {
+pub(crate) trait DocumentCollection: Default + Send + 'static {
     /// Returns the peak memory of parsing `block` and using its documents.
     fn estimate_memory(block: &LineBlock) -> usize;
 
@@ -49,7 +49,7 @@ impl DocumentCollection for EncodedDocuments {
 }
 
 /// Documents, each with the length of its line.
-pub(super) type SizedDocuments = Vec<(Document, usize)>;
+pub(crate) type SizedDocuments = Vec<(Document, usize)>;
 
 impl DocumentCollection for SizedDocuments {
     fn estimate_memory(block: &LineBlock) -> usize {
@@ -84,7 +84,7 @@ fn estimate_line_memory(line: &[u8]) -> usize {
 type ParsedBlock<T> = (T, MemoryReservation);
 
 /// Parses blocks on several threads, and returns a collection `T` for each, in input order.
-pub(super) struct ParallelParser<T> {
+pub(crate) struct ParallelParser<T> {
     state: Arc<GatewayState>,
     user: UserShare,
     reader: LineBlockReader,

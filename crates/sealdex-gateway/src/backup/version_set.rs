@@ -2,7 +2,7 @@
 
 use sealdex_client::{MemoryAccount, MemoryReservation};
 
-use crate::backup_format::VersionHash;
+use crate::backup::format::VersionHash;
 use crate::error::ApiError;
 use crate::reservation::resize_reservation;
 

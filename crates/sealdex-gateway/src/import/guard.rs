@@ -30,7 +30,7 @@ enum Effect {
 
 /// The lines of one block.
 #[derive(Default)]
-pub(super) struct GuardedLines(Vec<Line>);
+pub(crate) struct GuardedLines(Vec<Line>);
 
 impl GuardedLines {
     pub fn add_line(&mut self, number: u64, document: &Document) {
@@ -51,7 +51,7 @@ impl GuardedLines {
     }
 }
 
-pub(super) struct ImportGuard {
+pub(crate) struct ImportGuard {
     pub check: Arc<ContentCheck>,
     attempt: Attempt,
     /// The number of the skipped line of each ID for which no line with content has followed, and

@@ -2,12 +2,12 @@
 
 use sealdex_client::MemoryAccount;
 
-use crate::backup_format::{BackupReader, ChainPosition, Entry, build_error};
+use crate::backup::format::{BackupReader, ChainPosition, Entry, build_error};
+use crate::backup::version_set::VersionSet;
 use crate::error::{ApiError, ErrorCode};
-use crate::version_set::VersionSet;
 
 /// The backups on which an incremental one builds.
-pub(super) struct BackupBase {
+pub(crate) struct BackupBase {
     /// That of the base, with the latest `snapshot_time` of the backups that may stand for it.
     pub position: ChainPosition,
     /// The sorted versions that all of them have.

@@ -4,8 +4,8 @@ use axum::body::{Body, HttpBody};
 use bytes::{Buf, Bytes};
 use sealdex_client::{MemoryAccount, MemoryReservation};
 
-use crate::content_spooler::{ContentSpooler, SpooledContents};
 use crate::error::ApiError;
+use crate::import::content_spooler::{ContentSpooler, SpooledContents};
 use crate::request::{UTF8_BOM, read_chunk};
 use crate::reservation::resize_reservation;
 

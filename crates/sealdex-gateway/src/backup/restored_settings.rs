@@ -9,12 +9,12 @@ use sealdex_client::{Attempt, Hold, HoldExemption, RESTORED_SUFFIX, SetChange, T
 use tempfile::SpooledTempFile;
 
 use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore, RestoreOutcome};
-use crate::backup_format::{Entry, FRAME_BYTES, build_error};
+use crate::backup::format::{Entry, FRAME_BYTES, build_error};
 use crate::context::GatewayState;
 use crate::error::ApiError;
 
 /// The entries that were read and are not installed yet.
-pub(super) struct RestoredSettings {
+pub(crate) struct RestoredSettings {
     state: Arc<GatewayState>,
     step: Attempt,
     /// `None` for a backup of a release without tombstones.

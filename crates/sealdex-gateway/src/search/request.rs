@@ -4,12 +4,12 @@ use sealdex_api::{SearchBody, SortKey};
 use sealdex_client::{SearchRequest, SortOrder, build_source_query};
 use sealdex_text::query::Query;
 
-use super::query_parsing::parse_query_field;
 use crate::access::Caller;
 use crate::error::ApiError;
+use crate::search::query_parsing::parse_query_field;
 
 /// Returns `directory` with one final `/`.
-pub(super) fn complete_directory(directory: &str) -> String {
+pub(crate) fn complete_directory(directory: &str) -> String {
     format!("{}/", directory.strip_suffix('/').unwrap_or(directory))
 }
 

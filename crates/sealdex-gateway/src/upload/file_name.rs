@@ -11,7 +11,7 @@ const FILE_NAME_ESCAPES: [(char, &str); 3] = [('"', "%22"), ('\r', "%0D"), ('\n'
 
 /// Returns the name of the file that becomes the document `id`, which is empty if it has none.
 /// A name that cannot be read is an error, because a hold on that name would miss the document.
-pub(super) fn read_file_name(field: &Field, id: &str) -> Result<String, ApiError> {
+pub(crate) fn read_file_name(field: &Field, id: &str) -> Result<String, ApiError> {
     let disposition = field.headers().get(header::CONTENT_DISPOSITION);
     let disposition = disposition.map_or(&[][..], |value| value.as_bytes());
     let name = match find_parameter(disposition, "filename*") {

@@ -10,7 +10,7 @@ const MAX_STEM_BYTES: usize = 120;
 const MAX_EXTENSION_BYTES: usize = 16;
 const IN_MEMORY: &str = "a Vec accepts every write";
 
-pub(super) struct Manifest {
+pub(crate) struct Manifest {
     writer: csv::Writer<Vec<u8>>,
     row_count: usize,
 }

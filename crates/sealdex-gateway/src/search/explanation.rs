@@ -10,7 +10,7 @@ use crate::error::ApiError;
 use crate::limits::MAX_EXPLAINED_TERMS;
 
 /// The parts of one search that every match must satisfy, as they were written.
-pub(super) struct RequiredTerms(Vec<(String, Query)>);
+pub(crate) struct RequiredTerms(Vec<(String, Query)>);
 
 impl RequiredTerms {
     pub fn new(body: &SearchBody) -> Self {

@@ -57,7 +57,7 @@ pub(crate) async fn extract_spooled_file(
 }
 
 /// Extracts the text of the file `name` from its `bytes`.
-pub(super) async fn extract_bytes(
+pub(crate) async fn extract_bytes(
     state: &GatewayState,
     user: &UserShare,
     name: String,

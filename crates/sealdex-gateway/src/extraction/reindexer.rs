@@ -20,8 +20,8 @@ use tokio::time::sleep;
 
 use crate::admission::RequestClass;
 use crate::context::GatewayState;
+use crate::extraction::parsing::{estimate_parser_memory, extract_spooled_file, spool_content};
 use crate::limits::MEMORY_PER_TEXT_BYTE;
-use crate::routes::extraction::{estimate_parser_memory, extract_spooled_file, spool_content};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);

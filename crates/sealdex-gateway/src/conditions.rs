@@ -6,11 +6,11 @@ use sealdex_client::{Condition, Error, StoredDocument, VersionSet};
 
 use crate::error::ApiError;
 
-pub(super) fn format_etag(version: &str) -> String {
+pub(crate) fn format_etag(version: &str) -> String {
     format!("\"{version}\"")
 }
 
-pub(super) fn attach_etag(mut response: Response, version: Option<&str>) -> Response {
+pub(crate) fn attach_etag(mut response: Response, version: Option<&str>) -> Response {
     if let Some(version) = version {
         let etag = format_etag(version).try_into().expect("a version is hexadecimal");
         response.headers_mut().insert(header::ETAG, etag);
@@ -18,7 +18,7 @@ pub(super) fn attach_etag(mut response: Response, version: Option<&str>) -> Resp
     response
 }
 
-pub(super) fn read_condition(headers: &HeaderMap) -> Result<Condition, ApiError> {
+pub(crate) fn read_condition(headers: &HeaderMap) -> Result<Condition, ApiError> {
     Ok(Condition {
         if_match: read_version_set(headers, header::IF_MATCH)?,
         if_none_match: read_version_set(headers, header::IF_NONE_MATCH)?,
@@ -36,7 +36,7 @@ pub(crate) fn refuse_condition(headers: &HeaderMap) -> Result<(), ApiError> {
 }
 
 /// Evaluates the `condition` of a read. Returns the response if that is 304.
-pub(super) fn check_read_condition(
+pub(crate) fn check_read_condition(
     condition: &Condition,
     document: &StoredDocument,
 ) -> Result<Option<Response>, ApiError> {

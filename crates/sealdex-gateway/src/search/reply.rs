@@ -5,19 +5,19 @@ use sealdex_client::{Client, SearchRequest, SearchResults};
 use sealdex_text::query::{QueryHint, list_hints};
 use serde_json::json;
 
-use super::query_parsing::QueryParser;
-use super::search_explanation::RequiredTerms;
-use super::search_request::build_search_request;
 use crate::access::Caller;
 use crate::context::RequestContext;
 use crate::error::ApiError;
 use crate::response::BodyWriter;
+use crate::search::explanation::RequiredTerms;
+use crate::search::query_parsing::QueryParser;
+use crate::search::request::build_search_request;
 
 /// More IDs in a response are encoded on another thread, so that they do not delay small searches.
-pub(super) const MAX_INLINE_IDS: usize = 8192;
+pub(crate) const MAX_INLINE_IDS: usize = 8192;
 
 /// The fields of a request that determine the form of its reply.
-pub(super) struct ReplyOptions {
+pub(crate) struct ReplyOptions {
     is_traced: bool,
     skips_count: bool,
     limit: usize,
@@ -25,13 +25,13 @@ pub(super) struct ReplyOptions {
     explained: Option<Box<(RequiredTerms, SearchRequest)>>,
 }
 
-pub(super) struct SearchReply {
+pub(crate) struct SearchReply {
     results: SearchResults,
     options: ReplyOptions,
     unmatched_terms: Option<Vec<String>>,
 }
 
-pub(super) async fn prepare_search(
+pub(crate) async fn prepare_search(
     context: &mut RequestContext,
     parser: &mut QueryParser,
     body: SearchBody,

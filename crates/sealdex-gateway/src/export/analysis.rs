@@ -14,7 +14,7 @@ type InputHash = [u8; 32];
 
 /// Returns the field for `document`, whose line has `extracted`. A document of which only the words
 /// are known has none, so that an import reads its content.
-pub(super) fn encode_analysis(
+pub(crate) fn encode_analysis(
     document: &StoredDocument,
     extracted: Option<&ExtractedText>,
 ) -> Option<String> {
@@ -27,7 +27,7 @@ pub(super) fn encode_analysis(
 }
 
 /// Returns `body` as indexed by the `field` of its line, or as edited if that stands for another.
-pub(super) fn apply_analysis(mut body: Body, field: &str) -> Result<Body, ApiError> {
+pub(crate) fn apply_analysis(mut body: Body, field: &str) -> Result<Body, ApiError> {
     let bytes = BASE64_STANDARD.decode(field);
     let bytes = bytes.map_err(|error| ApiError::invalid_input(error).with_location("analysis"))?;
     let input_hash: InputHash = match &body {

@@ -5,11 +5,11 @@
 
 use sealdex_client::MemoryAccount;
 
-use crate::backup_format::{Entry, build_error};
+use crate::backup::format::{Entry, build_error};
+use crate::backup::version_set::VersionSet;
 use crate::error::ApiError;
-use crate::version_set::VersionSet;
 
-pub(super) struct LineageCheck {
+pub(crate) struct LineageCheck {
     account: MemoryAccount,
     /// The generation of the previous file, and the sorted versions that it includes.
     successor: (u32, VersionSet),

@@ -4,15 +4,15 @@ use sealdex_api::SearchBody;
 use sealdex_client::SearchRequest;
 use sealdex_text::query::Query;
 
-use super::query_parsing::QueryParser;
-use super::search_request::build_search_request;
 use crate::context::RequestContext;
 use crate::error::ApiError;
 use crate::limits::MEMORY_PER_QUERY_REQUEST;
+use crate::search::query_parsing::QueryParser;
+use crate::search::request::build_search_request;
 
 /// Returns the parsed `query_text`, and the IDs of the matches that the caller may read. Charges the
 /// request `estimate_memory` for each ID.
-pub(super) async fn find_matches(
+pub(crate) async fn find_matches(
     context: &mut RequestContext,
     query_text: &str,
     estimate_memory: fn(&str) -> usize,
@@ -31,7 +31,7 @@ pub(super) async fn find_matches(
 }
 
 /// Returns the admitted search for the matches of `query_text` that the caller may read.
-pub(super) async fn prepare_search(
+pub(crate) async fn prepare_search(
     context: &mut RequestContext,
     query_text: &str,
 ) -> Result<SearchRequest, ApiError> {

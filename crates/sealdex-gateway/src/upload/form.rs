@@ -15,21 +15,21 @@ use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
-use super::extraction::{estimate_parser_memory, extract_spooled_file};
-use super::upload_name::read_file_name;
 use crate::admission::RequestClass;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
+use crate::extraction::parsing::{estimate_parser_memory, extract_spooled_file};
 use crate::limits::{
     MAX_CONTENT_UPLOAD_MEMORY_BYTES, MAX_FORM_OVERHEAD_BYTES, MEMORY_PER_TEXT_BYTE,
     TRANSFER_MEMORY_TIMEOUT,
 };
 use crate::request::read_chunk;
+use crate::upload::file_name::read_file_name;
 
 const SPOOL_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(ToSchema)]
-pub(super) struct UploadForm {
+pub(crate) struct UploadForm {
     /// Stored as the content; the words of its text are indexed.
     #[schema(value_type = String, format = Binary)]
     file: SpooledFile,
@@ -50,7 +50,7 @@ struct SpooledFile {
 }
 
 /// A file whose bytes are stored, but which no document names yet.
-pub(super) struct Upload {
+pub(crate) struct Upload {
     pub keywords: Vec<String>,
     pub body: Body,
     pub word_count: usize,
@@ -60,7 +60,7 @@ pub(super) struct Upload {
 }
 
 /// Returns `None` if the body is not `multipart/form-data`.
-pub(super) fn find_multipart_boundary(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
+pub(crate) fn find_multipart_boundary(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
     match content_type.map(multer::parse_boundary) {
         Some(Ok(boundary)) => Ok(Some(boundary)),
@@ -69,7 +69,7 @@ pub(super) fn find_multipart_boundary(headers: &HeaderMap) -> Result<Option<Stri
     }
 }
 
-pub(super) async fn receive_upload(
+pub(crate) async fn receive_upload(
     context: &mut RequestContext,
     id: &str,
     body: axum::body::Body,

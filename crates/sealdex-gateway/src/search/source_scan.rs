@@ -6,15 +6,15 @@ use futures::TryStreamExt;
 use sealdex_api::{ReplySummary, SearchBody, SearchResponse};
 use sealdex_client::SearchRequest;
 
-use super::search_request::complete_directory;
 use crate::context::RequestContext;
 use crate::error::ApiError;
+use crate::search::request::complete_directory;
 
 /// With more pairs, a scan for each directory would delay the rebuild that it replaces.
 const MAX_SCANNED_PAIRS: u64 = 1_000_000;
 
 /// Returns the directory, with its last `/`, if `body` has no other condition, and no cursor or order.
-pub(super) fn get_listed_directory(body: &SearchBody) -> Option<String> {
+pub(crate) fn get_listed_directory(body: &SearchBody) -> Option<String> {
     let is_listing = matches!(
         body,
         SearchBody {
@@ -37,7 +37,7 @@ pub(super) fn get_listed_directory(body: &SearchBody) -> Option<String> {
 
 /// Lists the caller's files under `directory`, unless the index is usable, the cluster is large,
 /// or the `search` would need a cursor.
-pub(super) async fn scan_source(
+pub(crate) async fn scan_source(
     context: &mut RequestContext,
     directory: &str,
     search: &SearchRequest,

@@ -1,0 +1,7 @@
+//! The backup format, incremental backups, and what a restore installs besides documents.
+
+pub(crate) mod base;
+pub(crate) mod format;
+pub(crate) mod lineage;
+pub(crate) mod restored_settings;
+pub(crate) mod version_set;

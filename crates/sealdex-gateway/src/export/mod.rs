@@ -1,0 +1,5 @@
+//! What exports and backups share: the scan of one snapshot, and the exported forms.
+
+pub(crate) mod analysis;
+pub(crate) mod manifest;
+pub(crate) mod scan;

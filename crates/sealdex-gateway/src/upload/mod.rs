@@ -1,0 +1,4 @@
+//! Receives an uploaded file.
+
+pub(crate) mod file_name;
+pub(crate) mod form;
