@@ -13,7 +13,7 @@ use crate::limits::MAX_SYNC_BYTES;
 use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal};
 use crate::removal::{ObjectRanges, Removal};
-use crate::storage_message::{HeadDeposit, StorageRequest, StorageResponse};
+use crate::storage_message::{StorageRequest, StorageResponse, StoredHead};
 use crate::{EntryId, KeyFingerprint, SegmentId, ServerAddress, ServerId};
 
 /// A request to a server. It has no `Debug`, so that tokens cannot be logged.
@@ -141,7 +141,7 @@ pub struct StateDescription {
     /// The servers of the newest configuration that it knows, which may follow `head`.
     pub addresses: Vec<ServerAddress>,
     /// The heads that gateways have deposited with it.
-    pub deposits: Vec<HeadDeposit>,
+    pub deposits: Vec<StoredHead>,
 }
 
 /// The state of a server when it received a request.

@@ -32,7 +32,7 @@ pub enum StorageRequest {
     GetSession(FileKey),
     /// Asks for some of the files that the server considers garbage. Those that have just become
     /// garbage are included only if `includes_recent`. The server keeps `deposit`.
-    ListGarbage { includes_recent: bool, deposit: HeadDeposit },
+    ListGarbage { includes_recent: bool, deposit: StoredHead },
     /// Deletes those of the files that the server still considers garbage. Only for gateways.
     DeleteFiles(Vec<(FileKey, SessionId)>),
     /// Like `Verify`, for one segment. If `is_forged`, the server replaces it whatever it finds.
@@ -52,7 +52,7 @@ pub enum StorageResponse {
     /// Answers [`StorageRequest::GetSession`].
     Session(SessionId),
     /// Answers [`StorageRequest::ListGarbage`], with each author's last deposit.
-    Garbage { files: Vec<(FileKey, SessionId)>, deposits: Vec<HeadDeposit> },
+    Garbage { files: Vec<(FileKey, SessionId)>, deposits: Vec<StoredHead> },
     /// Answers the other requests.
     Done,
 }
@@ -60,7 +60,7 @@ pub enum StorageResponse {
 /// A gateway's head, which a server keeps beside its files, where no leader can roll it back. Only a
 /// gateway whose chain includes every deposit of a server orders deletions there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeadDeposit {
+pub struct StoredHead {
     /// Identifies the gateway's process, so that a restart with an old disk replaces no later head.
     pub author: u64,
     /// The encrypted head.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sealdex_protocol::membership::Membership;
-use sealdex_protocol::storage_message::HeadDeposit;
+use sealdex_protocol::storage_message::StoredHead;
 use sealdex_protocol::{KeyFingerprint, codec};
 use sealdex_scheme::envelope::{
     AuthenticationError, decrypt_message, encrypt_message, get_message_version,
@@ -87,13 +87,13 @@ impl Cluster {
     }
 
     /// Returns this client's head, for a server to keep.
-    pub fn create_head_deposit(&self) -> HeadDeposit {
+    pub fn create_head_deposit(&self) -> StoredHead {
         let ciphertext = self.encrypt_head(&self.keys.get_data_keys().current, DEPOSIT_CONTEXT);
-        HeadDeposit { author: self.log.deposit_author, ciphertext: ciphertext.into() }
+        StoredHead { author: self.log.deposit_author, ciphertext: ciphertext.into() }
     }
 
     /// Returns why the replica may lack a head among `deposits`.
-    pub fn find_missing_deposit(&self, deposits: &[HeadDeposit]) -> Option<MissingDeposit> {
+    pub fn find_missing_deposit(&self, deposits: &[StoredHead]) -> Option<MissingDeposit> {
         let keys = self.keys.get_data_keys();
         let epoch = keys.current.get_epoch();
         let missing = decrypt_deposits(&keys, deposits.iter())
@@ -230,7 +230,7 @@ impl Cluster {
 /// Returns the heads in those `deposits` that are authentic under `keys`.
 pub(super) fn decrypt_deposits<'a>(
     keys: &DataKeys,
-    deposits: impl Iterator<Item = &'a HeadDeposit>,
+    deposits: impl Iterator<Item = &'a StoredHead>,
 ) -> impl Iterator<Item = GatewayHead> {
     deposits.flat_map(move |deposit| {
         let mut keys = keys.iter_keys();
@@ -243,9 +243,9 @@ pub(super) fn decrypt_deposits<'a>(
 pub(super) fn decrypt_later_deposits<'a>(
     keys: &Keyring,
     epoch: u32,
-    deposits: impl Iterator<Item = &'a HeadDeposit>,
+    deposits: impl Iterator<Item = &'a StoredHead>,
 ) -> impl Iterator<Item = GatewayHead> {
-    deposits.flat_map(move |HeadDeposit { ciphertext, .. }| {
+    deposits.flat_map(move |StoredHead { ciphertext, .. }| {
         let has_version = |&later: &u32| ciphertext.first() == Some(&get_message_version(later));
         let later_epoch = (epoch + 1..).take(u8::MAX.into()).find(has_version)?;
         keys.installed.iter().find_map(|key| {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::Instant;
 
-use super::survey::Survey;
+use super::server_states::ServerStates;
 use super::verified_sync::{Refusal, VerifiedSync, Violation};
 use crate::cluster::{Cluster, run_blocking};
 use crate::{Error, Result};
@@ -94,7 +94,7 @@ impl Cluster {
     }
 
     /// Fails if `survey` contradicts the state in `sync`, and then looks for another leader.
-    fn check_first_state(&self, sync: VerifiedSync, survey: &Survey) -> Result<VerifiedSync> {
+    fn check_first_state(&self, sync: VerifiedSync, survey: &ServerStates) -> Result<VerifiedSync> {
         // The barrier refuses a chain with a forged command, and has the servers remove that.
         let Some(state) = sync.predict_whole_state().filter(|_| sync.get_forgery().is_none())
         else {

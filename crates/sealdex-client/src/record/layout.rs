@@ -69,14 +69,14 @@ pub(crate) struct Details<'a> {
     pub members: Option<Vec<Member>>,
     /// `None` unless reindexing has kept a word or a hold that the content does not give.
     #[serde(deserialize_with = "deserialize_later_field")]
-    pub kept: Option<Kept>,
+    pub kept: Option<RetainedHolds>,
 }
 
 /// A hash of a hold's name, query and time, which a restore keeps.
 pub(crate) type HoldId = [u8; 16];
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Kept {
+pub(crate) struct RetainedHolds {
     /// The ascending IDs of the holds that matched only an earlier analysis.
     pub hold_ids: Vec<HoldId>,
 }

@@ -9,7 +9,7 @@ use sealdex_protocol::ServerAddress;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::storage_message::{HeadDeposit, StorageRequest, StorageResponse};
+use sealdex_protocol::storage_message::{StorageRequest, StorageResponse, StoredHead};
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -77,7 +77,7 @@ impl Cluster {
 
     /// Fails if the replica may lack a head among the `deposits` of server `number`. Logs each kind
     /// of finding once for each server, until it ends.
-    fn check_deposits(&self, number: u16, deposits: &[HeadDeposit]) -> Result<()> {
+    fn check_deposits(&self, number: u16, deposits: &[StoredHead]) -> Result<()> {
         let Some(missing) = self.find_missing_deposit(deposits) else {
             self.log.logged_deposits.lock().remove(&number);
             return Ok(());

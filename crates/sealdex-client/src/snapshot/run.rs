@@ -53,7 +53,7 @@ pub(crate) enum RunFormat {
     Segment6(Segment6Sections),
     /// Its index has the terms of record format 2, in which a variant of a label is a label.
     Segment7Record2(RunSections),
-    Segment7(RunSections),
+    Segment8(RunSections),
 }
 
 /// The data starts with the run's table, which is padded.
@@ -93,7 +93,7 @@ impl RunDescriptor {
     /// Returns the epoch of the keys of the run's segment.
     pub fn get_key_epoch(&self) -> u32 {
         match self.format {
-            RunFormat::Segment7Record2(sections) | RunFormat::Segment7(sections) => {
+            RunFormat::Segment7Record2(sections) | RunFormat::Segment8(sections) => {
                 sections.key_epoch
             }
             RunFormat::Segment5 | RunFormat::Segment6(_) => 0,
@@ -103,7 +103,7 @@ impl RunDescriptor {
     /// Returns the sum of [`Record::count_weighted_pairs`], or the pair count if that is unknown.
     pub fn count_weighted_pairs(&self) -> u64 {
         match self.format {
-            RunFormat::Segment7Record2(sections) | RunFormat::Segment7(sections) => {
+            RunFormat::Segment7Record2(sections) | RunFormat::Segment8(sections) => {
                 sections.weighted_pair_count
             }
             RunFormat::Segment5 | RunFormat::Segment6(_) => self.pair_count,
@@ -116,14 +116,14 @@ impl RunFormat {
         match self {
             Self::Segment5 => None,
             Self::Segment6(sections) => Some(sections.table_bytes),
-            Self::Segment7Record2(sections) | Self::Segment7(sections) => {
+            Self::Segment7Record2(sections) | Self::Segment8(sections) => {
                 Some(sections.table_bytes)
             }
         }
     }
 
     pub fn has_outdated_records(self) -> bool {
-        !matches!(self, Self::Segment7(RunSections { outdated_record_count: 0, .. }))
+        !matches!(self, Self::Segment8(RunSections { outdated_record_count: 0, .. }))
     }
 }
 
@@ -190,7 +190,7 @@ impl RunView {
     }
 
     pub fn is_outdated(&self) -> bool {
-        !matches!(self.descriptor.format, RunFormat::Segment7(_))
+        !matches!(self.descriptor.format, RunFormat::Segment8(_))
     }
 
     /// Returns `None` until the index is loaded, and for an outdated run, whose index lacks the terms
@@ -385,7 +385,7 @@ impl RunView {
                 u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64
             }
             RunFormat::Segment6(sections) => sections.count_bytes(),
-            RunFormat::Segment7Record2(sections) | RunFormat::Segment7(sections) => {
+            RunFormat::Segment7Record2(sections) | RunFormat::Segment8(sections) => {
                 sections.table_bytes
             }
         }

@@ -107,7 +107,7 @@ impl Client {
                 });
             }
             if let (&[hash], None) = (update.hashes, &turn) {
-                turn = Some(self.0.contended_documents.wait_for_turn(hash).await);
+                turn = Some(self.0.contended_documents.lock_document(hash).await);
             } else if rand::random() {
                 // Only an immediate round can overtake a writer that never pauses. A backoff thins
                 // out many writers, and leaves the replica behind.

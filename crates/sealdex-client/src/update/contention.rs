@@ -16,7 +16,7 @@ impl Default for ContendedDocuments {
 
 impl ContendedDocuments {
     /// Waits for the earlier updates that readers have refused for a write to `hash`.
-    pub async fn wait_for_turn(&self, hash: DocumentHash) -> MutexGuard<'_, ()> {
+    pub async fn lock_document(&self, hash: DocumentHash) -> MutexGuard<'_, ()> {
         self.0[hash.0 as usize % QUEUE_COUNT].lock().await
     }
 }

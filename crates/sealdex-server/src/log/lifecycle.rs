@@ -30,7 +30,7 @@ use super::leader::measure_latency;
 use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
 use super::types::{list_addresses, to_entry_id, to_server_id};
-use super::verification::{Report, Reports, Verdict};
+use super::verification::{RecoveryDecision, Report, Reports};
 use super::{
     admission, election, entry_relay, failure_detector, integrity, leader, marker_updates,
     truncation,
@@ -140,7 +140,7 @@ impl Log {
                 || member.is_some_and(|member| member.id != handle.server_id())
             {
                 let (reports, verdict) = self.collect_reports(replica).await;
-                if verdict == Verdict::Stale {
+                if verdict == RecoveryDecision::Stale {
                     break;
                 }
                 replica.timer.record_longest_log(reports.find_longest_log(Report::can_campaign));
@@ -329,7 +329,7 @@ impl Log {
         seeds.cloned().chain(self.announced_peers.list_addresses()).collect()
     }
 
-    async fn collect_reports(&self, replica: &Replica) -> (Reports, Verdict) {
+    async fn collect_reports(&self, replica: &Replica) -> (Reports, RecoveryDecision) {
         Reports::verify_replica(replica, self.list_contacts(&replica.get_membership())).await
     }
 
@@ -373,28 +373,34 @@ impl Log {
             let has_listened = is_first_start || start_time.elapsed() >= LISTENING_PERIOD;
             let (reports, verdict) = self.collect_reports(replica).await;
             match verdict {
-                Verdict::IntactWithoutLeader | Verdict::IntactExceptVotes if !has_listened => {
+                RecoveryDecision::IntactWithoutLeader | RecoveryDecision::IntactExceptVotes
+                    if !has_listened =>
+                {
                     self.wait_for_retry("it listens for servers that its log lacks").await
                 }
-                Verdict::Intact | Verdict::IntactWithoutLeader | Verdict::IntactExceptVotes => {
-                    if verdict == Verdict::IntactExceptVotes {
+                RecoveryDecision::Intact
+                | RecoveryDecision::IntactWithoutLeader
+                | RecoveryDecision::IntactExceptVotes => {
+                    if verdict == RecoveryDecision::IntactExceptVotes {
                         replica.skip_terms().await;
                     }
                     replica.activate(reports.find_longest_log(|_| true));
                     let must_skip_terms =
-                        verdict == Verdict::IntactWithoutLeader && !is_first_start;
+                        verdict == RecoveryDecision::IntactWithoutLeader && !is_first_start;
                     replica.spawn_task(election::run_elections(replica.clone(), must_skip_terms));
                     replica.spawn_task(failure_detector::run_failure_detection(replica.clone()));
                     replica.spawn_task(truncation::run_truncation(replica.clone()));
                     replica.spawn_task(truncation::run_requested_purges(replica.clone()));
                     replica.spawn_task(marker_updates::run_marker_updates(replica.clone()));
                     replica.spawn_task(entry_relay::run_relayed_replication(replica.clone()));
-                    leader::spawn_duties(replica);
+                    leader::spawn_leader_tasks(replica);
                     return true;
                 }
-                Verdict::Stale => return false,
-                Verdict::Unknown if reports.is_refused => self.wait_for_retry(NOT_A_MEMBER).await,
-                Verdict::Unknown => {
+                RecoveryDecision::Stale => return false,
+                RecoveryDecision::Unknown if reports.is_refused => {
+                    self.wait_for_retry(NOT_A_MEMBER).await
+                }
+                RecoveryDecision::Unknown => {
                     let reason = "it must verify its log with a leader, with all other servers, \
                                   or with a majority of the servers and a gateway";
                     self.wait_for_retry(reason).await;

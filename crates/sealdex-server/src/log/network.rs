@@ -22,8 +22,8 @@ use sealdex_transport::{CallError, Connections};
 use serde::de::DeserializeOwned;
 
 use super::disk::LogStore;
-use super::evidence::Evidence;
-use super::rpc::{AppendRefusal, Message, RaftCall, Stamp};
+use super::peer_write_counts::PeerWriteCounts;
+use super::rpc::{AppendRefusal, Message, NodeWriteCount, RaftCall};
 use super::types::{NodeId, RaftSnapshot, Types, Vote};
 
 /// What the clients of all peers share.
@@ -31,7 +31,7 @@ pub(super) struct Network {
     pub node: NodeId,
     pub connections: Connections,
     pub store: Arc<LogStore>,
-    pub evidence: Arc<Evidence>,
+    pub evidence: Arc<PeerWriteCounts>,
     /// Several election timeouts. A follower has one heartbeat in flight, so a leader that can
     /// send but not receive is silent for this long, and is replaced.
     pub call_timeout: Duration,
@@ -89,8 +89,10 @@ impl PeerClient {
         call: RaftCall,
     ) -> Result<T, Unreachable<Types>> {
         let Self { network, node, address, .. } = self;
-        let sender = Stamp { node: network.node, write_count: network.store.get_write_count() };
-        let receiver = Stamp { node: *node, write_count: network.evidence.get_count(*node) };
+        let sender =
+            NodeWriteCount { node: network.node, write_count: network.store.get_write_count() };
+        let receiver =
+            NodeWriteCount { node: *node, write_count: network.evidence.get_count(*node) };
         let result = Message::Raft { sender, receiver, call }
             .send_to(&network.connections, address, network.call_timeout)
             .await;

@@ -25,7 +25,7 @@ use super::machine::StateMachine;
 use super::network::Network;
 use super::proposal_queue::ProposalQueue;
 use super::removal_check::RemovalCheck;
-use super::rpc::{AppendRefusal, RaftCall, Stamp};
+use super::rpc::{AppendRefusal, NodeWriteCount, RaftCall};
 use super::types::{
     Configuration, LogId, Metrics, NodeId, RaftSnapshot, Types, Vote, to_entry_id, to_node_id,
     to_server_id,
@@ -51,7 +51,7 @@ impl ReplicaFiles {
         let machine = StateMachine::open(directory.get_snapshot_path())?;
         let store = LogStore::open(directory.get_wal_path())?;
         store.align_with_snapshot(machine.applied.read().meta.last_log_id);
-        // Evidence is valid whether or not its entry is committed.
+        // PeerWriteCounts is valid whether or not its entry is committed.
         store.visit_entries(|entry| {
             if let EntryPayload::Normal(data) = &entry.payload {
                 machine.evidence.record_counts(&data.write_counts);
@@ -324,8 +324,8 @@ impl Replica {
     /// Passes `call` to Raft and returns the encoded reply.
     pub async fn answer_call(
         self: &Arc<Self>,
-        sender: Stamp,
-        receiver: Stamp,
+        sender: NodeWriteCount,
+        receiver: NodeWriteCount,
         call: RaftCall,
     ) -> Result<Vec<u8>, ServerError> {
         self.machine.evidence.record_count(sender.node, sender.write_count);

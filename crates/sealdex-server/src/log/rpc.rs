@@ -25,7 +25,7 @@ const MIN_BYTES_PER_SECOND: f64 = 1e6;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message {
     /// The reply is the receiver's write count and openraft's response.
-    Raft { sender: Stamp, receiver: Stamp, call: RaftCall },
+    Raft { sender: NodeWriteCount, receiver: NodeWriteCount, call: RaftCall },
     /// The reply is a [`Report`](super::verification::Report) about `subject`, which is the sender.
     /// It has an `address` if its log names it.
     GetReport { subject: ServerId, address: Option<ServerAddress> },
@@ -41,7 +41,7 @@ pub(super) enum Message {
 
 /// A node, and the highest write count of that node which the sender knows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Stamp {
+pub(super) struct NodeWriteCount {
     pub node: NodeId,
     pub write_count: u64,
 }

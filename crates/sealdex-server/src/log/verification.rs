@@ -84,7 +84,7 @@ impl Report {
 }
 
 #[derive(PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum RecoveryDecision {
     /// No peer knows of a write that the log lacks, and a confirmed leader has every acknowledged entry.
     Intact,
     /// The same from all peers.
@@ -147,7 +147,7 @@ impl Reports {
     pub async fn verify_replica(
         replica: &Replica,
         mut addresses: Vec<ServerAddress>,
-    ) -> (Self, Verdict) {
+    ) -> (Self, RecoveryDecision) {
         let known = replica.get_newest_configuration();
         addresses.extend(list_addresses(&known));
         let Network { connections, call_timeout, .. } = &*replica.network;
@@ -158,11 +158,11 @@ impl Reports {
         let newest = Arc::new(newest.cloned().unwrap_or_default());
         let own_summary = LogSummary::new(replica);
         if own_summary.is_forked_from(&newest) {
-            return (reports, Verdict::Stale);
+            return (reports, RecoveryDecision::Stale);
         }
         reports.reports.retain(|(_, report)| !report.summary.is_forked_from(&newest));
         if reports.proves_staleness(replica, &own_summary) {
-            return (reports, Verdict::Stale);
+            return (reports, RecoveryDecision::Stale);
         }
         let is_cut_off = !has_quorum(&newest, |node| {
             node == replica.node || reports.find_report(node).is_some_and(Report::can_vote)
@@ -172,7 +172,7 @@ impl Reports {
         let verdict = match reports.find_confirmed_term() {
             Some(term) => {
                 replica.gateway_heads.record_confirmed_term(term);
-                Verdict::Intact
+                RecoveryDecision::Intact
             }
             None => reports.verify_without_leader(replica),
         };
@@ -221,7 +221,7 @@ impl Reports {
     }
 
     /// Requires all voters of the newest configuration, or a quorum and the gateways.
-    fn verify_without_leader(&self, replica: &Replica) -> Verdict {
+    fn verify_without_leader(&self, replica: &Replica) -> RecoveryDecision {
         let newest = &replica.get_newest_configuration();
         // A head that this log lacks may be from a gateway whose revocation that peer has missed.
         if let Some(head) = self.iter().filter_map(|report| report.gateway_head).max()
@@ -232,9 +232,9 @@ impl Reports {
         }
         let has_answered = |node| self.has_answered(replica, node);
         match has_quorum(newest, has_answered) {
-            true if newest.voter_ids().all(has_answered) => Verdict::IntactWithoutLeader,
-            true if replica.has_gateway_heads() => Verdict::IntactExceptVotes,
-            _ => Verdict::Unknown,
+            true if newest.voter_ids().all(has_answered) => RecoveryDecision::IntactWithoutLeader,
+            true if replica.has_gateway_heads() => RecoveryDecision::IntactExceptVotes,
+            _ => RecoveryDecision::Unknown,
         }
     }
 

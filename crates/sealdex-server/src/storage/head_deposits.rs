@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use sealdex_protocol::codec;
 use sealdex_protocol::limits::MAX_AUTHORS;
-use sealdex_protocol::storage_message::HeadDeposit;
+use sealdex_protocol::storage_message::StoredHead;
 use tokio::sync::Notify;
 
 use crate::log::{is_corruption, is_media_error, read_file, write_file};
@@ -17,7 +17,7 @@ const READ_ATTEMPT_COUNT: usize = 3;
 pub struct HeadDeposits {
     path: PathBuf,
     /// The last deposit of each author, oldest first.
-    deposits: Mutex<Vec<HeadDeposit>>,
+    deposits: Mutex<Vec<StoredHead>>,
     pub changed: Notify,
 }
 
@@ -38,7 +38,7 @@ impl HeadDeposits {
         Self { path, deposits: Mutex::new(deposits.unwrap_or_default()), changed: Notify::new() }
     }
 
-    pub fn add_deposit(&self, deposit: HeadDeposit) {
+    pub fn add_deposit(&self, deposit: StoredHead) {
         let mut deposits = self.deposits.lock();
         deposits.retain(|other| other.author != deposit.author);
         if deposits.len() >= MAX_AUTHORS {
@@ -48,7 +48,7 @@ impl HeadDeposits {
         self.changed.notify_one();
     }
 
-    pub fn list_deposits(&self) -> Vec<HeadDeposit> {
+    pub fn list_deposits(&self) -> Vec<StoredHead> {
         self.deposits.lock().clone()
     }
 

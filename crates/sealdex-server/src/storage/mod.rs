@@ -33,7 +33,7 @@ use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{
-    ChunkSource, FileKey, HeadDeposit, NewFile, StorageRequest, StorageResponse,
+    ChunkSource, FileKey, NewFile, StorageRequest, StorageResponse, StoredHead,
 };
 use sealdex_transport::runtimes::get_bulk_runtime;
 use sealdex_transport::{Connections, Lane};
@@ -124,7 +124,7 @@ impl Storage {
     }
 
     /// Returns the heads that gateways have deposited.
-    pub fn list_head_deposits(&self) -> Vec<HeadDeposit> {
+    pub fn list_head_deposits(&self) -> Vec<StoredHead> {
         self.head_deposits.list_deposits()
     }
 

@@ -1,6 +1,6 @@
 //! Turns command-line arguments into one query.
 
-use super::error::{QueryError, Readings, SyntaxProblem};
+use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
 use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
 use super::operand::{is_punctuation, strip_wildcard};
 use super::parser::{parse_query, read_lexemes};
@@ -58,7 +58,9 @@ pub fn check_query_argument(query: &str) -> Result<(), QueryError> {
     }
     let [as_phrase, as_words] = [quote_term(query), spell_separate_terms(query)?];
     Err(match split_spaced_label(query) {
-        Some(_) => Readings::LabelOrTerms.locate_in(query, 0..query.len(), [as_phrase, as_words]),
+        Some(_) => {
+            AmbiguityKind::LabelOrTerms.locate_in(query, 0..query.len(), [as_phrase, as_words])
+        }
         None => QueryError::AmbiguousPhrase { as_phrase, as_words },
     })
 }
@@ -102,11 +104,19 @@ fn convert_argument(argument: &str, is_alone: bool) -> Result<String, QueryError
         if split_spaced_label(term).is_some() && check_ambiguities(term, &lexemes).is_err() {
             let spellings = [quote_term(term), spell_separate_terms(term)?];
             let spellings = spellings.map(|spelling| [sign, &spelling].concat());
-            return Err(Readings::LabelOrTerms.locate_in(argument, 0..argument.len(), spellings));
+            return Err(AmbiguityKind::LabelOrTerms.locate_in(
+                argument,
+                0..argument.len(),
+                spellings,
+            ));
         }
         if let Some((name, value)) = split_ambiguous_label(term) {
             let spellings = [format!("{sign}\"{name}\":\"{value}\""), format!("{sign}\"{term}\"")];
-            return Err(Readings::LabelOrText.locate_in(argument, 0..argument.len(), spellings));
+            return Err(AmbiguityKind::LabelOrText.locate_in(
+                argument,
+                0..argument.len(),
+                spellings,
+            ));
         }
         return Ok([sign, &quote_term(term)].concat());
     }

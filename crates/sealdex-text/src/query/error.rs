@@ -38,7 +38,7 @@ pub enum QueryError {
         position: usize,
         excerpt: String,
         span: Range<usize>,
-        readings: Readings,
+        readings: AmbiguityKind,
         spellings: Box<[String; 2]>,
     },
     /// A command's argument has only words and spaces, which `search` alone reads as a phrase.
@@ -59,7 +59,7 @@ pub enum QueryError {
 /// The two things that a part of a query may mean.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
-pub enum Readings {
+pub enum AmbiguityKind {
     #[error("an exclusion from every alternative or only from the last")]
     ExclusionScope,
     #[error("a label or text")]
@@ -76,7 +76,7 @@ pub enum Readings {
     LabelOrPunctuation,
 }
 
-impl Readings {
+impl AmbiguityKind {
     /// Attributes both readings to the bytes `span` of `query`.
     pub(super) fn locate_in(
         self,

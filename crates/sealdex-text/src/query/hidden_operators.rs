@@ -1,7 +1,7 @@
 //! Syntax that the lexer takes for the punctuation of an operand, which the analyzer would drop:
 //! other brackets than `( )`, full-width forms, and an operator or a label that lacks its space.
 
-use super::error::{QueryError, Readings};
+use super::error::{AmbiguityKind, QueryError};
 use super::lexer::{
     DASHES, Lexeme, LexemeKind, Syntax, is_format_control, measure_passage, quote_text,
     split_lexemes,
@@ -48,7 +48,7 @@ pub(super) fn check_hidden_operators(query: &str, lexemes: &[Lexeme]) -> Result<
         };
         if let Some(spelled) = spelled {
             let spellings = [spelled, quote_text(source)];
-            return Err(Readings::SyntaxOrText.locate_in(query, span.clone(), spellings));
+            return Err(AmbiguityKind::SyntaxOrText.locate_in(query, span.clone(), spellings));
         }
     }
     Ok(())
@@ -87,7 +87,7 @@ fn check_brackets(query: &str, lexemes: &[Lexeme]) -> Result<(), QueryError> {
                 let span = opening.offset..offset + character.len_utf8();
                 let inner = &query[opening.offset + opening.pair[0].len_utf8()..offset];
                 let spellings = [format!("({inner})"), quote_text(&query[span.clone()])];
-                return Err(Readings::GroupOrText.locate_in(query, span, spellings));
+                return Err(AmbiguityKind::GroupOrText.locate_in(query, span, spellings));
             }
         }
     }

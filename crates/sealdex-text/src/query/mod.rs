@@ -33,7 +33,7 @@ mod word_operators;
 
 pub use arguments::{check_query_argument, join_arguments, read_spaced_name};
 pub use check::{Check, Condition, DocumentText, PartMatches};
-pub use error::{QueryError, Readings, SyntaxProblem};
+pub use error::{AmbiguityKind, QueryError, SyntaxProblem};
 pub use highlight::find_matches;
 pub use hints::{QueryHint, list_hints};
 pub use legacy::{parse_legacy_query, parse_stored_query};

@@ -11,7 +11,7 @@
 
 use std::ops::Range;
 
-use super::error::{QueryError, Readings, SyntaxProblem};
+use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
 use super::hidden_operators::check_hidden_operators;
 use super::label_lists::check_label_lists;
 use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
@@ -148,7 +148,7 @@ impl<'a> Parser<'a> {
             format!("{}({}){}", &self.query[before], &self.query[inner], &self.query[after])
         };
         let spellings = [span.start..required_end, last[0].span.start..span.end].map(enclose);
-        Err(Readings::ExclusionScope.locate_in(self.query, span, spellings))
+        Err(AmbiguityKind::ExclusionScope.locate_in(self.query, span, spellings))
     }
 
     fn parse_conjunction(&mut self) -> Result<Vec<Clause>, QueryError> {

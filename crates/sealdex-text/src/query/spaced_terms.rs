@@ -1,6 +1,6 @@
 //! Joins the unquoted operands that are one term of a text: `$ 500`, `5 %` or `U. S. C.`.
 
-use super::error::{QueryError, Readings};
+use super::error::{AmbiguityKind, QueryError};
 use super::lexer::{Lexeme, LexemeKind, Syntax};
 use super::pattern::MIN_JOINED_CHARACTERS;
 use crate::amount::{is_amount_symbol, is_currency_symbol, is_usually_leading};
@@ -38,7 +38,7 @@ pub(super) fn check_currency_sides(query: &str, lexemes: &[Lexeme]) -> Result<()
             let spellings =
                 [format!("{number}{symbol} {rest}"), format!("{number} {symbol}{rest}")];
             let span = first.span.start..second.span.end;
-            return Err(Readings::CurrencySide.locate_in(query, span, spellings));
+            return Err(AmbiguityKind::CurrencySide.locate_in(query, span, spellings));
         }
     }
     Ok(())

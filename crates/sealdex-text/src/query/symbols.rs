@@ -2,7 +2,7 @@
 
 use icu_properties::props::GeneralCategoryGroup;
 
-use super::error::{QueryError, Readings};
+use super::error::{AmbiguityKind, QueryError};
 use super::lexer::{Lexeme, LexemeKind, quote_text};
 use super::operand::is_punctuation;
 use crate::fold::is_in_category;
@@ -38,7 +38,11 @@ pub(super) fn resolve_symbols(query: &str, lexemes: &[Lexeme]) -> Result<Vec<Lex
             }
             None => (neighbor.span.start..lexeme.span.end, [term, &quote_text(symbol)].join(" ")),
         };
-        return Err(Readings::LabelOrPunctuation.locate_in(query, span, [as_label, term.into()]));
+        return Err(AmbiguityKind::LabelOrPunctuation.locate_in(
+            query,
+            span,
+            [as_label, term.into()],
+        ));
     }
     Ok(kept)
 }

@@ -1,6 +1,6 @@
 //! Which operands of a query are labels, which text never matches.
 
-use super::error::{QueryError, Readings, SyntaxProblem};
+use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
 use super::lexer::{
     Lexeme, LexemeKind, Syntax, is_format_control, measure_passage, quote_text,
     split_outside_quotes,
@@ -111,7 +111,7 @@ pub(super) fn check_citations(query: &str, lexemes: &[Lexeme]) -> Result<(), Que
             && !matches!(expand_range(source), Ok(Some(_)))
         {
             let spellings = [format!("\"{name}\":{value}"), quote_text(source)];
-            return Err(Readings::LabelOrText.locate_in(query, span.clone(), spellings));
+            return Err(AmbiguityKind::LabelOrText.locate_in(query, span.clone(), spellings));
         }
     }
     Ok(())
@@ -155,7 +155,7 @@ pub(super) fn check_spaced_labels(query: &str, lexemes: &[Lexeme]) -> Result<(),
         if last_index > first_index {
             let span = first.span.start..lexemes[last_index].span.end;
             let text = quote_text(&query[span.clone()]);
-            return Err(Readings::LabelOrText.locate_in(query, span, [label, text]));
+            return Err(AmbiguityKind::LabelOrText.locate_in(query, span, [label, text]));
         }
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! A server lists a deposited head that no gateway of this cluster has written.
 
-use sealdex_protocol::storage_message::{FileKey, HeadDeposit, StorageResponse};
+use sealdex_protocol::storage_message::{FileKey, StorageResponse, StoredHead};
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::get_message_version;
 
@@ -8,8 +8,8 @@ use super::*;
 use crate::log::MissingDeposit;
 use crate::tests::gateways::Gateways;
 
-fn forge_deposit() -> HeadDeposit {
-    HeadDeposit { author: 1, ciphertext: vec![get_message_version(1); 100].into() }
+fn forge_deposit() -> StoredHead {
+    StoredHead { author: 1, ciphertext: vec![get_message_version(1); 100].into() }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

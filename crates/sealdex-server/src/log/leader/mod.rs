@@ -12,7 +12,7 @@ pub(super) use self::group_commit::commit_proposal;
 pub(super) use self::transfer::measure_latency;
 use super::replica::Replica;
 
-pub(super) fn spawn_duties(replica: &Arc<Replica>) {
+pub(super) fn spawn_leader_tasks(replica: &Arc<Replica>) {
     replica.spawn_task(group_commit::run_rounds(replica.clone()));
     replica.spawn_task(membership::run_reconciliation(replica.clone()));
     replica.spawn_task(timeouts::run_timeouts(replica.clone()));

@@ -24,7 +24,7 @@ use tokio::task::spawn_blocking;
 use self::applied::Image;
 pub(super) use self::applied::{Applied, Position};
 use super::disk::{CheckDepth, check_file, decode_payload, read_file, upgrade_file, write_file};
-use super::evidence::Evidence;
+use super::peer_write_counts::PeerWriteCounts;
 use super::types::{Configuration, LogId, RaftSnapshot, SnapshotMeta, Types, to_node_id};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -51,7 +51,7 @@ pub(super) struct StateMachine {
     pub applied: RwLock<Applied>,
     /// Follows `applied.state.index`.
     pub index: watch::Sender<u64>,
-    pub evidence: Arc<Evidence>,
+    pub evidence: Arc<PeerWriteCounts>,
     /// Equals the file. Followers are served from here, so damage to the file cannot spread.
     snapshot: Mutex<Option<RaftSnapshot>>,
     /// `None` once closed. Locked during a write.

@@ -58,7 +58,7 @@ pub(super) use self::sources::build_directory_source;
 use self::stored::{build_stored_files, find_documents, is_file_changed, list_stored_ids};
 use self::unlinked_moves::UnlinkedMoves;
 use self::uploader::{Uploads, upload_files};
-use self::vanished::VanishedFiles;
+use self::vanished::MissingFiles;
 use self::walled_writers::refuse_unconfirmed_deletions;
 use super::{ConnectionArguments, GatewayClient};
 
@@ -142,7 +142,7 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         remove_links(gateway, documents).await?;
     }
     let paths = &arguments.paths;
-    let vanished_files = VanishedFiles {
+    let vanished_files = MissingFiles {
         gateway,
         options,
         paths,

@@ -141,7 +141,7 @@ impl<'a> Plan<'a> {
                 Some(MovedDeletion::Certain) if stored.is_some() => {
                     Some(describe_replacement(file))
                 }
-                _ => doubt.map(|cause| describe_doubt(file, cause)),
+                _ => doubt.map(|cause| format_ambiguity_error(file, cause)),
             });
             files.push(FilePlan {
                 file,
@@ -175,7 +175,7 @@ impl<'a> Plan<'a> {
 }
 
 /// Returns the refusal of a `file` whose document may have been deleted on purpose.
-pub(super) fn describe_doubt(file: &InputFile, cause: &str) -> String {
+pub(super) fn format_ambiguity_error(file: &InputFile, cause: &str) -> String {
     format!(
         "{cause}, and its document may have been deleted on purpose; run `sealdex add {}` to store \
          it, and then delete the document if it must stay deleted",

@@ -71,14 +71,14 @@ enum ContentState {
 
 /// The documents of the vanished files that have one label.
 #[derive(Default)]
-struct VanishedFiles<'a> {
+struct MissingFiles<'a> {
     /// One for each file name.
     by_name: HashMap<&'a str, &'a DocumentResponse>,
     /// One for each set of labels that have the name of that label.
     by_labels: BTreeMap<Vec<&'a String>, &'a DocumentResponse>,
 }
 
-impl<'a> VanishedFiles<'a> {
+impl<'a> MissingFiles<'a> {
     fn add_file(&mut self, label: &str, file: &'a StoredFile) {
         let document = &file.document;
         self.by_name.insert(get_file_name(file.get_source()), document);
@@ -109,7 +109,7 @@ pub(super) struct LabelChecker<'a> {
     sibling_labels: HashMap<&'a str, Vec<&'a String>>,
     /// The vanished files that have each protected label, by the prefix of the sources that they
     /// apply to. It is empty, unless they only came from the target of a link.
-    vanished_files: HashMap<(&'a String, &'a str), VanishedFiles<'a>>,
+    vanished_files: HashMap<(&'a String, &'a str), MissingFiles<'a>>,
     /// The result of [`Self::list_outside_origins`] for each changed file, by its ID.
     outside_origins: HashMap<&'a str, Vec<&'a DocumentResponse>>,
     /// The SHA-256 of each file of this command.
@@ -136,7 +136,7 @@ impl<'a> LabelChecker<'a> {
         let Evidence { history, label_history, protected_labels, outside_documents, .. } = evidence;
         let mut documents_by_content = HashMap::<_, BTreeMap<_, _>>::new();
         let mut sibling_labels = HashMap::<_, Vec<_>>::new();
-        let mut vanished_files = HashMap::<_, VanishedFiles>::new();
+        let mut vanished_files = HashMap::<_, MissingFiles>::new();
         let mut directory_history = HashMap::new();
         for file in stored_files.values() {
             let DocumentResponse { id, keywords, .. } = &file.document;

@@ -22,7 +22,7 @@ use crate::client::GatewayClient;
 use crate::client::gateway::build_document_path;
 
 /// The state of the command after its uploads.
-pub(super) struct VanishedFiles<'a> {
+pub(super) struct MissingFiles<'a> {
     pub gateway: &'a GatewayClient,
     pub options: &'a AddOptions,
     pub paths: &'a [PathBuf],
@@ -37,7 +37,7 @@ pub(super) struct VanishedFiles<'a> {
     pub skipped_ids: &'a HashSet<&'a str>,
 }
 
-impl<'a> VanishedFiles<'a> {
+impl<'a> MissingFiles<'a> {
     /// Returns whether a directory that had lost all its files no longer is in that state.
     pub async fn process_documents(&self, report: &mut Report) -> Result<bool> {
         let Self { gateway, options, stored_files, .. } = *self;

@@ -11,7 +11,7 @@ use sealdex_api::FileFingerprint;
 use super::added_files::{FileHistory, FileSet, hash_labels};
 use super::file_states::build_inode_identity;
 use super::input::InputFile;
-use super::planner::{FilePlan, Plan, describe_doubt};
+use super::planner::{FilePlan, Plan, format_ambiguity_error};
 use crate::client::GatewayClient;
 
 pub(super) async fn refuse_unconfirmed_deletions(
@@ -41,7 +41,7 @@ pub(super) async fn refuse_unconfirmed_deletions(
         if labels.into_iter().any(|label| denied.has_value(key, label)) {
             let cause = "only a writer to whom one of its labels is denied may have recorded it";
             plan.is_skipped = false;
-            plan.refusal = Some(describe_doubt(plan.file, cause));
+            plan.refusal = Some(format_ambiguity_error(plan.file, cause));
         }
     }
     Ok(())

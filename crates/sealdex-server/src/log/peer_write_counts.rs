@@ -10,9 +10,9 @@ use super::types::{NodeId, WriteCounts};
 
 /// Keeps replaced incarnations too, so that their disks are refused if they reappear.
 #[derive(Default)]
-pub(super) struct Evidence(Mutex<WriteCounts>);
+pub(super) struct PeerWriteCounts(Mutex<WriteCounts>);
 
-impl Evidence {
+impl PeerWriteCounts {
     pub fn record_count(&self, node: NodeId, write_count: u64) {
         let mut counts = self.0.lock();
         let highest = counts.entry(node).or_default();

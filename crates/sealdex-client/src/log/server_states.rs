@@ -23,11 +23,11 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SURVEYED_SERVERS: usize = 1024;
 
 /// What the servers stated before a sync began, by their numbers.
-pub(super) struct Survey(BTreeMap<u16, StateDescription>);
+pub(super) struct ServerStates(BTreeMap<u16, StateDescription>);
 
 impl Cluster {
     /// Asks the seeds, and all servers that their answers name.
-    pub(super) async fn survey_servers(&self) -> Survey {
+    pub(super) async fn survey_servers(&self) -> ServerStates {
         let mut addresses = self.list_addresses();
         let mut contacted = HashSet::new();
         let mut calls = FuturesUnordered::new();
@@ -53,13 +53,13 @@ impl Cluster {
                     descriptions.insert(number, description);
                 }
                 Some(_) => {}
-                None => return Survey(descriptions),
+                None => return ServerStates(descriptions),
             }
         }
     }
 }
 
-impl Survey {
+impl ServerStates {
     /// Returns the index of a head that `state` lacks, and that a gateway has deposited or that
     /// follows a change of the members of `state`.
     pub fn find_missing_head(&self, state: &LogState, keys: &Keyring) -> Option<u64> {
