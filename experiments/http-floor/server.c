@@ -1,6 +1,6 @@
 // The least CPU time that one TCP read and write can cost a server, with epoll and with io_uring.
 // It parses nothing, and answers all waiting requests once a millisecond, as batched searches do.
-// journal/http-search-path.md has the results.
+// journal/decisions/search/http-search-path.md has the results.
 //
 //   cc -O2 server.c -luring -o server
 //   ./server epoll 7799 &        # or io_uring

@@ -1,4 +1,4 @@
-"""Measure a gateway under overload, on a new local cluster. See journal/overload.md."""
+"""Measure a gateway under overload, on a new local cluster. See journal/decisions/resources/overload.md."""
 
 import argparse
 import asyncio

@@ -1,5 +1,5 @@
-//! Which pairs of keywords have a pair list. `journal/pair-list-budget.md` and
-//! `journal/pair-matrices.md` compare other rules.
+//! Which pairs of keywords have a pair list. `journal/decisions/index/pair-list-budget.md` and
+//! `journal/decisions/index/pair-matrices.md` compare other rules.
 //!
 //! The rule takes the s-term's list length and the x-term's exact count. So a reader that has
 //! verified a list length knows which pair lists a scan must apply.

@@ -15,7 +15,7 @@ def pytest_collection_modifyitems(items):
             # The test of a fixed bug must pass at its first run.
             item.add_marker(pytest.mark.flaky(reruns=0))
             continue
-        path = f"journal/bug-{marker.args[0]}.md"
+        path = f"journal/bugs/open/{marker.args[0]}.md"
         assert (REPOSITORY_DIRECTORY / path).exists(), f"{item.nodeid} needs {path}"
         is_strict = not marker.kwargs.get("is_race")
         item.add_marker(pytest.mark.xfail(reason=path, raises=BugObserved, strict=is_strict))

@@ -1,7 +1,7 @@
 //! The bodies of the HTTP API, for the gateway and for its HTTP clients.
 //!
 //! A search reply can hold tens of millions of IDs, so every step works on one chunk at a time.
-//! `journal/large-replies.md` has the measurements.
+//! `journal/decisions/search/large-replies.md` has the measurements.
 
 #![forbid(unsafe_code)]
 

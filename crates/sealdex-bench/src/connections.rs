@@ -1,7 +1,7 @@
 //! The keep-alive connections to one gateway.
 //!
 //! Unlike hyper-util's pool, this one can open connections before a measurement, and the task of a
-//! request drives its connection itself, so no other task has to wake (`journal/large-replies.md`).
+//! request drives its connection itself, so no other task has to wake (`journal/decisions/search/large-replies.md`).
 
 use std::collections::VecDeque;
 use std::convert::Infallible;

@@ -1,5 +1,5 @@
 //! The fingerprints of the files that were added, by which a later synchronization of their
-//! directory tells a deleted document from a new file (`journal/shared-drives.md`).
+//! directory tells a deleted document from a new file (`journal/decisions/drives/shared-drives.md`).
 
 use std::collections::BTreeSet;
 

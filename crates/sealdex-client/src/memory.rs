@@ -1,7 +1,7 @@
 //! One memory budget for all of a gateway, in the shares of [`MemoryShare`].
 //!
 //! Users divide the share of requests by a dynamic threshold: each may hold a multiple of what stays
-//! free, so a lone user gets most of it, and a newcomer still finds room (`journal/memory-budget.md`).
+//! free, so a lone user gets most of it, and a newcomer still finds room (`journal/decisions/resources/memory-budget.md`).
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -18,7 +18,7 @@ use crate::error::{Error, Result, check_limit};
 /// The rest is for the tail and the allocator's slack.
 const DEFAULT_BUDGET_PERCENT: u64 = 85;
 /// Resource limits also count stacks, unused capacity and the free parts of the allocator's arenas
-/// (`journal/bug-distinct-words-abort-seal.md`).
+/// (`journal/bugs/fixed/resources/distinct-words-abort-seal.md`).
 const MAPPED_BYTES_PER_RESIDENT_BYTE: u64 = 2;
 const MIN_BUDGET_BYTES: usize = 128 << 20;
 /// A user may hold this many times the bytes that remain free.

@@ -136,7 +136,7 @@ pub(super) fn is_truncated_utf8(bytes: &[u8]) -> bool {
 }
 
 fn guess_encoding(detector: &EncodingDetector) -> &'static Encoding {
-    // A Western domain resolves ties in favor of Windows-1252: see journal/file-extraction.md.
+    // A Western domain resolves ties in favor of Windows-1252: see journal/decisions/files/file-extraction.md.
     detector.guess(Some(b"fr"), Utf8Detection::Deny)
 }
 

@@ -22,7 +22,7 @@ pub const TRANSFER_MEMORY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Peak bytes that an import or a restore allocates for each byte of a file, or of its base64.
 pub const MEMORY_PER_FILE_BYTE: usize = 4;
 /// Peak bytes that a request allocates for each byte of JSON or extracted text
-/// (`journal/memory-budget.md`).
+/// (`journal/decisions/resources/memory-budget.md`).
 pub const MEMORY_PER_TEXT_BYTE: usize = 8;
 /// Further bytes for each quote, `[` and `{` of its JSON.
 pub const MEMORY_PER_JSON_DELIMITER: usize = 32;

@@ -43,7 +43,7 @@ impl Dispatcher {
     }
 
     /// A read with a fixed path skips axum, which would cost a search a tenth of its time on the
-    /// gateway (`journal/http-search-path.md`).
+    /// gateway (`journal/decisions/search/http-search-path.md`).
     pub async fn dispatch_request(
         &self,
         peer: SocketAddr,

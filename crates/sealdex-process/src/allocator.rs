@@ -27,7 +27,7 @@ pub fn adapt_to_address_space_limit() {
     }
 }
 
-/// Neither allocator unmaps its arenas (`journal/bug-uploads-abort-under-address-limit.md`).
+/// Neither allocator unmaps its arenas (`journal/bugs/fixed/files/uploads-abort-under-address-limit.md`).
 fn restrict_arenas() {
     // SAFETY: no other thread sets or reads this option yet.
     unsafe { libmimalloc_sys::mi_option_set(MAX_ARENA_OBJECT_OPTION, MAX_ARENA_OBJECT_KIB) };
@@ -40,7 +40,7 @@ fn restrict_arenas() {
 }
 
 /// Makes the resident size follow the allocated size if `budget_bytes` is small. Otherwise freed memory
-/// and huge pages add hundreds of MiB (`journal/bug-memory-budget-is-not-enforced.md`).
+/// and huge pages add hundreds of MiB (`journal/bugs/open/memory-budget-is-not-enforced.md`).
 pub fn adapt_to_memory_budget(budget_bytes: usize) {
     if budget_bytes >= MIN_BUDGET_WITH_SLACK_BYTES {
         return;
@@ -58,7 +58,7 @@ pub fn adapt_to_memory_budget(budget_bytes: usize) {
 }
 
 /// Purges free memory before mimalloc does. mimalloc purges on any thread that allocates, and after
-/// a segment build that stops a search thread for up to 50 ms (`journal/search-path-tuning.md`).
+/// a segment build that stops a search thread for up to 50 ms (`journal/decisions/search/search-path-tuning.md`).
 pub fn start_purge_thread() {
     // SAFETY: `main` calls this before it starts another thread.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, FALLBACK_PURGE_DELAY) };

@@ -66,7 +66,7 @@ fn run_on_runtime(
 /// Raises the limit on open files, and grows the descriptor table for many connections.
 ///
 /// Call it before the first thread starts. After that, each doubling of the table blocks the thread
-/// that opens a socket for tens of milliseconds (`journal/search-pauses.md`).
+/// that opens a socket for tens of milliseconds (`journal/decisions/search/search-pauses.md`).
 pub fn reserve_file_descriptors() {
     const TABLE_SIZE: u64 = 1 << 16;
     let result = rlimit::increase_nofile_limit(u64::MAX).and_then(|limit| {

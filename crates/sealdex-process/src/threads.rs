@@ -1,7 +1,7 @@
 //! Default sizes of the async runtime.
 //!
 //! Worker threads handle sockets and small requests; other pools do the heavy work. An idle worker
-//! costs CPU time, because a busy one wakes it for each new task. `journal/transport.md` has the
+//! costs CPU time, because a busy one wakes it for each new task. `journal/decisions/resources/transport.md` has the
 //! measurements.
 
 use std::num::NonZeroUsize;

@@ -131,7 +131,7 @@ impl OrdinalSet {
                 for start in (0..values.len()).step_by(u64::BITS as usize) {
                     let end = values.len().min(start + u64::BITS as usize);
                     // A store whose address depends on a test would keep the next test's cache miss from
-                    // overlapping with it (`journal/resident-lists.md`).
+                    // overlapping with it (`journal/decisions/index/resident-lists.md`).
                     let mut kept = 0;
                     for (bit, &ordinal) in values[start..end].iter().enumerate() {
                         kept |= u64::from(is_kept(ordinal)) << bit;

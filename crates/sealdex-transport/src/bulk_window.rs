@@ -1,5 +1,5 @@
 //! Bounds the bytes of large transfers in flight, so that searches do not queue behind them on the
-//! machine's link (`journal/bulk-transfers.md`). Unlike a rate, the bound suits a link of any speed.
+//! machine's link (`journal/decisions/storage/bulk-transfers.md`). Unlike a rate, the bound suits a link of any speed.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Process-wide runtimes for the work that must not delay small searches.
 //!
 //! tokio does not preempt a task, so each large copy, decryption or drop delays all requests on
-//! its thread. `journal/search-path-tuning.md` has the measurements.
+//! its thread. `journal/decisions/search/search-path-tuning.md` has the measurements.
 
 use std::sync::LazyLock;
 

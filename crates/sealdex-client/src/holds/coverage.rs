@@ -1,7 +1,7 @@
 //! The ordinals that a hold may cover in each run.
 //!
 //! Without them an update would read every version that it replaces, and so show the servers which
-//! record is deleted (`journal/holds.md`).
+//! record is deleted (`journal/decisions/access/holds.md`).
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Estimates the peak memory of builds and scans. `journal/imports.md` has the measurements.
+//! Estimates the peak memory of builds and scans. `journal/decisions/updates/imports.md` has the measurements.
 
 use sealdex_protocol::limits::OBJECT_BYTES;
 

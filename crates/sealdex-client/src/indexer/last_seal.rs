@@ -1,7 +1,7 @@
 //! Which runs servers cannot rule out to have deleted documents.
 //!
 //! The purge rewrites all of them, because rewriting only the others would show that a delete hit a
-//! stored document, and its shard (`journal/bug-purge-reveals-deleted-document.md`).
+//! stored document, and its shard (`journal/bugs/fixed/storage/purge-reveals-deleted-document.md`).
 
 use parking_lot::Mutex;
 

@@ -1,7 +1,7 @@
 //! Weighs the records of one run by their distinct words, and splits runs that are too heavy to build.
 //!
 //! Each distinct word and each distinct pair of adjacent words has its own text lists, so a table of
-//! identifiers needs ten times the memory of prose (`journal/bug-distinct-words-abort-seal.md`).
+//! identifiers needs ten times the memory of prose (`journal/bugs/fixed/resources/distinct-words-abort-seal.md`).
 
 use std::hash::BuildHasher;
 

@@ -27,7 +27,7 @@ pub(super) struct BuildWorkers {
     small_pool: ThreadPool,
     large_pool: ThreadPool,
     /// Replaces `large_pool` while the client answers searches. Even at a low priority, more build
-    /// threads raise their p99 (`journal/search-path-tuning.md`).
+    /// threads raise their p99 (`journal/decisions/search/search-path-tuning.md`).
     throttled_pool: ThreadPool,
     /// Keeps the builds of a task that is larger than the memory budget from running at once.
     memory: Semaphore,

@@ -124,7 +124,7 @@ impl Restriction {
         let SharedSets { term_counts, term_walls, .. } = &*rule.shared_denied;
         let mut walls = Cow::Borrowed(&**added);
         // A copy for each search costs less than one that each caller keeps
-        // (`journal/shared-rules.md`).
+        // (`journal/decisions/access/shared-rules.md`).
         for wall in term_walls.get_or_init(|| build_walls(keys, term_counts.keys())) {
             walls.to_mut().extend(wall.subtract_walls(exempt));
         }

@@ -20,14 +20,14 @@ const MAX_CONCURRENT_BATCHES: usize = 128;
 /// That bounds the message rate of a gateway at any cluster size.
 const BATCH_INTERVAL_PER_SERVER: Duration = Duration::from_micros(100);
 /// A batch calls most servers, so on a fast network the next one waits although it has ended
-/// (`journal/shared-barriers.md`).
+/// (`journal/decisions/log/shared-barriers.md`).
 const MIN_SPACING_PER_20_SERVERS: Duration = Duration::from_millis(1);
 
 /// After a batch of this many searches, the interval doubles: under load, fewer messages gain more
 /// than an earlier start.
 const BUSY_BATCH_SEARCHES: usize = 8;
 /// After a batch of at most this many searches, waiting would save few messages, so the next batch
-/// starts at once (`journal/batch-pipelining.md`).
+/// starts at once (`journal/decisions/search/batch-pipelining.md`).
 const SPARSE_BATCH_SEARCHES: usize = 2;
 /// That applies only while the running batches times the servers are fewer than this.
 const MAX_SPARSE_SERVER_BATCHES: usize = 30;

@@ -18,7 +18,7 @@ use crate::Result;
 use crate::snapshot::{CatalogView, run_on_large_runtime};
 
 /// One search awaits at most this much. More would queue on the gateway's link, ahead of the
-/// replies to small searches (`journal/text-lists-at-full-size.md`).
+/// replies to small searches (`journal/measurements/text-lists-at-full-size.md`).
 const WINDOW_BYTES: usize = 2 << 20;
 /// A round leaves the window after this long, so that slow or distant servers do not empty the link.
 const WINDOW_TIMEOUT: Duration = Duration::from_millis(30);

@@ -1,7 +1,7 @@
 //! A run's table: the ID, hash prefix, date, date stamp and record location of each ordinal.
 //!
 //! The stored form is also the form in memory. Each integer column has the width of its largest
-//! value, so a document takes about 18 bytes besides its ID (`journal/ids-on-the-gateway.md`).
+//! value, so a document takes about 18 bytes besides its ID (`journal/decisions/search/ids-on-the-gateway.md`).
 
 use std::borrow::Cow;
 

@@ -1,7 +1,7 @@
 //! An immutable inverted index of some puts of the tail.
 //!
 //! Searches wait while new puts are indexed. So the index is one counting sort of the pairs by
-//! keyword hash, with no allocation for each keyword (`journal/tail-index.md`).
+//! keyword hash, with no allocation for each keyword (`journal/decisions/search/tail-index.md`).
 
 use std::hash::BuildHasher;
 

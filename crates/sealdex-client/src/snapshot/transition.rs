@@ -2,7 +2,7 @@
 //!
 //! A seal or a merge moves documents but changes none. So the previous runs, with every update
 //! since their seal, still give the exact state at the latest index, and servers keep their files
-//! for a grace period. `journal/search-pauses.md` has the measurements.
+//! for a grace period. `journal/decisions/search/search-pauses.md` has the measurements.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

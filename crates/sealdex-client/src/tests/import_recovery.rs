@@ -52,7 +52,7 @@ async fn retry_resumes_the_batches_that_an_earlier_release_logged() {
     assert_eq!(search_ids(&client, "all").await, ["c"]);
 }
 
-/// An open bug: see `journal/bug-upload-retry-across-upgrade-is-refused.md`.
+/// An open bug: see `journal/bugs/open/upload-retry-across-upgrade-is-refused.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "IdempotencyKeyReused")]
 async fn retry_of_a_file_that_an_earlier_release_extracted_is_a_replay() {

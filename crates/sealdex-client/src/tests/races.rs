@@ -46,7 +46,7 @@ async fn deletion_survives_log_truncation_and_the_loss_of_all_replicas() {
     assert_eq!(search_ids(&connect_client(&servers).await, "all").await, ["d0", "d2"]);
 }
 
-/// An open bug: journal/bug-searches-wait-for-rebuild.md. The disabled indexer stands for a slow rebuild.
+/// An open bug: journal/bugs/open/searches-wait-for-rebuild.md. The disabled indexer stands for a slow rebuild.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the search failed although 4 of 7 servers run")]
 async fn search_succeeds_while_a_minority_with_all_replicas_is_down() {

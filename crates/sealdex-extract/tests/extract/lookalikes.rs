@@ -141,7 +141,7 @@ fn an_unclosed_title_in_mixed_case_adds_no_markup() {
     assert_phrases(&extract_bytes("a.html", "<Title>Ada<div>lien</div>"), &["lien"], &["div"]);
 }
 
-/// An open bug: journal/bug-sent-msg-is-dated-in-utc.md.
+/// An open bug: journal/bugs/open/sent-msg-is-dated-in-utc.md.
 #[test]
 #[should_panic(expected = "the day is that of UTC")]
 fn a_sent_outlook_message_has_the_day_of_its_writer() {

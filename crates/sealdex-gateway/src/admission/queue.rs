@@ -1,4 +1,4 @@
-//! The queues of all classes, with one entry for each user (`journal/overload.md`).
+//! The queues of all classes, with one entry for each user (`journal/decisions/resources/overload.md`).
 //!
 //! The next request is that of the user with the fewest running, and then with the least recent
 //! usage. A user may hold only as many slots as remain free, so some are left for a newcomer.

@@ -155,7 +155,7 @@ async fn retry_of_a_long_restore_does_not_install_a_wall_that_the_log_has_forgot
     assert_eq!((count_walls().await, api.search_ids("all").await.len()), (0, 300));
 }
 
-/// An open bug: see `journal/bug-valid-import-retry-is-refused.md`.
+/// An open bug: see `journal/bugs/open/valid-import-retry-is-refused.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "with a new key")]
 async fn retry_succeeds_if_a_line_with_content_follows_the_skipped_one() {

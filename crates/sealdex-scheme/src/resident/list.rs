@@ -13,7 +13,7 @@ const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 /// A test compares an ordinal with the end of each group of a block, then with one whole group.
 const GROUP_LENGTH: usize = 16;
 /// A list with one document in this many is a bitmap. It is then up to four times as large as
-/// blocks, and halves the time of a count (`journal/resident-lists.md`).
+/// blocks, and halves the time of a count (`journal/decisions/index/resident-lists.md`).
 const MAX_DOCUMENTS_PER_BITMAP_POSTING: usize = 32;
 
 /// The ordinals of the documents that have one keyword.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::scratch::with_scratch_blocks;
 
 /// The more pairs share a bucket, the less a repeated address shows that two probes test the same
-/// pair (`journal/cross-tag-buckets.md`). With this mean, under 1% of 20-bit entries overflow.
+/// pair (`journal/decisions/index/cross-tag-buckets.md`). With this mean, under 1% of 20-bit entries overflow.
 pub(super) const MEAN_BUCKET_PAIRS: u32 = 14;
 /// The size of the table for each pair, rounded up.
 pub(super) const BYTES_PER_PAIR: usize = PAYLOAD_BYTES.div_ceil(MEAN_BUCKET_PAIRS as usize);

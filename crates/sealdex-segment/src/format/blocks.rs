@@ -203,7 +203,7 @@ fn check_block(
 /// Starts loading the cache line of `value`. Does nothing on processors other than x86-64.
 ///
 /// A prefetch that misses the TLB stalls the processor within a few hundred instructions. So page
-/// walks overlap only if prefetches have a loop of their own (`journal/search-kernels.md`).
+/// walks overlap only if prefetches have a loop of their own (`journal/decisions/index/search-kernels.md`).
 #[inline]
 pub fn prefetch_value<T>(value: &T) {
     prefetch_element(std::slice::from_ref(value), 0);

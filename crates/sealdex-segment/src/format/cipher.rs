@@ -21,7 +21,7 @@ impl BlockCipher {
     /// Encrypts each block in place.
     ///
     /// The library's vector code is fast only when it is compiled in one codegen unit. So it must
-    /// stay in this crate, which the release profile gives a single unit (`journal/search-cpu.md`).
+    /// stay in this crate, which the release profile gives a single unit (`journal/measurements/search-cpu.md`).
     #[inline(never)]
     pub fn encrypt_blocks(&self, blocks: &mut [u128]) {
         let bytes: &mut [u8] = bytemuck::cast_slice_mut(blocks);

@@ -4,7 +4,7 @@
 pub const PAYLOAD_BYTES: usize = 60;
 
 /// Selects the CRC implementation once. At the length of a block, the library's dispatch costs more
-/// than the CRC (`journal/search-kernels.md`).
+/// than the CRC (`journal/decisions/index/search-kernels.md`).
 #[derive(Clone, Copy)]
 pub(super) struct Crc {
     #[cfg(target_arch = "x86_64")]

@@ -1,4 +1,4 @@
-//! Building blocks of the inner loops of both sides. `journal/kernel-loops.md` has their gains.
+//! Building blocks of the inner loops of both sides. `journal/decisions/index/kernel-loops.md` has their gains.
 
 use super::blocks::BlockReader;
 
@@ -16,7 +16,7 @@ pub fn compact_values<T: Copy>(values: &mut [T], mut is_kept: impl FnMut(T) -> b
 }
 
 /// Yields `items`, and passes each to `prefetch_item` a fixed distance before it is yielded. Much of
-/// a longer burst of prefetches has no effect on Zen 3 (`journal/older-processor.md`). A disk
+/// a longer burst of prefetches has no effect on Zen 3 (`journal/measurements/older-processor.md`). A disk
 /// has no such limit, so all items of a paged `file` are prefetched at once.
 #[inline(always)]
 pub(crate) fn prefetch_ahead<T: Copy>(

@@ -210,7 +210,7 @@ async fn restarted_voter_confirms_no_vote_of_its_previous_process() {
     voter.shut_down().await;
 }
 
-/// An open bug: journal/bug-forged-term-stops-log.md.
+/// An open bug: journal/bugs/open/forged-term-stops-log.md.
 #[tokio::test]
 #[should_panic(expected = "the follower refuses the honest leader")]
 async fn heartbeat_with_the_highest_term_does_not_stop_the_log() {

@@ -206,7 +206,7 @@ mod tests {
         }
     }
 
-    /// An open bug: journal/bug-many-wrong-fragments-fail-read.md.
+    /// An open bug: journal/bugs/open/many-wrong-fragments-fail-read.md.
     #[test]
     #[should_panic(expected = "the search has not found the object")]
     fn object_is_found_although_49_of_100_fragments_are_wrong() {

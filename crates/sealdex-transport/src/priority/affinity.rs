@@ -2,7 +2,7 @@
 //!
 //! A low priority is not enough. Linux often wakes a thread on a busy core although others are
 //! idle, and a bulk thread that is zeroing a huge page may not be preempted for milliseconds.
-//! `journal/search-pauses.md` and `journal/core-separation.md` have the measurements.
+//! `journal/decisions/search/search-pauses.md` and `journal/decisions/resources/core-separation.md` have the measurements.
 
 use std::sync::Once;
 use std::sync::atomic::Ordering;

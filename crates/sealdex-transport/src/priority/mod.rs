@@ -2,7 +2,7 @@
 //!
 //! A nice value lowers a thread's share of the CPU, but the thread may still finish its time slice
 //! while a search waits. Since Linux 6.12, a waking thread can preempt one with a longer slice.
-//! `journal/search-path-tuning.md` has the measurements.
+//! `journal/decisions/search/search-path-tuning.md` has the measurements.
 
 #[cfg(target_os = "linux")]
 mod affinity;

@@ -55,7 +55,7 @@ pub struct SearchArguments {
     trace: bool,
     /// Transfer a large reply compressed. Its length then shows the network more about the IDs
     // It sends as little as a quarter of the bytes, and is off because of that leakage. Turn it on
-    // for millions of IDs over a slow, trusted network (`journal/large-replies.md`).
+    // for millions of IDs over a slow, trusted network (`journal/decisions/search/large-replies.md`).
     #[arg(long)]
     compress: bool,
     #[command(flatten)]

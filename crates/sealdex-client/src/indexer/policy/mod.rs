@@ -16,7 +16,7 @@ const MAX_LEAF_WEIGHT: u64 = 64_000_000;
 /// Data is spread over more leaves only while each keeps this weight.
 const MIN_LEAF_WEIGHT: u64 = 4096;
 /// Up to this many leaves, each replica group gets two, which balances the groups. Beyond it each
-/// gets one, because every leaf costs every search its tokens (`journal/full-scale.md`).
+/// gets one, because every leaf costs every search its tokens (`journal/measurements/full-scale.md`).
 const MAX_BALANCING_LEAVES: u64 = 16;
 /// Bounds the records that one merge holds in memory.
 const MAX_MERGE_WEIGHT: u64 = 2 * MAX_LEAF_WEIGHT;

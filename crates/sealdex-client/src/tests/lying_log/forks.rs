@@ -312,7 +312,7 @@ async fn gateway_without_a_head_deletes_no_live_file_after_a_rollback() {
     assert!(matches!(result, Err(Error::LogDiverged { .. })), "{result:?}");
 }
 
-/// An open bug: journal/bug-stale-read-without-head-exchange.md.
+/// An open bug: journal/bugs/open/stale-read-without-head-exchange.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the search returned a deleted document")]
 async fn lying_leader_and_lagging_follower_cannot_hide_an_update_from_a_rust_client() {
@@ -338,7 +338,7 @@ async fn lying_leader_and_lagging_follower_cannot_hide_an_update_from_a_rust_cli
     }
 }
 
-/// An open bug: journal/bug-head-deposit-lags.md.
+/// An open bug: journal/bugs/open/head-deposit-lags.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the gateway ordered the deletion of a live file")]
 async fn gateway_without_a_head_deletes_no_file_whose_writer_vanished_before_its_deposit() {

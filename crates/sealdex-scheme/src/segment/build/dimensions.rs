@@ -1,7 +1,7 @@
 //! Chooses the padded list lengths, the column count and the padded sizes of a file.
 //!
 //! Each size is a multiple of a fixed share of the padded pair count. Without text, the sizes depend
-//! only on the padded counts of pairs and documents (`journal/bug-segment-size-reveals-keyword-count.md`).
+//! only on the padded counts of pairs and documents (`journal/bugs/fixed/storage/segment-size-reveals-keyword-count.md`).
 
 use sealdex_segment::format::layout::PAGE_BYTES;
 use sealdex_segment::format::list::{

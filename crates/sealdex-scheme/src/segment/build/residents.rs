@@ -2,7 +2,7 @@
 //!
 //! If each segment took its own commonest keywords, those near the last rank would be resident in
 //! only some. That subset would identify a keyword in scans and in probes
-//! (`journal/common-residents.md`).
+//! (`journal/decisions/index/common-residents.md`).
 
 use std::sync::{Arc, Mutex, PoisonError};
 

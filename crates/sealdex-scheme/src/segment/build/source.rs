@@ -5,7 +5,7 @@ pub const MAX_DOCUMENT_COUNT: u32 = 1 << 23;
 /// The most keyword-document pairs in a segment. The indexes in its tags then fit 30 bits.
 pub const MAX_PAIR_COUNT: usize = 1 << 27;
 /// From this many keywords in a segment's median document, twice as many keywords are resident and
-/// the others get half the space. `journal/long-documents.md` has the measurements.
+/// the others get half the space. `journal/decisions/index/long-documents.md` has the measurements.
 pub const MIN_LONG_DOCUMENT_KEYWORDS: usize = 512;
 
 /// The documents of a segment, addressed by ordinal.

@@ -30,7 +30,7 @@ impl SegmentReader {
     /// Appends a request that tests which of `ordinals` hold `keyword`.
     ///
     /// Its addresses ascend. In the order of the ordinals, a server could link a document's
-    /// addresses for different keywords (`journal/keyword-recovery.md`).
+    /// addresses for different keywords (`journal/measurements/keyword-recovery.md`).
     pub(super) fn begin_probe(
         &self,
         index: &ResidentIndex,

@@ -1,7 +1,7 @@
 //! The copies of a word's positions, of which a query reads one.
 //!
 //! With one list for each word, servers would see exactly which proximity queries share a word.
-//! That identifies most of a known set of queries (`journal/word-list-copies.md`).
+//! That identifies most of a known set of queries (`journal/decisions/index/word-list-copies.md`).
 
 use sealdex_text::query::Pattern;
 

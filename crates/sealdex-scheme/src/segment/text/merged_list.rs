@@ -1,6 +1,6 @@
 //! Joins the short lists of a prefix's words, such as Bates numbers, into one.
 //!
-//! A list of its own would take hundreds of bytes for each word (`journal/bug-prefix-exceeds-memory-budget.md`).
+//! A list of its own would take hundreds of bytes for each word (`journal/bugs/fixed/queries/prefix-exceeds-memory-budget.md`).
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! The write-ahead log: one atomic record for each fsync, in append-only chunk files. Blocks.
 //!
 //! Every record has the complete [`Metadata`], so a new chunk needs no checkpoint, and an earlier
-//! one is needed only for its entries. `journal/update-latency.md` says why this is no library.
+//! one is needed only for its entries. `journal/decisions/log/update-latency.md` says why this is no library.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};

@@ -16,7 +16,7 @@ use crate::log::types::{EntryData, WriteCounts};
 
 /// Rounds are this far apart for each follower while proposals are concurrent, because each round
 /// costs every follower two calls and an fsync. A single sequential writer does not wait
-/// (`journal/update-rounds.md`).
+/// (`journal/decisions/updates/update-rounds.md`).
 const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(750);
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(50);

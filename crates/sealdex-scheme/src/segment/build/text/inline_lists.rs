@@ -1,6 +1,6 @@
 //! Holds the lists that are part of their dictionary entries, in little more than those entries.
 //!
-//! A word that occurs once has five to nine such lists (`journal/bug-memory-budget-is-not-enforced.md`).
+//! A word that occurs once has five to nine such lists (`journal/bugs/open/memory-budget-is-not-enforced.md`).
 
 use crate::segment::text::dictionary::EntryKey;
 
