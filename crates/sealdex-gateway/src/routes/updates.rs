@@ -5,7 +5,7 @@ use sealdex_api::{
     BatchBody, BatchOperation, BatchResponse, OperationKind, PatchBody, PatchResponse, PutBody,
     UpdateResponse,
 };
-use sealdex_client::{Condition, Error, LabelChange, Operation};
+use sealdex_client::{Condition, Document, Error, LabelChange, Operation};
 use sealdex_protocol::limits::{MAX_BATCH_OPERATIONS, MAX_ID_BYTES};
 use serde_json::json;
 
