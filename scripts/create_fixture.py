@@ -11,7 +11,7 @@ import zipfile
 from collections.abc import Callable
 from pathlib import Path
 
-# The servers take the next three ports.
+# The servers take the next three ports, and further gateways those after them.
 GATEWAY_PORT = 9830
 SEAL_SECONDS = 13
 MIN_SEGMENT_PAIRS = 200
@@ -216,10 +216,13 @@ def store_documents(processes: Processes) -> None:
     print(run_command("hold", "list"), run_command("status"))
 
 
-def run_cluster(gateway_port: int, store_data: Callable[[Processes], None]) -> None:
-    gateway, *servers = (f"127.0.0.1:{gateway_port + offset}" for offset in range(4))
-    run_command("init", "cluster", "--servers", ",".join(servers), "--gateways", gateway)
-    os.environ["SEALDEX_URL"] = f"http://{gateway}"
+def run_cluster(
+    gateway_port: int, store_data: Callable[[Processes], None], gateway_count: int
+) -> None:
+    addresses = [f"127.0.0.1:{gateway_port + offset}" for offset in range(3 + gateway_count)]
+    servers, gateways = ",".join(addresses[1:4]), ",".join([addresses[0], *addresses[4:]])
+    run_command("init", "cluster", "--servers", servers, "--gateways", gateways)
+    os.environ["SEALDEX_URL"] = f"http://{addresses[0]}"
     os.environ["SEALDEX_API_KEY"] = Path("cluster/api.key").read_text().strip()
     processes = []
     try:
@@ -234,10 +237,12 @@ def run_cluster(gateway_port: int, store_data: Callable[[Processes], None]) -> N
     configure_indexer(is_enabled=True)
 
 
-def create_fixture(gateway_port: int, store_data: Callable[[Processes], None]) -> None:
+def create_fixture(
+    gateway_port: int, store_data: Callable[[Processes], None], gateway_count: int = 1
+) -> None:
     with tempfile.TemporaryDirectory() as directory, tarfile.open(sys.argv[2], "w:xz") as archive:
         os.chdir(directory)
-        run_cluster(gateway_port, store_data)
+        run_cluster(gateway_port, store_data, gateway_count)
         archive.add(".")
 
 

@@ -25,6 +25,8 @@ pub enum Release {
     Third,
     /// Commit fab3d6f, with a few documents whose terms reindexing changes.
     SecondWithChangingTerms,
+    /// Commit d5e956bc, with containers, mail labels, a synchronized drive and a second gateway.
+    Fourth,
 }
 
 pub struct Fixture {
@@ -39,12 +41,13 @@ pub struct Fixture {
 impl Fixture {
     pub fn unpack(release: Release) -> Self {
         // A released log holds the servers' ports, so only one copy of a fixture can run at a time.
-        static LOCKS: [Mutex<()>; 4] = [const { Mutex::new(()) }; 4];
+        static LOCKS: [Mutex<()>; 5] = [const { Mutex::new(()) }; 5];
         let (name, port_numbers) = match release {
             Release::First => ("0.1.0", 9811..=9813),
             Release::Second => ("fab3d6f", 9821..=9823),
             Release::Third => ("b6d62bf", 9831..=9833),
             Release::SecondWithChangingTerms => ("fab3d6f-reindexing", 9841..=9843),
+            Release::Fourth => ("d5e956bc", 9861..=9863),
         };
         let archive = format!("{ARCHIVE_DIRECTORY}/{name}.tar.xz");
         let lock = LOCKS[release as usize].lock().unwrap_or_else(PoisonError::into_inner);
@@ -89,6 +92,13 @@ impl Fixture {
             assert!(self.processes.iter_mut().all(Process::is_running), "a process exited");
             TcpStream::connect(self.gateway_port.address).is_ok()
         });
+    }
+
+    /// Starts the second gateway of [`Release::Fourth`], and returns its `--url` option.
+    pub fn start_second_gateway(&mut self, port: &ReservedPort) -> String {
+        let arguments = ["gateway", "cluster/gateway-2", &format!("--listen={}", port.address)];
+        self.processes.push(Process::spawn(&mut self.build_command(&arguments)));
+        format!("--url=http://{}", port.address)
     }
 
     pub fn kill_processes(&mut self) {

@@ -2,6 +2,7 @@
 //! which must never be regenerated with a later binary.
 
 mod fixture;
+mod fourth_release;
 mod odd_documents;
 #[path = "../cli/process.rs"]
 mod process;
@@ -129,6 +130,9 @@ fn assert_holds_groups_and_walls(fixture: &Fixture) {
 }
 
 fn assert_released_data(fixture: &Fixture) {
+    if fixture.release == Release::Fourth {
+        return fourth_release::assert_released_data(fixture);
+    }
     if fixture.release == Release::Third {
         odd_documents::assert_protection(fixture);
         odd_documents::assert_amounts(fixture);
@@ -177,7 +181,7 @@ fn check_restore(release: Release) {
     fixture.wait_for_gateway();
     fixture.run_command(match release {
         Release::First | Release::SecondWithChangingTerms => &["restore", "cluster.backup"],
-        Release::Second | Release::Third => &["restore", "base.backup", "cluster.backup"],
+        _ => &["restore", "base.backup", "cluster.backup"],
     });
     assert_released_data(&fixture);
     fixture.wait_for_reindexing();
@@ -197,6 +201,11 @@ fn second_released_cluster_opens_whole_and_accepts_updates() {
 #[test]
 fn third_released_cluster_opens_whole_and_accepts_updates() {
     check_upgrade(Release::Third);
+}
+
+#[test]
+fn fourth_released_cluster_opens_whole_and_accepts_updates() {
+    check_upgrade(Release::Fourth);
 }
 
 #[test]
@@ -244,6 +253,11 @@ fn third_released_cluster_survives_crashes_during_its_migration() {
 }
 
 #[test]
+fn fourth_released_cluster_survives_crashes_during_its_migration() {
+    check_crashes_during_upgrade(Release::Fourth);
+}
+
+#[test]
 fn first_released_backup_restores_into_a_new_cluster() {
     check_restore(Release::First);
 }
@@ -256,6 +270,11 @@ fn second_released_backup_restores_into_a_new_cluster() {
 #[test]
 fn third_released_backup_restores_into_a_new_cluster() {
     check_restore(Release::Third);
+}
+
+#[test]
+fn fourth_released_backup_restores_into_a_new_cluster() {
+    check_restore(Release::Fourth);
 }
 
 #[test]
