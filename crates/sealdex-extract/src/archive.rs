@@ -1,6 +1,6 @@
 //! The members of ZIP and gzip archives.
 
-use std::io::{Cursor, Read};
+use std::io::{Cursor, Read, Seek};
 
 use flate2::read::MultiGzDecoder;
 use zip::ZipArchive;
@@ -42,7 +42,9 @@ fn open_archive(bytes: &[u8]) -> Result<Archive<'_>> {
 fn extract_archive(bytes: &[u8], output: &mut Output) -> Result {
     let mut archive = open_archive(bytes)?;
     let names = list_members(&mut archive, output)?;
-    let omitted_entries = zip_directory::find_omitted_entries(bytes, &archive);
+    let start = archive.central_directory_start();
+    let omitted_entries =
+        zip_directory::find_omitted_entries(&bytes[start as usize..], start, &archive.metadata());
     let member_range = archive.offset() as usize..archive.central_directory_start() as usize;
     let has_unlisted_members = member_range.start > 0 && bytes.starts_with(LOCAL_SIGNATURE);
     if has_unlisted_members {
@@ -58,7 +60,7 @@ fn extract_archive(bytes: &[u8], output: &mut Output) -> Result {
         let mut copy = bytes[member_range.clone()].to_vec();
         for entry in omitted_entries {
             copy.truncate(member_range.len());
-            zip_directory::append_directory(&mut copy, entry);
+            copy.extend(zip_directory::build_directory(entry, member_range.len() as u64));
             let result = open_archive(&copy).and_then(|mut single| {
                 let names = list_members(&mut single, output)?;
                 extract_members(single, &names, output);
@@ -154,18 +156,26 @@ fn extract_member(decompressor: impl Read, name: &str, output: &mut Output) -> R
     result
 }
 
-fn list_members(archive: &mut Archive, output: &mut Output) -> Result<Vec<String>> {
+/// Also returns the names that are not UTF-8, as lines.
+pub(super) fn list_member_names(
+    archive: &mut ZipArchive<impl Read + Seek>,
+) -> Result<(Vec<String>, Vec<u8>)> {
     let mut names = Vec::new();
     let mut legacy_names = Vec::new();
     for index in 0..archive.len() {
         let member =
-            archive.by_index_raw(index).map_err(|error| ExtractError::damaged("ZIP", error))?;
+            archive.by_index_data(index).map_err(|error| ExtractError::damaged("ZIP", error))?;
         // Many programs write UTF-8 without setting its flag.
         names.push(str::from_utf8(member.name_raw()).map(str::to_owned).unwrap_or_else(|_| {
             legacy_names.extend([member.name_raw(), b"\n"].concat());
             member.name().unwrap_or_default().into_owned()
         }));
     }
+    Ok((names, legacy_names))
+}
+
+fn list_members(archive: &mut Archive, output: &mut Output) -> Result<Vec<String>> {
+    let (names, legacy_names) = list_member_names(archive)?;
     if !legacy_names.is_empty() {
         output.add_text_with_alternatives("", &[&decode_file(&legacy_names)?]);
         output
@@ -175,7 +185,7 @@ fn list_members(archive: &mut Archive, output: &mut Output) -> Result<Vec<String
 }
 
 /// Excludes directories and the metadata that file managers add.
-fn is_user_file(name: &str) -> bool {
+pub(super) fn is_user_file(name: &str) -> bool {
     let base_name = name.rsplit('/').next().unwrap_or_default();
     let is_resource_fork = name.starts_with("__MACOSX/") && base_name.starts_with("._");
     !is_resource_fork && !["", ".DS_Store", "Thumbs.db"].contains(&base_name)

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use super::limits::MAX_NESTING_DEPTH;
+use super::limits::{MAX_CONTAINER_MEMBERS, MAX_NESTING_DEPTH};
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum ExtractError {
@@ -17,6 +17,10 @@ pub(super) enum ExtractError {
     TooLarge { limit_bytes: u64 },
     #[error("files or messages are nested more than {MAX_NESTING_DEPTH} levels deep")]
     TooDeep,
+    #[error("only the first {MAX_CONTAINER_MEMBERS} members were read")]
+    TooManyMembers,
+    #[error("the caller stopped reading")]
+    Cancelled,
     #[error("only the first {limit} frames of the animation were read")]
     TooManyFrames { limit: usize },
     #[error("text extraction exceeded the timeout of {0:?}")]

@@ -1,5 +1,8 @@
 //! Decides which parser reads a file.
 
+use std::fs::File;
+use std::io::{self, Read, Seek};
+use std::path::Path;
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -10,7 +13,7 @@ use super::mail_syntax::{find_headers, has_mail_headers, starts_with_separator};
 use super::plain_text::decode_file;
 
 /// Number of leading bytes that decide the format.
-pub(super) const HEAD_BYTES: usize = 8192;
+pub const HEAD_BYTES: usize = 8192;
 
 pub(super) const COMPOUND_SIGNATURE: &[u8] = b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1";
 
@@ -98,6 +101,18 @@ impl OfficeFormat {
 }
 
 impl Format {
+    pub(super) fn open_file(path: &Path, file_name: &str) -> io::Result<(File, Self)> {
+        let mut file = File::open(path)?;
+        let mut head = Vec::new();
+        (&file).take(HEAD_BYTES as u64).read_to_end(&mut head)?;
+        file.rewind()?;
+        Ok((file, Self::detect(&head, file_name)))
+    }
+
+    pub(super) fn may_be_container(self) -> bool {
+        matches!(self, Self::Mbox | Self::EmailOrMbox | Self::Zip | Self::Gzip)
+    }
+
     /// Judges by signature first, because files are often misnamed, and then by extension.
     pub(super) fn detect(bytes: &[u8], file_name: &str) -> Self {
         let head = &bytes[..bytes.len().min(HEAD_BYTES)];

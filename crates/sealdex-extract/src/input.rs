@@ -1,6 +1,6 @@
 //! Tells a failure of the local disk from damage in the file. Parsers make a warning of both.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 
 use super::error::{ExtractError, Result};
 
@@ -28,5 +28,11 @@ impl<R: Read> Read for MonitoredInput<R> {
                 self.error_message = Some(format!("cannot read the file: {error}"));
             }
         })
+    }
+}
+
+impl<R: Seek> Seek for MonitoredInput<R> {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.reader.seek(position)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! [`extract_file`] detects the `format` and starts a `worker`, which enters the `sandbox` and calls
 //! a parser through `dispatch`. Parsers write to an `output`, and their events return through `ocr`
-//! to the `collector`.
+//! to the `collector`. [`split_container`] lists the members of a mailbox or an archive.
 
 #![forbid(unsafe_code)]
 
@@ -29,6 +29,7 @@ mod members;
 mod metafile;
 mod ocr;
 mod office;
+mod options;
 mod output;
 mod pagination;
 mod pdf;
@@ -39,65 +40,33 @@ mod recognition;
 #[cfg(target_os = "linux")]
 mod sandbox;
 mod scan;
+mod split;
 mod storage;
 mod text_file;
 mod timestamp;
 mod worker;
 mod zip_directory;
 
-use std::fs::File;
-use std::io::{self, Read, Seek};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
+use std::io::Read;
+use std::path::Path;
 
 use collector::Collector;
 pub use collector::Extraction;
 use error::{ExtractError, Result};
 use event::Event;
 use format::Format;
+pub use format::HEAD_BYTES;
 use input::MonitoredInput;
 pub use ocr::AcquireOcrPermit;
 use ocr::OcrQueue;
-use process::Task;
+pub use options::ExtractOptions;
 pub use process::WORKER_SUBCOMMAND;
+use process::{Task, WorkerInput};
+pub use split::{
+    ContainerMember, SplitInterruption, SplitSummary, is_container, may_be_container,
+    split_container,
+};
 pub use worker::run_extraction_worker;
-
-/// Isolation and limits of one extraction.
-#[derive(Clone)]
-pub struct ExtractOptions {
-    /// A program that calls [`run_extraction_worker`] when given [`WORKER_SUBCOMMAND`].
-    ///
-    /// With `None`, there is no OCR, and parsers run unconfined in the calling process, which a
-    /// malformed file can abort. The `sealdex` binary always passes its own path.
-    pub worker_program: Option<PathBuf>,
-    /// Time after which the parser process is killed. Waiting for a CPU does not count.
-    pub timeout: Duration,
-    /// CPU time for the OCR of all images in the file. Zero disables OCR.
-    pub ocr_timeout: Duration,
-    /// Whether OCR reads the versions of redlines, which are not displayed. They get another `ocr_timeout`.
-    pub reads_redline_versions: bool,
-    /// Size of the text after which only distinct words are kept, with a warning.
-    pub max_text_bytes: usize,
-    /// With `false`, the parser process is stopped at `max_text_bytes` instead.
-    pub keeps_overflow: bool,
-    /// Limits the OCR processes of all files together.
-    pub acquire_ocr_permit: AcquireOcrPermit,
-}
-
-impl Default for ExtractOptions {
-    fn default() -> Self {
-        Self {
-            worker_program: None,
-            timeout: Duration::from_secs(120),
-            ocr_timeout: Duration::from_secs(4 * 3600),
-            reads_redline_versions: true,
-            max_text_bytes: sealdex_text::limits::MAX_TEXT_BYTES,
-            keeps_overflow: true,
-            acquire_ocr_permit: Arc::new(|| Some(Box::new(()))),
-        }
-    }
-}
 
 /// Extracts the text of the file at `path`, whose original name is `file_name`. Blocks.
 ///
@@ -105,7 +74,7 @@ impl Default for ExtractOptions {
 /// One that the file did not cause is also in [`Extraction::interruption`].
 pub fn extract_file(path: &Path, file_name: &str, options: &ExtractOptions) -> Extraction {
     let mut collector = Collector::new(options.max_text_bytes);
-    let (format, result) = match open_file(path, file_name) {
+    let (format, result) = match Format::open_file(path, file_name) {
         Ok((file, format)) => (format, read_input(file, format, options, &mut collector)),
         Err(error) => (Format::Unsupported, Err(ExtractError::from_interruption(error))),
     };
@@ -115,14 +84,6 @@ pub fn extract_file(path: &Path, file_name: &str, options: &ExtractOptions) -> E
         collector.add_event(Event::UnreadMembers);
     }
     collector.into_extraction(format.get_media_type(file_name))
-}
-
-fn open_file(path: &Path, file_name: &str) -> io::Result<(File, Format)> {
-    let mut file = File::open(path)?;
-    let mut head = Vec::new();
-    (&file).take(format::HEAD_BYTES as u64).read_to_end(&mut head)?;
-    file.rewind()?;
-    Ok((file, Format::detect(&head, file_name)))
 }
 
 /// Like [`read_file`], but a read error of `input` is an interruption, whatever the parser reports.
@@ -160,10 +121,9 @@ fn read_file(
                 collector,
             );
             let mut timeout = options.timeout;
-            let result = process::run_worker(program, task, &mut timeout, file, |line, time| {
-                let event = serde_json::from_slice(line).map_err(|_| {
-                    ExtractError::ParserFailed { reason: "incomplete output".into() }
-                })?;
+            let input = WorkerInput::Pipe(Box::new(file));
+            let result = process::run_worker(program, task, &mut timeout, input, |line, time| {
+                let event = process::parse_event(line)?;
                 if matches!(event, Event::Image(_)) {
                     *time = time.saturating_add(limits::PARSER_TIME_PER_IMAGE);
                 }
@@ -183,6 +143,9 @@ fn read_file(
 
 #[cfg(test)]
 mod tests {
+    use std::io;
+    use std::time::Duration;
+
     use super::*;
 
     struct FailingReader;

@@ -30,3 +30,7 @@ pub(super) const MAX_IMAGE_OCR_TIME: std::time::Duration = std::time::Duration::
 /// What each image for OCR adds to the parser's timeout. It covers the search for struck text in a
 /// page, or the drawing of one of its versions.
 pub(super) const PARSER_TIME_PER_IMAGE: std::time::Duration = std::time::Duration::from_millis(100);
+/// Members of one container, at every level.
+pub(super) const MAX_CONTAINER_MEMBERS: usize = 1_000_000;
+/// What each member of a container, and each chunk of one, adds to the timeout of splitting it.
+pub(super) const SPLIT_TIME_PER_EVENT: std::time::Duration = std::time::Duration::from_millis(5);

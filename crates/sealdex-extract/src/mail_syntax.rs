@@ -15,6 +15,9 @@ const TRANSPORT_HEADERS: [&str; 7] = [
     "content-transfer-encoding",
 ];
 
+/// The header that holds the envelope line of a message outside its mailbox, as in Gnus.
+pub(super) const ENVELOPE_HEADER: &str = "X-From-Line";
+
 /// Lines before the headers of a message, such as an export program's banner.
 const MAX_LEADING_LINES: usize = 20;
 /// Form feeds in those lines. Each costs a scan of the rest of its line.
@@ -43,6 +46,29 @@ pub(super) fn split_page_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 pub(super) fn is_envelope(line: &[u8]) -> bool {
     ENVELOPE.is_match(line)
+}
+
+/// Returns the end of an envelope `line`, from the day of the week.
+pub(super) fn get_envelope_date(line: &str) -> Option<&str> {
+    static WEEKDAY: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?i-u)(?:^|\s)(?:mon|tue|wed|thu|fri|sat|sun),? ")
+            .expect("the pattern is valid")
+    });
+    Some(&line[WEEKDAY.find(line.as_bytes())?.start()..])
+}
+
+/// Splits a section of a mailbox into its first envelope line, which may be empty, and its message.
+pub(super) fn strip_envelope(section: &[u8]) -> (&[u8], &[u8]) {
+    let section = section.trim_ascii_start();
+    let line = split_lines(section).next().filter(|_| starts_with_separator(section));
+    let (envelope, remainder) = section.split_at(line.map_or(0, <[u8]>::len));
+    let is_padding = |line: &&[u8]| line.trim_ascii().is_empty() || is_envelope(line);
+    (envelope, &remainder[split_lines(remainder).take_while(is_padding).map(<[u8]>::len).sum()..])
+}
+
+/// Whether `message`, a section of a mailbox, is more than envelope lines.
+pub(super) fn has_content(message: &[u8]) -> bool {
+    split_lines(message).any(|line| !line.trim_ascii().is_empty() && !is_envelope(line))
 }
 
 pub(super) fn get_header_name(line: &[u8]) -> Option<&[u8]> {

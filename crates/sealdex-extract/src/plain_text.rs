@@ -91,7 +91,7 @@ pub(super) fn decode_utf16(bytes: &[u8]) -> String {
 }
 
 /// Converts UTF-16 to UTF-8 and drops a byte order mark. Other bytes pass unchanged.
-fn transcode_utf16(input: impl Read) -> io::Result<impl Read> {
+pub(super) fn transcode_utf16(input: impl Read) -> io::Result<impl Read> {
     let mut input = BufReader::new(input);
     let unmarked_encoding = match input.fill_buf()? {
         [1..=255, 0, 1..=255, 0, ..] => Some(UTF_16LE),

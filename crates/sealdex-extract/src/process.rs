@@ -1,5 +1,6 @@
 //! Starts a worker process and reads its output lines, within a timeout.
 
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -9,6 +10,7 @@ use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::error::{ExtractError, Result};
@@ -19,7 +21,7 @@ use super::limits::{MAX_MEMBER_BYTES, MAX_WARNING_BYTES};
 pub const WORKER_SUBCOMMAND: &str = "extract-text";
 
 /// Detects a binary that was replaced while the gateway was running.
-pub(super) const PROTOCOL_VERSION: u8 = 4;
+pub(super) const PROTOCOL_VERSION: u8 = 5;
 /// What a worker of another version writes to its standard error.
 pub(super) const VERSION_ERROR: &str = "unsupported worker version";
 
@@ -46,8 +48,22 @@ pub(super) struct WorkerRequest {
 pub(super) enum Task {
     /// Parse standard input, and write one event a line as JSON.
     Parse { format: Format, has_ocr: bool },
+    /// Like `Parse`, with the events of the members of a container. Standard input must be a file.
+    Split { format: Format },
     /// Become `program`, with access to `readable_paths` only.
     Execute { program: PathBuf, arguments: Vec<String>, readable_paths: Vec<PathBuf> },
+}
+
+/// The standard input of a worker.
+pub(super) enum WorkerInput<'a> {
+    Pipe(Box<dyn Read + Send + 'a>),
+    /// A read-only file, in which the worker can seek.
+    File(File),
+}
+
+pub(super) fn parse_event<T: DeserializeOwned>(line: &[u8]) -> Result<T> {
+    serde_json::from_slice(line)
+        .map_err(|_| ExtractError::ParserFailed { reason: "incomplete output".into() })
 }
 
 /// Runs `task` on `input` in a new process of `program`. Returns the beginning of its standard error.
@@ -56,30 +72,36 @@ pub(super) fn run_worker(
     program: &Path,
     task: Task,
     remaining: &mut Duration,
-    mut input: impl Read + Send,
+    input: WorkerInput,
     mut consume_line: impl FnMut(&[u8], &mut Duration) -> Result,
 ) -> Result<String> {
     let timeout = *remaining;
     let request = WorkerRequest { version: PROTOCOL_VERSION, task, timeout };
+    let (stdin, piped_input) = match input {
+        WorkerInput::Pipe(reader) => (Stdio::piped(), Some(reader)),
+        WorkerInput::File(file) => (file.into(), None),
+    };
     let mut child = Command::new(program)
         .arg(WORKER_SUBCOMMAND)
         .arg(serde_json::to_string(&request).map_err(io::Error::from)?)
         // The gateway's environment can hold the passphrase of the master key.
         .env_clear()
-        .stdin(Stdio::piped())
+        .stdin(stdin)
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
         .spawn()
         .map_err(|error| {
             ExtractError::from_interruption(format!("cannot start a worker: {error}"))
         })?;
-    let mut stdin = child.stdin.take().expect("standard input is piped");
+    let pipe = piped_input.zip(child.stdin.take());
     let mut stdout = BufReader::new(child.stdout.take().expect("standard output is piped"));
     let mut stderr = child.stderr.take().expect("standard error is piped");
     thread::scope(|scope| {
         let (line_sender, line_receiver) = mpsc::sync_channel(1);
         let writer = spawn_thread(scope, move || {
-            io::copy(&mut input, &mut stdin).and_then(|_| stdin.flush())
+            pipe.map_or(Ok(()), |(mut input, mut stdin)| {
+                io::copy(&mut input, &mut stdin).and_then(|_| stdin.flush())
+            })
         });
         // The channel stays connected until the process has closed both of its outputs.
         let exit_sender = line_sender.clone();

@@ -1,18 +1,20 @@
 //! The body of the child process in which parsers and OCR run. There, an exploit, a stack overflow,
 //! an endless loop or a decompression bomb costs one file and not the gateway.
 
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::{self, Command};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::dispatch::parse_stream;
-use super::event::Event;
 use super::limits::MAX_MEMORY_BYTES;
 use super::process::{PROTOCOL_VERSION, Task, VERSION_ERROR, WorkerRequest};
 #[cfg(target_os = "linux")]
 use super::sandbox;
+use super::split::walk::walk_container;
 
 /// Leaves the cores to searches.
 const NICENESS: i32 = 10;
@@ -37,6 +39,16 @@ pub fn run_extraction_worker(request: &str) -> io::Result<()> {
             parse_stream(io::stdin().lock(), format, has_ocr, &mut write_event);
             Ok(())
         }
+        Task::Split { format } => {
+            let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+            #[cfg(target_os = "linux")]
+            sandbox::confine_parser().map_err(io::Error::other)?;
+            let mut sink = |event| {
+                write_event(event);
+                Ok(())
+            };
+            walk_container(file, format, &mut sink).map_err(io::Error::other)
+        }
         Task::Execute { program, arguments, readable_paths } => {
             #[cfg(target_os = "linux")]
             sandbox::confine_program(&readable_paths).map_err(io::Error::other)?;
@@ -47,7 +59,7 @@ pub fn run_extraction_worker(request: &str) -> io::Result<()> {
 }
 
 /// Writes `event` at once, so that the parent keeps the text that precedes a crash.
-fn write_event(event: Event) {
+fn write_event(event: impl serde::Serialize) {
     let line = serde_json::to_string(&event).expect("an event is serializable") + "\n";
     if io::stdout().write_all(line.as_bytes()).is_err() {
         process::exit(1);

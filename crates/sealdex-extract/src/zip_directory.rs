@@ -4,9 +4,9 @@
 use std::iter;
 
 use foldhash::HashSet;
+use zip::read::ZipArchiveMetadata;
 
 use super::binary::{read_slice, read_u16, read_u32};
-use super::office::package::Archive;
 
 pub(super) const LOCAL_SIGNATURE: &[u8] = b"PK\x03\x04";
 const ENTRY_SIGNATURE: &[u8] = b"PK\x01\x02";
@@ -35,14 +35,18 @@ pub(super) fn split_archives(bytes: &[u8]) -> Vec<&[u8]> {
     archives
 }
 
-/// Returns the entries of the central directory in `bytes` that `archive` omits.
-pub(super) fn find_omitted_entries<'a>(bytes: &'a [u8], archive: &Archive) -> Vec<&'a [u8]> {
+/// Returns the entries of the central directory `bytes`, at the offset `start`, that `archive` omits.
+pub(super) fn find_omitted_entries<'a>(
+    bytes: &'a [u8],
+    start: u64,
+    archive: &ZipArchiveMetadata,
+) -> Vec<&'a [u8]> {
     let listed_offsets: HashSet<usize> = (0..archive.len())
-        .filter_map(
-            |index| Some(archive.by_index_data(index).ok()?.central_header_start() as usize),
-        )
+        .filter_map(|index| {
+            Some((archive.entry(index).ok()?.central_header_start() - start) as usize)
+        })
         .collect();
-    let mut next_offset = archive.central_directory_start() as usize;
+    let mut next_offset = 0;
     let entries = iter::from_fn(|| {
         let offset = next_offset;
         let header = read_slice(bytes, offset, ENTRY_BYTES)?;
@@ -57,10 +61,8 @@ pub(super) fn find_omitted_entries<'a>(bytes: &'a [u8], archive: &Archive) -> Ve
     entries.filter(|(offset, _)| !listed_offsets.contains(offset)).map(|entry| entry.1).collect()
 }
 
-/// Appends a central directory with only `entry` to `members`, the bytes before the original one.
-pub(super) fn append_directory(members: &mut Vec<u8>, entry: &[u8]) {
-    let [size, offset] = [entry.len(), members.len()].map(|value| (value as u32).to_le_bytes());
-    members.extend(
-        [entry, END_SIGNATURE, &[0, 0, 0, 0, 1, 0, 1, 0], &size, &offset, &[0, 0]].concat(),
-    );
+/// Returns a central directory with only `entry`, to follow the `member_bytes` before the original one.
+pub(super) fn build_directory(entry: &[u8], member_bytes: u64) -> Vec<u8> {
+    let [size, offset] = [entry.len() as u32, member_bytes as u32].map(u32::to_le_bytes);
+    [entry, END_SIGNATURE, &[0, 0, 0, 0, 1, 0, 1, 0], &size, &offset, &[0, 0]].concat()
 }

@@ -11,7 +11,9 @@ use super::addresses::split_mailboxes;
 use super::body::decode_quoted_printable;
 use crate::error::Result;
 use crate::event::Field;
-use crate::mail_syntax::{get_header_name, has_mail_headers, is_envelope};
+use crate::mail_syntax::{
+    ENVELOPE_HEADER, get_envelope_date, get_header_name, has_mail_headers, is_envelope,
+};
 use crate::output::Output;
 use crate::plain_text::decode_labeled;
 use crate::timestamp::parse_timestamp;
@@ -41,7 +43,7 @@ static ENCODED_WORD: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 /// Splits an entity into its headers and its body. Either may be empty.
-pub(super) fn split_headers(bytes: &[u8]) -> (&[u8], &[u8]) {
+pub(crate) fn split_headers(bytes: &[u8]) -> (&[u8], &[u8]) {
     let mut offset = 0;
     let mut end = 0;
     for line in bytes.split_inclusive(|&byte| byte == b'\n') {
@@ -125,12 +127,20 @@ pub(super) fn parse_headers(text: &str) -> Option<Message<'_>> {
     PARSER.parse_headers(text)
 }
 
-/// Returns the date of sending, or else the one that the first relay recorded.
+/// Returns the date of sending, or else the one that the first relay or the mailbox recorded.
 pub(super) fn find_date(message: &Message) -> Option<DateTime> {
     let stated = ["Date", "Sent"].into_iter().flat_map(|name| list_values(message, name));
     let received = list_values(message, "Received").rev();
-    let mut values = stated.chain(received.filter_map(|value| Some(value.rsplit_once(';')?.1)));
+    let relayed = received.filter_map(|value| Some(value.rsplit_once(';')?.1));
+    let mut values = stated
+        .chain(relayed)
+        .chain(list_values(message, ENVELOPE_HEADER).filter_map(get_envelope_date));
     values.find_map(|value| parse_timestamp(value).filter(DateTime::is_valid))
+}
+
+/// Like [`find_date`], for unparsed headers.
+pub(crate) fn find_header_date(header_bytes: &[u8]) -> Option<DateTime> {
+    find_date(&parse_headers(&decode_headers(header_bytes, |_, _, _| {}).ok()?)?)
 }
 
 pub(super) fn extract_date(message: &Message, output: &mut Output) {

@@ -6,9 +6,9 @@
 mod addresses;
 pub(super) mod body;
 pub(super) mod calendar;
-mod headers;
+pub(super) mod headers;
 pub(super) mod outlook;
-mod series;
+pub(super) mod series;
 
 use std::borrow::Cow;
 
@@ -20,8 +20,8 @@ use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::mail_syntax::{
-    Introduction, classify_leading_lines, find_headers, find_separators, has_mail_headers,
-    is_envelope, is_quoting_text, split_lines,
+    Introduction, classify_leading_lines, find_headers, find_separators, has_content,
+    has_mail_headers, is_envelope, is_quoting_text, split_lines,
 };
 use super::output::{Output, format_label};
 use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
@@ -35,8 +35,7 @@ pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
         messages.push(&bytes[start..end]);
         start = end;
     }
-    let has_content = |line: &[u8]| !line.trim_ascii().is_empty() && !is_envelope(line);
-    messages.retain(|message| split_lines(message).any(has_content));
+    messages.retain(|message| has_content(message));
     for (index, message) in messages.into_iter().enumerate() {
         output.begin_member();
         output.read_nested(&format!("message {}", index + 1), |output| {

@@ -15,7 +15,7 @@ use crate::mail_syntax::{
 
 /// Returns the offset of the first envelope line, if it follows an empty line outside every MIME
 /// part, and whether the message before it has such parts.
-pub(super) fn find_second_message(bytes: &[u8]) -> Result<Option<(usize, bool)>> {
+pub(crate) fn find_second_message(bytes: &[u8]) -> Result<Option<(usize, bool)>> {
     let has_envelope =
         |&offset: &usize| split_lines(&bytes[offset..]).next().is_some_and(is_envelope);
     let Some(offset) = find_separators(bytes).find(has_envelope) else { return Ok(None) };
@@ -140,8 +140,7 @@ pub(super) fn classify_successor(previous: &[u8], message: &[u8]) -> Introductio
 
 fn find_timestamp(message: &[u8]) -> Option<i64> {
     let header_bytes = headers::split_headers(&message[find_headers(message, 2)?..]).0;
-    let header_text = headers::decode_headers(header_bytes, |_, _, _| {}).ok()?;
-    Some(headers::find_date(&headers::parse_headers(&header_text)?)?.to_timestamp())
+    Some(headers::find_header_date(header_bytes)?.to_timestamp())
 }
 
 fn find_closing_delimiter(header_bytes: &[u8]) -> Result<Option<Vec<u8>>> {

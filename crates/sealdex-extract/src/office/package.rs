@@ -1,6 +1,6 @@
 //! Office Open XML and OpenDocument files, which are ZIP archives of XML parts and embedded files.
 
-use std::io::{Cursor, Read};
+use std::io::{Cursor, Read, Seek};
 
 use zip::ZipArchive;
 use zip::result::ZipError;
@@ -89,7 +89,10 @@ enum MemberKind {
     Ignored,
 }
 
-pub(crate) fn open_member<'a>(archive: &'a mut Archive, index: usize) -> Result<impl Read + 'a> {
+pub(crate) fn open_member<'a>(
+    archive: &'a mut ZipArchive<impl Read + Seek>,
+    index: usize,
+) -> Result<Box<dyn Read + 'a>> {
     archive.by_index(index).map(|member| Box::new(member) as Box<dyn Read + 'a>).map_err(|error| {
         match error {
             ZipError::UnsupportedArchive(ZipError::PASSWORD_REQUIRED) => {
@@ -101,7 +104,10 @@ pub(crate) fn open_member<'a>(archive: &'a mut Archive, index: usize) -> Result<
 }
 
 /// Returns `None` for an ordinary archive.
-pub(crate) fn detect_format(archive: &mut Archive, names: &[String]) -> Option<OfficeFormat> {
+pub(crate) fn detect_format(
+    archive: &mut ZipArchive<impl Read + Seek>,
+    names: &[String],
+) -> Option<OfficeFormat> {
     let has_name = |expected| names.iter().any(|name| name.eq_ignore_ascii_case(expected));
     // A DOCX that lacks its content types is still read, if it holds nothing else.
     let is_bare_docx = names.iter().any(|name| name == "word/document.xml")

@@ -5,7 +5,7 @@ use sealdex_text::Member;
 use crate::helpers::{assert_phrases, assert_warns, build_zip, extract_bytes};
 
 /// The writer refuses a repeated name, so each name ends in a digit that this replaces.
-fn merge_names(mut archive: Vec<u8>, stem: &str) -> Vec<u8> {
+pub fn merge_names(mut archive: Vec<u8>, stem: &str) -> Vec<u8> {
     for offset in 0..archive.len() {
         if archive[offset..].starts_with(stem.as_bytes()) {
             archive[offset + stem.len()] = b'0';

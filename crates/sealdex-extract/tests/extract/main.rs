@@ -25,6 +25,7 @@ mod quoted_mail;
 mod reading_order;
 mod records;
 mod size_limits;
+mod splitting;
 mod text_files;
 mod tracked_changes;
 mod two_readings;

@@ -1,0 +1,129 @@
+//! Streams the messages of a mailbox, and turns each into a named EML file.
+
+use std::io::Read;
+
+use crate::error::{ExtractError, Result};
+use crate::limits::MAX_FILE_BYTES;
+use crate::mail::headers::{find_header_date, split_headers};
+use crate::mail_syntax::{
+    ENVELOPE_HEADER, find_headers, get_header_name, has_content, has_sender, split_lines,
+    starts_with_separator, strip_envelope,
+};
+use crate::plain_text::transcode_utf16;
+
+const READ_BYTES: u64 = 1 << 20;
+/// What follows a `From ` line within this distance decides whether it begins a message.
+const LOOKAHEAD_BYTES: usize = 64 << 10;
+const SEPARATOR_PREFIX: &[u8] = b"\nFrom ";
+/// With the body, these identify a message. Mail programs rewrite others, such as `Status`.
+const IDENTITY_HEADERS: [&str; 10] = [
+    "message-id",
+    "date",
+    "from",
+    "sender",
+    "to",
+    "cc",
+    "bcc",
+    "subject",
+    "received",
+    "delivered-to",
+];
+const HASH_DIGITS: usize = 16;
+
+/// Passes each message of `input` to `consume_message`, with its envelope line.
+pub(super) fn read_messages(
+    input: impl Read,
+    mut consume_message: impl FnMut(&[u8]) -> Result,
+) -> Result {
+    let mut input = transcode_utf16(input)?;
+    let mut consume_section =
+        |section: &[u8]| if has_content(section) { consume_message(section) } else { Ok(()) };
+    let (mut buffer, mut scanned_bytes, mut has_bare_carriage_returns) = (Vec::new(), 0, None);
+    loop {
+        let old_length = buffer.len();
+        let result = input.by_ref().take(READ_BYTES).read_to_end(&mut buffer);
+        if *has_bare_carriage_returns.get_or_insert_with(|| !buffer.contains(&b'\n')) {
+            let line_ends = buffer[old_length..].iter_mut().filter(|byte| **byte == b'\r');
+            line_ends.for_each(|byte| *byte = b'\n');
+        }
+        let is_end = !result.as_ref().is_ok_and(|&count| count as u64 == READ_BYTES);
+        let scan_end = if is_end { buffer.len() } else { buffer.len() - LOOKAHEAD_BYTES };
+        let mut start = 0;
+        for distance in memchr::memmem::find_iter(&buffer[scanned_bytes..], SEPARATOR_PREFIX) {
+            let offset = scanned_bytes + distance + 1;
+            let lookahead = &buffer[offset..buffer.len().min(offset + LOOKAHEAD_BYTES)];
+            if offset <= scan_end && starts_with_separator(lookahead) {
+                consume_section(&buffer[start..offset])?;
+                start = offset;
+            }
+        }
+        if is_end {
+            consume_section(&buffer[start..])?;
+            return result.map(drop).map_err(|error| ExtractError::damaged("mailbox", error));
+        }
+        buffer.drain(..start);
+        scanned_bytes = scan_end - start;
+        if buffer.len() as u64 > MAX_FILE_BYTES {
+            return Err(ExtractError::TooLarge { limit_bytes: MAX_FILE_BYTES });
+        }
+    }
+}
+
+/// Returns the file name and the bytes of the message in `section`. They lack the envelope line,
+/// the escapes of `From ` and the empty line at the end. If the headers have no date or no sender,
+/// the envelope line becomes one of them.
+pub(super) fn convert_message(section: &[u8]) -> (String, Vec<u8>) {
+    let (envelope, message) = strip_envelope(section);
+    let message = [&b"\r\n"[..], b"\n"]
+        .into_iter()
+        .find_map(|line_end| message.strip_suffix(line_end).filter(|rest| rest.ends_with(b"\n")))
+        .unwrap_or(message);
+    let (leading, entity) = message.split_at(find_headers(message, 1).unwrap_or(0));
+    let (header_bytes, body) = split_headers(entity);
+    let date = find_header_date(header_bytes);
+    let mut bytes = leading.to_vec();
+    if !envelope.is_empty() && !header_bytes.is_empty() && (date.is_none() || !has_sender(entity)) {
+        bytes.extend([ENVELOPE_HEADER.as_bytes(), b": ", envelope].concat());
+    }
+    bytes.extend(&entity[..entity.len() - body.len()]);
+    for line in split_lines(body) {
+        let is_escaped = line[0] == b'>' && strip_quoting(line).starts_with(b"From ");
+        bytes.extend(&line[usize::from(is_escaped)..]);
+    }
+    let day = date.map_or("undated".to_owned(), |date| {
+        format!("{:04}-{:02}-{:02}", date.year, date.month, date.day)
+    });
+    (format!("{day}-{}.eml", &hash_message(header_bytes, body).to_hex()[..HASH_DIGITS]), bytes)
+}
+
+fn strip_quoting(line: &[u8]) -> &[u8] {
+    &line[line.iter().take_while(|&&byte| byte == b'>').count()..]
+}
+
+/// Ignores the order and folding of headers, line ends, escapes of `From ` and empty lines.
+fn hash_message(header_bytes: &[u8], body: &[u8]) -> blake3::Hash {
+    let mut headers: Vec<(Option<usize>, Vec<u8>)> = Vec::new();
+    for mut line in split_lines(header_bytes) {
+        if let Some(name) = get_header_name(line) {
+            let is_name = |other: &&str| name.eq_ignore_ascii_case(other.as_bytes());
+            headers.push((IDENTITY_HEADERS.iter().position(is_name), Vec::new()));
+            line = &line[name.len()..];
+        }
+        if let Some((_, value)) = headers.last_mut() {
+            value.extend(line.iter().filter(|byte| !byte.is_ascii_whitespace()));
+        }
+    }
+    headers.sort();
+    let mut canonical = Vec::with_capacity(header_bytes.len() + body.len());
+    for (index, value) in headers {
+        if let Some(index) = index {
+            canonical.extend([IDENTITY_HEADERS[index].as_bytes(), &value, b"\n"].concat());
+        }
+    }
+    for line in split_lines(body).map(<[u8]>::trim_ascii_end).filter(|line| !line.is_empty()) {
+        let is_escaped = strip_quoting(line).starts_with(b"From");
+        canonical.push(b'\n');
+        canonical.extend(if is_escaped { strip_quoting(line) } else { line });
+    }
+    blake3::hash(&canonical)
+}

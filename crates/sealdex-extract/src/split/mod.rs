@@ -1,0 +1,198 @@
+//! Splits a mailbox or an archive into its members, each of which reads as an ordinary file.
+//!
+//! The worker `walk`s the container, and sends each member in chunks. This side spools them, and
+//! gives them their `keys`.
+
+mod event;
+mod keys;
+mod mailbox;
+pub(super) mod walk;
+mod zip_volumes;
+
+use std::io::Write;
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+
+use self::event::SplitEvent;
+use self::keys::MemberKeys;
+use crate::error::{ExtractError, Result};
+use crate::format::Format;
+use crate::limits::{
+    MAX_CONTAINER_MEMBERS, MAX_DECOMPRESSED_BYTES, MAX_FILE_BYTES, MAX_WARNINGS,
+    SPLIT_TIME_PER_EVENT,
+};
+use crate::options::ExtractOptions;
+use crate::process::{Task, WorkerInput, parse_event, run_worker};
+
+/// A message with its attachments, or a file of an archive.
+#[derive(Debug)]
+pub struct ContainerMember {
+    /// Unique in the container, and the same in its later versions. It is the path in an archive,
+    /// or the day and a hash of a message, after the path of a nested container.
+    pub key: String,
+    /// The name to give [`extract_file`](crate::extract_file).
+    pub file_name: String,
+    /// The member's bytes.
+    pub content: NamedTempFile,
+    /// The length of `content`.
+    pub size_bytes: u64,
+    /// Why `content` is empty or only a prefix. It may quote the file, so do not log it.
+    pub warning: Option<String>,
+}
+
+/// The result of [`split_container`] for a container.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SplitSummary {
+    /// The members that were consumed.
+    pub member_count: usize,
+    /// With `false`, the container may have further members.
+    pub is_complete: bool,
+    /// What was not read. It may quote the file, so do not log it.
+    pub warning: Option<String>,
+}
+
+/// A failure that the file did not cause, so another attempt may succeed. It never quotes the file.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct SplitInterruption(pub String);
+
+/// Whether a file that starts with `head`, its first [`HEAD_BYTES`](crate::HEAD_BYTES), can be a
+/// container. It starts no process.
+pub fn may_be_container(head: &[u8], file_name: &str) -> bool {
+    Format::detect(head, file_name).may_be_container()
+}
+
+/// Whether [`split_container`] splits the file at `path`. Blocks, and reads no member.
+pub fn is_container(
+    path: &Path,
+    file_name: &str,
+    options: &ExtractOptions,
+) -> std::result::Result<bool, SplitInterruption> {
+    let mut is_container = false;
+    let result = walk_file(path, file_name, options, |event| {
+        is_container = matches!(event, SplitEvent::Container);
+        Err(ExtractError::Cancelled)
+    });
+    check_interruption(&result).map(|()| is_container)
+}
+
+/// Passes each member of the file at `path` to `consume_member`, whose time does not count toward
+/// the timeout. Returns `None` if the file is no container. Blocks.
+pub fn split_container(
+    path: &Path,
+    file_name: &str,
+    options: &ExtractOptions,
+    spool_directory: &Path,
+    consume_member: impl FnMut(ContainerMember) -> ControlFlow<()>,
+) -> std::result::Result<Option<SplitSummary>, SplitInterruption> {
+    let mut receiver = MemberReceiver {
+        spool_directory,
+        consume_member,
+        is_container: false,
+        keys: MemberKeys::default(),
+        content: None,
+        size_bytes: 0,
+        total_bytes: 0,
+        member_count: 0,
+        warnings: Vec::new(),
+    };
+    let result = walk_file(path, file_name, options, |event| receiver.add_event(event));
+    check_interruption(&result)?;
+    receiver.warnings.extend(result.err().map(|error| error.to_string()));
+    Ok(receiver.is_container.then(|| SplitSummary {
+        member_count: receiver.member_count,
+        is_complete: receiver.warnings.is_empty(),
+        warning: receiver.warnings.into_iter().reduce(|first, second| first + "; " + &second),
+    }))
+}
+
+fn check_interruption(result: &Result) -> std::result::Result<(), SplitInterruption> {
+    let reason = result.as_ref().err().and_then(ExtractError::describe_interruption);
+    reason.map_or(Ok(()), |reason| Err(SplitInterruption(reason)))
+}
+
+fn walk_file(
+    path: &Path,
+    file_name: &str,
+    options: &ExtractOptions,
+    mut consume_event: impl FnMut(SplitEvent) -> Result,
+) -> Result {
+    let (file, format) =
+        Format::open_file(path, file_name).map_err(ExtractError::from_interruption)?;
+    if !format.may_be_container() {
+        return Ok(());
+    }
+    let mut check_event = |event| match event {
+        SplitEvent::Interruption(reason) => Err(ExtractError::Interrupted { reason }),
+        event => consume_event(event),
+    };
+    let Some(program) = &options.worker_program else {
+        return walk::walk_container(file, format, &mut check_event);
+    };
+    let mut timeout = options.timeout;
+    let input = WorkerInput::File(file);
+    run_worker(program, Task::Split { format }, &mut timeout, input, |line, remaining| {
+        *remaining = remaining.saturating_add(SPLIT_TIME_PER_EVENT);
+        check_event(parse_event(line)?)
+    })
+    .map(drop)
+}
+
+/// Assembles members, and applies the limits, since the worker is not trusted.
+struct MemberReceiver<'a, F> {
+    spool_directory: &'a Path,
+    consume_member: F,
+    is_container: bool,
+    keys: MemberKeys,
+    content: Option<NamedTempFile>,
+    size_bytes: u64,
+    total_bytes: u64,
+    member_count: usize,
+    warnings: Vec<String>,
+}
+
+impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
+    fn add_event(&mut self, event: SplitEvent) -> Result {
+        match event {
+            SplitEvent::Container => self.is_container = true,
+            SplitEvent::Chunk(bytes) => self.append_chunk(&bytes)?,
+            SplitEvent::MemberEnd { path, warning } => self.end_member(&path, warning)?,
+            SplitEvent::UnreadMembers(reason) | SplitEvent::Interruption(reason) => {
+                self.warnings.extend((self.warnings.len() < MAX_WARNINGS).then_some(reason));
+            }
+        }
+        Ok(())
+    }
+
+    fn take_content(&mut self) -> Result<NamedTempFile> {
+        let create_file = || NamedTempFile::new_in(self.spool_directory);
+        self.content.take().map_or_else(create_file, Ok).map_err(ExtractError::from_interruption)
+    }
+
+    fn append_chunk(&mut self, bytes: &[u8]) -> Result {
+        self.size_bytes += bytes.len() as u64;
+        self.total_bytes += bytes.len() as u64;
+        for (size_bytes, limit_bytes) in
+            [(self.size_bytes, MAX_FILE_BYTES), (self.total_bytes, MAX_DECOMPRESSED_BYTES)]
+        {
+            if size_bytes > limit_bytes {
+                return Err(ExtractError::TooLarge { limit_bytes });
+            }
+        }
+        let content = self.take_content()?;
+        self.content.insert(content).write_all(bytes).map_err(ExtractError::from_interruption)
+    }
+
+    fn end_member(&mut self, path: &str, warning: Option<String>) -> Result {
+        if self.member_count == MAX_CONTAINER_MEMBERS {
+            return Err(ExtractError::TooManyMembers);
+        }
+        self.member_count += 1;
+        let (key, file_name) = self.keys.assign_key(path);
+        let (content, size_bytes) = (self.take_content()?, std::mem::take(&mut self.size_bytes));
+        let member = ContainerMember { key, file_name, content, size_bytes, warning };
+        (self.consume_member)(member).continue_value().ok_or(ExtractError::Cancelled)
+    }
+}

@@ -1,0 +1,216 @@
+//! Walks a container and those nested in it, inside the worker. It holds one message, or the
+//! nested ZIP files that it is in, in memory.
+
+use std::fs::File;
+use std::io::{self, BufReader, Cursor, Read, Seek};
+
+use flate2::read::MultiGzDecoder;
+use zip::ZipArchive;
+
+use super::event::SplitEvent;
+use super::mailbox::{convert_message, read_messages};
+use super::zip_volumes::{SeekableInput, list_volumes};
+use crate::archive::{is_user_file, list_member_names};
+use crate::error::{ExtractError, Result};
+use crate::format::{Format, HEAD_BYTES};
+use crate::input::MonitoredInput;
+use crate::limits::{MAX_FILE_BYTES, MAX_NESTING_DEPTH};
+use crate::mail::series::find_second_message;
+use crate::office::package::{detect_format, open_member};
+use crate::output::read_limited;
+use crate::plain_text::normalize_lines;
+
+const CHUNK_BYTES: u64 = 256 << 10;
+/// Enough of a gzip file to decompress [`HEAD_BYTES`].
+const PEEKED_BYTES: u64 = 64 << 10;
+
+/// Sends the members of `file` to `sink`, and nothing if it is no container. Fails if `sink` does.
+pub(crate) fn walk_container(
+    file: File,
+    format: Format,
+    sink: &mut dyn FnMut(SplitEvent) -> Result,
+) -> Result {
+    let mut input = BufReader::new(MonitoredInput::new(file));
+    let mut walker = Walker { sink, sink_error: None, is_container: false, depth: 0 };
+    let result = match format {
+        Format::Zip => walker.walk_zip(&mut input, "").map(drop),
+        _ => walker.walk_stream(&mut input, format, ""),
+    };
+    if let Err(ExtractError::Interrupted { reason }) = input.into_inner().check_reads() {
+        walker.send_event(SplitEvent::Interruption(reason));
+    }
+    walker.report_failure("", result);
+    walker.sink_error.map_or(Ok(()), Err)
+}
+
+struct Walker<'a> {
+    sink: &'a mut dyn FnMut(SplitEvent) -> Result,
+    /// It ends the walk.
+    sink_error: Option<ExtractError>,
+    is_container: bool,
+    depth: usize,
+}
+
+impl Walker<'_> {
+    fn send_event(&mut self, event: SplitEvent) {
+        if self.sink_error.is_none() {
+            self.sink_error = (self.sink)(event).err();
+        }
+    }
+
+    fn check_sink(&self) -> Result {
+        self.sink_error.as_ref().map_or(Ok(()), |_| Err(ExtractError::Cancelled))
+    }
+
+    fn begin_container(&mut self) -> Result {
+        if !std::mem::replace(&mut self.is_container, true) {
+            self.send_event(SplitEvent::Container);
+        }
+        self.check_sink()
+    }
+
+    fn report_failure(&mut self, path: &str, result: Result) {
+        if let Err(error) = result {
+            let location =
+                if path.is_empty() { String::new() } else { format!("member {path:?}: ") };
+            self.send_event(SplitEvent::UnreadMembers(format!("{location}{error}")));
+        }
+    }
+
+    /// Sends `input` as the member at `path`, unless it is the outermost file.
+    fn send_member(&mut self, input: impl Read, path: &str, mut result: Result) -> Result {
+        if !self.is_container {
+            return Ok(());
+        }
+        let mut input = input.take(MAX_FILE_BYTES);
+        loop {
+            let mut chunk = Vec::new();
+            let read_result = input.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk);
+            let is_last = (chunk.len() as u64) < CHUNK_BYTES || read_result.is_err();
+            result = result.and(read_result.map(drop).map_err(describe_read_error));
+            self.send_event(SplitEvent::Chunk(chunk));
+            self.check_sink()?;
+            if is_last {
+                break;
+            }
+        }
+        if input.limit() == 0 && input.into_inner().read(&mut [0]).is_ok_and(|count| count > 0) {
+            result = Err(ExtractError::TooLarge { limit_bytes: MAX_FILE_BYTES });
+        }
+        let warning = result.err().map(|error| error.to_string());
+        self.send_event(SplitEvent::MemberEnd { path: path.to_owned(), warning });
+        self.check_sink()
+    }
+
+    /// Sends the file of an archive at `path`, or its members if it is a container.
+    fn walk_member(&mut self, input: &mut dyn Read, path: &str) -> Result {
+        let (head, result) = read_head(input, HEAD_BYTES as u64);
+        if result.is_err() {
+            return self.send_member(&*head, path, result);
+        }
+        let format = Format::detect(&head, path);
+        if format.may_be_container() && self.depth >= MAX_NESTING_DEPTH {
+            return self.send_member(io::empty(), path, Err(ExtractError::TooDeep));
+        }
+        self.depth += 1;
+        let result = self.walk_stream(&mut head.chain(input), format, path);
+        self.depth -= 1;
+        result
+    }
+
+    fn walk_stream(&mut self, input: &mut dyn Read, format: Format, path: &str) -> Result {
+        match format {
+            Format::Mbox => self.walk_mailbox(input, path),
+            Format::Gzip => self.walk_gzip(input, path),
+            Format::Zip | Format::EmailOrMbox => {
+                let mut bytes = Vec::new();
+                let result = read_limited(&mut *input, MAX_FILE_BYTES, &mut bytes);
+                if format == Format::EmailOrMbox {
+                    if find_second_message(&normalize_lines(&bytes)?)?.is_some() {
+                        return self.walk_mailbox(&mut &*bytes, path).and(result);
+                    }
+                } else if self.walk_zip(&mut Cursor::new(&bytes), path)? {
+                    return result;
+                }
+                self.send_member(&*bytes, path, result)
+            }
+            _ => self.send_member(input, path, Ok(())),
+        }
+    }
+
+    fn walk_mailbox(&mut self, input: &mut dyn Read, path: &str) -> Result {
+        self.begin_container()?;
+        read_messages(input, |message| {
+            let (file_name, bytes) = convert_message(message);
+            self.send_member(&*bytes, &join_path(path, &file_name), Ok(()))
+        })
+    }
+
+    /// A gzip file is a container only if its content is one.
+    fn walk_gzip(&mut self, input: &mut dyn Read, path: &str) -> Result {
+        let (compressed_head, result) = read_head(input, PEEKED_BYTES);
+        let (head, _) = read_head(&mut MultiGzDecoder::new(&*compressed_head), HEAD_BYTES as u64);
+        let mut input = compressed_head.chain(input);
+        if result.is_err() || !Format::detect(&head, "").may_be_container() {
+            return self.send_member(input, path, result);
+        }
+        self.walk_member(&mut MultiGzDecoder::new(&mut input), path)
+    }
+
+    /// Returns `false` for an Office document, and for a file without a readable directory.
+    fn walk_zip(&mut self, input: &mut dyn SeekableInput, path: &str) -> Result<bool> {
+        let Ok((volumes, result)) = list_volumes(input) else { return Ok(false) };
+        if let [volume] = &volumes[..] {
+            let mut archive = volume.open_archive(input)?;
+            let (names, _) = list_member_names(&mut archive)?;
+            if detect_format(&mut archive, &names).is_some() {
+                return Ok(false);
+            }
+        }
+        self.begin_container()?;
+        for volume in volumes {
+            for entry in &volume.omitted_entries {
+                self.walk_archive(volume.open_entry(input, entry)?, path)?;
+            }
+            let mut archive = volume.open_archive(input)?;
+            let (names, _) = list_member_names(&mut archive)?;
+            if let Some(format) = detect_format(&mut archive, &names) {
+                drop(archive);
+                let name = format!("document.{}", format.get_name().to_lowercase());
+                self.send_member(volume.open_bytes(input), &join_path(path, &name), Ok(()))?;
+            } else {
+                self.walk_archive(archive, path)?;
+            }
+        }
+        result.map(|()| true)
+    }
+
+    fn walk_archive(&mut self, mut archive: ZipArchive<impl Read + Seek>, path: &str) -> Result {
+        let (names, _) = list_member_names(&mut archive)?;
+        for (index, name) in names.iter().enumerate().filter(|(_, name)| is_user_file(name)) {
+            let member_path = join_path(path, name);
+            let member_result = match open_member(&mut archive, index) {
+                Ok(mut member) => self.walk_member(&mut member, &member_path),
+                Err(error) => self.send_member(io::empty(), &member_path, Err(error)),
+            };
+            self.report_failure(&member_path, member_result);
+            self.check_sink()?;
+        }
+        Ok(())
+    }
+}
+
+fn join_path(directory: &str, name: &str) -> String {
+    if directory.is_empty() { name.to_owned() } else { format!("{directory}/{name}") }
+}
+
+/// Also returns the bytes before an error.
+fn read_head(input: &mut dyn Read, length: u64) -> (Vec<u8>, Result) {
+    let mut head = Vec::new();
+    let result = input.take(length).read_to_end(&mut head);
+    (head, result.map(drop).map_err(describe_read_error))
+}
+
+fn describe_read_error(error: io::Error) -> ExtractError {
+    ExtractError::damaged("archive", error)
+}
