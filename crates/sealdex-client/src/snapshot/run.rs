@@ -127,8 +127,26 @@ impl RunFormat {
     }
 }
 
-/// The descriptor of format 5 ends before this field. A descriptor is authenticated, so no other
-/// error is possible.
+impl RunDescriptor {
+    /// Decrypts the descriptor of `run`, and refuses a format that this release does not know.
+    pub(crate) fn decrypt(cluster: &Cluster, run: &Run) -> Result<Self> {
+        /// The fields before `format`, and the index of its variant.
+        type Prefix = ((u32, u64, Extents, bool, PurgePoint), u8);
+        let identity = encode_run_identity(run.id, run.shard, run.version);
+        let purpose = Purpose::RunDescriptor;
+        let descriptor: Self = cluster.decrypt_envelope(purpose, &identity, &run.descriptor)?;
+        if descriptor.format == RunFormat::Segment5
+            && let Ok((_, index @ 1..)) =
+                cluster.decrypt_envelope::<Prefix>(purpose, &identity, &run.descriptor)
+        {
+            return Err(Error::UnsupportedFormat { name: "run", version: index.saturating_add(5) });
+        }
+        Ok(descriptor)
+    }
+}
+
+/// The descriptor of format 5 ends before this field. [`RunDescriptor::decrypt`] tells that from an
+/// unknown format.
 fn deserialize_format<'a, D: Deserializer<'a>>(deserializer: D) -> Result<RunFormat, D::Error> {
     Ok(RunFormat::deserialize(deserializer).unwrap_or(RunFormat::Segment5))
 }
@@ -173,9 +191,7 @@ impl RunView {
             let index = if is_rebuilt { Arc::default() } else { earlier.index.clone() };
             return Ok(Self { run: run.clone(), index, ..earlier.clone() });
         }
-        let identity = encode_run_identity(run.id, run.shard, run.version);
-        let descriptor: Arc<RunDescriptor> =
-            cluster.decrypt_envelope(Purpose::RunDescriptor, &identity, &run.descriptor)?;
+        let descriptor = Arc::new(RunDescriptor::decrypt(cluster, run)?);
         let deleted = Arc::new(FixedBitSet::with_capacity(descriptor.document_count as usize));
         Ok(Self {
             run: run.clone(),

@@ -43,6 +43,7 @@ mod restores;
 mod resumed_imports;
 mod retries;
 mod rollback_evidence;
+mod run_formats;
 mod safe_losses;
 mod scan_limits;
 mod searches;
