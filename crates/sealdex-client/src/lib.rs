@@ -76,7 +76,7 @@ pub use content_check::ContentCheck;
 pub use document::{Body, BodyKind, Content, Document, Operation, StoredAnalysis};
 pub use error::{Error, Result};
 pub use gateway_list::GatewaySummary;
-pub use holds::{Hold, HoldExemption, LegacyHold, RESTORED_SUFFIX, RestoredHolds};
+pub use holds::{Format1Hold, Format3Hold, Hold, HoldExemption, RESTORED_SUFFIX, RestoredHolds};
 pub use indexer::{BatchImporter, EncodedDocuments, Importer, StalledTask};
 pub use key_rotation::KeyStatus;
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};

@@ -4,8 +4,8 @@ use rand::prelude::*;
 use sealdex_text::limits;
 use sealdex_text::query::SyntaxProblem::*;
 use sealdex_text::query::{
-    Query, QueryError, QueryHint, check_query_argument, join_arguments, list_hints,
-    list_required_operands, parse_denied_keyword, parse_legacy_query, parse_query,
+    Grammar, Query, QueryError, QueryHint, check_query_argument, join_arguments, list_hints,
+    list_required_operands, parse_denied_keyword, parse_query, parse_stored_query,
 };
 
 fn build_terms<const N: usize>(terms: [&str; N]) -> [Query; N] {
@@ -196,7 +196,7 @@ fn a_stored_query_with_ambiguous_punctuation_keeps_its_former_meaning() {
         ("one or, two", [r#"one "or," two"#, "one OR two"]),
     ] {
         let expected = expected.map(|meaning| parse_query(meaning).unwrap());
-        assert_eq!(parse_legacy_query(query).unwrap(), expected, "{query}");
+        assert_eq!(parse_stored_query(query, Grammar::V2).unwrap(), expected, "{query}");
     }
 }
 
@@ -325,7 +325,7 @@ fn random_input_is_parsed_or_refused_inside_the_query() {
     for _ in 0..50_000 {
         let query = String::from_iter((0..7).map(|_| *pieces.choose(&mut random).unwrap()));
         _ = join_arguments(std::slice::from_ref(&query));
-        _ = (check_query_argument(&query), parse_legacy_query(&query));
+        _ = (check_query_argument(&query), parse_stored_query(&query, Grammar::V2));
         match parse_query(&query) {
             Err(
                 QueryError::Syntax { position, excerpt, .. }

@@ -1,7 +1,7 @@
 //! Forms of a query that have one reading, and those that are refused with both spellings.
 
 use sealdex_text::query::{
-    Query, Syntax, check_query_argument, join_arguments, parse_query, parse_stored_query,
+    Grammar, Query, check_query_argument, join_arguments, parse_query, parse_stored_query,
     read_spaced_name,
 };
 
@@ -214,14 +214,14 @@ fn a_citation_with_a_colon_is_not_taken_for_a_label() {
 #[test]
 fn a_stored_query_has_both_meanings_of_a_refused_label() {
     for (query, label) in [("client:Acme Corp", "client:acme corp"), ("401k:a,b", "401k:b")] {
-        for syntax in [Syntax::Legacy, Syntax::Previous] {
-            let meanings = parse_stored_query(query, syntax).unwrap();
+        for grammar in [Grammar::V2, Grammar::V3] {
+            let meanings = parse_stored_query(query, grammar).unwrap();
             let mut has_label = |leaf: &Query| Some(*leaf == Query::from_term(label));
             let is_covered = Query::any(meanings).evaluate(&mut has_label);
-            assert_eq!(is_covered, Some(true), "{query} in {syntax:?}");
+            assert_eq!(is_covered, Some(true), "{query} in {grammar:?}");
         }
     }
-    assert_eq!(parse_stored_query("client:acme AND corp", Syntax::Previous).unwrap().len(), 1);
+    assert_eq!(parse_stored_query("client:acme AND corp", Grammar::V3).unwrap().len(), 1);
 }
 
 #[test]
@@ -317,9 +317,9 @@ fn a_stored_query_keeps_its_meaning() {
         ("401k:closed", "\"401k:closed\""),
         ("a －b", "a \"－b\""),
     ] {
-        for syntax in [Syntax::Legacy, Syntax::Previous] {
-            let meanings = parse_stored_query(query, syntax).unwrap();
-            assert_eq!(meanings[0], parse_query(expected).unwrap(), "{query} in {syntax:?}");
+        for grammar in [Grammar::V2, Grammar::V3] {
+            let meanings = parse_stored_query(query, grammar).unwrap();
+            assert_eq!(meanings[0], parse_query(expected).unwrap(), "{query} in {grammar:?}");
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Labels whose name is in quotes, in ranges and in access rules.
 
 use sealdex_text::query::{
-    Query, RuleError, Syntax, check_denied_keyword, parse_denied_keyword, parse_query,
+    Grammar, Query, RuleError, check_denied_keyword, parse_denied_keyword, parse_query,
     parse_required_keyword, parse_stored_query,
 };
 
@@ -65,8 +65,8 @@ fn walls_and_stored_holds_cover_the_range_and_the_literal_label() {
     assert_eq!(check_denied_keyword(range), Ok(()));
     for queries in [
         parse_denied_keyword(range).unwrap(),
-        parse_stored_query(range, Syntax::Previous).unwrap(),
-        parse_stored_query(range, Syntax::Legacy).unwrap(),
+        parse_stored_query(range, Grammar::V3).unwrap(),
+        parse_stored_query(range, Grammar::V2).unwrap(),
     ] {
         assert!(matches_label(&queries, "matter no:1042"));
         assert!(matches_label(&queries, "matter no:1040..1050"));

@@ -12,7 +12,7 @@ use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
 use super::MAX_CONCURRENT_READS;
-use super::{CoverageCache, Hold, HoldTable};
+use super::{CoverageCache, Hold, HoldTable, encode_holds};
 use crate::record::Record;
 use crate::settings::{decode_setting, get_setting};
 use crate::{Attempt, Client, Result, Setting, Tombstone};
@@ -41,7 +41,7 @@ fn hash_version(record: &Record) -> Tombstone {
 
 impl HoldTable {
     pub(super) fn from_holds(holds: &[Hold], version: u64) -> Result<Self> {
-        Self::parse(Some(Setting { version, value: Self::encode_holds(holds) }))
+        Self::parse(Some(Setting { version, value: encode_holds(holds) }))
     }
 }
 

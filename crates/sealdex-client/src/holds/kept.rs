@@ -1,23 +1,26 @@
-//! Keeps a document under a hold of an earlier release, when its new analysis no longer matches.
+//! Keeps a document under a hold that precedes the analyzer, when its new analysis no longer matches.
 
 use sealdex_text::query::Query;
 
+use super::hold::Hold;
 use crate::record::{HoldId, Record, build_kept_hold_term};
 
-/// The holds of earlier releases that depend on more than labels, each with what it covers.
+/// The holds that precede the analyzer and depend on more than labels, each with what it covers.
 #[derive(Default)]
 pub(crate) struct KeptHolds(Vec<(HoldId, Query)>);
 
 impl KeptHolds {
-    /// Adds the hold `id`, and extends its covering `query` to the documents that are kept under it.
-    pub(super) fn extend_query(&mut self, id: HoldId, query: &mut Query) {
+    /// Extends the covering `query` of `hold` to the documents that are kept under it, and adds the
+    /// hold if it precedes the analyzer.
+    pub(super) fn extend_query(&mut self, hold: &Hold, query: &mut Query) {
         if !query.has_leaf(Query::depends_on_analysis) {
             return;
         }
+        let id = hold.get_tombstone().into_bytes();
         let labels = query.remove_leaves(Query::depends_on_analysis);
         let kept = Query::all([Query::from_term(build_kept_hold_term(&id)), labels]);
         *query = Query::any([query.clone(), kept]);
-        self.0.push((id, query.clone()));
+        self.0.extend(hold.has_earlier_analyzer().then(|| (id, query.clone())));
     }
 
     pub fn is_empty(&self) -> bool {

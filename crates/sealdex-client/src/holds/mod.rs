@@ -6,6 +6,7 @@
 mod coverage;
 mod exemptions;
 mod held_analysis;
+mod hold;
 mod import_check;
 mod kept;
 mod restore;
@@ -13,11 +14,12 @@ mod table;
 
 pub(crate) use coverage::CoverageCache;
 pub use exemptions::HoldExemption;
+use hold::encode_holds;
+pub use hold::{Format1Hold, Format3Hold, Hold, RESTORED_SUFFIX};
 pub(crate) use import_check::ImportHoldCheck;
 pub use restore::RestoredHolds;
 use sealdex_protocol::limits::{MAX_HOLD_NAME_BYTES, MAX_HOLD_TABLE_BYTES};
 use table::HOLDS_SETTING;
-pub use table::{Hold, LegacyHold, RESTORED_SUFFIX};
 pub(crate) use table::{HoldCache, HoldTable};
 
 use crate::error::check_limit;
@@ -78,7 +80,7 @@ impl Client {
                 return Ok(existing.clone());
             }
             let holds = [&table.holds[..], std::slice::from_ref(&hold)].concat();
-            let table_bytes = HoldTable::encode_holds(&holds).len();
+            let table_bytes = encode_holds(&holds).len();
             check_limit("the table of all holds", table_bytes, MAX_HOLD_TABLE_BYTES)?;
             let field = "the list of the words, labels and range values of all holds";
             check_limit(field, table.count_terms_with(&query), MAX_HOLD_TABLE_TERMS)?;
@@ -115,6 +117,6 @@ async fn replace_holds(
     attempt: &Attempt,
     request: &[u8],
 ) -> Result<bool> {
-    let value = HoldTable::encode_holds(holds);
+    let value = encode_holds(holds);
     attempt.put_setting(request, HOLDS_SETTING, table.version, &value).await
 }

@@ -1,6 +1,6 @@
 //! Installs the holds of a backup.
 
-use sealdex_text::query::{Query, Syntax};
+use sealdex_text::query::Query;
 
 use super::{Hold, HoldExemption, RESTORED_SUFFIX, replace_holds};
 use crate::{Attempt, Client, Result, Tombstone};
@@ -32,13 +32,14 @@ impl Client {
                     continue;
                 }
                 let mut hold = hold.clone();
-                let may_keep_documents = hold.syntax != Syntax::Current
-                    && hold.parse_query()?.has_leaf(Query::depends_on_analysis);
-                // A hold of an earlier release may cover more than another with the same query. The
+                let query = hold.parse_query()?;
+                let may_keep_documents =
+                    hold.has_earlier_analyzer() && query.has_leaf(Query::depends_on_analysis);
+                // A hold in another grammar may cover more than another with the same query. The
                 // documents that reindexing has kept under it record its ID.
                 let is_narrower = |other: &Hold, hold: &Hold| {
                     other.query != hold.query
-                        || hold.has_two_meanings() && other.syntax != hold.syntax
+                        || other.parse_query().ok().as_ref() != Some(&query)
                         || may_keep_documents && other.get_tombstone() != hold.get_tombstone()
                 };
                 while merged
@@ -50,7 +51,6 @@ impl Client {
                 if let Some(other) = merged.iter().find(|other| other.name == hold.name) {
                     restored.matching_ids.push(other.get_tombstone());
                 } else {
-                    hold.parse_query()?;
                     restored.added_names.push(hold.name.clone());
                     merged.push(hold);
                 }

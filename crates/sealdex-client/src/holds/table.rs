@@ -3,16 +3,15 @@
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use sealdex_protocol::codec;
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_protocol::state::StoredSetting;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::search::Formula;
 use sealdex_text::list_covering_terms;
-use sealdex_text::query::{Query, Syntax, parse_stored_query};
+use sealdex_text::query::{Grammar, Query};
 use sealdex_text::term::{HAS_WARNING, is_label_only};
-use serde::{Deserialize, Serialize};
 
+use super::hold::{Hold, decode_holds};
 use super::kept::KeptHolds;
 pub(super) use crate::attempt::proposal::HOLDS_SETTING;
 use crate::cluster::Cluster;
@@ -20,35 +19,6 @@ use crate::error::{Error, Result};
 use crate::formula::{Condition, convert_query};
 use crate::record::{Record, assume_further_content};
 use crate::settings::{Setting, decrypt_setting, get_setting};
-use crate::tombstones::Tombstone;
-
-/// Ends the name of a restored hold or wall, if another one had its name.
-pub const RESTORED_SUFFIX: &str = " (restored)";
-const FORMAT_VERSION: u8 = 3;
-
-/// Protects every document that matches a query, now or later.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hold {
-    /// Unique in the cluster.
-    pub name: String,
-    /// In the typed syntax.
-    pub query: String,
-    /// The user who placed the hold.
-    pub created_by: String,
-    /// When it was placed, in RFC 3339.
-    pub created_at: String,
-    /// That of the release that stored it. The hold covers what `query` meant there, too.
-    pub syntax: Syntax,
-}
-
-/// The first four fields of a [`Hold`], as earlier releases stored them.
-pub type LegacyHold = [String; 4];
-
-impl From<LegacyHold> for Hold {
-    fn from([name, query, created_by, created_at]: LegacyHold) -> Self {
-        Self { name, query, created_by, created_at, syntax: Syntax::Legacy }
-    }
-}
 
 pub(crate) struct HoldTable {
     pub(super) version: u64,
@@ -109,10 +79,10 @@ impl HoldTable {
             Vec::from_iter(variant_queries.iter().cloned().map(include_unindexed_text));
         let mut kept = KeptHolds::default();
         for (hold, query) in holds.iter().zip(&mut covering_queries) {
-            if hold.is_from_earlier_release() {
+            if matches!(hold.grammar, Grammar::V2 | Grammar::V3) {
                 *query = include_quoted_labels(query);
-                kept.extend_query(hold.get_tombstone().into_bytes(), query);
             }
+            kept.extend_query(hold, query);
         }
         Ok(Self {
             version,
@@ -124,10 +94,6 @@ impl HoldTable {
             kept,
             formula: OnceLock::new(),
         })
-    }
-
-    pub(super) fn encode_holds(holds: &[Hold]) -> Vec<u8> {
-        codec::encode(&(FORMAT_VERSION, holds))
     }
 
     /// Returns the number of terms in the queries of the holds and in `added_query`.
@@ -199,7 +165,7 @@ fn include_unindexed_text(query: Query) -> Query {
 }
 
 /// Extends `query` to the documents that it excludes only by a quoted label without a name, such
-/// as `"draft"` for `-draft`. In earlier releases no term matched that label.
+/// as `"draft"` for `-draft`. Before the fourth release no term matched that label.
 fn include_quoted_labels(query: &Query) -> Query {
     query.replace_leaves(&|leaf, is_positive| match leaf {
         Query::Term(term) if !is_positive && !term.contains(':') => {
@@ -208,45 +174,4 @@ fn include_quoted_labels(query: &Query) -> Query {
         }
         _ => leaf.clone(),
     })
-}
-
-fn decode_holds(bytes: &[u8]) -> Result<Vec<Hold>> {
-    match bytes {
-        [1, holds @ ..] => {
-            Ok(codec::decode::<Vec<LegacyHold>>(holds)?.into_iter().map(Hold::from).collect())
-        }
-        // The flag of format 2 decodes as `Syntax::Previous` or `Syntax::Legacy`.
-        [2 | FORMAT_VERSION, holds @ ..] => Ok(codec::decode(holds)?),
-        _ => {
-            Err(Error::Corrupt { reason: format!("the holds are not in format {FORMAT_VERSION}") })
-        }
-    }
-}
-
-impl Hold {
-    /// Whether `query` meant something else when the hold was placed, so that it covers both meanings.
-    pub fn has_two_meanings(&self) -> bool {
-        parse_stored_query(&self.query, self.syntax).is_ok_and(|meanings| meanings.len() > 1)
-    }
-
-    /// Whether documents may have matched it by the terms of an earlier analyzer.
-    fn is_from_earlier_release(&self) -> bool {
-        self.syntax != Syntax::Current
-    }
-
-    /// Returns what the release of this hold records.
-    pub fn get_tombstone(&self) -> Tombstone {
-        let name = self.name.trim_end_matches(RESTORED_SUFFIX);
-        Tombstone::new("hold", &(name, &self.query, &self.created_at))
-    }
-
-    pub(super) fn parse_query(&self) -> Result<Query> {
-        let refuse = |reason| Error::from_input("query", reason);
-        let query = parse_stored_query(&self.query, self.syntax).map(Query::any);
-        let query = query.map_err(|error| refuse(format!("is invalid: {error}")))?;
-        match query.is_bounded() {
-            true => Ok(query),
-            false => Err(refuse("needs a term that is not excluded".into())),
-        }
-    }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rand::prelude::*;
 use sealdex_protocol::codec;
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_text::query::{Query, parse_legacy_query, parse_query};
+use sealdex_text::query::{Grammar, Query, parse_query, parse_stored_query};
 use sealdex_text::{ExtractedText, FileDate, FileFields, Member};
 
 use super::{ContentLocation, Record, build_source_query};
@@ -358,7 +358,7 @@ fn a_legacy_query_has_its_former_and_its_current_meaning() {
         ("amt:1.5..10", encode_record(&["amt:1.7"], Body::Empty), &[true]),
         (r#"client:a OR "b c" OR indemn*"#, encode_text("indemnity"), &[true]),
     ] {
-        let meanings = parse_legacy_query(query).unwrap();
+        let meanings = parse_stored_query(query, Grammar::V2).unwrap();
         assert_eq!(
             Vec::from_iter(meanings.iter().map(|meaning| record.matches(meaning))),
             expected,

@@ -12,7 +12,7 @@ fn create_hold(query: &str) -> Hold {
         query: query.into(),
         created_by: "a".into(),
         created_at: "".into(),
-        syntax: Default::default(),
+        ..Hold::default()
     }
 }
 

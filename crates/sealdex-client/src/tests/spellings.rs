@@ -1,7 +1,7 @@
 //! The spellings of words, amounts and addresses that a query matches, on single records.
 
 use bytes::Bytes;
-use sealdex_text::query::{Query, Syntax, parse_query, parse_stored_query};
+use sealdex_text::query::{Grammar, Query, parse_query, parse_stored_query};
 use sealdex_text::{ExtractedText, FileFields};
 
 use crate::record::Record;
@@ -48,8 +48,8 @@ fn assert_queries(cases: &[[&str; 3]]) {
     }
 }
 
-fn parse_stored(query: &str, syntax: Syntax) -> Query {
-    Query::any(parse_stored_query(query, syntax).unwrap())
+fn parse_stored(query: &str, grammar: Grammar) -> Query {
+    Query::any(parse_stored_query(query, grammar).unwrap())
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn a_phrase_or_proximity_finds_a_compound_with_a_soft_hyphen() {
     ]);
     let record = encode_text("all third\u{ad}party claims");
     assert_lowered(&record, ["third-party claims", ""], Query::from_keyword_or_phrase);
-    assert!(record.matches(&parse_stored("all NOT \"third-party claims\"", Syntax::Previous)));
+    assert!(record.matches(&parse_stored("all NOT \"third-party claims\"", Grammar::V3)));
 }
 
 #[test]
@@ -199,7 +199,7 @@ fn long_words_are_compared_whole() {
     let matching = format!("{start}x;\"{start}x b\";{prefix}*");
     assert_queries(&[[&format!("{start}x b"), &matching, &format!("{start};{start}y")]]);
     assert!(parse_query(&format!("{start}*")).is_err());
-    let hold = parse_stored(&format!("{start}y"), Syntax::Previous);
+    let hold = parse_stored(&format!("{start}y"), Grammar::V3);
     assert!(encode_text(&format!("{start}x")).matches(&hold));
 }
 
@@ -217,7 +217,7 @@ fn an_address_matches_only_its_mailbox() {
         let record = encode_mail("a.eml", mailbox);
         for query in ["from:ann@example.com", "to:\"ann@example.com\"", "to:<ann@example.com>"] {
             assert_eq!(record.matches(&parse_query(query).unwrap()), expected, "{query} {mailbox}");
-            assert!(record.matches(&parse_stored(query, Syntax::Previous)), "{query} {mailbox}");
+            assert!(record.matches(&parse_stored(query, Grammar::V3)), "{query} {mailbox}");
         }
         let words = "from:ann;from:example.com;from:*@example.com;from:ann@example.co*";
         assert_lowered(&record, [words, ""], |query| parse_query(query).unwrap());
@@ -241,14 +241,14 @@ fn a_range_matches_padded_numbers() {
 
 #[test]
 fn a_stored_hold_covers_what_its_release_matched() {
-    for (query, syntax, text) in [
-        ("memo NOT \"S. E. C.\"", Syntax::Legacy, "memo of the SEC"),
-        ("memo NOT \"R. A. V.\"", Syntax::Previous, "memo on RAV"),
-        ("memo NOT \"Acme™ Widget\"", Syntax::Previous, "memo on Acme Widget"),
-        ("notice w/5 written w/5 notice", Syntax::Previous, "written notice"),
+    for (query, grammar, text) in [
+        ("memo NOT \"S. E. C.\"", Grammar::V2, "memo of the SEC"),
+        ("memo NOT \"R. A. V.\"", Grammar::V3, "memo on RAV"),
+        ("memo NOT \"Acme™ Widget\"", Grammar::V3, "memo on Acme Widget"),
+        ("notice w/5 written w/5 notice", Grammar::V3, "written notice"),
     ] {
         let record = encode_text(text);
-        assert!(record.matches(&parse_stored(query, syntax)), "{query}");
+        assert!(record.matches(&parse_stored(query, grammar)), "{query}");
         assert!(!record.matches(&parse_query(query).unwrap()), "{query}");
     }
 }

@@ -30,7 +30,7 @@ use crate::reservation::resize_reservation;
 
 const MAGIC: &[u8] = b"SEALDEXB";
 const MANIFEST_MAGIC: &[u8] = b"SEALDEXM";
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 const BACKUP_ID_BYTES: usize = 16;
 /// A frame is closed once its entries have this size, just below a padded length.
 pub(crate) const FRAME_BYTES: usize = 252 << 10;
@@ -63,8 +63,8 @@ pub(crate) enum Entry {
     Manifest(Vec<VersionHash>),
     /// An API key, a group, a wall or the sign-on settings, as JSON.
     Directory(String),
-    LegacyHold(sealdex_client::LegacyHold),
-    Hold(sealdex_client::Hold),
+    Format1Hold(sealdex_client::Format1Hold),
+    Format3Hold(sealdex_client::Format3Hold),
     /// What had been revoked or released. Format 2 lacks this.
     Tombstones(Vec<sealdex_client::Tombstone>),
     /// Some of the fingerprints in one bucket of the added files. The buckets ascend.
@@ -73,6 +73,7 @@ pub(crate) enum Entry {
     ChainId(u128),
     /// See [`ChainPosition::snapshot_time`]. Both sections have this.
     SnapshotTime(u64),
+    Hold(sealdex_client::Hold),
 }
 
 /// The relation of a backup to its bases.

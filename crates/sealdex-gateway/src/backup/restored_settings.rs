@@ -63,7 +63,8 @@ impl RestoredSettings {
                 self.tombstones.get_or_insert_default().extend(tombstones);
                 return Ok(None);
             }
-            Entry::LegacyHold(hold) => self.holds.push(hold.into()),
+            Entry::Format1Hold(hold) => self.holds.push(hold.into()),
+            Entry::Format3Hold(hold) => self.holds.push(hold.into()),
             Entry::Hold(hold) => self.holds.push(hold),
             Entry::ApiKeys(keys) => self.directory_entries.extend(keys.into_iter().map(Into::into)),
             Entry::Directory(json) => {

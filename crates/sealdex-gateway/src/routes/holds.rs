@@ -5,7 +5,6 @@ use std::time::SystemTime;
 use axum::extract::Request;
 use sealdex_api::{HoldBody, HoldListResponse, HoldResponse};
 use sealdex_client::{Hold, SearchRequest};
-use sealdex_text::query::Syntax;
 
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -24,7 +23,7 @@ pub(crate) async fn create_hold(context: &mut RequestContext, request: Request) 
         query: body.query.clone(),
         created_by: context.caller.name.clone(),
         created_at: humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
-        syntax: Syntax::Current,
+        ..Hold::default()
     };
     let hold = context.state.client.add_hold(hold, context.get_attempt()).await?;
     if hold.query != body.query {

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use super::error::{QueryError, SyntaxProblem};
 use crate::fold::{is_invisible, is_letter, is_letter_or_digit, is_mark};
 use crate::label::{QUOTES, split_label};
@@ -18,17 +16,16 @@ pub(super) const DASHES: [char; 5] = ['\u{2010}', '\u{2011}', '–', '—', '−
 /// Operators of other search tools that take a number, as in `NEAR5`, `ADJ/5` or `ATLEAST5(a)`.
 const NUMBERED_OPERATORS: [&str; 6] = ["NEAR", "ONEAR", "ADJ", "PRE", "WITHIN", "ATLEAST"];
 
-/// The rules by which a query is read. Holds and backups store the index of the variant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Syntax {
+/// The rules by which a query is read. They are frozen, because stored queries depend on them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Syntax {
     /// As in the third release, which chose a reading for several forms that are now refused. It
     /// also accepts `a b OR c`, as `(a b) OR c`, the reading with the most matches.
     Previous,
     /// As in the releases before it: only upper case makes an operator, symbols and quoted wildcards
     /// are punctuation, and `date:` also matches attachments.
     Legacy,
-    /// As in this release.
-    #[default]
+    /// As since the fourth release.
     Current,
 }
 

@@ -1,6 +1,7 @@
 //! Queries that an earlier release stored, such as those of holds.
 
 use indexmap::IndexSet;
+use serde::{Deserialize, Serialize};
 
 use super::arguments::check_query_argument;
 use super::error::QueryError;
@@ -11,18 +12,33 @@ use super::spellings::{list_meanings, list_spellings};
 use super::tree::Query;
 use super::word_operators::spell_operators;
 
-/// Returns the distinct meanings of a `query` that was stored in `syntax`, the original one first.
-pub fn parse_stored_query(query: &str, syntax: Syntax) -> Result<Vec<Query>, QueryError> {
-    match syntax {
-        Syntax::Legacy => parse_legacy_query(query),
-        Syntax::Previous => parse_previous_query(query),
-        Syntax::Current => parse_query(query).map(|meaning| vec![meaning]),
+/// The version of the query language that a stored query was written in. The index of the variant
+/// is stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grammar {
+    /// That of the third release.
+    V3,
+    /// That of the first two releases.
+    V2,
+    /// That of the fourth release.
+    V4,
+    /// That of [`parse_query`].
+    #[default]
+    V5,
+}
+
+/// Returns the distinct meanings of a `query` that was stored in `grammar`, the original one first.
+pub fn parse_stored_query(query: &str, grammar: Grammar) -> Result<Vec<Query>, QueryError> {
+    match grammar {
+        Grammar::V2 => parse_legacy_query(query),
+        Grammar::V3 => parse_previous_query(query),
+        Grammar::V4 | Grammar::V5 => parse_query(query).map(|meaning| vec![meaning]),
     }
 }
 
 /// Returns what `query` meant in the second release, and then its distinct later meanings. A word
 /// that is now refused as ambiguous counts as the operator, and such a label as a list.
-pub fn parse_legacy_query(query: &str) -> Result<Vec<Query>, QueryError> {
+fn parse_legacy_query(query: &str) -> Result<Vec<Query>, QueryError> {
     let former = parse_with_syntax(query, Syntax::Legacy)?;
     let spelled = spell_operators(query, &read_lexemes(query, Syntax::Previous)?);
     let spelled = read_lexemes(&spelled, Syntax::Previous)
