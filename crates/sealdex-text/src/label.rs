@@ -67,6 +67,14 @@ pub fn remove_label_quotes(label: &str) -> Option<String> {
     (1..=MAX_TERM_BYTES).contains(&unquoted.len()).then_some(unquoted)
 }
 
+/// Returns the label that `"label"` or `name:"value"` spells.
+pub(crate) fn remove_quotes(keyword: &str) -> Option<String> {
+    let (name, rest) = keyword.split_once(QUOTES)?;
+    let value = rest.strip_suffix(QUOTES).filter(|value| !value.contains(QUOTES))?;
+    ((name.is_empty() || name.ends_with(':')) && !value.trim().is_empty())
+        .then(|| format!("{name}{value}").trim().to_owned())
+}
+
 /// Returns `keyword`, then its other spellings with only straight or only curly apostrophes. Phones
 /// and word processors substitute a curly apostrophe for the typed one.
 pub(crate) fn iter_apostrophe_spellings(keyword: &str) -> impl Iterator<Item = Cow<'_, str>> {

@@ -19,6 +19,7 @@ mod fold;
 mod folded_text;
 mod joined_words;
 mod label;
+mod label_input;
 mod label_selection;
 mod label_variants;
 pub mod limits;
@@ -34,6 +35,7 @@ pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;
 pub use extracted::{ExtractedText, FileDate, FileFields, Member};
 pub use label::remove_label_quotes;
+pub use label_input::{AmbiguousLabel, parse_typed_label};
 pub use label_selection::LabelSelection;
 pub use label_variants::{
     build_variant_term, list_covering_terms, list_deniable_labels, list_label_variants,

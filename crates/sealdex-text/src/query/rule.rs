@@ -20,7 +20,7 @@ use super::typed_label::QuotedNameLabel;
 use crate::fold::{is_mark, is_unspaced};
 use crate::label::{
     QUOTES, iter_apostrophe_spellings, list_implied_labels, list_label_readings, remove_enclosures,
-    split_any_label, split_items, split_label,
+    remove_quotes, split_any_label, split_items, split_label,
 };
 use crate::normalize::normalize_keyword;
 
@@ -270,14 +270,6 @@ pub fn parse_required_keyword(keyword: &str) -> Result<String, RuleError> {
         Some(label) => Err(RuleError::AmbiguousKeyword { keyword: keyword.to_owned(), label }),
         None => Ok(keyword.to_owned()),
     }
-}
-
-/// Returns the label that `"label"` or `name:"value"` spells.
-fn remove_quotes(keyword: &str) -> Option<String> {
-    let (name, rest) = keyword.split_once(QUOTES)?;
-    let value = rest.strip_suffix(QUOTES).filter(|value| !value.contains(QUOTES))?;
-    ((name.is_empty() || name.ends_with(':')) && !value.trim().is_empty())
-        .then(|| format!("{name}{value}").trim().to_owned())
 }
 
 /// Whether `keyword` has an unquoted `NOT`, or an `AND` that no label follows.
