@@ -1,6 +1,12 @@
 //! The binary encoding of messages and stored structures. Each container adds its own version.
 
+use serde::de::{self, SeqAccess};
 use serde::{Deserialize, Serialize};
+
+use crate::version::Version;
+
+/// Precedes a [`Version`], where the encodings without one have an index, which never has this value.
+pub(crate) const VERSION_MARKER: u64 = u64::MAX - 3;
 
 /// Bytes that are not a valid encoding of the expected type.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -29,4 +35,20 @@ pub fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, De
     let (value, rest) = postcard::take_from_bytes(bytes)?;
     *bytes = rest;
     Ok(value)
+}
+
+/// Decodes the next of the `fields` of a tuple.
+pub(crate) fn read_field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| de::Error::custom("the value has too few fields"))
+}
+
+/// Decodes the version that follows [`VERSION_MARKER`], and fails unless this release can read it.
+pub(crate) fn read_version<'de, A: SeqAccess<'de>>(fields: &mut A) -> Result<Version, A::Error> {
+    let version: Version = read_field(fields)?;
+    if version < Version::V10 || version.is_unknown() {
+        return Err(de::Error::custom(format_args!("version {version} is not supported")));
+    }
+    Ok(version)
 }

@@ -10,6 +10,7 @@ use crate::chain::{ChainHead, Digest};
 use crate::ids::Role;
 pub use crate::membership::MembershipCommand;
 use crate::membership::MembershipError;
+use crate::version::Version;
 use crate::{ObjectId, RunId, SegmentId, ServerId, SessionId};
 
 /// One atomic change to the [`ClusterState`](crate::state::ClusterState).
@@ -54,6 +55,8 @@ pub enum Command {
     Noop,
     /// Like [`Self::Update`], but may use the reserve of a full tail.
     ReserveUpdate(Update),
+    /// Raises the cluster version. Processes that do not support it can then no longer connect.
+    SetClusterVersion(Version),
 }
 
 /// A gateway's statement that it has checked or written every fragment of `layout`.
@@ -100,6 +103,32 @@ pub struct KeyEpoch {
 }
 
 impl Command {
+    /// Returns the first version that has this command.
+    pub fn get_min_version(&self) -> Version {
+        match self {
+            Self::Update(_)
+            | Self::Publish(_)
+            | Self::ReplaceSegment { .. }
+            | Self::OpenSession(_)
+            | Self::RenewSession(_)
+            | Self::CloseSession(_)
+            | Self::PutSetting { .. }
+            | Self::Membership(_)
+            | Self::Repair(_)
+            | Self::RequestPurge
+            | Self::Checkpoint(_)
+            | Self::Restore { .. }
+            | Self::VerifyLayout(_)
+            | Self::BeginImportPublication(_)
+            | Self::PutLargeSetting { .. }
+            | Self::RotateKey(_)
+            | Self::FinishKeyRotation(_)
+            | Self::Noop
+            | Self::ReserveUpdate(_) => Version::V9,
+            Self::SetClusterVersion(version) => Version::V10.max(*version),
+        }
+    }
+
     /// Whether a peer with `role` may propose this command.
     pub fn is_allowed_for(&self, role: Role) -> bool {
         let is_gateway = role == Role::Gateway;
@@ -116,6 +145,7 @@ impl Command {
             | Self::Restore { .. }
             | Self::PutLargeSetting { .. }
             | Self::RotateKey(_)
+            | Self::SetClusterVersion(_)
             | Self::FinishKeyRotation(_)
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
@@ -257,4 +287,6 @@ pub enum Rejection {
         crate::limits::MAX_SCAN_OBJECTS
     )]
     TooManyScans,
+    #[error("the command needs cluster version {required}, and the cluster has {active}")]
+    VersionNotActive { required: Version, active: Version },
 }

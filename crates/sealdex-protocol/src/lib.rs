@@ -18,6 +18,7 @@ mod replica_groups;
 pub mod segment_trailer;
 pub mod state;
 pub mod storage_message;
+pub mod version;
 pub mod zone;
 
 pub use ids::{

@@ -1,32 +1,59 @@
 //! One link of the chain.
 
-use super::head::{ChainHead, Digest};
-use crate::codec;
-use crate::proposal::{Origin, Proposal};
+use std::ops::Deref;
 
-/// A proposal with its hash, which both the chain and the authenticator use.
-#[derive(Clone, Debug)]
+use serde::{Deserialize, Serialize, Serializer};
+
+use super::head::{ChainHead, Digest};
+use crate::proposal::{EncodedProposal, Proposal};
+
+/// A proposal with the hash of its bytes, which both the chain and the authenticator use.
+///
+/// It is stored and sent as the bytes that its author encoded, so every release computes the same hash.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(from = "EncodedProposal")]
 pub struct HashedProposal {
-    proposal: Proposal,
+    encoded: EncodedProposal,
     hash: Digest,
     byte_count: usize,
 }
 
+impl From<EncodedProposal> for HashedProposal {
+    fn from(encoded: EncodedProposal) -> Self {
+        let (hash, byte_count) = encoded.hash_bytes();
+        Self { encoded, hash, byte_count }
+    }
+}
+
+impl From<Proposal> for HashedProposal {
+    fn from(proposal: Proposal) -> Self {
+        Self::new(proposal)
+    }
+}
+
+impl Serialize for HashedProposal {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.encoded.serialize(serializer)
+    }
+}
+
+impl Deref for HashedProposal {
+    type Target = Proposal;
+
+    fn deref(&self) -> &Proposal {
+        self.get_proposal()
+    }
+}
+
 impl HashedProposal {
-    /// Hashes every field of `proposal` except the tag of its authenticator.
-    pub fn new(mut proposal: Proposal) -> Self {
-        let origin = proposal.origin;
-        if let Origin::Gateway(authenticator) = &mut proposal.origin {
-            authenticator.tag = Digest::default();
-        }
-        let bytes = codec::encode(&proposal);
-        proposal.origin = origin;
-        Self { proposal, hash: blake3::hash(&bytes).into(), byte_count: bytes.len() }
+    /// Encodes `proposal`, and hashes every field except the tag of its authenticator.
+    pub fn new(proposal: Proposal) -> Self {
+        EncodedProposal::from(proposal).into()
     }
 
     /// Returns the proposal.
     pub fn get_proposal(&self) -> &Proposal {
-        &self.proposal
+        &self.encoded.proposal
     }
 
     /// Returns the hash that the authenticator's tag covers.
@@ -34,14 +61,19 @@ impl HashedProposal {
         self.hash
     }
 
-    /// Returns the length of the proposal's encoding.
+    /// Replaces the tag of the authenticator, if there is one.
+    pub fn set_tag(&mut self, tag: Digest) {
+        self.encoded.set_tag(tag);
+    }
+
+    /// Returns the number of hashed bytes.
     pub fn count_bytes(&self) -> usize {
         self.byte_count
     }
 
     /// Returns the head of the chain that has this proposal after `previous`.
     pub fn extend_chain(&self, previous: ChainHead) -> ChainHead {
-        let tag = self.proposal.get_authenticator().map(|authenticator| authenticator.tag);
+        let tag = self.get_authenticator().map(|authenticator| authenticator.tag);
         let link = [previous.digest.0, self.hash.0, tag.unwrap_or_default().0];
         let digest = blake3::hash(link.as_flattened()).into();
         ChainHead { index: previous.index.saturating_add(1), digest }

@@ -59,15 +59,11 @@ impl From<Format5State> for ClusterState {
             catalog: old.catalog,
             tail: old.tail,
             tail_bytes: old.tail_bytes,
-            inline_tail_bytes: Default::default(),
             objects: old.objects,
-            unverified_changes: BTreeMap::new(),
-            is_adopted: false,
             sessions: old.sessions,
             settings: old.settings,
-            setting_write_count: 0,
-            purge_index: 0,
             min_read_index: old.min_read_index,
+            ..Self::default()
         };
         state.initialize_format6_fields();
         state

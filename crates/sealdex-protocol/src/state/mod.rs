@@ -2,6 +2,7 @@
 //!
 //! Each command is checked completely before it changes anything.
 
+mod encoding;
 mod format5;
 mod key_rotation;
 mod members;
@@ -11,6 +12,7 @@ mod permissions;
 mod publication;
 mod repair;
 mod sessions;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -27,13 +29,24 @@ use crate::limits::{
 };
 use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal, SettingVersion};
+use crate::version::Version;
 use crate::{ObjectId, SessionId};
 
 /// The result of all accepted commands.
+///
+/// The fields that serde does not skip, and their types, are frozen: see `encoding.rs`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ClusterState {
     /// The number of accepted commands.
+    #[serde(skip)]
     pub index: u64,
+    /// The cluster version: the latest version of any accepted proposal.
+    #[serde(skip)]
+    pub version: Version,
+    /// The fields that version 10 has added.
+    #[serde(skip)]
+    pub added: Version10Fields,
     /// The servers.
     pub membership: Arc<Membership>,
     /// The runs.
@@ -61,6 +74,10 @@ pub struct ClusterState {
     /// The index at which the last seal began or the last import committed.
     pub min_read_index: u64,
 }
+
+/// The part of a [`ClusterState`] that keeps its default until the cluster version is 10.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Version10Fields {}
 
 /// The sum of [`TailEntry::count_inline_bytes`] over the tail, from its first use until a seal.
 #[derive(Clone, Default)]
@@ -124,12 +141,14 @@ pub struct StoredSetting {
 impl ClusterState {
     /// Checks the precondition of `proposal`, and then calls [`Self::apply`].
     pub fn apply_proposal(&mut self, proposal: &Proposal) -> Result<Vec<FileId>, Rejection> {
+        self.check_version(proposal)?;
         if let Some(required) = &proposal.required_setting
             && self.get_current_version(required) != required.version
         {
             return Err(Rejection::Conflict);
         }
         let removed = self.apply(&proposal.command)?;
+        self.version = self.version.max(proposal.version);
         if proposal.origin == Origin::Format5 {
             self.initialize_format6_fields();
         }
@@ -197,7 +216,7 @@ impl ClusterState {
             }
             Command::RotateKey(epoch) => self.rotate_key(index, epoch)?,
             Command::FinishKeyRotation(number) => self.finish_key_rotation(*number)?,
-            Command::Noop => {}
+            Command::Noop | Command::SetClusterVersion(_) => {}
             Command::RequestPurge => self.purge_index = index,
             Command::Checkpoint(_) => self.is_adopted = true,
             Command::VerifyLayout(verification) => {

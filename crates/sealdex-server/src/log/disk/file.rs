@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8; 7] = b"SDEXLOG";
 /// Covers the write-ahead log too, which is opened only after the identity file.
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 /// The version that [`upgrade_file`] converts. The files of every later one have the same payloads.
 const OLDEST_VERSION: u8 = 5;
 const HEADER_BYTES: usize = MAGIC.len() + 1;

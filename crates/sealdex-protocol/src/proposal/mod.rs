@@ -1,22 +1,16 @@
 //! A command as the log stores it.
 
-use std::fmt;
+mod encoding;
+
 use std::sync::Arc;
 
-use serde::de::{self, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+pub(crate) use encoding::EncodedProposal;
+use serde::{Deserialize, Serialize};
 
 use crate::chain::{ChainHead, Digest};
 use crate::command::Command;
 use crate::ids::RequestId;
-
-/// Is encoded where log format 5 has `first_index`, which never has this value.
-const FORMAT_6_MARKER: u64 = u64::MAX;
-/// Replaces [`FORMAT_6_MARKER`] if a fence follows the command.
-const FENCE_MARKER: u64 = u64::MAX - 1;
-/// Replaces it if an optional fence and a cancellation ID follow the command.
-const CANCELLATION_MARKER: u64 = u64::MAX - 2;
-const MAX_FIELD_COUNT: usize = 9;
+use crate::version::Version;
 
 /// A command with what the servers need to apply it at most once.
 ///
@@ -30,6 +24,8 @@ pub struct Proposal {
     pub request_id: RequestId,
     /// A keyed hash of the operations if the user chose `request_id`.
     pub fingerprint: u64,
+    /// Selects the encoding. A process that does not support it cannot decode the proposal.
+    pub version: Version,
     /// An index that the state had reached before the first attempt.
     pub first_index: u64,
     /// What to apply.
@@ -91,11 +87,13 @@ impl Proposal {
         request_id: RequestId,
         fingerprint: u64,
     ) -> Self {
+        let version = command.get_min_version().max(*Version::SUPPORTED.start());
         let command = Arc::new(command);
         let origin = Origin::Unauthenticated;
         Self {
             request_id,
             fingerprint,
+            version,
             first_index,
             command,
             required_setting: None,
@@ -117,79 +115,4 @@ impl Proposal {
             Origin::Format5 | Origin::Unauthenticated => None,
         }
     }
-}
-
-impl Serialize for Proposal {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self {
-            request_id,
-            fingerprint,
-            first_index,
-            command,
-            required_setting,
-            fence,
-            cancellation_id,
-            origin,
-        } = self;
-        let fields = (required_setting, origin, first_index, command);
-        match (fence, cancellation_id) {
-            (None, None) => {
-                (request_id, fingerprint, FORMAT_6_MARKER, fields).serialize(serializer)
-            }
-            (Some(id), None) => {
-                (request_id, fingerprint, FENCE_MARKER, fields, id).serialize(serializer)
-            }
-            (_, Some(id)) => (request_id, fingerprint, CANCELLATION_MARKER, fields, fence, id)
-                .serialize(serializer),
-        }
-    }
-}
-
-/// Decodes log formats 5 to 7, so that a write-ahead log needs no rewrite.
-impl<'de> Deserialize<'de> for Proposal {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(MAX_FIELD_COUNT, ProposalVisitor)
-    }
-}
-
-struct ProposalVisitor;
-
-impl<'de> Visitor<'de> for ProposalVisitor {
-    type Value = Proposal;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("a proposal")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Proposal, A::Error> {
-        let request_id = read_field(&mut fields)?;
-        let fingerprint = read_field(&mut fields)?;
-        let marker = read_field(&mut fields)?;
-        let (required_setting, origin, first_index) = match marker {
-            FORMAT_6_MARKER | FENCE_MARKER | CANCELLATION_MARKER => {
-                (read_field(&mut fields)?, read_field(&mut fields)?, read_field(&mut fields)?)
-            }
-            first_index => (None, Origin::Format5, first_index),
-        };
-        let command = read_field(&mut fields)?;
-        let (fence, cancellation_id) = match marker {
-            FENCE_MARKER => (Some(read_field(&mut fields)?), None),
-            CANCELLATION_MARKER => (read_field(&mut fields)?, Some(read_field(&mut fields)?)),
-            _ => (None, None),
-        };
-        Ok(Proposal {
-            request_id,
-            fingerprint,
-            first_index,
-            command,
-            required_setting,
-            fence,
-            cancellation_id,
-            origin,
-        })
-    }
-}
-
-fn read_field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| de::Error::custom("the proposal has too few fields"))
 }
