@@ -14,6 +14,7 @@ use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal};
 use crate::removal::{ObjectRanges, Removal};
 use crate::storage_message::{StorageRequest, StorageResponse, StoredHead};
+use crate::version::Version;
 use crate::{EntryId, KeyFingerprint, SegmentId, ServerAddress, ServerId};
 
 /// A request to a server. It has no `Debug`, so that tokens cannot be logged.
@@ -266,4 +267,6 @@ pub enum ServerError {
     Internal { reason: String },
     #[error("the missing commands exceed {MAX_SYNC_BYTES} bytes and must be downloaded first")]
     BacklogTooLarge,
+    #[error("the cluster has version {required}, and this release supports only {supported}")]
+    VersionRefused { required: Version, supported: Version },
 }

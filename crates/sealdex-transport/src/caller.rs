@@ -19,6 +19,7 @@ use super::channel::{
     TICK_INTERVAL, configure_socket,
 };
 use super::{CallError, Lane};
+use crate::negotiation::{describe_handshake_error, get_version};
 use crate::tls::{compute_fingerprint, get_server_name};
 use crate::traffic::{BULK_TRAFFIC, FOREGROUND_TRAFFIC};
 
@@ -73,7 +74,9 @@ impl RpcCaller {
         let socket = connect_socket(&addresses).await?;
         let handshake =
             connector.connect(get_server_name(server.number), configure_socket(socket)?);
-        let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let mut stream =
+            timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(describe_handshake_error)?;
+        get_version(stream.get_ref().1)?;
         let server_key = stream.get_ref().1.peer_certificates().and_then(compute_fingerprint);
         let server_key = server_key
             .filter(|&key| expected_key.is_none_or(|expected| expected == key))

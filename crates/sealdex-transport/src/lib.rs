@@ -8,6 +8,7 @@ mod caller;
 mod channel;
 mod connections;
 mod listener;
+mod negotiation;
 mod ports;
 pub mod priority;
 pub mod process;

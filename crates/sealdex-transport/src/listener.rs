@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use sealdex_protocol::message::{Request, Response, Role, ServerError};
+use sealdex_protocol::version::Version;
 use sealdex_protocol::{KeyFingerprint, codec};
 use tokio::io::{AsyncReadExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -22,6 +23,7 @@ use super::Lane;
 use super::channel::{
     Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID, configure_socket,
 };
+use crate::negotiation::{describe_handshake_error, get_version};
 use crate::tls::{TlsError, TlsIdentity, compute_fingerprint, parse_role};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,6 +43,8 @@ pub struct Peer {
     pub role: Role,
     pub key: KeyFingerprint,
     pub source_ip: IpAddr,
+    /// The latest version that both ends support.
+    pub version: Version,
 }
 
 /// Executes the requests that a server receives.
@@ -115,7 +119,9 @@ async fn accept_peer(
     acceptor: TlsAcceptor,
 ) -> io::Result<(AcceptedStream, Peer, Lane)> {
     let source_ip = socket.peer_addr()?.ip();
-    let mut stream = acceptor.accept(configure_socket(socket)?).await?;
+    let mut stream =
+        acceptor.accept(configure_socket(socket)?).await.map_err(describe_handshake_error)?;
+    let version = get_version(stream.get_ref().1)?;
     let certificates = stream.get_ref().1.peer_certificates();
     let role = certificates.and_then(|chain| parse_role(chain.first()?));
     let identity = role.zip(certificates.and_then(compute_fingerprint));
@@ -123,7 +129,7 @@ async fn accept_peer(
         identity.ok_or_else(|| io::Error::other("the peer's certificate has no role"))?;
     let code = stream.read_u8().await?;
     let lane = Lane::from_code(code).ok_or_else(|| io::Error::other(format!("no lane {code}")))?;
-    Ok((stream, Peer { role, key, source_ip }, lane))
+    Ok((stream, Peer { role, key, source_ip, version }, lane))
 }
 
 /// Completes the handshake, and serves the connection on the runtime of its lane.

@@ -17,10 +17,11 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::message::Role;
+use sealdex_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
-/// The version of frames and messages. The handshake fails between different versions (ALPN).
-const PROTOCOL_VERSION: &[u8] = b"sealdex/9";
+use crate::negotiation::list_protocol_names;
+
 const GATEWAY_NAME: &str = "gateway.sealdex.invalid";
 const SERVER_NAME_PREFIX: &str = "server-";
 const NAME_SUFFIX: &str = ".sealdex.invalid";
@@ -133,7 +134,7 @@ impl TlsIdentity {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.parse_roots()?)
             .with_client_auth_cert(self.parse_chain()?, self.parse_key()?)?;
-        config.alpn_protocols = vec![PROTOCOL_VERSION.to_vec()];
+        config.alpn_protocols = list_protocol_names(Version::SUPPORTED);
         config.resumption = rustls::client::Resumption::disabled();
         Ok(Arc::new(config))
     }
@@ -146,7 +147,7 @@ impl TlsIdentity {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(self.parse_chain()?, self.parse_key()?)?;
-        config.alpn_protocols = vec![PROTOCOL_VERSION.to_vec()];
+        config.alpn_protocols = list_protocol_names(Version::SUPPORTED);
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))
     }
@@ -220,7 +221,6 @@ mod tests {
     use std::time::Duration;
 
     use rustls::pki_types::UnixTime;
-    use tokio_rustls::{TlsAcceptor, TlsConnector};
 
     use super::*;
 
@@ -233,22 +233,6 @@ mod tests {
         for seconds in [0, 1 << 31, 1 << 37] {
             let time = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
             verifier.verify_client_cert(&identity.parse_chain()?[0], &[], time)?;
-        }
-        Ok(())
-    }
-
-    #[tokio::test]
-    async fn the_handshake_needs_equal_protocol_versions() -> Result<(), TlsError> {
-        let identity = CertificateAuthority::generate()?.issue_server(7)?;
-        for version in [PROTOCOL_VERSION, b"sealdex/0"] {
-            let mut config = identity.build_client_config()?;
-            Arc::make_mut(&mut config).alpn_protocols = vec![version.to_vec()];
-            let (caller, callee) = tokio::io::duplex(1 << 16);
-            let (connected, _) = tokio::join!(
-                TlsConnector::from(config).connect(get_server_name(7), caller),
-                TlsAcceptor::from(identity.build_server_config()?).accept(callee),
-            );
-            assert_eq!(connected.is_ok(), version == PROTOCOL_VERSION);
         }
         Ok(())
     }

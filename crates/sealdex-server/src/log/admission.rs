@@ -1,15 +1,30 @@
-//! Decides which certificates may call this server.
+//! Decides which peers may call this server.
 
-use sealdex_protocol::message::Role;
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::message::{Role, ServerError};
 use sealdex_transport::Peer;
 
 use super::replica::Replica;
 use super::types::to_server_id;
 
+/// Fails unless `peer` supports the cluster version and has an admitted certificate.
+pub(super) fn check_peer(replica: &Replica, peer: &Peer) -> Result<(), ServerError> {
+    let (required, membership) = {
+        let state = &replica.machine.applied.read().state;
+        (state.version, state.membership.clone())
+    };
+    if peer.version < required {
+        return Err(ServerError::VersionRefused { required, supported: peer.version });
+    }
+    match is_admitted(replica, &membership, peer) {
+        true => Ok(()),
+        false => Err(ServerError::CertificateRefused { key: peer.key }),
+    }
+}
+
 /// Whether `peer` is a gateway that is not revoked, a member with the recorded key, or a server
 /// that a later state may have added. That one may only announce itself until [`is_member`].
-pub(super) fn is_admitted(replica: &Replica, peer: &Peer) -> bool {
-    let membership = replica.get_membership();
+fn is_admitted(replica: &Replica, membership: &Membership, peer: &Peer) -> bool {
     let Role::Server(number) = peer.role else {
         return !membership.get_gateway(peer.key).is_some_and(|gateway| gateway.is_revoked);
     };

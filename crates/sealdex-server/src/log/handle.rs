@@ -190,6 +190,8 @@ impl LogHandle {
                 return Err(ServerError::Forbidden);
             }
         }
+        // A follower that cannot decode an entry would stop, so this check precedes the log.
+        self.read_state(|state| state.check_version(&proposal))?;
         let index = leader::commit_proposal(&self.0, proposal).await?;
         Ok(Response::Committed { index })
     }

@@ -208,10 +208,7 @@ impl Log {
     /// Fails if the membership excludes `peer`. Without a log, the server has nothing to protect.
     pub fn admit_peer(&self, peer: &Peer) -> Result<(), ServerError> {
         let replica = self.replica.read().clone();
-        match replica.is_none_or(|replica| admission::is_admitted(&replica, peer)) {
-            true => Ok(()),
-            false => Err(ServerError::CertificateRefused { key: peer.key }),
-        }
+        replica.map_or(Ok(()), |replica| admission::check_peer(&replica, peer))
     }
 
     /// Fails for a server that [`Self::admit_peer`] has admitted only to announce itself.
