@@ -6,12 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{ChainHead, CheckpointedLog, Digest};
+use crate::chain::{ChainHead, CheckpointedLog, Digest, HashedProposal};
 use crate::command::Rejection;
 pub use crate::ids::Role;
 use crate::limits::MAX_SYNC_BYTES;
 use crate::membership::Membership;
-use crate::proposal::{Origin, Proposal};
+use crate::proposal::Origin;
 use crate::removal::{ObjectRanges, Removal};
 use crate::storage_message::{StorageRequest, StorageResponse, StoredHead};
 use crate::version::Version;
@@ -27,7 +27,7 @@ pub enum Request {
     /// confirm that it still leads: the caller does that with witnesses.
     Sync { after_index: Option<u64> },
     /// Asks the leader to commit and apply a command.
-    Propose(Proposal),
+    Propose(HashedProposal),
     /// Asks for the server's counters.
     GetStatus,
     /// Waits until the server has applied `index`, then makes it delete the log entries and
@@ -191,7 +191,7 @@ pub struct SyncReply {
 pub enum Changes {
     /// The accepted commands after `after_index`. Empty if the caller is not behind.
     /// `previous` is the digest that precedes them.
-    Commands { previous: Digest, proposals: Vec<Proposal> },
+    Commands { previous: Digest, proposals: Vec<HashedProposal> },
     /// The whole state, when those commands are no longer kept.
     State(Box<CheckpointedLog>),
 }

@@ -24,12 +24,17 @@ impl LogKey {
     }
 
     /// Makes `proposal` valid in the chains that contain `seen`.
-    pub fn authenticate_proposal(&self, proposal: &FencedProposal, seen: ChainHead) -> Proposal {
+    pub fn authenticate_proposal(
+        &self,
+        proposal: &FencedProposal,
+        seen: ChainHead,
+    ) -> HashedProposal {
         let authenticator = Authenticator { author: self.author, seen, tag: Digest::default() };
         let origin = Origin::Gateway(authenticator);
-        let untagged = Proposal { origin, ..proposal.get_proposal().clone() };
-        let tag = self.compute_tag(&HashedProposal::new(untagged.clone())).into();
-        Proposal { origin: Origin::Gateway(Authenticator { tag, ..authenticator }), ..untagged }
+        let mut hashed =
+            HashedProposal::new(Proposal { origin, ..proposal.get_proposal().clone() });
+        hashed.set_tag(self.compute_tag(&hashed).into());
+        hashed
     }
 
     /// Whether a gateway has created the proposal, or its command is one that servers may create.
@@ -55,7 +60,7 @@ impl LogKey {
     }
 
     /// Like [`Self::compute_checkpoint`], and authenticates it for `state`.
-    pub fn create_checkpoint(&self, state: &LogState) -> Proposal {
+    pub fn create_checkpoint(&self, state: &LogState) -> HashedProposal {
         self.authenticate_proposal(&self.compute_checkpoint(state), state.get_head())
     }
 

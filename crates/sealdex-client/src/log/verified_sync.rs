@@ -88,7 +88,7 @@ impl VerifiedSync {
         if leader.server.number != number {
             return Err(Violation::MalformedReply);
         }
-        let (start, base, proposals) = match changes {
+        let (start, base, mut proposals) = match changes {
             Changes::Commands { previous, proposals } => {
                 let index = after_index.ok_or(Violation::MalformedReply)?.min(leader.head.index);
                 (ChainHead { index, digest: previous }, None, proposals)
@@ -98,7 +98,6 @@ impl VerifiedSync {
                 (base.get_head(), Some(Box::new(base)), proposals)
             }
         };
-        let mut proposals = Vec::from_iter(proposals.into_iter().map(HashedProposal::new));
         if let Some(base) = &base {
             check_checkpoint(keys, base, &proposals)?;
             if after_index >= Some(base.index) {

@@ -121,7 +121,8 @@ async fn founder_abandons_the_second_log_that_it_began_while_the_others_were_dow
         cluster.servers.wait_for_leader(0).await;
         let connections = Connections::new(&cluster.servers.server_identity(0)).unwrap();
         for _ in 0..150 {
-            let request = Request::Propose(Proposal::new(Command::OpenSession(Task::Repair), 0));
+            let request =
+                Request::Propose(Proposal::new(Command::OpenSession(Task::Repair), 0).into());
             let timeout = Duration::from_secs(60);
             let call = connections.call(&cluster.founders[0], Lane::Interactive, &request, timeout);
             call.await.unwrap();

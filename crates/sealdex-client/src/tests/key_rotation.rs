@@ -343,11 +343,11 @@ async fn previous_key_authenticates_neither_a_command_nor_a_state_after_the_swit
     let rotation = Proposal::new(Command::RotateKey(epoch), old_state.index).into();
     let rotation = previous_key.authenticate_proposal(&rotation, old_state.get_head());
     while old_state.index <= state.index {
-        old_state.append_proposal(&HashedProposal::new(create_command(&old_state))).unwrap();
+        old_state.append_proposal(&create_command(&old_state)).unwrap();
     }
     let base = old_state.clone();
     let checkpoint = previous_key.create_checkpoint(&base);
-    old_state.append_proposal(&HashedProposal::new(checkpoint.clone())).unwrap();
+    old_state.append_proposal(&checkpoint).unwrap();
     let log = CheckpointedLog { base, proposals: vec![checkpoint, rotation.clone()] };
     let sync = &mut verify_changes(Changes::State(Box::new(log)), &rotation, &old_state);
     let result = sync.apply_to_replica(&state.clone().into(), Default::default, |_| {}, |_| {});

@@ -41,7 +41,8 @@ async fn compaction_purges_the_copy_of_a_running_repair() {
     let cluster = start_cluster(1).await;
     let connections = Connections::new(&cluster.0.server_identity(0)).unwrap();
     let propose_command = async |command| {
-        let (request, seeds) = (Request::Propose(Proposal::new(command, 0)), cluster.0.seeds());
+        let (request, seeds) =
+            (Request::Propose(Proposal::new(command, 0).into()), cluster.0.seeds());
         connections.call(&seeds[0], Lane::Interactive, &request, Duration::from_secs(60)).await
     };
     let reply = propose_command(Command::OpenSession(Task::Repair)).await;

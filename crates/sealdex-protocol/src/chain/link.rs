@@ -79,3 +79,26 @@ impl HashedProposal {
         ChainHead { index: previous.index.saturating_add(1), digest }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{self, VERSION_MARKER};
+    use crate::command::Command;
+    use crate::ids::RequestId;
+    use crate::version::Version;
+
+    #[test]
+    fn proposal_is_hashed_and_forwarded_as_it_was_received() {
+        type Fields = ((RequestId, u64, u64, Version), Vec<u8>, Option<Digest>);
+        let sent = HashedProposal::new(Proposal::new(Command::Noop, 0));
+        let (prefix, body, tag): Fields = codec::decode(&codec::encode(&sent)).unwrap();
+        assert_eq!(prefix.2, VERSION_MARKER);
+        // The decoder ignores this byte, so a hash of the decoded fields would not cover it.
+        let extended = codec::encode(&(prefix, [&body[..], &[7]].concat(), tag));
+        let received: HashedProposal = codec::decode(&extended).unwrap();
+        assert_eq!(codec::encode(received.get_proposal()), codec::encode(&sent));
+        assert_ne!(received.get_hash(), sent.get_hash());
+        assert_eq!(codec::encode(&received), extended);
+    }
+}

@@ -40,7 +40,7 @@ pub struct CheckpointedLog {
     /// The state at the index of the last checkpoint.
     pub base: LogState,
     /// The later commands. One of them is that checkpoint, unless the log has none yet.
-    pub proposals: Vec<Proposal>,
+    pub proposals: Vec<HashedProposal>,
 }
 
 impl CheckpointedLog {
@@ -48,7 +48,7 @@ impl CheckpointedLog {
     pub fn replay_unverified(self) -> Result<LogState, Rejection> {
         let mut state = self.base;
         for proposal in self.proposals {
-            state.append_proposal(&HashedProposal::new(proposal))?;
+            state.append_proposal(&proposal)?;
         }
         Ok(state)
     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use sealdex_protocol::ServerId;
 use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::limits::{DEPOSITION_PERIOD, DIGEST_WAIT};
 use sealdex_protocol::message::{DigestReply, Response, Role, ServerError, SyncReply, Witness};
@@ -62,7 +63,8 @@ impl LogHandle {
     /// Retries across elections, and then waits until this server has applied the command. After
     /// any error but [`ServerError::Rejected`], the command may still apply.
     pub async fn propose(&self, command: Command) -> Result<u64, ServerError> {
-        let proposal = Proposal::new(command, self.read_state(|state| state.index));
+        let proposal =
+            HashedProposal::new(Proposal::new(command, self.read_state(|state| state.index)));
         let attempts = async {
             loop {
                 let result = match self.0.find_leader() {
@@ -181,7 +183,7 @@ impl LogHandle {
     pub(crate) async fn commit_proposal(
         &self,
         peer: Role,
-        proposal: Proposal,
+        proposal: HashedProposal,
     ) -> Result<Response, ServerError> {
         if let Role::Server(number) = peer {
             // Only the leader's state is recent enough for a refusal.

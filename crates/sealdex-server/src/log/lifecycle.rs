@@ -469,7 +469,7 @@ impl Log {
         let command =
             MembershipCommand::ReplaceServer { previous, incarnation: server.incarnation };
         let proposal = Proposal::new(Command::Membership(command), report.index);
-        forward_proposal(&self.connections, leader, proposal).await.is_ok()
+        forward_proposal(&self.connections, leader, proposal.into()).await.is_ok()
     }
 
     fn create_identity(&self, server: ServerId, is_stale: bool) -> Identity {

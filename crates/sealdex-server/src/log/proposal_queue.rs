@@ -3,13 +3,11 @@
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
+use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::command::Command;
 use sealdex_protocol::limits::MAX_FRAME_BYTES;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::proposal::Proposal;
 use tokio::sync::{Notify, oneshot};
-
-use super::types::measure_bytes;
 
 const MAX_PROPOSAL_BYTES: usize = 32 << 20;
 /// Updates are refused above this. Other commands have as much again, so that overload cannot
@@ -31,7 +29,7 @@ struct QueueState {
 }
 
 pub(super) struct QueuedProposal {
-    pub proposal: Proposal,
+    pub proposal: HashedProposal,
     bytes: usize,
     pub reply: oneshot::Sender<Result<u64, ServerError>>,
 }
@@ -39,9 +37,9 @@ pub(super) struct QueuedProposal {
 impl ProposalQueue {
     pub fn push_proposal(
         &self,
-        proposal: Proposal,
+        proposal: HashedProposal,
     ) -> Result<oneshot::Receiver<Result<u64, ServerError>>, ServerError> {
-        let bytes = measure_bytes(&proposal).max(MIN_PROPOSAL_BYTES);
+        let bytes = proposal.count_bytes().max(MIN_PROPOSAL_BYTES);
         let max_bytes = match *proposal.command {
             // It holds a whole state, and must fit in a frame with the other entries of its message.
             Command::Restore { .. } => MAX_FRAME_BYTES - 2 * MAX_PROPOSAL_BYTES,
@@ -89,13 +87,14 @@ impl ProposalQueue {
 mod tests {
     use sealdex_protocol::catalog::Envelope;
     use sealdex_protocol::command::{Task, Update};
+    use sealdex_protocol::proposal::Proposal;
 
     use super::*;
 
-    fn create_update(length: usize) -> Proposal {
+    fn create_update(length: usize) -> HashedProposal {
         let records = Envelope { ciphertext: vec![0; length].into(), objects: Vec::new() };
         let update = Update { records, record_bytes: 0, uploads: Vec::new(), read_index: None };
-        Proposal::new(Command::Update(update), 0)
+        Proposal::new(Command::Update(update), 0).into()
     }
 
     #[test]
@@ -106,7 +105,7 @@ mod tests {
             queue.push_proposal(update.clone()).unwrap();
         }
         assert_eq!(queue.push_proposal(update.clone()).err(), Some(ServerError::Overloaded));
-        queue.push_proposal(Proposal::new(Command::OpenSession(Task::Seal), 0)).unwrap();
+        queue.push_proposal(Proposal::new(Command::OpenSession(Task::Seal), 0).into()).unwrap();
 
         assert_eq!(queue.pop_proposals(1).len(), 1);
         queue.push_proposal(update).unwrap();

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest,
 };
+use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::message::{Request, Response, ServerError};
-use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{ServerAddress, ServerId, codec};
 use sealdex_transport::{CallError, Connections, Lane};
 use serde::de::DeserializeOwned;
@@ -127,7 +127,7 @@ impl Message {
 pub(super) async fn forward_proposal(
     connections: &Connections,
     leader: &ServerAddress,
-    proposal: Proposal,
+    proposal: HashedProposal,
 ) -> Result<u64, ServerError> {
     let request = Request::Propose(proposal);
     match connections.call(leader, Lane::Interactive, &request, FORWARD_TIMEOUT).await {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use openraft::type_config::alias;
+use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::command::Rejection;
-use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{EntryId, ServerAddress, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,7 @@ pub(super) fn has_quorum(
 /// The application data of one Raft entry.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct EntryData {
-    pub proposals: Arc<[Proposal]>,
+    pub proposals: Arc<[HashedProposal]>,
     /// The leader's evidence, which becomes durable on every server this way.
     pub write_counts: WriteCounts,
 }

@@ -115,7 +115,7 @@ impl Cluster {
 
     pub async fn commit_proposal(&self, proposal: &Proposal) -> Result<u64, Rejection> {
         wait_for_value(async || {
-            let request = Request::Propose(proposal.clone());
+            let request = Request::Propose(proposal.clone().into());
             match self.call_server(self.find_leader().await, request).await {
                 Ok(Response::Committed { index }) => {
                     let entry = self.run_barrier(Some(u64::MAX)).await.leader.entry;

@@ -43,7 +43,8 @@ async fn measure_log() {
     let idle_start = get_cpu_seconds();
     sleep(Duration::from_secs(2)).await;
     let load_start = get_cpu_seconds();
-    let create_proposal = || Request::Propose(Proposal::new(create_update(&[7; UPDATE_BYTES]), 0));
+    let create_proposal =
+        || Request::Propose(Proposal::new(create_update(&[7; UPDATE_BYTES]), 0).into());
     let (commits, syncs) = tokio::join!(
         run_load(&cluster, UPDATE_RATE, create_proposal),
         run_load(&cluster, SYNC_RATE, || Request::Sync { after_index: Some(u64::MAX) }),

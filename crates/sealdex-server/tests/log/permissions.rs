@@ -13,7 +13,7 @@ use crate::cluster::Cluster;
 /// Whether `command` reaches the state machine when the server at `index` proposes it.
 async fn is_admitted(cluster: &Cluster, index: usize, command: Command) -> bool {
     let connections = Connections::new(&cluster.servers.server_identity(index)).unwrap();
-    let request = Request::Propose(Proposal::new(command, 0));
+    let request = Request::Propose(Proposal::new(command, 0).into());
     loop {
         let leader = &cluster.servers.seeds()[cluster.find_leader().await];
         match connections.call(leader, Lane::Interactive, &request, Duration::from_secs(60)).await {

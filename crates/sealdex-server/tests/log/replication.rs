@@ -29,7 +29,7 @@ async fn majority_commits_and_minority_refuses() {
     let follower = (0..5).find(|index| *index != leader && !stopped.contains(index)).unwrap();
     cluster.servers.stop_server(follower).await;
     assert!(cluster.try_barrier(None).await.is_none());
-    let request = Request::Propose(Proposal::new(create_setting(0, b"value"), 0));
+    let request = Request::Propose(Proposal::new(create_setting(0, b"value"), 0).into());
     assert!(matches!(
         cluster.call_server(leader, request).await,
         Err(CallError::Server(ServerError::OutcomeUnknown | ServerError::NotLeader { .. }))

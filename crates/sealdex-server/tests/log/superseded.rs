@@ -21,7 +21,7 @@ async fn intact_voter_takes_its_number_back_from_a_successor() {
         let index = 1 - cluster.find_leader().await;
         let previous = ServerId { number: index as u16 + 1, incarnation: 0 };
         let replacement = MembershipCommand::ReplaceServer { previous, incarnation: 7 };
-        let request = Request::Propose(Proposal::new(Command::Membership(replacement), 0));
+        let request = Request::Propose(Proposal::new(Command::Membership(replacement), 0).into());
         let connections = Connections::new(&cluster.servers.server_identity(index)).unwrap();
         let seeds = cluster.servers.seeds();
         wait_until(async || {
@@ -82,7 +82,7 @@ async fn stop_with_uncommitted_entry(cluster: &mut Cluster) -> usize {
     for index in (0..cluster.servers.seeds().len()).filter(|&index| index != holder) {
         cluster.servers.stop_server(index).await;
         // The followers stop one by one, so this entry can be committed. It changes no update.
-        let request = Request::Propose(Proposal::new(Command::RequestPurge, 0));
+        let request = Request::Propose(Proposal::new(Command::RequestPurge, 0).into());
         _ = tokio::time::timeout(Duration::from_millis(20), cluster.call_server(holder, request))
             .await;
     }

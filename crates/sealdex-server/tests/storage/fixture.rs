@@ -99,7 +99,7 @@ impl Fixture {
     }
 
     pub async fn commit_command(&self, command: Command) -> u64 {
-        match self.call_leader(Request::Propose(Proposal::new(command, 0))).await {
+        match self.call_leader(Request::Propose(Proposal::new(command, 0).into())).await {
             Response::Committed { index, .. } => index,
             response => panic!("unexpected response: {response:?}"),
         }

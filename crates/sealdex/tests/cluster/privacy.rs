@@ -37,7 +37,7 @@ async fn servers_never_store_log_or_receive_plaintext() -> Result<()> {
     let value = Envelope { ciphertext: PLAINTEXT_MARKER.into(), objects: Vec::new() };
     let command = Command::PutSetting { name: "planted".into(), expected_version: 0, value };
     let proposal = Proposal::new(command, fetch_state(&mut cluster).await?.index);
-    call_leader(&mut cluster, &Request::Propose(proposal)).await?;
+    call_leader(&mut cluster, &Request::Propose(proposal.into())).await?;
     fs::write(cluster.get_node(NodeId::Server(1)).get_log_file(), hex::encode(PLAINTEXT_MARKER))?;
     let leaks = cluster.find_leaks();
     for location in ["gateway-1 sent", "/data/", "output.log"] {

@@ -17,7 +17,7 @@ pub type PointIndex = usize;
 
 pub struct Point {
     parent: PointIndex,
-    proposals: Vec<Proposal>,
+    proposals: Vec<HashedProposal>,
     pub head: ChainHead,
     /// The state after the valid commands.
     pub state: LogState,
@@ -44,7 +44,7 @@ impl Chains {
         let founded = LogState::from(ClusterState::new(&[1, 2, 3].map(create_address)));
         let adoption = key.create_checkpoint(&founded);
         let mut state = founded.clone();
-        state.append_proposal(&HashedProposal::new(adoption.clone())).unwrap();
+        state.append_proposal(&adoption).unwrap();
         let root = Point { parent: 0, proposals: vec![adoption], head: state.get_head(), state };
         let mut chains =
             Self { keys, key, founded, points: vec![root], true_count: commands.len() + 1 };
@@ -60,9 +60,9 @@ impl Chains {
 
     fn add_branches(&mut self) {
         let liveness = Command::Membership(MembershipCommand::SetLiveness { down: Vec::new() });
-        let fork = self.add_point(0, Proposal::new(liveness.clone(), 0));
+        let fork = self.add_point(0, Proposal::new(liveness.clone(), 0).into());
         // A longer fork, with the checkpoint of a client that is cut off.
-        let longer = self.add_point(fork, Proposal::new(liveness, 0));
+        let longer = self.add_point(fork, Proposal::new(liveness, 0).into());
         let mut other_key = self.key.clone();
         other_key.author = u64::MAX;
         self.add_point(longer, other_key.create_checkpoint(&self.points[longer].state));
@@ -73,20 +73,20 @@ impl Chains {
                 let removal = Command::Membership(MembershipCommand::RemoveServer(number));
                 let proposal = match is_tagged {
                     true => self.authenticate_command(removal, expired_head),
-                    false => Proposal::new(removal, 0),
+                    false => Proposal::new(removal, 0).into(),
                 };
                 self.add_point(parent, proposal)
             });
         }
     }
 
-    fn authenticate_command(&self, command: Command, seen: ChainHead) -> Proposal {
+    fn authenticate_command(&self, command: Command, seen: ChainHead) -> HashedProposal {
         self.key.authenticate_proposal(&Proposal::new(command, 0).into(), seen)
     }
 
-    fn add_point(&mut self, parent: PointIndex, proposal: Proposal) -> PointIndex {
+    fn add_point(&mut self, parent: PointIndex, proposal: HashedProposal) -> PointIndex {
         let previous = &self.points[parent];
-        let hashed = HashedProposal::new(proposal.clone());
+        let hashed = proposal.clone();
         let mut state = previous.state.clone();
         if self.key.is_authentic(&hashed) {
             _ = state.append_proposal(&hashed);

@@ -2,7 +2,6 @@
 
 use parking_lot::RwLock;
 use sealdex_protocol::ClusterId;
-use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::command::Command;
 use sealdex_protocol::message::{Changes, SyncReply, Witness};
 use sealdex_protocol::proposal::Proposal;
@@ -28,7 +27,7 @@ fn invalid_command_leaves_no_replica_in_an_epoch_without_keys() {
     }));
     let [_, installed] = next_keys;
     keys.installed.push(installed);
-    let hashed = proposals.iter().cloned().map(HashedProposal::new);
+    let hashed = proposals.iter();
     let head = hashed.fold(start, |head, hashed| hashed.extend_chain(head));
     let reply = SyncReply {
         leader: Witness { head, ..Witness::default() },

@@ -212,7 +212,7 @@ async fn initial_state_does_not_erase_the_head_of_a_restarted_gateway() {
     let base = ClusterState::new(&servers.seeds()).into();
     let checkpoint =
         LogKey::new(&writer.0.cluster.keys.installed[0].base_keys, 0).create_checkpoint(&base);
-    let proposals = vec![Proposal::new(Command::RequestPurge, 0), checkpoint];
+    let proposals = vec![Proposal::new(Command::RequestPurge, 0).into(), checkpoint];
     let log = Box::new(CheckpointedLog { base, proposals });
     drop(writer);
     start_collusion(&servers, move |reply| {

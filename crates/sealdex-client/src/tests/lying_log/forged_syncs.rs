@@ -8,6 +8,7 @@ use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::chain::LogState;
 use sealdex_protocol::command::{Publication, Update};
 use sealdex_protocol::message::Witness;
+use sealdex_protocol::version::Version;
 
 use super::*;
 use crate::keyring::Keyring;
@@ -17,7 +18,7 @@ use crate::log::verified_sync::VerifiedSync;
 const CHECKPOINT_INDEX: usize = 9;
 
 /// Returns the state at each index of a log, and its proposals.
-fn create_log(key: &LogKey) -> (Vec<LogState>, Vec<Proposal>) {
+fn create_log(key: &LogKey) -> (Vec<LogState>, Vec<HashedProposal>) {
     let mut states = vec![LogState::from(ClusterState::new(&[ServerAddress::default()]))];
     let mut proposals = Vec::new();
     for step in (4..5).chain(0..4).chain(0..5).chain(0..4) {
@@ -51,7 +52,7 @@ fn create_log(key: &LogKey) -> (Vec<LogState>, Vec<Proposal>) {
             &Proposal::with_request_id(command, 0, request_id, 0).into(),
             state.get_head(),
         );
-        state.append_proposal(&HashedProposal::new(proposal.clone())).unwrap();
+        state.append_proposal(&proposal).unwrap();
         states.push(state);
         proposals.push(proposal);
     }
@@ -64,7 +65,11 @@ fn encode_contents(state: &ClusterState) -> Vec<u8> {
     codec::encode(&(updates, &state.catalog, &state.settings))
 }
 
-fn forge_reply(honest: &SyncReply, history: &[Proposal], random: &mut StdRng) -> Option<SyncReply> {
+fn forge_reply(
+    honest: &SyncReply,
+    history: &[HashedProposal],
+    random: &mut StdRng,
+) -> Option<SyncReply> {
     let mut reply = honest.clone();
     if random.random() {
         let mut bytes = codec::encode(&reply.changes);
@@ -74,7 +79,7 @@ fn forge_reply(honest: &SyncReply, history: &[Proposal], random: &mut StdRng) ->
     } else {
         edit_proposals(&mut reply, |proposals| {
             let [first, second] = [(); 2].map(|()| random.random_range(0..proposals.len()));
-            let other = history.choose(random).unwrap().clone();
+            let other = history.choose(random).unwrap().get_proposal().clone();
             match random.random_range(0..5) {
                 0 => _ = proposals.remove(first),
                 1 => proposals.swap(first, second),
@@ -84,7 +89,9 @@ fn forge_reply(honest: &SyncReply, history: &[Proposal], random: &mut StdRng) ->
                     let origin =
                         *[Origin::Format5, Origin::Unauthenticated].choose(random).unwrap();
                     let request_id = sealdex_protocol::ids::RequestId(random.random());
-                    proposals.insert(first, Proposal { origin, request_id, ..other });
+                    let version =
+                        if origin == Origin::Format5 { Version::V9 } else { other.version };
+                    proposals.insert(first, Proposal { origin, request_id, version, ..other });
                 }
             }
         });
@@ -150,9 +157,10 @@ fn second_adoption_shares_no_command_with_the_true_chain() {
     edit_proposals(&mut reply, |_| ());
     assert!(VerifiedSync::verify_reply(&keys, 0, None, reply).is_err());
 
-    let early = key.authenticate_proposal(&history[1].clone().into(), base.get_head());
-    base.append_proposal(&HashedProposal::new(second.clone())).unwrap();
-    assert!(base.append_proposal(&HashedProposal::new(early)).is_err());
+    let early =
+        key.authenticate_proposal(&history[1].get_proposal().clone().into(), base.get_head());
+    base.append_proposal(&second).unwrap();
+    assert!(base.append_proposal(&early).is_err());
 
     let Command::Checkpoint(mut checkpoint) = *second.command else {
         panic!("expected a checkpoint")
@@ -160,5 +168,5 @@ fn second_adoption_shares_no_command_with_the_true_chain() {
     checkpoint.index = 3;
     let proposal = Proposal::new(Command::Checkpoint(checkpoint), 0);
     let proposal = key.authenticate_proposal(&proposal.into(), states[3].get_head());
-    assert!(states[3].append_proposal(&HashedProposal::new(proposal)).is_err());
+    assert!(states[3].append_proposal(&proposal).is_err());
 }

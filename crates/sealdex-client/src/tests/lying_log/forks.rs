@@ -165,7 +165,7 @@ fn show_log(log: &CheckpointedLog) -> Interceptor {
     let log = log.clone();
     let mut heads = vec![log.base.get_head()];
     for proposal in &log.proposals {
-        heads.push(HashedProposal::new(proposal.clone()).extend_chain(heads[heads.len() - 1]));
+        heads.push(proposal.extend_chain(heads[heads.len() - 1]));
     }
     let end = heads[heads.len() - 1];
     Arc::new(move |request| {
@@ -204,7 +204,7 @@ async fn create_fork(servers: &InProcessCluster, client: &Client) -> Checkpointe
         panic!("expected the whole state")
     };
     let liveness = Command::Membership(MembershipCommand::SetLiveness { down: Vec::new() });
-    log.proposals.extend((0..100).map(|_| Proposal::new(liveness.clone(), 0)));
+    log.proposals.extend((0..100).map(|_| Proposal::new(liveness.clone(), 0).into()));
     *log
 }
 

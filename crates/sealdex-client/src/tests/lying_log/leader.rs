@@ -83,8 +83,9 @@ async fn update_is_not_acknowledged_on_the_word_of_the_leader() {
         liar,
         Some(Arc::new(|request| {
             if let Request::Propose(proposal) = request {
-                proposal.command = Arc::new(Command::OpenSession(Task::Repair));
-                proposal.origin = Origin::Unauthenticated;
+                let command = Arc::new(Command::OpenSession(Task::Repair));
+                let origin = Origin::Unauthenticated;
+                *proposal = Proposal { command, origin, ..proposal.get_proposal().clone() }.into();
             }
             edit_response(|_| ())
         })),
@@ -111,7 +112,7 @@ async fn forged_command_that_honest_servers_have_applied_is_removed() {
                 && let Some(first) = first_update.lock().replace(proposal.command.clone())
                 && !has_forged.swap(true, Ordering::Relaxed)
             {
-                proposal.command = first;
+                *proposal = Proposal { command: first, ..proposal.get_proposal().clone() }.into();
             }
             edit_response(|_| ())
         })),

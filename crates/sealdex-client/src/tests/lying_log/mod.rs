@@ -131,9 +131,10 @@ fn edit_proposals(reply: &mut SyncReply, edit: impl FnOnce(&mut Vec<Proposal>)) 
         }
         Changes::State(log) => (log.base.get_head(), &mut log.proposals),
     };
-    edit(proposals);
-    let hashed = proposals.iter().cloned().map(HashedProposal::new);
-    reply.leader.head = hashed.fold(start, |head, hashed| hashed.extend_chain(head));
+    let mut edited = Vec::from_iter(proposals.iter().map(|hashed| hashed.get_proposal().clone()));
+    edit(&mut edited);
+    *proposals = edited.into_iter().map(HashedProposal::new).collect();
+    reply.leader.head = proposals.iter().fold(start, |head, hashed| hashed.extend_chain(head));
 }
 
 /// Calls `edit` with the offsets of the put and the deletion of the document `deleted`.

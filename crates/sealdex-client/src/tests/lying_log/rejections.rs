@@ -104,7 +104,7 @@ async fn log_of_another_key_is_not_adopted_without_a_second_opinion() {
         }
         unreachable!("there are servers")
     };
-    call_leader(Request::Propose(check)).await;
+    call_leader(Request::Propose(check.into())).await;
     let refusal = refuse_requests(|request| matches!(request, Request::GetDigest { .. }));
     (0..3).for_each(|index| servers.set_interceptor(index, Some(refusal.clone())));
     assert!(Client::connect(create_config(&servers)).await.is_err());

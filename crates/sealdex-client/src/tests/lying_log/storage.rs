@@ -88,7 +88,7 @@ impl StoredObject {
 
     async fn open_repair_session(&self) -> SessionId {
         let connections = Connections::new(&self.servers.server_identity(0)).unwrap();
-        let request = Request::Propose(Proposal::new(Command::OpenSession(Task::Repair), 0));
+        let request = Request::Propose(Proposal::new(Command::OpenSession(Task::Repair), 0).into());
         for address in self.servers.seeds().iter().cycle() {
             let call = connections.call(address, Lane::Interactive, &request, CALL_TIMEOUT);
             if let Ok(Response::Committed { index }) = call.await {
@@ -105,7 +105,7 @@ impl StoredObject {
         let interceptor: Interceptor = Arc::new(move |request| {
             if matches!(request, Request::Propose(proposal) if proposal.request_id == carrier.request_id)
             {
-                *request = Request::Propose(injected.clone());
+                *request = Request::Propose(injected.clone().into());
             }
             edit_response(|_| ())
         });
@@ -333,7 +333,7 @@ async fn client_without_a_head_orders_no_deletion_on_a_stale_log() {
     });
     drop(writer);
     let liveness = Command::Membership(MembershipCommand::SetLiveness { down: Vec::new() });
-    log.proposals.extend((0..100).map(|_| Proposal::new(liveness.clone(), 0)));
+    log.proposals.extend((0..100).map(|_| Proposal::new(liveness.clone(), 0).into()));
     let head = log.clone().replay_unverified().unwrap().get_head();
     let has_order = Arc::new(AtomicBool::new(false));
     let shared = has_order.clone();

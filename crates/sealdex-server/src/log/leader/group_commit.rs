@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
+use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::proposal::Proposal;
@@ -28,7 +29,7 @@ const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Commits and applies `proposal` if this server is the leader, and returns its index.
 pub(in crate::log) async fn commit_proposal(
     replica: &Replica,
-    proposal: Proposal,
+    proposal: HashedProposal,
 ) -> Result<u64, ServerError> {
     check_leadership(replica)?;
     let receiver = replica.proposals.push_proposal(proposal)?;
@@ -39,7 +40,7 @@ pub(in crate::log) async fn commit_proposal(
 /// Commits a decision of this leader. It is never forwarded: the next leader decides for itself.
 pub(super) async fn commit_command(replica: &Replica, command: Command) {
     let proposal = Proposal::new(command, replica.machine.applied.read().state.index);
-    if let Err(error) = commit_proposal(replica, proposal).await {
+    if let Err(error) = commit_proposal(replica, proposal.into()).await {
         tracing::debug!(%error, "a command of the leader was not committed");
     }
 }

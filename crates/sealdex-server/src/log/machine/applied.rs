@@ -10,7 +10,6 @@ use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal, LogSta
 use sealdex_protocol::codec::{self, DecodeError};
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::{Changes, ServerError};
-use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::Format5State;
 use sealdex_protocol::{ServerId, SessionId};
 use serde::{Deserialize, Serialize};
@@ -122,7 +121,7 @@ impl Applied {
             .ok_or(ServerError::BacklogTooLarge)
     }
 
-    fn apply_proposal(&mut self, proposal: &Proposal) -> Result<u64, Rejection> {
+    fn apply_proposal(&mut self, proposal: &HashedProposal) -> Result<u64, Rejection> {
         if let Some(index) = self.state.find_index(proposal)? {
             return Ok(index);
         }
@@ -133,9 +132,8 @@ impl Applied {
             Command::Restore { invalid, log } => return self.restore_log(*invalid, log),
             _ => {}
         }
-        let hashed = HashedProposal::new(proposal.clone());
         let previous = self.state.get_head().digest;
-        let removed_files = self.state.append_proposal(&hashed)?;
+        let removed_files = self.state.append_proposal(proposal)?;
         if self.removed_files.len() < MAX_REMOVED_FILES {
             self.removed_files.extend(removed_files);
         }
@@ -143,7 +141,7 @@ impl Applied {
         if may_be_acknowledged(&proposal.command) {
             self.last_change = self.get_position();
         }
-        self.history.record_command(&self.state, previous, hashed);
+        self.history.record_command(&self.state, previous, proposal.clone());
         Ok(self.state.index)
     }
 
@@ -206,6 +204,7 @@ mod tests {
     use sealdex_protocol::ServerAddress;
     use sealdex_protocol::command::{MembershipCommand, Task};
     use sealdex_protocol::ids::RequestId;
+    use sealdex_protocol::proposal::Proposal;
     use sealdex_protocol::state::ClusterState;
 
     use super::*;
@@ -245,9 +244,10 @@ mod tests {
         let format5 = (0..).zip(&commands).map(|(byte, command)| {
             codec::decode(&codec::encode(&(RequestId([byte; 16]), 0u64, 0u64, command))).unwrap()
         });
-        let proposals =
-            Vec::from_iter(format5.chain([Proposal::new(Command::OpenSession(Task::Repair), 0)]));
-        let apply_proposals = |mut applied: Applied, proposals: &[Proposal]| {
+        let proposals = Vec::from_iter(
+            format5.chain([Proposal::new(Command::OpenSession(Task::Repair), 0).into()]),
+        );
+        let apply_proposals = |mut applied: Applied, proposals: &[HashedProposal]| {
             proposals.iter().for_each(|proposal| _ = applied.apply_proposal(proposal).unwrap());
             applied.state
         };

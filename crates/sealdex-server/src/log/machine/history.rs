@@ -6,10 +6,9 @@ use sealdex_protocol::chain::{CheckpointedLog, Digest, HashedProposal, LogState}
 use sealdex_protocol::command::{Checkpoint, Command, Rejection};
 use sealdex_protocol::limits::MAX_SYNC_BYTES;
 use sealdex_protocol::message::Changes;
-use sealdex_protocol::proposal::Proposal;
 
 /// A gateway that is further behind than this, and than the checkpoint, receives the whole state.
-const MAX_RECENT_BYTES: usize = 16 << 20;
+const MAX_RECENT_BYTES: usize = 32 << 20;
 
 /// Every `state` parameter is the state that the recorded commands lead to.
 #[derive(Default)]
@@ -26,8 +25,7 @@ impl History {
     pub fn replay_log(log: CheckpointedLog) -> Result<(Self, LogState), Rejection> {
         let mut state = log.base.clone();
         let mut history = Self { base: Some(log.base), ..Self::default() };
-        for proposal in log.proposals {
-            let hashed = HashedProposal::new(proposal);
+        for hashed in log.proposals {
             let previous = state.get_head().digest;
             state.append_proposal(&hashed)?;
             history.record_command(&state, previous, hashed);
@@ -103,11 +101,12 @@ impl History {
         self.commands.len().checked_sub(state.index.saturating_sub(index).try_into().ok()?)
     }
 
-    fn list_proposals(&self, offset: usize) -> Vec<Proposal> {
-        self.commands.range(offset..).map(|(_, hashed)| hashed.get_proposal().clone()).collect()
+    fn list_proposals(&self, offset: usize) -> Vec<HashedProposal> {
+        self.commands.range(offset..).map(|(_, hashed)| hashed.clone()).collect()
     }
 }
 
+/// A proposal is kept both encoded and decoded.
 fn measure_memory(hashed: &HashedProposal) -> usize {
-    size_of::<(Digest, HashedProposal, Command)>() + hashed.count_bytes()
+    size_of::<(Digest, HashedProposal, Command)>() + 2 * hashed.count_bytes()
 }
