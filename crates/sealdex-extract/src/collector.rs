@@ -6,12 +6,15 @@ use foldhash::HashSet;
 use foldhash::quality::RandomState;
 use indexmap::IndexSet;
 
-use super::event::{Event, Field};
+use super::event::{Event, Field, StatedZone};
 use super::format::OfficeFormat;
 use super::limits::{MAX_FIELD_BYTES, MAX_FIELD_VALUES, MAX_WARNING_BYTES, MAX_WARNINGS};
 use super::members::Members;
 use sealdex_text::limits::MAX_OVERFLOW_BYTES;
-use sealdex_text::{ExtractedText, FileFields, Member, PART_SEPARATOR, STRUCK_TEXT_WARNING};
+use sealdex_text::{
+    ExtractedText, FileFields, MailFields, Member, PART_SEPARATOR, STRUCK_TEXT_WARNING,
+    ZonelessDates,
+};
 
 /// What was found in a file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -26,6 +29,12 @@ pub struct Extraction {
     pub fields: FileFields,
     /// See [`ExtractedText::members`](sealdex_text::ExtractedText::members).
     pub members: Vec<Member>,
+    /// Subjects, and the recipients of copies.
+    pub mail: MailFields,
+    /// Whether some of `text` came from OCR, also that of the program that wrote a PDF.
+    pub has_ocr: bool,
+    /// The dates that state no time zone. They are in UTC.
+    pub zoneless_dates: ZonelessDates,
     /// Why `text` is empty or incomplete. It may quote the file, so do not log it.
     pub warning: Option<String>,
     /// A failure that the file did not cause, such as a killed parser. The result must then not be
@@ -34,8 +43,10 @@ pub struct Extraction {
 }
 
 impl From<Extraction> for ExtractedText {
-    fn from(Extraction { text, fields, warning, members, .. }: Extraction) -> Self {
-        Self { text, fields, warning, members }
+    fn from(extraction: Extraction) -> Self {
+        let Extraction { text, fields, warning, members, mail, has_ocr, zoneless_dates, .. } =
+            extraction;
+        Self { text, fields, warning, members, mail, has_ocr, zoneless_dates }
     }
 }
 
@@ -51,6 +62,9 @@ pub(super) struct Collector {
     overflow_hashes: HashSet<u64>,
     hasher: RandomState,
     fields: IndexSet<Field>,
+    /// They have a limit of their own.
+    mail_fields: IndexSet<Field>,
+    has_ocr: bool,
     members: Members,
     format: Option<OfficeFormat>,
     warnings: IndexSet<String>,
@@ -72,7 +86,8 @@ impl Collector {
             }
             Event::TextPage(_) => {}
             Event::Field(field) => self.add_field(field, false),
-            Event::OwnDate(date) => self.add_field(Field::Date(date), true),
+            Event::OwnDate(date, zone) => self.add_field(Field::Date(date, zone), true),
+            Event::OcrText => self.has_ocr = true,
             Event::Member { depth } => {
                 append_text(&mut self.text, &PART_SEPARATOR.to_string());
                 self.members.begin_member(depth, self.text.len());
@@ -87,15 +102,37 @@ impl Collector {
     }
 
     fn add_field(&mut self, mut field: Field, is_own_date: bool) {
+        if matches!(&field, Field::Subject(text) if text.len() > MAX_FIELD_BYTES) {
+            self.add_warning(format!(
+                "subject: finds only the first {MAX_FIELD_BYTES} bytes of a subject"
+            ));
+        }
+        if let Field::From(text)
+        | Field::To(text)
+        | Field::Cc(text)
+        | Field::Bcc(text)
+        | Field::Subject(text) = &mut field
+        {
+            text.truncate(text.floor_char_boundary(MAX_FIELD_BYTES));
+        }
+        if let Field::Cc(mailbox) | Field::Bcc(mailbox) = &field {
+            self.add_field(Field::To(mailbox.clone()), false);
+        }
+        if matches!(field, Field::Cc(_) | Field::Bcc(_) | Field::Subject(_)) {
+            if self.mail_fields.len() >= MAX_FIELD_VALUES {
+                return self.add_warning(format!(
+                    "only the first {MAX_FIELD_VALUES} subjects and recipients of copies are indexed as fields"
+                ));
+            }
+            self.mail_fields.insert(field);
+            return;
+        }
         if self.fields.len() >= MAX_FIELD_VALUES {
             return self.add_warning(format!(
                 "only the first {MAX_FIELD_VALUES} senders, recipients and dates are indexed as fields"
             ));
         }
-        if let Field::From(mailbox) | Field::To(mailbox) = &mut field {
-            mailbox.truncate(mailbox.floor_char_boundary(MAX_FIELD_BYTES));
-        }
-        let is_own = is_own_date || !matches!(field, Field::Date(_));
+        let is_own = is_own_date || !matches!(field, Field::Date(..));
         let (field_index, _) = self.fields.insert_full(field);
         if is_own {
             self.members.add_field(field_index);
@@ -185,6 +222,23 @@ impl Collector {
         if !text.contains(char::is_alphanumeric) {
             warnings.insert(0, "no text was found".to_owned());
         }
+        let (mut mail, mut zoneless_dates) = (MailFields::default(), ZonelessDates::default());
+        let mut date_indexes = 0..;
+        for field in self.mail_fields.iter().chain(&self.fields) {
+            match field {
+                Field::Subject(text) => mail.subjects.push(text.clone()),
+                Field::Cc(mailbox) => mail.cc.push(mailbox.clone()),
+                Field::Bcc(mailbox) => mail.bcc.push(mailbox.clone()),
+                Field::Date(_, StatedZone::Instant) => {
+                    zoneless_dates.instants.extend(date_indexes.next())
+                }
+                Field::Date(_, StatedZone::LocalTime) => {
+                    zoneless_dates.local_times.extend(date_indexes.next())
+                }
+                Field::Date(_, StatedZone::Offset) => _ = date_indexes.next(),
+                Field::From(_) | Field::To(_) => {}
+            }
+        }
         let (fields, members) = self.members.finish(&text[..readable_bytes], self.fields);
         Extraction {
             media_type: self
@@ -196,6 +250,9 @@ impl Collector {
             readable_bytes,
             fields,
             members,
+            mail,
+            has_ocr: self.has_ocr,
+            zoneless_dates,
             warning: (!warnings.is_empty()).then(|| warnings.join("; ")),
             interruption: self.interruption,
         }

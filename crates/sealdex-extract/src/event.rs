@@ -14,7 +14,9 @@ pub(super) enum Event {
     Alternative(String),
     Field(Field),
     /// When the current member, or else the file, was sent or created.
-    OwnDate(FileDate),
+    OwnDate(FileDate, StatedZone),
+    /// Some of the text came from OCR.
+    OcrText,
     /// A message of a mailbox or a file of an archive begins, at this depth of nesting.
     Member {
         depth: usize,
@@ -33,7 +35,20 @@ pub(super) enum Event {
 pub(super) enum Field {
     From(String),
     To(String),
-    Date(FileDate),
+    Cc(String),
+    Bcc(String),
+    Subject(String),
+    Date(FileDate, StatedZone),
+}
+
+/// What a date says of its time zone. Without an offset, it is reported in UTC.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum StatedZone {
+    Offset,
+    /// An instant, whose local time is unknown.
+    Instant,
+    /// A local time, whose instant is unknown.
+    LocalTime,
 }
 
 /// An image that needs OCR.

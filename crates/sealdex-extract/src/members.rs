@@ -61,7 +61,8 @@ impl Members {
         let value_indexes = Vec::from_iter(values.iter().map(|value| match value {
             Field::From(mailbox) => push_value(&mut fields.from, mailbox),
             Field::To(mailbox) => push_value(&mut fields.to, mailbox),
-            Field::Date(date) => push_value(&mut fields.dates, date),
+            Field::Date(date, _) => push_value(&mut fields.dates, date),
+            _ => unreachable!("members have no other fields"),
         }));
         self.finished.push((self.current, usize::MAX));
         let separators = text.match_indices(PART_SEPARATOR).map(|(offset, _)| offset);
@@ -82,7 +83,7 @@ impl Members {
                 match values[field_index] {
                     Field::From(_) => member.from.push(value_index),
                     Field::To(_) => member.to.push(value_index),
-                    Field::Date(_) => _ = member.date.get_or_insert(value_index),
+                    _ => _ = member.date.get_or_insert(value_index),
                 }
             }
             members.push(member);

@@ -296,6 +296,7 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
     };
     let mut events = vec![create_event(text + "\n")];
     events.extend(rejoined.into_iter().chain(other_texts).map(Event::Alternative));
+    events.extend((word_count > 0).then_some(Event::OcrText));
     events.extend(warning.map(|warning| Event::Warning(image.location.clone() + &warning)));
     PassResult {
         events,

@@ -5,7 +5,6 @@ use std::io::Read;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use foldhash::HashSet;
-use mail_parser::DateTime;
 
 use super::error::{ExtractError, Result};
 use super::event::{Event, Field, Image, ImageRole};
@@ -17,7 +16,7 @@ use super::limits::{
 use super::plain_text::{decode_alternative, decode_labeled, is_misdecoded};
 use super::readings::{Readings, find_new_passages};
 use super::scan;
-use super::timestamp::parse_timestamp;
+use super::timestamp::{WrittenDate, parse_timestamp};
 use sealdex_text::limits::MAX_TEXT_BYTES;
 use sealdex_text::{FileDate, PART_SEPARATOR, STRUCK_TEXT_WARNING};
 
@@ -188,14 +187,29 @@ impl<'a> Output<'a> {
         }
     }
 
-    pub(super) fn add_date(&mut self, date: Option<DateTime>) {
-        if let Some(date) = date.filter(|date| date.is_valid() && !self.is_quotation) {
+    /// Adds the subject of a message as text and as a field.
+    pub(super) fn add_subject(&mut self, subject: &str) {
+        self.add_part(subject);
+        if !self.is_quotation && !subject.trim().is_empty() {
+            (self.sink)(Event::Field(Field::Subject(subject.trim().to_owned())));
+        }
+    }
+
+    /// Reports that some of the text is the result of another program's OCR.
+    pub(super) fn mark_ocr_text(&mut self) {
+        (self.sink)(Event::OcrText);
+    }
+
+    pub(super) fn add_date(&mut self, date: Option<WrittenDate>) {
+        if let Some(WrittenDate { time: date, zone }) =
+            date.filter(|date| date.time.is_valid() && !self.is_quotation)
+        {
             let unix_seconds = date.to_timestamp();
             let utc_offset_seconds = (date.to_timestamp_local() - unix_seconds) as i32;
             let date = FileDate { unix_seconds, utc_offset_seconds };
             (self.sink)(match self.is_attachment {
-                true => Event::Field(Field::Date(date)),
-                false => Event::OwnDate(date),
+                true => Event::Field(Field::Date(date, zone)),
+                false => Event::OwnDate(date, zone),
             });
         }
     }

@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 use mail_parser::DateTime;
 use regex::Regex;
 
+use super::event::StatedZone;
+
 const MONTHS: &str =
     "january february march april may june july august september october november december";
 const IGNORED_WORDS: &str =
@@ -34,11 +36,18 @@ static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"\(.*?\)|[0-9]+|[a-z[^\x00-\x7f]]+").expect("the pattern is valid")
 });
 
+#[derive(Clone, Copy)]
+pub(super) struct WrittenDate {
+    pub time: DateTime,
+    pub zone: StatedZone,
+}
+
 /// Returns `None` if `text` is not a date, or is ambiguous like `3/4/2031`.
-pub(super) fn parse_timestamp(text: &str) -> Option<DateTime> {
+pub(super) fn parse_timestamp(text: &str) -> Option<WrittenDate> {
     let text = text.to_lowercase();
     let mut date = parse_day(&TIME_OF_DAY.replace(&text, " "))?;
-    let Some(time) = TIME_OF_DAY.captures(&text) else { return Some(date) };
+    let as_local_time = |time| Some(WrittenDate { time, zone: StatedZone::LocalTime });
+    let Some(time) = TIME_OF_DAY.captures(&text) else { return as_local_time(date) };
     let get_text = |name| time.name(name).map_or("", |group| group.as_str());
     let get_number = |name| get_text(name).parse::<u8>().unwrap_or(0);
     date.hour = match get_text("half") {
@@ -52,13 +61,19 @@ pub(super) fn parse_timestamp(text: &str) -> Option<DateTime> {
         (date.hour, date.minute, date.second) = (23, 59, 59);
     }
     if get_number("zone_hour") > 23 || get_number("zone_minute") > 59 {
-        return Some(date);
+        return as_local_time(date);
     }
     let zone = ZONES.iter().find(|zone| zone.0 == get_text("zone") && get_text("sign").is_empty());
     date.tz_before_gmt = zone.map_or(get_text("sign") == "-", |zone| zone.1 < 0);
     date.tz_hour = zone.map_or(get_number("zone_hour"), |zone| zone.1.unsigned_abs() as u8);
     date.tz_minute = get_number("zone_minute");
-    Some(date)
+    let zone = match (get_text("zone"), get_text("sign"), date.tz_hour, date.tz_minute) {
+        ("", "", ..) => StatedZone::LocalTime,
+        // RFC 5322, section 3.3, and RFC 9557, section 2: the local zone is unknown.
+        ("z", "", ..) | (_, "-", 0, 0) => StatedZone::Instant,
+        _ => StatedZone::Offset,
+    };
+    Some(WrittenDate { time: date, zone })
 }
 
 fn parse_day(text: &str) -> Option<DateTime> {

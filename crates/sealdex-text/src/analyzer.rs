@@ -16,7 +16,7 @@ use crate::term::{Field, Term, WORD_BREAK, has_label_term};
 use crate::tokenizer::{Token, join_group, visit_token_spans};
 
 /// Version of the analyzer and its Unicode data. It changes whenever a text would give other terms.
-pub const ANALYZER_VERSION: u8 = 4;
+pub const ANALYZER_VERSION: u8 = 5;
 
 /// The words and the token stream of one document, as its parts are added.
 pub struct Analyzer {
@@ -86,6 +86,18 @@ impl Analyzer {
         self.add_text(Field::Name, name);
         from.iter().for_each(|mailbox| self.add_text(Field::From, mailbox));
         to.iter().for_each(|mailbox| self.add_text(Field::To, mailbox));
+    }
+
+    /// Adds the values of `subject:`, `cc:` and `bcc:`, after [`Self::add_file_fields`]. They came
+    /// with version 5.
+    pub fn add_mail_fields(&mut self, subjects: &[String], cc: &[String], bcc: &[String]) {
+        if self.version >= 5 {
+            self.max_words = self.max_words.saturating_add(MAX_FIELD_WORDS);
+            for (field, values) in [(Field::Subject, subjects), (Field::Cc, cc), (Field::Bcc, bcc)]
+            {
+                values.iter().for_each(|value| self.add_text(field, value));
+            }
+        }
     }
 
     /// Adds a normalized `keyword` whose position in the text is unknown. The limits do not apply.
@@ -176,10 +188,10 @@ impl Analyzer {
                     visit_broken_compounds(folded, add_compound);
                 }
             }
-            Field::From | Field::To => {
+            Field::From | Field::To | Field::Cc | Field::Bcc => {
                 list_addresses(folded).iter().for_each(|address| add_compound(address));
             }
-            Field::Name => {}
+            Field::Name | Field::Subject => {}
         }
     }
 

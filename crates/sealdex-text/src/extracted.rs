@@ -8,8 +8,10 @@ use crate::analyzer::Analyzer;
 use crate::date::DocumentDate;
 use crate::limits::{MAX_FILE_WORD_BYTES, MAX_FILE_WORDS};
 use crate::term::Field;
+use crate::time_zone::TimeZone;
 
-/// The searchable parts of a file. Backups store it: a change of fields changes their format.
+/// The searchable parts of a file. Exports store it and a hash of its binary encoding, so a new
+/// field must be omitted while it has its default value.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ExtractedText {
@@ -22,6 +24,70 @@ pub struct ExtractedText {
     /// The messages of a mailbox, the files of an archive, or else the file itself. It is empty if
     /// the file is one document and all of `fields.dates` are its own.
     pub members: Vec<Member>,
+    /// The values of `subject:`, `cc:` and `bcc:`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub mail: MailFields,
+    /// Whether some of the text came from OCR.
+    #[serde(skip_serializing_if = "is_default")]
+    pub has_ocr: bool,
+    /// Which of `fields.dates` state no time zone.
+    #[serde(skip_serializing_if = "is_default")]
+    pub zoneless_dates: ZonelessDates,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// Further distinct field values of all messages in a file. Records store it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MailFields {
+    /// Subjects.
+    pub subjects: Vec<String>,
+    /// Recipients in `Cc`, in the form of [`FileFields::to`], which has them too.
+    pub cc: Vec<String>,
+    /// Recipients in `Bcc`, likewise.
+    pub bcc: Vec<String>,
+}
+
+/// The dates of a file that depend on the cluster's time zone. Records store it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ZonelessDates {
+    /// The zone in which they are read.
+    pub time_zone: TimeZone,
+    /// Indexes into [`FileFields::dates`] of those that state only an instant, as a sent MSG does.
+    pub instants: Vec<u32>,
+    /// Indexes of those that state only a local time.
+    pub local_times: Vec<u32>,
+}
+
+impl ZonelessDates {
+    /// Whether no date depends on the time zone.
+    pub fn is_empty(&self) -> bool {
+        self.instants.is_empty() && self.local_times.is_empty()
+    }
+
+    /// Reads those of the file's `dates` that state no zone in `time_zone`.
+    pub fn apply_time_zone(&mut self, dates: &mut [FileDate], time_zone: &TimeZone) {
+        let instants = self.instants.iter().map(|index| (index, true));
+        for (&index, is_instant) in
+            instants.chain(self.local_times.iter().map(|index| (index, false)))
+        {
+            let Some(date) = dates.get_mut(index as usize) else { continue };
+            if is_instant {
+                date.utc_offset_seconds = time_zone.get_offset_at_instant(date.unix_seconds);
+            } else {
+                let local_seconds = date.get_local_seconds();
+                date.utc_offset_seconds = time_zone.get_offset_at_local_time(local_seconds);
+                date.unix_seconds = local_seconds.saturating_sub(date.utc_offset_seconds.into());
+            }
+        }
+        if !self.is_empty() {
+            self.time_zone = time_zone.clone();
+        }
+    }
 }
 
 /// One document of a file, with its attachments. Records and backups store it.
@@ -59,6 +125,13 @@ pub struct FileDate {
     pub utc_offset_seconds: i32,
 }
 
+impl FileDate {
+    /// Returns the local time, as seconds since 1970 by the clock of its zone.
+    pub fn get_local_seconds(self) -> i64 {
+        self.unix_seconds.saturating_add(self.utc_offset_seconds.into())
+    }
+}
+
 impl FileFields {
     /// Returns the values of `member`.
     pub fn select_member(&self, member: &Member) -> Self {
@@ -90,6 +163,11 @@ impl From<FileDate> for DocumentDate {
 }
 
 impl ExtractedText {
+    /// Reads the dates that state no zone in `time_zone`.
+    pub fn apply_time_zone(&mut self, time_zone: &TimeZone) {
+        self.zoneless_dates.apply_time_zone(&mut self.fields.dates, time_zone);
+    }
+
     /// Analyzes the text within the limits of a file. The warning also names what those left out.
     pub fn analyze_text(&self) -> (Analyzer, Option<String>) {
         let mut analyzer = Analyzer::with_limits(MAX_FILE_WORDS, MAX_FILE_WORD_BYTES);

@@ -29,11 +29,12 @@ pub mod query;
 mod restore;
 pub mod stream;
 pub mod term;
+mod time_zone;
 mod tokenizer;
 
 pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;
-pub use extracted::{ExtractedText, FileDate, FileFields, Member};
+pub use extracted::{ExtractedText, FileDate, FileFields, MailFields, Member, ZonelessDates};
 pub use label::remove_label_quotes;
 pub use label_input::{AmbiguousLabel, parse_typed_label};
 pub use label_selection::LabelSelection;
@@ -43,6 +44,7 @@ pub use label_variants::{
 };
 pub use normalize::normalize_keyword;
 pub use restore::restore_text;
+pub use time_zone::{TimeZone, UnknownTimeZone};
 
 /// Separates the parts of an extracted text, such as a message and its attachment. No phrase spans it.
 pub const PART_SEPARATOR: char = '\u{1e}';

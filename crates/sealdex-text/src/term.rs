@@ -5,6 +5,7 @@ use compact_str::CompactString;
 
 use crate::amount::is_currency_symbol;
 use crate::limits::MAX_TERM_BYTES;
+use crate::time_zone::TimeZone;
 
 /// A string under which documents are indexed.
 pub type Term = CompactString;
@@ -13,6 +14,10 @@ pub type Term = CompactString;
 pub const HAS_TEXT: &str = "M:text";
 /// Part of the document's content is not indexed.
 pub const HAS_WARNING: &str = "M:warning";
+/// Some of the document's text came from OCR.
+pub const HAS_OCR: &str = "M:ocr";
+/// Its file has a date that states no time zone. See [`build_time_zone_term`].
+pub const HAS_ZONELESS_DATES: &str = "M:zoneless-dates";
 /// The document has further dates besides the one that it is sorted by.
 pub const HAS_SEVERAL_DATES: &str = "M:dates";
 /// Its file has dates that are not the document's own, such as those of attachments.
@@ -28,7 +33,7 @@ pub const IS_OUTDATED: &str = "M:outdated";
 /// A word of the token stream, at each token that continues a word after a hyphenated line end or
 /// an invisible character. A proximity does not count that token.
 pub const WORD_BREAK: &str = "B-";
-const FIELD_TAGS: [char; 3] = ['F', 'T', 'N'];
+const FIELD_TAGS: [char; 6] = ['F', 'T', 'N', 'J', 'D', 'E'];
 /// The hexadecimal digits of the hash that ends the term of a longer word than [`MAX_TERM_BYTES`].
 const HASH_DIGITS: usize = 32;
 
@@ -43,6 +48,12 @@ pub enum Field {
     To,
     /// The file name.
     Name,
+    /// The subjects of its messages.
+    Subject,
+    /// The recipients of copies, who are also in [`Self::To`].
+    Cc,
+    /// The recipients of blind copies, who are also in [`Self::To`].
+    Bcc,
 }
 
 impl Field {
@@ -52,6 +63,9 @@ impl Field {
             Self::From => "F",
             Self::To => "T",
             Self::Name => "N",
+            Self::Subject => "J",
+            Self::Cc => "D",
+            Self::Bcc => "E",
         };
         if tag.len() + word.len() <= MAX_TERM_BYTES {
             return build_tagged_term(tag, word);
@@ -79,9 +93,14 @@ pub fn is_label_only(term: &str) -> bool {
     term.starts_with('L')
 }
 
-/// Whether `term` is a word of a sender or a recipient.
-pub fn is_address(term: &str) -> bool {
-    term.starts_with(['F', 'T'])
+/// Whether `term` is a word of a sender, a recipient or a subject.
+pub fn is_mail_word(term: &str) -> bool {
+    term.starts_with(FIELD_TAGS) && !term.starts_with('N')
+}
+
+/// Returns the term of the documents whose dates without a zone are read in `time_zone`.
+pub fn build_time_zone_term(time_zone: &TimeZone) -> Term {
+    build_tagged_term("Z:", time_zone.get_name())
 }
 
 /// Returns the term of the documents with text that have the label `word`, whatever their words are.
@@ -121,7 +140,7 @@ pub fn can_match_prefix(word: &[u8]) -> bool {
 /// Whether `term` is of a field, a date or a warning, which an outdated document lacks.
 pub(crate) fn is_extracted(term: &str) -> bool {
     term.starts_with(FIELD_TAGS)
-        || [HAS_WARNING, HAS_SEVERAL_DATES, HAS_FOREIGN_DATES].contains(&term)
+        || [HAS_WARNING, HAS_OCR, HAS_SEVERAL_DATES, HAS_FOREIGN_DATES].contains(&term)
 }
 
 fn build_tagged_term(tag: &str, word: &str) -> Term {

@@ -109,7 +109,7 @@ fn terms_of_every_character_are_pinned() {
             .bytes()
             .for_each(|byte| hash = (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
     }
-    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (4, 14_499_480_011_297_919_005));
+    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (5, 14_499_480_011_297_919_005));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use sealdex_text::previous_version::{PREVIOUS_ANALYZER_VERSION, may_be_artifact};
 use sealdex_text::stream::{Symbol, iter_symbols};
 use sealdex_text::term::Field;
-use sealdex_text::{ANALYZER_VERSION, Analyzer, ExtractedText};
+use sealdex_text::{ANALYZER_VERSION, Analyzer, ExtractedText, MailFields};
 
 use crate::limits::MAX_TEXT_TERMS;
 
@@ -62,6 +62,8 @@ impl<'a> Analysis<'a> {
         let warning = extracted.describe_omissions(&analyzer);
         let text_stream_bytes = analyzer.get_stream().len();
         analyzer.add_file_fields(name, &extracted.fields.from, &extracted.fields.to);
+        let MailFields { subjects, cc, bcc } = &extracted.mail;
+        analyzer.add_mail_fields(subjects, cc, bcc);
         let extracted = Some(extracted);
         Self { analyzer, analyzer_version: ANALYZER_VERSION, text_stream_bytes, extracted, warning }
     }

@@ -12,7 +12,7 @@ use sealdex_text::previous_version::{
 };
 use sealdex_text::query::Query;
 use sealdex_text::term;
-use sealdex_text::{ANALYZER_VERSION, DocumentDate, remove_label_quotes};
+use sealdex_text::{ANALYZER_VERSION, DocumentDate, MailFields, remove_label_quotes};
 use sealdex_text::{
     build_variant_term, list_deniable_labels, list_label_variants, may_have_variants,
 };
@@ -189,6 +189,11 @@ impl<'a> Parts<'a> {
         details.fields = analysis.extracted.map(|text| text.fields.clone()).unwrap_or_default();
         details.members = analysis.extracted.map(|text| text.members.clone());
         details.warning = analysis.warning.as_deref();
+        let mail = analysis.extracted.map(|text| text.mail.clone());
+        details.mail = mail.filter(|mail| *mail != MailFields::default());
+        details.has_ocr = analysis.extracted.is_some_and(|text| text.has_ocr);
+        let zoneless_dates = analysis.extracted.map(|text| &text.zoneless_dates);
+        details.zoneless_dates = zoneless_dates.filter(|dates| !dates.is_empty()).cloned();
     }
 
     fn set_content_details(&mut self, content: &Content, source: &'a Option<String>) -> Result<()> {
@@ -203,9 +208,7 @@ impl<'a> Parts<'a> {
         content: &Content,
     ) -> Result<Record> {
         let (words, details) = stored.decode()?;
-        let Details { labels, content_hash, source, .. } = self.details;
-        let details = Details { labels, content_hash, source, ..details };
-        let mut parts = Parts { words, details, ..self };
+        let mut parts = Parts { words, details: self.details.replace_analysis(details), ..self };
         if parts.kind != BodyKind::Text || parts.details.analyzer_version != ANALYZER_VERSION {
             return Ok(parts.encode());
         }
@@ -310,6 +313,7 @@ impl<'a> Parts<'a> {
         let markers = [
             has_text.then_some(term::HAS_TEXT),
             details.warning.map(|_| term::HAS_WARNING),
+            details.has_ocr.then_some(term::HAS_OCR),
             (details.members.iter().flatten().count() > 1
                 || has_unknown_members(&self.kind, details.analyzer_version))
             .then_some(term::HAS_MEMBERS),
@@ -319,6 +323,12 @@ impl<'a> Parts<'a> {
                 .then_some(term::HAS_PREVIOUS_ANALYSIS),
         ];
         terms.append_terms(markers.into_iter().flatten());
+        if let Some(dates) = &details.zoneless_dates {
+            terms.append_terms([
+                term::HAS_ZONELESS_DATES,
+                &term::build_time_zone_term(&dates.time_zone),
+            ]);
+        }
         let hold_ids = details.kept.iter().flat_map(|kept| &kept.hold_ids);
         terms.append_terms(hold_ids.map(build_kept_hold_term));
         let source = details.source.unwrap_or_default();
@@ -350,7 +360,8 @@ impl PackedTerms {
 /// Whether the document is a mailbox or archive that was indexed without its members.
 pub(super) fn has_unknown_members(kind: &BodyKind, analyzer_version: u8) -> bool {
     const MEDIA_TYPES: [&str; 3] = ["application/zip", "application/gzip", "application/mbox"];
-    analyzer_version < ANALYZER_VERSION
+    const FIRST_VERSION_WITH_ALL_MEMBERS: u8 = 4;
+    analyzer_version < FIRST_VERSION_WITH_ALL_MEMBERS
         && matches!(kind, BodyKind::File { media_type, .. } if MEDIA_TYPES.contains(&&**media_type))
 }
 

@@ -30,6 +30,9 @@ impl Record {
             fields: details.fields,
             warning: details.warning.map(str::to_owned),
             members: details.members.unwrap_or_default(),
+            mail: details.mail.unwrap_or_default(),
+            has_ocr: details.has_ocr,
+            zoneless_dates: details.zoneless_dates.unwrap_or_default(),
         })
     }
 
@@ -84,7 +87,7 @@ impl Record {
                     text: own_parts.copied().collect(),
                     fields: file.fields.select_member(member),
                     warning: file.warning.clone(),
-                    members: Vec::new(),
+                    ..ExtractedText::default()
                 }),
             };
             let document = Document { id: self.get_id(), keywords: keywords.clone(), body };

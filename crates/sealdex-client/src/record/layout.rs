@@ -5,23 +5,25 @@
 //! format 2 = header details body_kind content_location
 //! ```
 //!
-//! Format 3 has the layout of format 2, which indexed the variants of a label as labels.
+//! Later formats have the layout of format 2, but other derived terms. [`Record::upgrade`] derives
+//! them again.
 //!
 //! The details are empty for a document that has only plain labels. Earlier releases wrote them
-//! without the last fields.
+//! without the last fields. To add one, append it with `deserialize_later_field`, and list it in
+//! [`Details::replace_analysis`] if it is derived from the content.
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
 use sealdex_scheme::segment::MIN_LONG_DOCUMENT_KEYWORDS;
-use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, Member};
+use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, MailFields, Member, ZonelessDates};
 use serde::{Deserialize, Serialize};
 
 use super::escaped_words::unescape_word;
 use crate::cluster::Extents;
 use crate::document::BodyKind;
-use crate::error::Result;
+use crate::error::{Error, Result};
 
-pub(super) const RECORD_FORMAT: u8 = 3;
+pub(super) const RECORD_FORMAT: u8 = 4;
 pub(super) const FIRST_FORMAT_WITH_DETAILS: u8 = 2;
 /// Contents up to this size stay in the record when it is stored in an object.
 const MAX_INLINE_CONTENT_BYTES: usize = 256;
@@ -70,6 +72,32 @@ pub(crate) struct Details<'a> {
     /// `None` unless reindexing has kept a word or a hold that the content does not give.
     #[serde(deserialize_with = "deserialize_later_field")]
     pub kept: Option<RetainedHolds>,
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub mail: Option<MailFields>,
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub has_ocr: bool,
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub zoneless_dates: Option<ZonelessDates>,
+}
+
+impl Details<'_> {
+    /// Takes what is derived from the content from `other`, and keeps all other fields.
+    pub(super) fn replace_analysis(self, other: Self) -> Self {
+        Self {
+            analyzer_version: other.analyzer_version,
+            word_count: other.word_count,
+            stream: other.stream,
+            text_stream_bytes: other.text_stream_bytes,
+            fields: other.fields,
+            warning: other.warning,
+            members: other.members,
+            kept: other.kept,
+            mail: other.mail,
+            has_ocr: other.has_ocr,
+            zoneless_dates: other.zoneless_dates,
+            ..self
+        }
+    }
 }
 
 /// A hash of a hold's name, query and time, which a restore keeps.
@@ -82,10 +110,10 @@ pub(crate) struct RetainedHolds {
 }
 
 /// A record is authenticated, so the only possible error is that the details end before this field.
-fn deserialize_later_field<'a, D: serde::Deserializer<'a>, T: Deserialize<'a>>(
+fn deserialize_later_field<'a, D: serde::Deserializer<'a>, T: Deserialize<'a> + Default>(
     deserializer: D,
-) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or_default())
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -127,6 +155,11 @@ impl Record {
         split_details(&mut rest)?;
         codec::decode_next::<(BodyKind, ContentLocation)>(&mut rest)?;
         Ok(Self(records.split_to(records.len() - rest.len())))
+    }
+
+    /// Fails if a later release wrote this record, which no other method can then read.
+    pub fn check_format(&self) -> Result<()> {
+        split_details(&mut &self.0[..]).map(drop)
     }
 
     pub fn get_header(&self) -> RecordHeader<'_> {
@@ -258,6 +291,9 @@ impl Record {
 /// Advances `record` past its header and details, and returns the encoded details.
 fn split_details<'a>(record: &mut &'a [u8]) -> Result<&'a [u8]> {
     let header: RecordHeader = codec::decode_next(record)?;
+    if header.format > RECORD_FORMAT {
+        return Err(Error::UnsupportedFormat { name: "record", version: header.format });
+    }
     Ok(if header.format < FIRST_FORMAT_WITH_DETAILS { &[] } else { codec::decode_next(record)? })
 }
 

@@ -4,6 +4,8 @@ mod analysis;
 mod encode;
 mod escaped_words;
 mod extracted;
+#[cfg(test)]
+mod field_tests;
 mod layout;
 mod matching;
 mod reanalysis;

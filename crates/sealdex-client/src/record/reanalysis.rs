@@ -3,7 +3,7 @@
 
 use foldhash::HashSet;
 use sealdex_text::stream::{Symbol, iter_symbols};
-use sealdex_text::{Analyzer, ExtractedText, FileDate, Member, term};
+use sealdex_text::{Analyzer, ExtractedText, FileDate, Member, ZonelessDates, term};
 
 use super::analysis::Analysis;
 use super::encode::Parts;
@@ -40,8 +40,8 @@ impl Record {
         let (own, stored) = (self.upgrade(), stored.upgrade());
         let (mut parts, Parts { mut words, details, .. }) =
             (Parts::decode(&own), Parts::decode(&stored));
-        let Details { labels, content_hash, source, kept, .. } = parts.details;
-        parts.details = Details { labels, content_hash, source, ..details };
+        let kept = parts.details.kept.take();
+        parts.details = parts.details.replace_analysis(details);
         let stored_words = HashSet::from_iter(words.iter().copied());
         let own_words = parts.words.iter().filter(|word| !term::is_internal(word.as_bytes()));
         words.extend(own_words.filter(|word| !stored_words.contains(*word)));
@@ -101,14 +101,24 @@ fn add_missing_parts(analyzer: &mut Analyzer, words: &[&str], stored: &Details) 
 
 fn add_stored_fields(extracted: &mut ExtractedText, stored: &Details) {
     let fields = &mut extracted.fields;
-    for (values, stored) in
-        [(&mut fields.from, &stored.fields.from), (&mut fields.to, &stored.fields.to)]
-    {
+    let (mail, stored_mail) = (&mut extracted.mail, stored.mail.clone().unwrap_or_default());
+    extracted.has_ocr |= stored.has_ocr;
+    for (values, stored) in [
+        (&mut fields.from, &stored.fields.from),
+        (&mut fields.to, &stored.fields.to),
+        (&mut mail.subjects, &stored_mail.subjects),
+        (&mut mail.cc, &stored_mail.cc),
+        (&mut mail.bcc, &stored_mail.bcc),
+    ] {
         let known = HashSet::from_iter(values.clone());
         values.extend(stored.iter().filter(|value| !known.contains(*value)).cloned());
     }
     // A date that the parsers find is not the document's own just because an earlier one took it so.
-    let known = HashSet::from_iter(&fields.dates);
+    // The stored dates without a zone are in UTC, unless the record names another zone.
+    let stored_zone = stored.zoneless_dates.as_ref().map(|dates| dates.time_zone.clone());
+    let mut known = fields.dates.clone();
+    extracted.zoneless_dates.clone().apply_time_zone(&mut known, &stored_zone.unwrap_or_default());
+    let known = HashSet::from_iter(known.iter().chain(&fields.dates));
     let mut dates = stored.fields.list_own_dates(stored.members.as_deref().unwrap_or_default());
     dates.retain(|date| !known.contains(date));
     prepend_own_dates(extracted, dates);
@@ -118,6 +128,8 @@ fn add_stored_fields(extracted: &mut ExtractedText, stored: &Details) {
 fn prepend_own_dates(extracted: &mut ExtractedText, dates: Vec<FileDate>) {
     let date_count = dates.len() as u32;
     extracted.fields.dates.splice(..0, dates);
+    let ZonelessDates { instants, local_times, .. } = &mut extracted.zoneless_dates;
+    instants.iter_mut().chain(local_times).for_each(|index| *index += date_count);
     let members = &mut extracted.members;
     members.iter_mut().flat_map(|member| &mut member.date).for_each(|index| *index += date_count);
     // Only a member has an own date, and each has one.

@@ -36,13 +36,7 @@ impl Record {
 
 impl StoredAnalysis {
     pub(super) fn encode(words: Vec<&str>, details: Details) -> Self {
-        let details = Details {
-            dates: Vec::new(),
-            labels: Vec::new(),
-            content_hash: None,
-            source: None,
-            ..details
-        };
+        let details = Details::default().replace_analysis(details);
         Self(Bytes::from(codec::encode(&(words, details))))
     }
 

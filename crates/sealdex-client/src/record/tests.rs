@@ -147,7 +147,7 @@ fn fields_survive_a_change_of_labels() {
             text: "hot potato".into(),
             fields,
             warning: Some("damaged".into()),
-            members: Vec::new(),
+            ..ExtractedText::default()
         }),
     };
     let matching = "from:renee@acme.example;from:\"renee roy\";from:*@acme.example;to:an*;draft;\
@@ -309,8 +309,8 @@ fn create_mail(date_indexes: &[Option<u32>]) -> ExtractedText {
             to: Vec::new(),
             dates: dates.into(),
         },
-        warning: None,
         members: members.collect(),
+        ..ExtractedText::default()
     }
 }
 

@@ -1,7 +1,7 @@
 //! What the content that was not indexed, which a document's warning reports, can change.
 
 use sealdex_text::query::{Pattern, Query};
-use sealdex_text::term::{is_address, is_internal, is_label_only};
+use sealdex_text::term::{is_internal, is_label_only, is_mail_word};
 
 use crate::formula::get_pattern;
 
@@ -10,7 +10,7 @@ pub(crate) fn assume_further_content(leaf: &Query) -> Query {
     match leaf {
         Query::Term(term) | Query::Prefix(term) => {
             let is_word = !is_internal(term.as_bytes()) && !term.contains(':');
-            if is_word || is_address(term) { Query::from_constant(true) } else { leaf.clone() }
+            if is_word || is_mail_word(term) { Query::from_constant(true) } else { leaf.clone() }
         }
         Query::Date(_) => Query::any([leaf.clone(), !Query::Date(i32::MIN..=i32::MAX)]),
         _ if get_pattern(leaf).is_some() => Query::from_constant(true),
@@ -42,5 +42,5 @@ pub(crate) fn exclude_misread_text(query: &Query, labels: &[&str]) -> Query {
 
 /// Whether `leaf` is a word of the content, and not of a field such as the file name.
 fn is_content_term(leaf: &Pattern) -> bool {
-    leaf.get_term().is_some_and(|term| !is_internal(term.as_bytes()) || is_address(term))
+    leaf.get_term().is_some_and(|term| !is_internal(term.as_bytes()) || is_mail_word(term))
 }

@@ -16,6 +16,7 @@ use sealdex_transport::Lane;
 use super::LoggedUpdate;
 use crate::Result;
 use crate::cluster::{Cluster, Layouts, Payload, run_concurrently};
+use crate::record::Record;
 
 /// An update that no snapshot has taken by then was probably rejected.
 const RETENTION: Duration = Duration::from_secs(1);
@@ -68,7 +69,10 @@ pub(crate) async fn load_updates(
             None => {
                 let payload: Payload =
                     cluster.decrypt_envelope(Purpose::Update, &[], &entry.records)?;
-                payload.load_value(cluster, earlier, lane).await?
+                let update: LoggedUpdate = payload.load_value(cluster, earlier, lane).await?;
+                let mut records = update.operations.iter().flat_map(|operation| &operation.record);
+                records.try_for_each(Record::check_format)?;
+                update
             }
         };
         Ok((entry.index, update))

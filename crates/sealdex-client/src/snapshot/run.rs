@@ -53,6 +53,8 @@ pub(crate) enum RunFormat {
     Segment6(Segment6Sections),
     /// Its index has the terms of record format 2, in which a variant of a label is a label.
     Segment7Record2(RunSections),
+    /// Its index has the terms of record format 3.
+    Segment8Record3(RunSections),
     Segment8(RunSections),
 }
 
@@ -93,9 +95,9 @@ impl RunDescriptor {
     /// Returns the epoch of the keys of the run's segment.
     pub fn get_key_epoch(&self) -> u32 {
         match self.format {
-            RunFormat::Segment7Record2(sections) | RunFormat::Segment8(sections) => {
-                sections.key_epoch
-            }
+            RunFormat::Segment7Record2(sections)
+            | RunFormat::Segment8Record3(sections)
+            | RunFormat::Segment8(sections) => sections.key_epoch,
             RunFormat::Segment5 | RunFormat::Segment6(_) => 0,
         }
     }
@@ -103,9 +105,9 @@ impl RunDescriptor {
     /// Returns the sum of [`Record::count_weighted_pairs`], or the pair count if that is unknown.
     pub fn count_weighted_pairs(&self) -> u64 {
         match self.format {
-            RunFormat::Segment7Record2(sections) | RunFormat::Segment8(sections) => {
-                sections.weighted_pair_count
-            }
+            RunFormat::Segment7Record2(sections)
+            | RunFormat::Segment8Record3(sections)
+            | RunFormat::Segment8(sections) => sections.weighted_pair_count,
             RunFormat::Segment5 | RunFormat::Segment6(_) => self.pair_count,
         }
     }
@@ -116,9 +118,9 @@ impl RunFormat {
         match self {
             Self::Segment5 => None,
             Self::Segment6(sections) => Some(sections.table_bytes),
-            Self::Segment7Record2(sections) | Self::Segment8(sections) => {
-                Some(sections.table_bytes)
-            }
+            Self::Segment7Record2(sections)
+            | Self::Segment8Record3(sections)
+            | Self::Segment8(sections) => Some(sections.table_bytes),
         }
     }
 
@@ -401,9 +403,9 @@ impl RunView {
                 u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64
             }
             RunFormat::Segment6(sections) => sections.count_bytes(),
-            RunFormat::Segment7Record2(sections) | RunFormat::Segment8(sections) => {
-                sections.table_bytes
-            }
+            RunFormat::Segment7Record2(sections)
+            | RunFormat::Segment8Record3(sections)
+            | RunFormat::Segment8(sections) => sections.table_bytes,
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use mail_parser::decoders::base64::base64_decode;
-use mail_parser::{Address, DateTime, HeaderName, HeaderValue, Message, MessageParser};
+use mail_parser::{Address, HeaderName, HeaderValue, Message, MessageParser};
 use regex::Regex;
 
 use super::addresses::split_mailboxes;
@@ -16,7 +16,7 @@ use crate::mail_syntax::{
 };
 use crate::output::Output;
 use crate::plain_text::decode_labeled;
-use crate::timestamp::parse_timestamp;
+use crate::timestamp::{WrittenDate, parse_timestamp};
 use sealdex_text::PART_SEPARATOR;
 
 const INDEXED_HEADERS: [&str; 7] = ["subject", "comments", "from", "sender", "to", "cc", "bcc"];
@@ -128,18 +128,18 @@ pub(super) fn parse_headers(text: &str) -> Option<Message<'_>> {
 }
 
 /// Returns the date of sending, or else the one that the first relay or the mailbox recorded.
-pub(super) fn find_date(message: &Message) -> Option<DateTime> {
+pub(super) fn find_date(message: &Message) -> Option<WrittenDate> {
     let stated = ["Date", "Sent"].into_iter().flat_map(|name| list_values(message, name));
     let received = list_values(message, "Received").rev();
     let relayed = received.filter_map(|value| Some(value.rsplit_once(';')?.1));
     let mut values = stated
         .chain(relayed)
         .chain(list_values(message, ENVELOPE_HEADER).filter_map(get_envelope_date));
-    values.find_map(|value| parse_timestamp(value).filter(DateTime::is_valid))
+    values.find_map(|value| parse_timestamp(value).filter(|date| date.time.is_valid()))
 }
 
 /// Like [`find_date`], for unparsed headers.
-pub(crate) fn find_header_date(header_bytes: &[u8]) -> Option<DateTime> {
+pub(crate) fn find_header_date(header_bytes: &[u8]) -> Option<WrittenDate> {
     find_date(&parse_headers(&decode_headers(header_bytes, |_, _, _| {}).ok()?)?)
 }
 
@@ -165,9 +165,8 @@ fn list_values<'a>(
 pub(super) fn extract_headers(message: &Message, output: &mut Output) {
     for header in message.headers() {
         match (&header.name, header.value()) {
-            (HeaderName::Subject | HeaderName::Comments, HeaderValue::Text(text)) => {
-                output.add_part(text)
-            }
+            (HeaderName::Subject, HeaderValue::Text(text)) => output.add_subject(text),
+            (HeaderName::Comments, HeaderValue::Text(text)) => output.add_part(text),
             (name, HeaderValue::Address(address)) => {
                 let range = header.offset_start as usize..header.offset_end as usize;
                 let value = message.raw_message.get(range).unwrap_or_default();
@@ -205,8 +204,9 @@ pub(super) fn select_typed_lines(headers: &str) -> String {
 fn extract_addresses(header: &HeaderName, address: &Address, value: &str, output: &mut Output) {
     let create_field: Option<fn(String) -> Field> = match header {
         HeaderName::From | HeaderName::Sender | HeaderName::ResentFrom => Some(Field::From),
-        HeaderName::To | HeaderName::Cc | HeaderName::Bcc => Some(Field::To),
-        HeaderName::ResentTo | HeaderName::ResentCc | HeaderName::ResentBcc => Some(Field::To),
+        HeaderName::To | HeaderName::ResentTo => Some(Field::To),
+        HeaderName::Cc | HeaderName::ResentCc => Some(Field::Cc),
+        HeaderName::Bcc | HeaderName::ResentBcc => Some(Field::Bcc),
         _ => None,
     };
     for group in address.as_group().unwrap_or_default() {

@@ -10,12 +10,13 @@ use super::body::extract_plain_text;
 use super::headers;
 use crate::binary::read_u32;
 use crate::error::{ExtractError, Result};
-use crate::event::Field;
+use crate::event::{Field, StatedZone};
 use crate::format::Format;
 use crate::html;
 use crate::output::{Output, format_label};
 use crate::plain_text::{decode_labeled, decode_utf16};
 use crate::storage::Storages;
+use crate::timestamp::WrittenDate;
 
 pub(crate) const PROPERTIES_STREAM: &str = "__properties_version1.0";
 const ATTACHED_STORAGE: &str = "__substg1.0_3701000D";
@@ -28,7 +29,9 @@ const RTF_BODY: u16 = 0x1009;
 const HTML_BODY: u16 = 0x1013;
 const DISPLAY_NAME: &[u16] = &[0x3001];
 const RECIPIENT_ADDRESS: &[u16] = &[0x39fe, 0x3003, 0x403e];
+/// The names of all recipients of the types 1, 2 and 3.
 const RECIPIENT_LISTS: [u16; 3] = [0x0e04, 0x0e03, 0x0e02];
+const RECIPIENT_TYPE: u16 = 0x0c15;
 const ATTACHMENT_NAME: &[u16] = &[0x3707, 0x3704, 0x3001];
 const ATTACHMENT_DATA: u16 = 0x3701;
 /// The name and address of the sender, and of the person on whose behalf the message was sent.
@@ -81,7 +84,7 @@ pub(crate) fn extract_message(storages: &mut Storages, path: &Path, output: &mut
 impl Item<'_, '_> {
     fn extract_headers(&mut self, output: &mut Output) -> Result {
         let path = self.path;
-        output.add_part(&self.read_string(path, SUBJECT)?);
+        output.add_subject(&self.read_string(path, SUBJECT)?);
         for (name, address) in SENDERS {
             let name = self.read_string(path, name)?;
             output.add_mailbox(&name, &self.find_address(path, &name, address)?, Some(Field::From));
@@ -89,10 +92,12 @@ impl Item<'_, '_> {
         let recipients = self.storages.list_storages(path, "__recip");
         for recipient in &recipients {
             let name = self.read_string(recipient, DISPLAY_NAME)?;
+            let properties = self.storages.read_stream(recipient, PROPERTIES_STREAM)?;
+            let recipient_type = find_number(&properties.unwrap_or_default(), &[RECIPIENT_TYPE]);
             output.add_mailbox(
                 &name,
                 &self.find_address(recipient, &name, RECIPIENT_ADDRESS)?,
-                Some(Field::To),
+                Some(select_recipient_field(recipient_type.unwrap_or_default())),
             );
         }
         // Contacts, appointments and tasks keep their text in contact and named properties.
@@ -102,9 +107,9 @@ impl Item<'_, '_> {
             }
         }
         output.is_alternative = !recipients.is_empty();
-        for identifier in RECIPIENT_LISTS {
+        for (recipient_type, identifier) in (1..).zip(RECIPIENT_LISTS) {
             for name in self.read_string(path, &[identifier])?.split(';') {
-                output.add_mailbox(name.trim(), "", Some(Field::To));
+                output.add_mailbox(name.trim(), "", Some(select_recipient_field(recipient_type)));
             }
         }
         // These have the time zone, and SMTP addresses where the properties have Exchange names.
@@ -113,7 +118,8 @@ impl Item<'_, '_> {
         message.iter().for_each(|message| headers::extract_headers(message, output));
         output.add_date(message.as_ref().and_then(headers::find_date).or_else(|| {
             let seconds = self.get_number(TIME)? / FILETIME_TICKS_PER_SECOND;
-            Some(DateTime::from_timestamp(seconds - SECONDS_FROM_1601_TO_1970))
+            let time = DateTime::from_timestamp(seconds - SECONDS_FROM_1601_TO_1970);
+            Some(WrittenDate { time, zone: StatedZone::Instant })
         }));
         Ok(())
     }
@@ -174,13 +180,8 @@ impl Item<'_, '_> {
         }
     }
 
-    /// Finds a property of fixed size. Entries have 16 bytes, after a header of 8, 24 or 32.
     fn get_number(&self, identifiers: &[u16]) -> Option<i64> {
-        identifiers.iter().find_map(|identifier| {
-            let mut entries = self.fixed_properties.rchunks_exact(16);
-            let entry = entries.find(|entry| entry[2..4] == identifier.to_le_bytes())?;
-            Some(i64::from_le_bytes(*entry.last_chunk()?))
-        })
+        find_number(&self.fixed_properties, identifiers)
     }
 
     fn get_code_page(&self, identifier: u16) -> Option<u16> {
@@ -233,6 +234,24 @@ impl Item<'_, '_> {
             }
         }
         Ok(String::new())
+    }
+}
+
+/// Finds a property of fixed size. Entries have 16 bytes, after a header of 8, 24 or 32.
+fn find_number(fixed_properties: &[u8], identifiers: &[u16]) -> Option<i64> {
+    identifiers.iter().find_map(|identifier| {
+        let mut entries = fixed_properties.rchunks_exact(16);
+        let entry = entries.find(|entry| entry[2..4] == identifier.to_le_bytes())?;
+        Some(i64::from_le_bytes(*entry.last_chunk()?))
+    })
+}
+
+/// The higher bits of `recipient_type` are flags (MS-OXOMSG, section 2.2.3.1).
+fn select_recipient_field(recipient_type: i64) -> fn(String) -> Field {
+    match recipient_type & 0xf {
+        2 => Field::Cc,
+        3 => Field::Bcc,
+        _ => Field::To,
     }
 }
 

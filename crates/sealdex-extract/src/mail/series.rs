@@ -140,7 +140,7 @@ pub(super) fn classify_successor(previous: &[u8], message: &[u8]) -> Introductio
 
 fn find_timestamp(message: &[u8]) -> Option<i64> {
     let header_bytes = headers::split_headers(&message[find_headers(message, 2)?..]).0;
-    Some(headers::find_header_date(header_bytes)?.to_timestamp())
+    Some(headers::find_header_date(header_bytes)?.time.to_timestamp())
 }
 
 fn find_closing_delimiter(header_bytes: &[u8]) -> Result<Option<Vec<u8>>> {

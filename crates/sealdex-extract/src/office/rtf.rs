@@ -11,8 +11,10 @@ use super::object::extract_serialized_object;
 use super::records::resolve_selection;
 use super::rtf_lexer::{Lexer, Token};
 use crate::error::{ExtractError, Result};
+use crate::event::StatedZone;
 use crate::output::Output;
 use crate::readings::{RunStyle, TextBuilder};
+use crate::timestamp::WrittenDate;
 
 /// Where the data of a group goes.
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
@@ -81,7 +83,9 @@ struct Parser {
 
 pub(crate) fn extract_text(bytes: &[u8], output: &mut Output) -> Result {
     let parser = parse_document(bytes, false);
-    output.add_date(parser.creation_time);
+    output.add_date(
+        parser.creation_time.map(|time| WrittenDate { time, zone: StatedZone::LocalTime }),
+    );
     let readings = parser.text.into_readings();
     output.add_readings(&readings);
     if parser.has_ambiguous_text {

@@ -32,7 +32,7 @@ static XMP_DATE: LazyLock<Regex> = LazyLock::new(|| {
 pub(super) fn add_creation_date(pdf: &Pdf, file: &[u8], output: &mut Output) {
     let dates = [read_info_date(pdf, file), read_xmp_date(pdf)];
     let dates = Vec::from_iter(dates.iter().flatten().map(|text| normalize_date(text)));
-    let is_valid = |text: &&String| parse_timestamp(text).is_some_and(|date| date.is_valid());
+    let is_valid = |text: &&String| parse_timestamp(text).is_some_and(|date| date.time.is_valid());
     if let Some(text) = dates.iter().find(is_valid).or(dates.first()) {
         output.add_written_date(text);
     }
@@ -78,6 +78,10 @@ fn normalize_date(text: &str) -> String {
     let [month, day] = ["month", "day"].map(|name| get_field(name, "01"));
     let [hour, minute, second, zone_hour, zone_minute] =
         ["hour", "minute", "second", "zone_hour", "zone_minute"].map(|name| get_field(name, "00"));
-    let sign = get_field("sign", "+");
-    format!("{year}-{month}-{day} {hour}:{minute}:{second} {sign}{zone_hour}:{zone_minute}")
+    let zone = match get_field("sign", "") {
+        "" if fields[0].ends_with('Z') => "Z".to_owned(),
+        "" => String::new(),
+        sign => format!("{sign}{zone_hour}:{zone_minute}"),
+    };
+    format!("{year}-{month}-{day} {hour}:{minute}:{second} {zone}").trim_end().to_owned()
 }

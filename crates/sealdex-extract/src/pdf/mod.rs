@@ -78,6 +78,9 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
             let mut content = PageContent::interpret(page, &cache, &settings);
             let rendering = LazyCell::new(|| render_page(page, &has_invalid_image));
             let has_ocr_layer = content.layer.covers_graphics(|| &*rendering);
+            if content.layer.is_over_graphics() {
+                output.mark_ocr_text();
+            }
             let (has_unmapped_word, has_unmapped_font) = content.find_unmapped_words();
             let is_unreadable = has_unsupported_font.swap(false, Relaxed) || has_unmapped_font;
             // Without other text, the page's own OCR reads the outlines.

@@ -34,6 +34,11 @@ impl OcrLayer {
         self.graphics.push(bounds);
     }
 
+    /// Whether the page has graphics, and too much invisible text for a signature or a stamp.
+    pub(super) fn is_over_graphics(&self) -> bool {
+        !self.graphics.is_empty() && self.invisible_glyphs.len() >= MIN_LAYER_GLYPHS
+    }
+
     /// Whether each graphic lies under dense invisible text, or has no ink beside the page's glyphs.
     /// `render` returns the image of the page and its pixels per point.
     pub(super) fn covers_graphics<'a>(

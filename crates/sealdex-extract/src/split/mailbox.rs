@@ -10,6 +10,7 @@ use crate::mail_syntax::{
     starts_with_separator, strip_envelope,
 };
 use crate::plain_text::transcode_utf16;
+use crate::timestamp::WrittenDate;
 
 const READ_BYTES: u64 = 1 << 20;
 /// What follows a `From ` line within this distance decides whether it begins a message.
@@ -90,7 +91,7 @@ pub(super) fn convert_message(section: &[u8]) -> (String, Vec<u8>) {
         let is_escaped = line[0] == b'>' && strip_quoting(line).starts_with(b"From ");
         bytes.extend(&line[usize::from(is_escaped)..]);
     }
-    let day = date.map_or("undated".to_owned(), |date| {
+    let day = date.map_or("undated".to_owned(), |WrittenDate { time: date, .. }| {
         format!("{:04}-{:02}-{:02}", date.year, date.month, date.day)
     });
     (format!("{day}-{}.eml", &hash_message(header_bytes, body).to_hex()[..HASH_DIGITS]), bytes)

@@ -19,7 +19,7 @@ use sealdex_api::{BACKUP_TRAILER_BYTES, encode_backup_trailer};
 use sealdex_client::{BodyKind, MemoryAccount, MemoryReservation, StoredAnalysis};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message, is_message_length};
 use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
-use sealdex_text::{ANALYZER_VERSION, ExtractedText, FileFields};
+use sealdex_text::{ANALYZER_VERSION, FileFields, Member};
 use serde::{Deserialize, Serialize};
 
 use crate::access::Format1Key;
@@ -120,6 +120,9 @@ impl ChainPosition {
     }
 }
 
+/// The text, the fields, the warning and the members.
+type Format3Text = (String, FileFields, Option<String>, Vec<Member>);
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum EntryKind {
     Empty,
@@ -144,7 +147,7 @@ pub(crate) enum EntryKind {
         media_type: String,
         words: Vec<String>,
         source: Option<String>,
-        extracted: Box<Option<ExtractedText>>,
+        extracted: Box<Option<Format3Text>>,
     },
     /// A file, or a text whose record has more than its content gives.
     Analyzed {

@@ -265,12 +265,19 @@ impl Restore {
                     text,
                     fields,
                     warning,
-                    members: Vec::new(),
+                    ..ExtractedText::default()
                 });
                 (name, media_type, words, source, extracted)
             }
             EntryKind::ExtractedFile { name, media_type, words, source, extracted } => {
-                (name, media_type, words, source, *extracted)
+                let extracted = extracted.map(|(text, fields, warning, members)| ExtractedText {
+                    text,
+                    fields,
+                    warning,
+                    members,
+                    ..ExtractedText::default()
+                });
+                (name, media_type, words, source, extracted)
             }
         };
         let content = self.take_file_content().await?;
