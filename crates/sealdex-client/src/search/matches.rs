@@ -1,6 +1,7 @@
 //! Stage 5: the matches of a search in one snapshot.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Either;
@@ -34,7 +35,14 @@ pub(super) struct Candidate {
 
 impl Matches {
     pub fn count_candidates(&self) -> usize {
-        self.tail.len() + self.runs.iter().map(|run| run.ordinals.count_ordinals()).sum::<usize>()
+        self.count_in_sources(0..self.runs.len() + 1)
+    }
+
+    pub fn count_in_sources(&self, sources: Range<usize>) -> usize {
+        let count_source = |source: usize| {
+            self.runs.get(source).map_or(self.tail.len(), |run| run.ordinals.count_ordinals())
+        };
+        sources.map(count_source).sum()
     }
 
     /// Returns the run of a [`Candidate::source`], or `None` for the tail.

@@ -6,13 +6,14 @@
 //!    The same rounds begin the reads of a [`text_plan`], and [`text`] completes them.
 //! 4. [`mask`] evaluates the plan, and drops deleted and walled documents.
 //! 5. [`tail`] checks the phrases of unsealed documents, which completes the [`matches`](mod@matches).
-//! 6. [`page`] selects a page.
+//! 6. A [`collector`] counts them, or selects a page.
 //! 7. [`results`] looks up the IDs, or [`versions`] reads the records.
 //!
 //! [`searcher`] calls them. Concurrent searches share a barrier and all messages: [`dispatch`] forms
 //! their batches, and [`batch`] gives each batch its snapshot.
 
 mod batch;
+mod collector;
 mod cursor;
 mod dispatch;
 mod execute;
@@ -20,7 +21,6 @@ mod many;
 mod mask;
 mod matches;
 mod outdated;
-mod page;
 mod plan;
 mod request;
 mod results;

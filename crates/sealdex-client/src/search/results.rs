@@ -38,7 +38,12 @@ impl IdBatch {
         self.ends.is_empty()
     }
 
-    fn new(matches: &Matches, candidates: &[Candidate]) -> Result<Self> {
+    pub(super) fn truncate(&mut self, max_count: usize) {
+        self.ends.truncate(max_count);
+        self.text.truncate(self.ends.last().copied().unwrap_or(0));
+    }
+
+    pub(super) fn new(matches: &Matches, candidates: &[Candidate]) -> Result<Self> {
         // Locating all IDs before copying any lets the cache misses of each pass overlap.
         let ids = SmallVec::<[_; 16]>::from_iter(
             candidates.iter().map(|&candidate| matches.get_id(candidate)),
@@ -54,6 +59,15 @@ impl IdBatch {
                 .map_err(|_| Error::Corrupt { reason: "a document ID is not UTF-8".into() })?,
             ends,
         })
+    }
+}
+
+impl<'a> Extend<&'a str> for IdBatch {
+    fn extend<I: IntoIterator<Item = &'a str>>(&mut self, ids: I) {
+        for id in ids {
+            self.text.push_str(id);
+            self.ends.push(self.text.len());
+        }
     }
 }
 
@@ -125,20 +139,13 @@ impl SearchResults {
     }
 
     pub(super) fn from_page(
-        matches: Matches,
-        page: &[Candidate],
+        ids: IdBatch,
         count: usize,
         cursor: Option<String>,
-    ) -> Result<Self> {
-        let first_ids = Some(IdBatch::new(&matches, page)?);
-        Ok(Self {
-            count: count as u64,
-            cursor,
-            trace: matches.trace,
-            first_ids,
-            remaining_ids: None,
-            matches: None,
-        })
+        trace: Vec<TraceMessage>,
+    ) -> Self {
+        let (count, first_ids) = (count as u64, Some(ids));
+        Self { count, cursor, trace, first_ids, remaining_ids: None, matches: None }
     }
 
     pub(super) fn keep_matches(matches: Matches) -> Self {
@@ -152,7 +159,8 @@ impl SearchResults {
         let candidate_count = matches.count_candidates();
         if candidate_count <= MAX_BATCH_IDS {
             let all = matches.list_candidates(Candidate::default(), candidate_count);
-            return Self::from_page(matches, &all, all.len(), None);
+            let ids = IdBatch::new(&matches, &all)?;
+            return Ok(Self::from_page(ids, all.len(), None, matches.trace));
         }
         let trace = std::mem::take(&mut matches.trace);
         let state = (matches, Candidate::default());

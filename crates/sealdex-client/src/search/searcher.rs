@@ -10,11 +10,11 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::batch::{ExecutedSearch, SearchContext};
+use super::collector::{CountCollector, PageCollector, collect_matches};
 use super::cursor::SortOrder;
 use super::dispatch::{BatchOutcomes, QueuedSearches, dispatch_batches};
 use super::mask::{WallCache, mask_matches};
 use super::matches::Matches;
-use super::page::select_page;
 use super::plan::SearchPlan;
 use super::request::PreparedSearch;
 use super::results::SearchResults;
@@ -204,7 +204,11 @@ impl Searcher {
             let results = match search.page {
                 Some(page) => {
                     let keys = &self.context.snapshots.cluster.keys;
-                    select_page(keys, page, matches, &executed.snapshot)?
+                    let collector =
+                        (PageCollector::new(keys, page, &executed.snapshot), CountCollector);
+                    let ((ids, cursor), match_count) = collect_matches(&collector, &mut matches)?;
+                    let count = if page.skip_count { ids.len() } else { match_count };
+                    SearchResults::from_page(ids, count, cursor, matches.trace)
                 }
                 None if search.keeps_matches => SearchResults::keep_matches(matches),
                 None => SearchResults::from_matches(matches)?,
