@@ -1,6 +1,9 @@
 //! What `sealdex add` keeps in the cluster about the directories that files come from.
 
+use std::collections::BTreeSet;
+
 use aws_lc_rs::digest::{SHA256, digest};
+use sealdex_text::{DocumentDate, list_deniable_labels};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -146,6 +149,23 @@ pub fn hash_text(text: &str) -> u64 {
 /// Like [`hash_text`], but the upper 16 bits depend only on the name of `label`.
 pub fn hash_label(label: &str) -> u64 {
     hash_text(label.split(':').next().unwrap_or(label)) << 48 | hash_text(label) >> 16
+}
+
+/// Returns the ascending hashes of each meaning of `labels` that a wall could deny.
+pub fn hash_labels(labels: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<u64> {
+    let mut hashes = BTreeSet::new();
+    for label in labels {
+        let meanings = list_deniable_labels(label.as_ref());
+        let dates = meanings.iter().filter_map(|next| DocumentDate::from_label(next.as_bytes()));
+        hashes.extend(dates.map(|date| encode_day_hash(date.get_day())));
+        hashes.extend(meanings.iter().map(|meaning| hash_label(meaning)));
+    }
+    hashes.into_iter().collect()
+}
+
+/// Returns the first half of the fingerprints with the labels of `identity`: a source or a SHA-256.
+pub fn hash_label_identity(identity: &str) -> u64 {
+    hash_text(&format!("labels of {identity}"))
 }
 
 /// Returns what stands beside the [`hash_label`] of a `date:` label, so that a period can select it.

@@ -162,7 +162,7 @@ impl Indexer {
         });
         self.cluster.read_state(|state| {
             let settings = state.iter_encrypted_settings().map(|(_, setting)| &setting.value);
-            let runs = purged_runs.map(|view| &view.run.descriptor);
+            let runs = purged_runs.chain(&catalog.row_runs).map(|view| &view.run.descriptor);
             for envelope in settings.chain(&state.catalog.deletions).chain(runs) {
                 envelope.objects.iter().for_each(|object| _ = objects.remove(object));
             }

@@ -16,6 +16,7 @@ mod purge;
 mod reencryption;
 mod relocation;
 mod retired_objects;
+mod row_runs;
 mod scheduler;
 mod tasks;
 mod vocabulary;

@@ -17,6 +17,7 @@ use sealdex_transport::Lane;
 use tokio::time::sleep;
 
 use super::contents::Repacking;
+use super::row_runs::summarize_row_run;
 use super::{FAILURE_BACKOFF, Indexer, MergePlan};
 use crate::Result;
 use crate::attempt::proposal::Maintenance;
@@ -121,7 +122,9 @@ impl Indexer {
             outdated.contains_envelope(&run.run.descriptor)
                 || run.descriptor.get_key_epoch() != outdated.rotation.epoch.number
         });
-        let mut plans = Vec::from_iter(runs.map(|(summary, run)| {
+        let row_runs = catalog.row_runs.iter().map(|run| (summarize_row_run(run), run));
+        let row_runs = row_runs.filter(|(_, run)| outdated.contains_envelope(&run.run.descriptor));
+        let mut plans = Vec::from_iter(runs.chain(row_runs).map(|(summary, run)| {
             (MergePlan::from_run(&summary, Repacking::All), run.run.descriptor.objects.clone())
         }));
         plans.shuffle(&mut rand::rng());

@@ -10,6 +10,7 @@ use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::row_runs::plan_row_merges;
 use super::workers::MAX_SMALL_WEIGHT;
 use super::{FAILURE_BACKOFF, Indexer, Repacking, policy};
 use crate::cluster::POLL_INTERVAL;
@@ -115,6 +116,7 @@ impl Indexer {
         let mut lost = Vec::from_iter(catalog.runs.iter().filter(|run| self.is_segment_lost(run)));
         let is_rebuilding = !lost.is_empty();
         let mut plans = self.plan_merges(&catalog, 0);
+        plans.extend(plan_row_merges(&catalog));
         self.watchdog.retain_failures(|id| {
             lost.iter().any(|run| run.run.id == id)
                 || plans.iter().any(|plan| plan.inputs.contains(&id))

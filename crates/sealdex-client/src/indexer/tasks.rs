@@ -22,7 +22,9 @@ use crate::cluster::{
     POLL_INTERVAL, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
 use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, PurgePoint, RunView};
-use crate::snapshot::{UpdatedDates, clear_refused_updates, load_updates, record_refusals};
+use crate::snapshot::{
+    UpdatedDates, clear_refused_updates, list_rows, load_updates, record_refusals,
+};
 
 impl Indexer {
     /// Builds runs from the updates that precede the seal's session.
@@ -44,7 +46,7 @@ impl Indexer {
         .await?;
         clear_refused_updates(&LatestVersions::default(), &mut updates);
         record_refusals(&self.cluster, &updates).await?;
-        let (hashes, records, updated) = run_blocking(usize::MAX, move || {
+        let (hashes, records, updated, rows) = run_blocking(usize::MAX, move || {
             let mut versions = LatestVersions::default();
             updates.iter().for_each(|(index, update)| versions.apply_update(*index, update));
             let mut versions = Vec::from_iter(versions.0);
@@ -53,10 +55,15 @@ impl Indexer {
             let puts = versions
                 .into_iter()
                 .filter_map(|(hash, (_, record))| Some(HashedRecord { hash, record: record? }));
-            (hashes, puts.collect(), UpdatedDates::new(&updates))
+            (hashes, puts.collect(), UpdatedDates::new(&updates), list_rows(&updates))
         })
         .await?;
-        self.prepare_new_versions(session, hashes, (records, &updated), None).await.map(Some)
+        let (row_runs, mut pending) = tokio::try_join!(
+            self.build_row_runs(session.id, rows, 0),
+            self.prepare_new_versions(session, hashes, (records, &updated), None),
+        )?;
+        pending.runs.extend(row_runs);
+        Ok(Some(pending))
     }
 
     /// Builds runs from the ascending `records`, which replace the documents with `hashes`.
@@ -168,6 +175,12 @@ impl Indexer {
     }
 
     pub async fn merge_runs(&self, plan: &MergePlan) -> Result<bool> {
+        let catalog = self.snapshots.load_catalog().await?;
+        let has_rows = plan.inputs.first().is_some_and(|&run| catalog.find_row_run(run).is_some());
+        drop(catalog);
+        if has_rows {
+            return self.merge_row_runs(plan).await;
+        }
         let _memory = self.reserve_merge_memory(&plan.inputs).await?;
         let merge = async { self.publish_if_claimed(self.prepare_merge(plan).await?).await };
         self.watch_task("merge", merge).await

@@ -149,7 +149,7 @@ fn build_source_term(directory: &str) -> String {
 
 /// What a record is derived from.
 pub(super) struct Parts<'a> {
-    id: &'a [u8],
+    pub id: &'a [u8],
     pub words: Vec<&'a str>,
     pub details: Details<'a>,
     pub kind: BodyKind,

@@ -9,6 +9,7 @@ mod field_tests;
 mod layout;
 mod matching;
 mod reanalysis;
+mod renaming;
 mod stored_analysis;
 #[cfg(test)]
 mod tests;

@@ -159,6 +159,15 @@ impl Restriction {
         }
     }
 
+    /// Undoes [`Self::protect_labels`], for a caller that compares the versions itself.
+    pub(crate) fn without_protected_labels(&self) -> Self {
+        let mut restriction = self.clone();
+        if self.get_protected_labels().is_some() {
+            restriction.get_rule_mut().protected_labels = None;
+        }
+        restriction
+    }
+
     fn get_protected_labels(&self) -> Option<&WallLabels> {
         self.0.as_ref()?.protected_labels.as_ref()
     }

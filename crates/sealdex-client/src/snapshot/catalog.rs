@@ -12,7 +12,7 @@ use sealdex_scheme::resident::ResidentIndex;
 use sealdex_transport::Lane;
 
 use super::deletions::DeletionDelta;
-use super::run::{MAX_CONCURRENT_LOADS, RunView};
+use super::run::{MAX_CONCURRENT_LOADS, RunFormat, RunView};
 use super::table_store::TableStore;
 use crate::cluster::{Cluster, run_blocking, run_concurrently};
 use crate::{Error, Result};
@@ -23,7 +23,9 @@ const SAMPLE_DEPTH: u8 = 4;
 #[derive(Default)]
 pub(crate) struct CatalogView {
     pub source: Arc<Catalog>,
+    /// The runs of documents.
     pub runs: Vec<RunView>,
+    pub row_runs: Vec<RunView>,
     /// The documents of all runs, deleted ones included.
     pub stored_document_count: u64,
     /// The greatest depth of the shard of a run with a segment.
@@ -42,11 +44,13 @@ impl CatalogView {
         table_store: &Arc<TableStore>,
         source: Arc<Catalog>,
     ) -> Result<Self> {
-        let runs = source
-            .runs
-            .iter()
-            .map(|run| RunView::open(cluster, table_store, run, self.get_run(run.id)));
-        let runs = runs.collect::<Result<Vec<_>>>()?;
+        let runs = source.runs.iter().map(|run| {
+            let earlier = self.get_run(run.id).or_else(|| self.find_row_run(run.id));
+            RunView::open(cluster, table_store, run, earlier)
+        });
+        let mut runs = runs.collect::<Result<Vec<_>>>()?;
+        let row_runs =
+            runs.extract_if(.., |run| run.descriptor.format == RunFormat::Rows).collect();
 
         let new_versions = (self.source.version + 1..=source.version).rev();
         let loads =
@@ -56,20 +60,21 @@ impl CatalogView {
                     .await
             });
         let deltas: Vec<DeletionDelta> = run_concurrently(16, loads.collect()).await?;
-        let run_indexes = source.runs.iter().map(|run| run.id).zip(0..).collect();
+        let run_indexes = runs.iter().map(|view| view.run.id).zip(0..).collect();
         let stored_document_count =
             runs.iter().map(|run| u64::from(run.descriptor.document_count)).sum();
         let is_loaded = runs.iter().all(RunView::is_loaded).into();
         table_store.trim_cache(source.clone());
         let leaf_depth = source.iter_segment_runs().map(|run| run.shard.depth).max().unwrap_or(0);
         let sample_indexes = Vec::from_iter((0..runs.len()).filter(|&index| {
-            let run = &source.runs[index];
+            let run = &runs[index].run;
             run.has_segment()
                 && run.shard.prefix >> run.shard.depth.saturating_sub(SAMPLE_DEPTH) == 0
         }));
         let mut view = Self {
             source,
             runs,
+            row_runs,
             stored_document_count,
             leaf_depth,
             sample_indexes,
@@ -115,6 +120,10 @@ impl CatalogView {
 
     pub fn get_run(&self, run: RunId) -> Option<&RunView> {
         self.get_run_index(run).map(|index| &self.runs[index])
+    }
+
+    pub fn find_row_run(&self, run: RunId) -> Option<&RunView> {
+        self.row_runs.iter().find(|view| view.run.id == run)
     }
 
     /// Whether every run can be searched. The view that precedes the first snapshot is not loaded.

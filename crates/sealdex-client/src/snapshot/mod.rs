@@ -9,6 +9,8 @@ mod keystream;
 mod lookup;
 mod own_updates;
 mod refusals;
+mod row_table;
+mod rows;
 mod run;
 mod run_index;
 mod run_table;
@@ -31,6 +33,8 @@ pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals, find_replaced_versions};
 pub(crate) use own_updates::{OwnUpdates, load_updates};
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
+pub(crate) use row_table::{Row, RowTable, RowTerm, RowVersion, hash_row_key, retain_latest_rows};
+pub(crate) use rows::{RowView, TailRows};
 pub(crate) use run::{
     PurgePoint, RunDescriptor, RunFormat, RunSections, RunView, encode_run_identity,
     run_on_large_runtime,
@@ -40,7 +44,7 @@ pub(crate) use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 use table_store::TableStore;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
-pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedRule, LoggedUpdate};
+pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedRule, LoggedUpdate, list_rows};
 
 use crate::Result;
 use crate::cluster::{Cluster, POLL_INTERVAL};
@@ -57,6 +61,8 @@ pub(crate) struct Snapshots {
     pub table_store: Arc<TableStore>,
     /// Held while a transition to a new catalog runs.
     pub transition: Arc<Mutex<()>>,
+    /// Held while documents get their missing file entries.
+    pub adoption: Arc<Mutex<()>>,
     /// Held while the runs of the current catalog are loaded in the background.
     prefetch: Arc<Mutex<()>>,
     /// The last catalog view that was loaded. Held while the next one is loaded.
@@ -83,6 +89,7 @@ impl Snapshots {
             last_search: parking_lot::Mutex::default(),
             own_updates: OwnUpdates::default(),
             transition: Arc::default(),
+            adoption: Arc::default(),
             prefetch: Arc::default(),
             loaded_catalog: Mutex::default(),
             cached_catalog: parking_lot::Mutex::default(),
@@ -266,6 +273,7 @@ impl Snapshots {
             let cluster = self.cluster.clone();
             self.cluster.spawn_task(async move {
                 _ = catalog.load_runs(&cluster).await;
+                _ = TailRows::default().load_view(&cluster, &catalog.row_runs).await;
                 drop(guard);
             });
         }

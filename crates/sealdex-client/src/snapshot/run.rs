@@ -17,6 +17,8 @@ use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::date_stamps::DateStamp;
+use super::keystream::Keystream;
+use super::row_table::RowTable;
 use super::run_index::{IndexSource, RunIndex};
 use super::run_table::{HashedRecord, RecordLocation, RunTable, TableKeystreams};
 use super::table_store::TableStore;
@@ -56,6 +58,8 @@ pub(crate) enum RunFormat {
     /// Its index has the terms of record format 3.
     Segment8Record3(RunSections),
     Segment8(RunSections),
+    /// The data is a [`RowTable`], and the run has no documents.
+    Rows,
 }
 
 /// The data starts with the run's table, which is padded.
@@ -98,7 +102,7 @@ impl RunDescriptor {
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
             | RunFormat::Segment8(sections) => sections.key_epoch,
-            RunFormat::Segment5 | RunFormat::Segment6(_) => 0,
+            RunFormat::Segment5 | RunFormat::Segment6(_) | RunFormat::Rows => 0,
         }
     }
 
@@ -108,7 +112,7 @@ impl RunDescriptor {
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
             | RunFormat::Segment8(sections) => sections.weighted_pair_count,
-            RunFormat::Segment5 | RunFormat::Segment6(_) => self.pair_count,
+            RunFormat::Segment5 | RunFormat::Segment6(_) | RunFormat::Rows => self.pair_count,
         }
     }
 }
@@ -116,7 +120,7 @@ impl RunDescriptor {
 impl RunFormat {
     fn get_table_bytes(self) -> Option<u64> {
         match self {
-            Self::Segment5 => None,
+            Self::Segment5 | Self::Rows => None,
             Self::Segment6(sections) => Some(sections.table_bytes),
             Self::Segment7Record2(sections)
             | Self::Segment8Record3(sections)
@@ -173,6 +177,7 @@ pub(crate) struct RunView {
     table_store: Arc<TableStore>,
     table: Arc<OnceCell<Arc<RunTable>>>,
     index: Arc<OnceCell<RunIndex>>,
+    row_table: Arc<OnceCell<Arc<RowTable>>>,
 }
 
 /// Returns the associated data that binds a descriptor to the unencrypted fields of its run.
@@ -204,6 +209,7 @@ impl RunView {
             table_store: table_store.clone(),
             table: Arc::default(),
             index: Arc::default(),
+            row_table: Arc::default(),
         })
     }
 
@@ -308,6 +314,31 @@ impl RunView {
         run_blocking(byte_count, open_table).await?
     }
 
+    /// Like [`Self::load_table`], for a run of [`RunFormat::Rows`].
+    pub async fn load_row_table(&self, cluster: &Arc<Cluster>) -> Result<&Arc<RowTable>> {
+        let read_table = || run_on_large_runtime(self.clone().read_row_table(cluster.clone()));
+        self.row_table.get_or_try_init(read_table).await
+    }
+
+    async fn read_row_table(self, cluster: Arc<Cluster>) -> Result<Arc<RowTable>> {
+        let store = self.table_store.clone();
+        let read_from_servers = self.read_data(&cluster, 0, u64::MAX, Lane::Large);
+        let bytes = store.read_table(&cluster, self.run.id.0, read_from_servers).await?;
+        run_blocking(bytes.len(), move || {
+            let keystream = Keystream::generate();
+            let stored = store.store_table(bytes, |bytes| {
+                let mut file = bytes.to_vec();
+                keystream.apply_at(0, &mut file);
+                Ok(file)
+            })?;
+            Ok(Arc::new(match stored.file {
+                Some(file) => RowTable::open(file, Some(keystream)),
+                None => RowTable::open(stored.plaintext, None),
+            }))
+        })
+        .await?
+    }
+
     /// Reads all records with their locations, by ordinal.
     pub async fn read_records(
         &self,
@@ -403,6 +434,7 @@ impl RunView {
                 u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64
             }
             RunFormat::Segment6(sections) => sections.count_bytes(),
+            RunFormat::Rows => self.descriptor.data.get_length(),
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
             | RunFormat::Segment8(sections) => sections.table_bytes,

@@ -5,8 +5,9 @@ use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 
 use super::date_stamps::UpdatedDates;
+use super::rows::TailRows;
 use super::tail_index::{MAX_INDEX_WEIGHT, Put, TailIndex};
-use super::updates::{LatestVersions, LoggedUpdate};
+use super::updates::{LatestVersions, LoggedUpdate, list_rows};
 use crate::record::Record;
 
 /// New puts are indexed together with each preceding index of at most this many times their weight.
@@ -17,6 +18,7 @@ pub(crate) struct Tail {
     /// The updates with their indexes, oldest first.
     pub(super) updates: Vec<(u64, LoggedUpdate)>,
     pub versions: LatestVersions,
+    pub rows: TailRows,
     /// Together they hold every put of `updates`, in order. None is empty.
     indexes: Vec<TailIndex>,
     hasher: RandomState,
@@ -44,6 +46,7 @@ impl Tail {
             }
         }
         self.append_index(puts, weight);
+        self.rows.append_rows(list_rows(&updates));
         self.updates.extend(updates);
     }
 
@@ -64,6 +67,7 @@ impl Tail {
         let sealed_updates = Vec::from_iter(self.updates.drain(..sealed_count));
         let Some(&(sealed_index, _)) = sealed_updates.last() else { return };
         self.last_outdated_index.take_if(|log_index| *log_index <= sealed_index);
+        self.rows.remove_sealed(sealed_index);
         self.versions.0.retain(|_, (log_index, _)| *log_index > sealed_index);
         let is_sealed = |put: &Put| put.log_index <= sealed_index;
         let removed_count = self.indexes.partition_point(|index| is_sealed(&index.puts[0]));

@@ -2,9 +2,10 @@
 
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
-use sealdex_scheme::keys::DocumentHash;
+use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use serde::{Deserialize, Serialize};
 
+use super::row_table::{Row, RowVersion, hash_row_key};
 use crate::record::{Record, VersionId};
 
 /// The operations of one batch.
@@ -53,6 +54,9 @@ pub(crate) struct LoggedOperation {
     pub record: Option<Record>,
     /// Set for a delete that depends on the stored version. All zeros if it read none.
     pub deleted_version: Option<VersionId>,
+    /// Set for the write of a row. To documents it is the delete of a hash that none of them has, so
+    /// guards cover it like any other write.
+    pub row: Option<Box<Row>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,25 +68,28 @@ enum EncodedChange {
     Delete,
     Put(Record),
     DeleteVersion(VersionId),
+    PutRow(Box<Row>),
 }
 
 impl From<EncodedOperation> for LoggedOperation {
     fn from(EncodedOperation(hash, superseded, change): EncodedOperation) -> Self {
-        let (record, deleted_version) = match change {
-            EncodedChange::Delete => (None, None),
-            EncodedChange::Put(record) => (Some(record), None),
-            EncodedChange::DeleteVersion(version) => (None, Some(version)),
+        let (record, deleted_version, row) = match change {
+            EncodedChange::Delete => (None, None, None),
+            EncodedChange::Put(record) => (Some(record), None, None),
+            EncodedChange::DeleteVersion(version) => (None, Some(version), None),
+            EncodedChange::PutRow(row) => (None, None, Some(row)),
         };
-        Self { hash, superseded, record, deleted_version }
+        Self { hash, superseded, record, deleted_version, row }
     }
 }
 
 impl From<LoggedOperation> for EncodedOperation {
     fn from(operation: LoggedOperation) -> Self {
-        let change = match (operation.record, operation.deleted_version) {
-            (Some(record), _) => EncodedChange::Put(record),
-            (None, Some(version)) => EncodedChange::DeleteVersion(version),
-            (None, None) => EncodedChange::Delete,
+        let change = match (operation.record, operation.row, operation.deleted_version) {
+            (Some(record), ..) => EncodedChange::Put(record),
+            (None, Some(row), _) => EncodedChange::PutRow(row),
+            (None, None, Some(version)) => EncodedChange::DeleteVersion(version),
+            (None, None, None) => EncodedChange::Delete,
         };
         Self(operation.hash, operation.superseded, change)
     }
@@ -95,7 +102,13 @@ impl LoggedOperation {
             superseded: (RunId([0; 16]), [0; 4]),
             record,
             deleted_version: None,
+            row: None,
         }
+    }
+
+    pub fn from_row(keys: &LookupKeys, row: Row) -> Self {
+        let hash = hash_row_key(keys, &row.key);
+        Self { row: Some(row.into()), ..Self::new(hash, None) }
     }
 
     pub fn get_hash(&self) -> DocumentHash {
@@ -109,6 +122,14 @@ impl LoggedOperation {
     pub fn set_superseded(&mut self, run: RunId, ordinal: u32) {
         self.superseded = (run, ordinal.to_le_bytes());
     }
+}
+
+/// Returns the rows that `updates` write, in their order.
+pub(crate) fn list_rows(updates: &[(u64, LoggedUpdate)]) -> Vec<RowVersion> {
+    let rows = updates.iter().flat_map(|(index, update)| {
+        update.operations.iter().flat_map(|next| &next.row).map(|row| (*index, Row::clone(row)))
+    });
+    rows.collect()
 }
 
 /// For each updated document, the index of its last update and its record unless it is deleted.

@@ -73,7 +73,8 @@ impl Client {
         let Commit { mut operations, streamed, attempt, digest, holds, read, is_input } = commit;
         let cluster = &self.0.cluster;
         let hashes: Vec<_> = operations.iter().map(LoggedOperation::get_hash).collect();
-        let attempt = attempt.with_change_count(operations.len().try_into().unwrap_or(u16::MAX));
+        let change_count = operations.iter().filter(|operation| operation.row.is_none()).count();
+        let attempt = attempt.with_change_count(change_count.try_into().unwrap_or(u16::MAX));
         let (read_index, known_resolution) = read.unzip();
         let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.count_scaling_servers() as usize;
         let resolve_documents = async {

@@ -46,7 +46,7 @@ impl Client {
                 let records = operations.iter().flat_map(|operation| &operation.record);
                 records.map(|record| record.0.len()).sum()
             }
-            Dependency::Records => MAX_MATCH_BATCH_BYTES,
+            Dependency::Records | Dependency::Rows(_) => MAX_MATCH_BATCH_BYTES,
             Dependency::Analysis => MAX_BATCH_RECORD_BYTES,
         };
         let size_seconds = byte_count / MIN_UPDATE_BYTES_PER_SECOND;
@@ -172,7 +172,9 @@ impl Client {
             && holds.is_empty()
             && !round.needs_guard()
         {
-            let (operations, output) = decide(&Records::default())?;
+            let (mut operations, output) = decide(&Records::default())?;
+            operations
+                .extend(self.derive_rows(dependency, &Records::default(), &operations).await?);
             commit(operations, holds, None, true).await?;
             return Ok(Round { guarded_index: None, output: Some(output) });
         }
@@ -192,26 +194,28 @@ impl Client {
         let byte_count: usize = records.values().map(|record| record.0.len()).sum();
         let is_input = match dependency {
             Dependency::Request(_) => true,
-            Dependency::Records => {
+            Dependency::Records | Dependency::Rows(_) => {
                 records.values().all(|record| record.0.len() <= MAX_BATCH_RECORD_BYTES)
             }
             Dependency::Analysis => false,
         };
-        let (operations, output) = run_blocking(8 * byte_count + 256 * update.hashes.len(), {
-            let restriction = update.restriction.clone();
-            let holds = (!matches!(dependency, Dependency::Analysis)).then(|| holds.clone());
-            let depends_on_versions =
-                !matches!(dependency, Dependency::Request(_)) || !restriction.is_empty();
-            move || {
-                let (mut operations, output) = decide(&records)?;
-                if depends_on_versions {
-                    set_deleted_versions(&mut operations, &records);
+        let (mut operations, output, records) =
+            run_blocking(8 * byte_count + 256 * update.hashes.len(), {
+                let restriction = update.restriction.clone();
+                let holds = (!matches!(dependency, Dependency::Analysis)).then(|| holds.clone());
+                let depends_on_versions =
+                    !matches!(dependency, Dependency::Request(_)) || !restriction.is_empty();
+                move || {
+                    let (mut operations, output) = decide(&records)?;
+                    if depends_on_versions {
+                        set_deleted_versions(&mut operations, &records);
+                    }
+                    check_operations(&operations, &records, &restriction, holds.as_deref())?;
+                    Ok::<_, Error>((operations, output, records))
                 }
-                check_operations(&operations, &records, &restriction, holds.as_deref())?;
-                Ok::<_, Error>((operations, output))
-            }
-        })
-        .await??;
+            })
+            .await??;
+        operations.extend(self.derive_rows(dependency, &records, &operations).await?);
         if operations.is_empty() {
             self.record_completion(round, digest).await?;
             return Ok(Round { guarded_index: None, output: Some(output) });
@@ -278,7 +282,7 @@ impl Client {
             drop(snapshot);
             return match update.dependency {
                 Dependency::Request(_) => round.adopt_repeat(index).await.map(|()| true),
-                Dependency::Records | Dependency::Analysis => Err(Error::Superseded),
+                _ => Err(Error::Superseded),
             };
         }
         Ok(false)

@@ -6,10 +6,12 @@ mod condition;
 mod conditional;
 mod content;
 mod contention;
+mod entries;
 mod labels;
 mod prepare;
 mod query_progress;
 mod request;
+mod row_updates;
 mod tail_reserve;
 mod uploader;
 mod versions;
@@ -19,7 +21,7 @@ pub use condition::{Condition, VersionSet};
 pub(crate) use contention::ContendedDocuments;
 pub use labels::LabelChange;
 pub(crate) use prepare::{PreparedBatch, hash_document};
-pub(crate) use request::{Dependency, Records, UpdateRequest};
+pub(crate) use request::{Dependency, RecordCache, Records, RowWriter, UpdateRequest};
 use sealdex_protocol::codec;
 pub(crate) use tail_reserve::TailReserve;
 pub(crate) use uploader::{Uploaded, Uploader};
@@ -150,9 +152,21 @@ impl Client {
         restriction: &Restriction,
         condition: Option<(String, Condition)>,
     ) -> Result<()> {
+        self.commit_batch_with_rows(batch, restriction, condition, None).await
+    }
+
+    pub(crate) async fn commit_batch_with_rows(
+        &self,
+        batch: PreparedBatch,
+        restriction: &Restriction,
+        condition: Option<(String, Condition)>,
+        row_writer: Option<&RowWriter>,
+    ) -> Result<()> {
         let check =
             condition.map(|(id, condition)| create_check(id, condition, restriction.clone()));
-        let dependency = if check.is_some() {
+        let dependency = if let Some(writer) = row_writer {
+            Dependency::Rows(writer)
+        } else if check.is_some() {
             Dependency::Records
         } else {
             Dependency::Request(&batch.operations)

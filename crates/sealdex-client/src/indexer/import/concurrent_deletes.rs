@@ -83,9 +83,9 @@ impl ConcurrentDeletes {
             // A batch that puts a document after its delete has only replaced it.
             let mut hashes = HashSet::default();
             update.operations.reverse();
-            update
-                .operations
-                .retain(|last| hashes.insert(last.get_hash()) && last.record.is_none());
+            update.operations.retain(|last| {
+                last.row.is_none() && hashes.insert(last.get_hash()) && last.record.is_none()
+            });
             if update.operations.is_empty()
                 || update.guard.is_some()
                     && self.snapshots.lock_snapshot().await?.is_update_refused(cluster, index)?

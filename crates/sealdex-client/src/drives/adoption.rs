@@ -1,0 +1,200 @@
+//! Gives entries to the documents that have a source but did not pass through the log with one: those
+//! of earlier releases, of imports and of restores.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use sealdex_api::{FileStatus, hash_label_identity, hash_text};
+use sealdex_protocol::command::Task;
+use sealdex_scheme::keys::{DocumentHash, LookupKeys};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::view::{EntrySource, FileEntries, RecordedFile};
+use crate::cluster::{retry_operation, run_blocking};
+use crate::file_entry::{RowKind, StoredEntry, build_removal, decode_value};
+use crate::record::Record;
+use crate::snapshot::{Row, RowView};
+use crate::update::RecordCache;
+use crate::{Client, Error, Result, StoredDocument};
+
+/// How long a request waits for the adoption, which then continues without it.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_ADOPTED_DOCUMENTS: usize = 2000;
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Adoption {
+    /// Whether the settings that hold the fingerprints of earlier releases have become rows.
+    pub has_fingerprint_rows: bool,
+    /// The documents of the catalog with this version have their entries.
+    pub catalog_version: Option<u64>,
+    /// Counts the additions of fingerprints, each of which needs a new pass over all documents.
+    pub generation: u64,
+}
+
+impl Adoption {
+    pub fn from_view(view: &RowView) -> Self {
+        let row = view.get_row(&RowKind::Adoption.build_key(&[]));
+        row.as_ref().map(decode_value).unwrap_or_default()
+    }
+
+    pub fn to_row(self) -> Row {
+        RowKind::Adoption.build_row(&[], &self)
+    }
+
+    fn is_complete(entries: &FileEntries) -> bool {
+        let adoption = Self::from_view(&entries.rows);
+        adoption.has_fingerprint_rows
+            && adoption.catalog_version >= Some(entries.source.catalog.source.import_version)
+    }
+}
+
+impl Client {
+    /// Returns the current entries. After an upgrade, an import or a restore, it first writes the
+    /// missing ones, and fails with [`Error::Unavailable`] while that takes long.
+    pub async fn load_file_entries(&self) -> Result<FileEntries> {
+        let load = async {
+            loop {
+                let entries = self.load_written_entries().await?;
+                if Adoption::is_complete(&entries) {
+                    return Ok(entries);
+                }
+                let guard = self.0.snapshots.adoption.clone().lock_owned().await;
+                let (client, (sender, receiver)) = (self.clone(), oneshot::channel());
+                self.0.cluster.spawn_task(async move {
+                    _ = sender.send(client.adopt_documents().await);
+                    drop(guard);
+                });
+                receiver.await??;
+            }
+        };
+        let reason = "the file entries are being loaded or written; retry later".into();
+        tokio::time::timeout(ADOPTION_TIMEOUT, load)
+            .await
+            .unwrap_or(Err(Error::Unavailable { reason }))
+    }
+
+    /// Returns the documents with the IDs of `files`, which are from `entries`, and with `other_ids`.
+    /// Fails with [`Error::Unavailable`] if one of `files` has changed since, because a document that
+    /// has just moved would look deleted.
+    pub async fn get_entry_documents(
+        &self,
+        entries: &FileEntries,
+        files: &[RecordedFile],
+        other_ids: &[String],
+    ) -> Result<std::collections::HashMap<String, StoredDocument>> {
+        let mut ids =
+            Vec::from_iter(files.iter().flat_map(|file| &file.document_id).chain(other_ids));
+        ids.sort_unstable();
+        ids.dedup();
+        let documents = self.get_documents(&ids).await?;
+        let later = self.0.snapshots.retry_read(|| self.load_rows()).await?;
+        entries.check_unchanged(&later, files.iter().map(|file| &file.entry.key))?;
+        Ok(documents.into_iter().map(|document| (document.id.clone(), document)).collect())
+    }
+
+    pub(super) async fn load_written_entries(&self) -> Result<FileEntries> {
+        let cluster = &self.0.cluster;
+        let load = || async {
+            cluster.run_read_barrier().await?;
+            let source = EntrySource::capture(cluster, &*self.0.snapshots.lock_snapshot().await?);
+            source.load_entries().await
+        };
+        self.0.snapshots.retry_read(load).await
+    }
+
+    /// Several gateways may do this at once, and each step can be repeated.
+    async fn adopt_documents(&self) -> Result<()> {
+        let cluster = &self.0.cluster;
+        let entries = self.load_written_entries().await?;
+        if Adoption::is_complete(&entries) {
+            return Ok(());
+        } else if !Adoption::from_view(&entries.rows).has_fingerprint_rows {
+            self.convert_fingerprint_settings().await?;
+        }
+        let _session = cluster.open_session(Task::Scan).await?;
+        retry_operation(|| cluster.run_barrier()).await?;
+        // The session does not keep the objects of runs that were replaced before it.
+        self.0.snapshots.require_latest_catalog();
+        let FileEntries { rows, source } = self.load_written_entries().await?;
+        let start = Adoption::from_view(&rows);
+        let tail = source.tail_records.values().flatten();
+        self.adopt_records(&rows, tail.map(|record| (record.clone(), None)).collect()).await?;
+        let runs = source.catalog.runs.iter();
+        for run in runs.filter(|run| Some(run.run.version) > start.catalog_version) {
+            let records = retry_operation(|| run.read_records(cluster)).await?;
+            let live =
+                (0..).zip(records).filter(|(ordinal, _)| !run.deleted.contains(*ordinal as usize));
+            let located =
+                live.map(|(ordinal, (hashed, _))| (hashed.record, Some((run.run.id, ordinal))));
+            self.adopt_records(&rows, located.collect()).await?;
+        }
+        let catalog_version = Some(source.catalog.source.version);
+        self.write_background_rows(&[], &RecordCache::default(), move |view, _| {
+            let current = Adoption::from_view(view);
+            let is_due =
+                current.generation == start.generation && current.catalog_version < catalog_version;
+            Vec::from_iter(is_due.then(|| Adoption { catalog_version, ..current }.to_row()))
+        })
+        .await
+    }
+
+    /// Adopts the current versions of those `records` that need it according to `earlier`. Each has
+    /// its run and ordinal, so that it is not read again.
+    async fn adopt_records(
+        &self,
+        earlier: &RowView,
+        mut records: Vec<(Record, Option<(sealdex_protocol::RunId, u32)>)>,
+    ) -> Result<()> {
+        let (keys, earlier) = (self.0.cluster.keys.clone(), earlier.clone());
+        let records = run_blocking(usize::MAX, move || {
+            records.retain(|(record, _)| !list_adoption_rows(&keys, &earlier, record).is_empty());
+            records
+        });
+        for chunk in records.await?.chunks(MAX_ADOPTED_DOCUMENTS) {
+            let keys = self.0.cluster.keys.clone();
+            let hash_record =
+                |(record, _): &(Record, _)| keys.hash_document_id(record.get_header().id);
+            let hashes: Vec<DocumentHash> = chunk.iter().map(hash_record).collect();
+            let located =
+                chunk.iter().filter_map(|(record, location)| Some(((*location)?, record.clone())));
+            let cache = RecordCache::new(HashMap::from_iter(located));
+            self.write_background_rows(&hashes, &cache, move |view, records| {
+                records
+                    .values()
+                    .flat_map(|record| list_adoption_rows(&keys, view, record))
+                    .collect()
+            })
+            .await?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the writes that give `record` its entry, and remove the fingerprints that it explains.
+/// The remaining ones are those of deleted documents.
+fn list_adoption_rows(keys: &LookupKeys, view: &RowView, record: &Record) -> Vec<Row> {
+    let Some(mut entry) = StoredEntry::from_record(keys, record) else { return Vec::new() };
+    let details = record.get_details().unwrap_or_default();
+    let (source, sha256) =
+        (details.source.unwrap_or_default(), hex::encode(details.content_hash.unwrap_or_default()));
+    let explained = [hash_text(source), hash_label_identity(source), hash_label_identity(&sha256)];
+    let explained = explained.into_iter().flat_map(|first| view.iter_fingerprint_rows(first));
+    let mut rows = Vec::from_iter(explained.map(|row| build_removal(row.key)));
+    let stored = view.get_entry(&entry.key).filter(|stored| stored.document.is_some());
+    entry.state = stored.as_ref().map(|stored| stored.state).unwrap_or_default();
+    if stored.as_ref() != Some(&entry) {
+        rows.extend(list_attachment_rows(view, &entry));
+    }
+    rows
+}
+
+/// Returns the writes that make `entry` the only one of a document that an import or a restore has
+/// stored. Nobody has deleted the versions that it replaced, so their files may be stored again.
+pub(super) fn list_attachment_rows(view: &RowView, entry: &StoredEntry) -> Vec<Row> {
+    let retired = view.iter_former_entries(entry).map(|mut former| {
+        (former.document, former.state.status) = (None, FileStatus::Retired);
+        former.to_row()
+    });
+    retired.chain([entry.to_row()]).collect()
+}

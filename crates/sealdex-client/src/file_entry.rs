@@ -1,0 +1,219 @@
+//! The rows that record drives and their files (`journal/decisions/drives/file-entries.md`).
+
+use bytes::{Buf, Bytes};
+use sealdex_api::{ContentDigest, EntryKey, FileState, digest_path, hash_labels, hash_text};
+use sealdex_protocol::codec;
+use sealdex_scheme::keys::{DocumentHash, LookupKeys};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::record::Record;
+use crate::snapshot::{Row, RowTerm, RowView};
+
+/// The first byte of a row's key.
+#[derive(Clone, Copy)]
+pub(crate) enum RowKind {
+    FileEntry = 1,
+    /// Two hashes that a release before file entries recorded.
+    Fingerprint = 2,
+    Drive = 3,
+    /// The one row that says which documents have their entries.
+    Adoption = 4,
+}
+
+impl RowKind {
+    pub fn build_key(self, rest: &[u8]) -> Vec<u8> {
+        [&[self as u8], rest].concat()
+    }
+
+    pub fn build_row(self, rest: &[u8], value: &impl Serialize) -> Row {
+        let value = Some(codec::encode(value).into());
+        Row { key: self.build_key(rest).into(), terms: Vec::new(), value }
+    }
+
+    pub fn contains_row(self, row: &Row) -> bool {
+        row.key[0] == self as u8
+    }
+}
+
+pub(crate) fn build_removal(key: impl Into<Bytes>) -> Row {
+    Row { key: key.into(), terms: Vec::new(), value: None }
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(row: &Row) -> T {
+    let value = row.value.as_deref().unwrap_or_default();
+    codec::decode(value).expect("a row is well-formed: it was encoded here or authenticated")
+}
+
+/// A digest by which entries can be found, besides their paths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum EntryAttribute {
+    /// [`ContentDigest::get_prefix`].
+    Content(u64),
+    /// [`FileState::birth_time`].
+    BirthTime(u64),
+    /// The last component of the path.
+    Name(u64),
+    /// [`EntryKey::id_hash`].
+    Id(u64),
+}
+
+impl EntryAttribute {
+    pub(crate) fn to_term(self) -> RowTerm {
+        let (kind, digest) = match self {
+            Self::Content(digest) => (0, digest),
+            Self::BirthTime(digest) => (1, digest),
+            Self::Name(digest) => (2, digest),
+            Self::Id(digest) => (3, digest),
+        };
+        (digest ^ kind).to_be_bytes()
+    }
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct StoredEntry {
+    pub key: EntryKey,
+    /// `None` once the document is known to be gone, because another one may take its ID.
+    pub document: Option<DocumentHash>,
+    pub state: FileState,
+    pub label_hashes: Vec<u64>,
+}
+
+impl StoredEntry {
+    /// Returns the entry of `record` in the default state, if it has a source.
+    pub fn from_record(keys: &LookupKeys, record: &Record) -> Option<Self> {
+        let details = record.get_details()?;
+        let key = EntryKey {
+            path: digest_path(details.source?),
+            content: ContentDigest::from_sha256(&hex::encode(details.content_hash?)),
+            id_hash: hash_text(&record.get_id()),
+        };
+        let document = Some(keys.hash_document_id(record.get_header().id));
+        let label_hashes = hash_labels(details.labels);
+        Some(Self { key, document, state: FileState::default(), label_hashes })
+    }
+
+    pub fn from_row(row: &Row) -> Self {
+        let (document, state, labels): ([u8; 16], _, Vec<[u8; 8]>) = decode_value(row);
+        let (mut rest, mut path) = (row.key.slice(1..), Vec::new());
+        while rest.get_u8() == 1 {
+            path.push(rest.get_u64());
+        }
+        let content = ContentDigest(rest.get_u128().to_be_bytes());
+        Self {
+            key: EntryKey { path, content, id_hash: rest.get_u64() },
+            document: Some(DocumentHash(u128::from_le_bytes(document))).filter(|hash| hash.0 != 0),
+            state,
+            label_hashes: labels.into_iter().map(u64::from_le_bytes).collect(),
+        }
+    }
+
+    pub fn to_row(&self) -> Row {
+        let document = self.document.map_or(0, |hash| hash.0).to_le_bytes();
+        let labels = Vec::from_iter(self.label_hashes.iter().map(|hash| hash.to_le_bytes()));
+        Row {
+            key: encode_entry_key(&self.key).into(),
+            terms: self.iter_attributes().map(EntryAttribute::to_term).collect(),
+            value: Some(codec::encode(&(document, self.state, labels)).into()),
+        }
+    }
+
+    fn iter_attributes(&self) -> impl Iterator<Item = EntryAttribute> {
+        let EntryKey { ref path, content, id_hash } = self.key;
+        let attributes = [
+            Some(EntryAttribute::Content(content.get_prefix())),
+            (self.state.birth_time != 0)
+                .then_some(EntryAttribute::BirthTime(self.state.birth_time)),
+            path.last().copied().map(EntryAttribute::Name),
+            (id_hash != 0).then_some(EntryAttribute::Id(id_hash)),
+        ];
+        attributes.into_iter().flatten()
+    }
+}
+
+/// Returns the start of the keys of all entries at or below `path`.
+pub(crate) fn encode_path_prefix(path: &[u64]) -> Vec<u8> {
+    let components = path.iter().flat_map(|digest| [1].into_iter().chain(digest.to_be_bytes()));
+    RowKind::FileEntry.build_key(&Vec::from_iter(components))
+}
+
+/// The results have the order of their keys.
+pub(crate) fn encode_entry_key(key: &EntryKey) -> Vec<u8> {
+    [&encode_path_prefix(&key.path)[..], &[0], &key.content.0, &key.id_hash.to_be_bytes()].concat()
+}
+
+/// Returns the row of the fingerprint with `halves`, which its second half finds like bytes.
+pub(crate) fn build_fingerprint_row(halves: [u64; 2]) -> Row {
+    let row = RowKind::Fingerprint.build_row(halves.map(u64::to_be_bytes).as_flattened(), &());
+    Row { terms: vec![EntryAttribute::Content(halves[1]).to_term()], ..row }
+}
+
+pub(crate) fn decode_fingerprint(row: &Row) -> [u64; 2] {
+    let mut rest = &row.key[1..];
+    [rest.get_u64(), rest.get_u64()]
+}
+
+impl RowView {
+    pub(crate) fn get_entry(&self, key: &EntryKey) -> Option<StoredEntry> {
+        self.get_row(&encode_entry_key(key)).as_ref().map(StoredEntry::from_row)
+    }
+
+    pub(crate) fn iter_entries(
+        &self,
+        attribute: EntryAttribute,
+    ) -> impl Iterator<Item = StoredEntry> {
+        self.iter_term_rows(attribute.to_term())
+            .filter(|row| RowKind::FileEntry.contains_row(row))
+            .map(|row| StoredEntry::from_row(&row))
+            .filter(move |entry| entry.iter_attributes().any(|own| own == attribute))
+    }
+
+    /// Iterates over the other entries that name the document of `entry`.
+    pub(crate) fn iter_former_entries(
+        &self,
+        entry: &StoredEntry,
+    ) -> impl Iterator<Item = StoredEntry> {
+        self.iter_entries(EntryAttribute::Id(entry.key.id_hash))
+            .filter(|other| other.document == entry.document && other.key != entry.key)
+    }
+
+    /// Iterates over the fingerprints whose first half is `first`.
+    pub(crate) fn iter_fingerprint_rows(&self, first: u64) -> impl Iterator<Item = Row> {
+        self.iter_range(RowKind::Fingerprint.build_key(&first.to_be_bytes()), &[])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sealdex_api::FileStatus;
+
+    use super::*;
+
+    /// `FileState` is also a body of the HTTP API, where a new field would look harmless.
+    #[test]
+    fn stored_form_is_pinned() {
+        let state = FileState {
+            stamp: 1,
+            birth_time: 2,
+            modification_time: 3,
+            listing_depth: 4,
+            status: FileStatus::Retired,
+            allows_copies: true,
+            is_rename_pending: false,
+            has_moved: true,
+        };
+        let key = EntryKey { path: vec![5], content: ContentDigest([6; 16]), id_hash: 7 };
+        let entry =
+            StoredEntry { key, document: Some(DocumentHash(8)), state, label_hashes: vec![9] };
+        let row = entry.to_row();
+        assert_eq!(
+            hex::encode(&row.key),
+            "0101000000000000000500060606060606060606060606060606060000000000000007"
+        );
+        assert_eq!(
+            hex::encode(row.value.as_ref().unwrap()),
+            "080000000000000000000000000000000102030403010001010900000000000000"
+        );
+        assert!(StoredEntry::from_row(&row) == entry);
+    }
+}
