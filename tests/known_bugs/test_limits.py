@@ -156,32 +156,11 @@ def test_undecided_proximity_in_many_documents_is_refused(cluster):
     assert cpu_seconds[1] < 10 * cpu_seconds[0]
 
 
-def test_wall_and_hold_on_an_undecided_proximity_cover_many_documents(cluster):
-    documents = [{"id": str(index), "text": "aa " * 11} for index in range(50_000)]
-    cluster.import_documents([*documents, {"id": "miss", "text": "aa aa"}])
-    chain = " w/99 ".join(["aa"] * 6)
-    query = f"({chain}) w/99 ({chain})"
-    walled_key = cluster.create_api_key("associate", f"--deny={query}")
-    start_seconds = get_cpu_seconds(cluster)
-    assert cluster.search_ids("aa", api_key=walled_key) == {"miss"}
-    assert get_cpu_seconds(cluster) - start_seconds < 30
-    assert cluster.get_status_code("GET", "/v1/documents/0", api_key=walled_key) == 404
-    cluster.request_json("POST", "/v1/holds", {"name": "lease", "query": query})
-    # Each unchanged text is tested against the hold.
-    cluster.import_documents(documents[:5000])
-    assert cluster.get_status_code("DELETE", "/v1/documents/0") == 409
-    cluster.request_json("DELETE", "/v1/documents/miss")
-
-
-@known_bug("wall-hides-undecided-text")
-def test_wall_shows_a_text_that_nearly_matches_its_proximity(cluster):
-    cluster.put_document("miss", "aa " * 8)
-    chain = " w/99 ".join(["aa"] * 6)
-    query = f"({chain}) w/99 ({chain})"
-    assert cluster.search_ids(query) == set()
-    walled_key = cluster.create_api_key("associate", f"--deny={query}")
-    status = cluster.get_status_code("GET", "/v1/documents/miss", api_key=walled_key)
-    check_behavior(status == 200, f"the status is {status}")
+def test_wall_and_hold_on_a_nested_proximity_are_refused(cluster):
+    query = "aa w/9 bb w/9 cc"
+    wall = {"deny": [query], "everyone": True}
+    assert cluster.get_status_code("PUT", "/v1/walls/lease", wall) == 400
+    assert cluster.get_status_code("POST", "/v1/holds", {"name": "lease", "query": query}) == 400
 
 
 def test_tables_of_distinct_words_are_sealed_within_the_memory_budget(start_cluster):

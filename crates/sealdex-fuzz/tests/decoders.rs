@@ -136,6 +136,6 @@ fn fuzz_queries() {
     fuzz_decoder(&seeds, |input| {
         let text = String::from_utf8_lossy(input);
         _ = parse_query(&text).map_err(|error| error.to_string());
-        _ = parse_denied_keyword(&sealdex_text::normalize_keyword(&text));
+        _ = parse_denied_keyword(&sealdex_text::normalize_keyword(&text), Default::default());
     });
 }

@@ -6,12 +6,12 @@ use std::ops::RangeInclusive;
 use crate::date::DocumentDate;
 use crate::label_variants::list_deniable_labels;
 use crate::query::Query;
-use crate::term::is_internal;
+use crate::term::{is_internal, is_range_term};
 
 /// The labels and periods that can make a document match some queries.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct LabelSelection {
-    /// The terms that are or may be labels.
+    /// The terms that are or may be labels, and the range terms of labels.
     pub terms: BTreeSet<String>,
     /// The days of the periods, in which a `date:` label can put a document.
     pub periods: Vec<RangeInclusive<i32>>,
@@ -29,7 +29,7 @@ impl LabelSelection {
 
     fn add_query(&mut self, query: &Query) {
         match query {
-            Query::Term(term) if !is_internal(term.as_bytes()) => {
+            Query::Term(term) if !is_internal(term.as_bytes()) || is_range_term(term) => {
                 self.terms.insert(term.to_string());
             }
             Query::Date(days) => self.periods.push(days.clone()),

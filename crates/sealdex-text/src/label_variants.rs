@@ -8,7 +8,10 @@ use crate::fold::{fold_words, is_invisible};
 use crate::label::{QUOTES, list_label_readings, may_imply_labels};
 use crate::limits::MAX_TERM_BYTES;
 use crate::query::{Check, Condition, Query};
-use crate::term::{HAS_FOREIGN_DATES, HAS_SEVERAL_DATES, HAS_VARIANT_DATE, Term, is_internal};
+use crate::range_terms::list_range_terms;
+use crate::term::{
+    HAS_FOREIGN_DATES, HAS_SEVERAL_DATES, HAS_VARIANT_DATE, Term, is_internal, is_range_term,
+};
 
 const SENTENCE_ENDS: [char; 2] = ['.', '。'];
 
@@ -58,22 +61,28 @@ pub fn build_variant_term(variant: &str) -> Term {
     term.into()
 }
 
-/// Returns `term` and, unless it is internal, the terms of the labels that may stand for it.
+/// Returns `term` and, if it is a label or a range term, the terms of the labels that may stand for it.
 pub fn list_covering_terms(term: &str) -> Vec<Term> {
     let mut terms = vec![Term::from(term)];
-    let folded = fold_label(term);
-    if !is_internal(term.as_bytes()) && !folded.is_empty() {
+    let folded = match is_range_term(term) {
+        true => [&term[..1], &fold_label(&term[1..])].concat(),
+        false if is_internal(term.as_bytes()) => String::new(),
+        false => fold_label(term),
+    };
+    if !folded.is_empty() {
         terms.push(build_variant_term(&folded));
         terms.extend((folded != term).then(|| folded.into()));
     }
     terms
 }
 
-/// Returns the labels through which a wall or a hold covers a document with the normalized `label`.
+/// Returns the labels and [range terms](list_range_terms) through which a wall or a hold covers a
+/// document with the normalized `label`.
 pub fn list_deniable_labels(label: &str) -> Vec<String> {
     let mut labels = list_label_variants(label);
     labels.push(label.to_owned());
-    labels
+    let range_terms = labels.iter().flat_map(|label| list_range_terms(label));
+    [Vec::from_iter(range_terms.map(String::from)), labels].concat()
 }
 
 impl Query {

@@ -26,6 +26,7 @@ pub mod limits;
 mod normalize;
 pub mod previous_version;
 pub mod query;
+mod range_terms;
 mod restore;
 pub mod stream;
 pub mod term;
@@ -43,6 +44,7 @@ pub use label_variants::{
     may_have_variants,
 };
 pub use normalize::normalize_keyword;
+pub use range_terms::{list_range_terms, may_have_range_terms};
 pub use restore::restore_text;
 pub use time_zone::{TimeZone, UnknownTimeZone};
 

@@ -108,6 +108,16 @@ pub fn build_labeled_term(word: &str) -> Term {
     build_tagged_term("G", word)
 }
 
+/// Returns the term of the labels of `name` that lie within the coarser `value`.
+pub(crate) fn build_range_term(name: &str, value: &str) -> Term {
+    build_tagged_term("R", &[name, ":", value].concat())
+}
+
+/// Whether `term` is one of the [terms of ranges](crate::list_range_terms).
+pub fn is_range_term(term: &str) -> bool {
+    term.starts_with('R')
+}
+
 /// Whether `keyword` has a form that a word of a text can have.
 pub fn can_be_word(keyword: &str) -> bool {
     !keyword.contains([':', ' '])

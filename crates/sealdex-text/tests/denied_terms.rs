@@ -17,7 +17,9 @@ const LABEL_CONNECTORS: [&str; 4] = [" ", " plus ", " as well as ", " AND "];
 /// Whether the stored `keywords` hide a document whose only label or word is `term`.
 fn is_hidden(keywords: &[String], term: &str) -> bool {
     let term = Query::from_term(term);
-    let queries = keywords.iter().map(|keyword| parse_denied_keyword(&normalize_keyword(keyword)));
+    let queries = keywords
+        .iter()
+        .map(|keyword| parse_denied_keyword(&normalize_keyword(keyword), Default::default()));
     let mut queries = queries.flat_map(Result::unwrap);
     queries.any(|query| query.evaluate(&mut |leaf| Some(*leaf == term)) == Some(true))
 }

@@ -19,7 +19,12 @@ fn plain_keywords_are_one_term_each() {
         Query::from_term("client:acme"),
         Query::any(build_terms(["a", "b", "c"])),
         !Query::any(build_terms(["draft", "old"])),
-        Query::any(build_terms(["month:2020-09", "month:2020-10"])),
+        Query::any(build_terms([
+            "month:2020-09",
+            "month:2020-10",
+            "Rmonth:2020-09",
+            "Rmonth:2020-10",
+        ])),
         Query::from_term("client:acme inc"),
     ]);
     assert_eq!(query, Ok(expected));
@@ -54,7 +59,7 @@ fn equivalent_spellings_give_one_tree() {
         &["a w/5 b", "a /5 b", "a W/5 b", "a NEAR/5 b", "(a) w/5(b)"],
         &["12(b)(6)|x", "(12(b)(6) OR x)", "\"12(b)(6)\"|x"],
         &["\"force majeure\"", "“Force Majeure”", "„force majeure“"],
-        &["signed:2004-02-28..2004-02-29", "signed:2004-02-28|signed:2004-02-29"],
+        &["signed:2004-02-28..2004-02-29", "signed:2004-02-28..29"],
     ] {
         let expected = parse_query(spellings[0]).unwrap();
         for spelling in spellings {
@@ -245,7 +250,7 @@ fn punctuation_after_a_label_may_or_may_not_be_part_of_it() {
 fn labels_match_and_are_denied_with_either_apostrophe() {
     let spellings = ["client:o'brien", "client:o’brien"];
     for keyword in spellings {
-        let denied = Query::any(parse_denied_keyword(keyword).unwrap());
+        let denied = Query::any(parse_denied_keyword(keyword, Default::default()).unwrap());
         for query in [parse_query(keyword).unwrap(), denied] {
             let mut leaves = Vec::new();
             query.visit_leaves(&mut |leaf| leaves.push(leaf.clone()));

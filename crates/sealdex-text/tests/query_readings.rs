@@ -84,7 +84,8 @@ fn the_second_end_of_a_range_is_completed_or_refused() {
     let mixed = ["signed:2002-08-01..2003", "signed:2002-08..2003", "signed:1.8.2002..2003"];
     assert_refused(&mixed, "write both in full");
     parse_query("date:2017-03..2019 OR date:2007-03..2009 OR date:1997-03..1999").unwrap();
-    assert_equivalent(&[["no:2019-01-0999..1000", "no:2019-01-0999|no:2019-01-1000"]]);
+    let labels = parse_query("no:2019-01-0999|no:2019-01-1000").unwrap();
+    assert_eq!(parse_stored_query("no:2019-01-0999..1000", Grammar::V4), Ok(vec![labels]));
 }
 
 #[test]

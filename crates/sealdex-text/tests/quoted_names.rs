@@ -4,6 +4,7 @@ use sealdex_text::query::{
     Grammar, Query, RuleError, check_denied_keyword, parse_denied_keyword, parse_query,
     parse_required_keyword, parse_stored_query,
 };
+use sealdex_text::term::is_range_term;
 
 fn matches_label(queries: &[Query], label: &str) -> bool {
     let expected = Query::from_term(label);
@@ -42,7 +43,11 @@ fn range_after_a_quoted_name_lists_its_labels() {
         [r#"a -"m&a":x1..2"#, "a -(m&a:x1|m&a:x2|m&a:x01|m&a:x02)"],
         [r#""due on":2002-08-31..2002-09-01"#, r#""due on":2002-08-31|"due on":2002-09-01"#],
     ] {
-        assert_eq!(parse_query(range), Ok(parse_query(expected).unwrap()), "{range}");
+        let labels = parse_query(range).unwrap().replace_leaves(&|leaf, _| match leaf {
+            Query::Term(term) if is_range_term(term) => Query::from_constant(false),
+            _ => leaf.clone(),
+        });
+        assert_eq!(Ok(labels), parse_query(expected), "{range}");
     }
     assert_eq!(parse_query(r#""m&a":"1..9""#), Ok(Query::from_term("m&a:1..9")));
 }
@@ -54,7 +59,7 @@ fn invalid_range_after_a_quoted_name_is_refused() {
         assert!(parse_query(&range).is_err(), "{range}");
         assert!(check_denied_keyword(&range).is_err(), "{range}");
         // A stored wall keeps hiding the literal label.
-        let queries = parse_denied_keyword(&range).unwrap();
+        let queries = parse_denied_keyword(&range, Grammar::V4).unwrap();
         assert!(matches_label(&queries, &format!("matter no:{value}")), "{range}");
     }
 }
@@ -64,7 +69,7 @@ fn walls_and_stored_holds_cover_the_range_and_the_literal_label() {
     let range = "\"matter no\":1040..1050";
     assert_eq!(check_denied_keyword(range), Ok(()));
     for queries in [
-        parse_denied_keyword(range).unwrap(),
+        parse_denied_keyword(range, Grammar::V4).unwrap(),
         parse_stored_query(range, Grammar::V3).unwrap(),
         parse_stored_query(range, Grammar::V2).unwrap(),
     ] {

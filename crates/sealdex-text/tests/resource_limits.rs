@@ -41,6 +41,7 @@ fn days_of_a_date_range_are_not_listed() {
     for _ in 0..64 {
         let mut leaf_count = 0;
         parse_query(&query).unwrap().visit_leaves(&mut |_| leaf_count += 1);
-        assert_eq!(leaf_count, 4 * 4000);
+        // Three terms find the timestamps of a decade, a year and a day.
+        assert_eq!(leaf_count, (4 + 3) * 4000);
     }
 }

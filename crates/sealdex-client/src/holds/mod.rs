@@ -19,6 +19,7 @@ pub use hold::{Format1Hold, Format3Hold, Hold, RESTORED_SUFFIX};
 pub(crate) use import_check::ImportHoldCheck;
 pub use restore::RestoredHolds;
 use sealdex_protocol::limits::{MAX_HOLD_NAME_BYTES, MAX_HOLD_TABLE_BYTES};
+use sealdex_text::query::{Query, check_foreign_operators};
 use table::HOLDS_SETTING;
 pub(crate) use table::{HoldCache, HoldTable};
 
@@ -37,7 +38,7 @@ impl SettingsSnapshot {
 
 impl Hold {
     /// Returns the query of the documents that this hold covers, which are more than its matches.
-    pub fn build_covering_query(&self) -> Result<sealdex_text::query::Query> {
+    pub fn build_covering_query(&self) -> Result<Query> {
         Ok(HoldTable::from_holds(std::slice::from_ref(self), 0)?.union)
     }
 }
@@ -50,7 +51,7 @@ impl Client {
     }
 
     /// Returns the disjunction of the holds' queries, as of the last read barrier.
-    pub fn get_hold_query(&self) -> Result<sealdex_text::query::Query> {
+    pub fn get_hold_query(&self) -> Result<Query> {
         Ok(self.0.holds.load_table(&self.0.cluster)?.union.clone())
     }
 
@@ -79,6 +80,7 @@ impl Client {
                 }
                 return Ok(existing.clone());
             }
+            check_new_query(&hold.query, &query)?;
             let holds = [&table.holds[..], std::slice::from_ref(&hold)].concat();
             let table_bytes = encode_holds(&holds).len();
             check_limit("the table of all holds", table_bytes, MAX_HOLD_TABLE_BYTES)?;
@@ -108,6 +110,13 @@ impl Client {
             }
         }
     }
+}
+
+/// Refuses `text`, whose meaning is `query`, in forms that only a stored hold may have.
+fn check_new_query(text: &str, query: &Query) -> Result<()> {
+    let refuse = |reason| Error::from_input("query", reason);
+    check_foreign_operators(text).map_err(|error| refuse(format!("is invalid: {error}")))?;
+    query.check_proximity_depth().map_err(|error| refuse(error.to_string()))
 }
 
 /// Stores `holds`, and returns `false` instead if `table` is no longer the current one.

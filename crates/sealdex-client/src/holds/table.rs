@@ -98,11 +98,7 @@ impl HoldTable {
 
     /// Returns the number of terms in the queries of the holds and in `added_query`.
     pub(super) fn count_terms_with(&self, added_query: &Query) -> usize {
-        let mut term_count = 0;
-        for query in self.queries.iter().chain([added_query]) {
-            query.visit_leaves(&mut |_| term_count += 1);
-        }
-        term_count
+        self.queries.iter().chain([added_query]).map(Query::count_leaves).sum()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -14,7 +14,8 @@ use sealdex_text::query::Query;
 use sealdex_text::term;
 use sealdex_text::{ANALYZER_VERSION, DocumentDate, MailFields, remove_label_quotes};
 use sealdex_text::{
-    build_variant_term, list_deniable_labels, list_label_variants, may_have_variants,
+    build_variant_term, list_deniable_labels, list_label_variants, list_range_terms,
+    may_have_range_terms, may_have_variants,
 };
 
 use super::analysis::Analysis;
@@ -272,6 +273,7 @@ impl<'a> Parts<'a> {
             let words = labels.clone().filter(|label| term::can_be_word(label));
             terms.append_terms(BTreeSet::from_iter(words.map(term::build_labeled_term)));
         }
+        terms.append_terms(BTreeSet::from_iter(labels.clone().flat_map(list_range_terms)));
         let mut missing = HashSet::from_iter(labels.clone());
         for word in self.words.iter().filter(|word| term::can_be_word(word)) {
             missing.remove(word);
@@ -293,6 +295,7 @@ impl<'a> Parts<'a> {
         for label in labels {
             let own = list_label_variants(label);
             has_variant_date |= own.iter().any(|variant| is_date(variant)) && !is_date(label);
+            variants.extend(own.iter().flat_map(|next| list_range_terms(next)).map(String::from));
             variants.extend(own);
         }
         let escaped_words = self.words.iter().filter(|word| term::has_label_term(word));
@@ -370,6 +373,8 @@ fn is_plain_label(label: &[u8]) -> bool {
     !label.starts_with(b"date:")
         && (!may_have_variants(label)
             || list_label_variants(&String::from_utf8_lossy(label)).is_empty())
+        && (!may_have_range_terms(label)
+            || list_range_terms(&String::from_utf8_lossy(label)).is_empty())
 }
 
 /// Returns the distinct, normalized `labels` in their order.

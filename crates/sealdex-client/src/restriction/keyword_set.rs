@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use sealdex_scheme::keys::LookupKeys;
-use sealdex_text::query::{Query, parse_denied_keyword};
+use sealdex_text::query::{Grammar, Query, parse_denied_keyword};
 
 use crate::document::validate_keywords;
 use crate::formula::Wall;
@@ -29,11 +29,11 @@ impl KeywordSet {
 
     /// Normalizes and validates denied `keywords`. Each covers everything that it may have been
     /// meant as, such as both labels of `matter:a|matter:b`, and is refused if that is unknown.
-    pub fn from_denied(keywords: &[String]) -> Result<Self> {
+    pub fn from_denied(keywords: &[String], grammar: Grammar) -> Result<Self> {
         let normalized = validate_keywords("deny", keywords)?;
-        match keywords.iter().find_map(|keyword| parse_denied_keyword(keyword).err()) {
+        match keywords.iter().find_map(|keyword| parse_denied_keyword(keyword, grammar).err()) {
             Some(error) => Err(Error::from_input("deny", error.to_string())),
-            None => Ok(Self::parse_denied(normalized)),
+            None => Ok(Self::parse_denied(normalized, grammar)),
         }
     }
 
@@ -44,10 +44,11 @@ impl KeywordSet {
     }
 
     /// Like [`Self::from_denied`], for `keywords` that were validated when they were stored.
-    pub fn parse_denied(keywords: Vec<String>) -> Self {
+    pub fn parse_denied(keywords: Vec<String>, grammar: Grammar) -> Self {
         // Only an update that an older version logged has an invalid keyword, and took it literally.
         let queries = keywords.iter().flat_map(|keyword| {
-            parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
+            parse_denied_keyword(keyword, grammar)
+                .unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
         });
         let queries = queries.flat_map(list_covering_queries).collect();
         Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
@@ -73,7 +74,8 @@ fn list_covering_queries(query: Query) -> Vec<Query> {
 
 impl PartialEq for KeywordSet {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0) || self.0.keywords == other.0.keywords
+        Arc::ptr_eq(&self.0, &other.0)
+            || self.0.keywords == other.0.keywords && self.0.queries == other.0.queries
     }
 }
 

@@ -13,7 +13,8 @@ use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::Formula;
-use sealdex_text::query::{ExtraSteps, Query};
+use sealdex_text::query::{ExtraSteps, Grammar, Query};
+use sealdex_text::term::is_range_term;
 
 use self::keyword_set::build_walls;
 pub use self::keyword_set::{KeywordSet, SharedSets};
@@ -96,16 +97,18 @@ impl PartialEq for Rule {
 impl Restriction {
     /// Allows the documents that have every label of `require` and none of `deny`.
     pub fn new(require: &[String], deny: &[String]) -> Result<Self> {
-        Ok(Self::from_sets(KeywordSet::from_allowed(require)?, KeywordSet::from_denied(deny)?))
+        Self::from_stored(require, deny, Grammar::default())
     }
 
-    fn from_sets(required: KeywordSet, denied: KeywordSet) -> Self {
+    /// Like [`Self::new`], for a rule that was stored in `grammar`.
+    pub fn from_stored(require: &[String], deny: &[String], grammar: Grammar) -> Result<Self> {
+        let required = KeywordSet::from_allowed(require)?;
         let mut restriction = Self::default();
         if !required.get_queries().is_empty() {
             restriction.get_rule_mut().required = required;
         }
-        restriction.add_denied(denied);
-        restriction
+        restriction.add_denied(KeywordSet::from_denied(deny, grammar)?);
+        Ok(restriction)
     }
 
     fn get_rule_mut(&mut self) -> &mut Rule {
@@ -288,7 +291,8 @@ impl Restriction {
         let Some((labels, (old, new))) = self.get_protected_labels().zip(old.zip(new)) else {
             return Ok(());
         };
-        if let Some((_, label)) = labels.list_removed_labels(old, new).into_iter().next() {
+        if let Some((label, meaning)) = labels.list_removed_labels(old, new).into_iter().next() {
+            let label = if is_range_term(&meaning) { label } else { meaning };
             return Err(Error::ProtectedLabel { id: old.get_id(), label });
         }
         match labels.is_match_removed(old, new) {

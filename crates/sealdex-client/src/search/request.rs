@@ -100,8 +100,6 @@ impl PreparedSearch {
         if restriction.get_required_set().is_some() || !restriction.get_granted_sets().is_empty() {
             query = Query::all(restriction.iter_required().chain([query]));
         }
-        let mut leaf_count = 0;
-        query.visit_leaves(&mut |_| leaf_count += 1);
 
         let after =
             request.cursor.map(|cursor| Position::parse_cursor(keys, sort, &cursor)).transpose()?;
@@ -116,7 +114,7 @@ impl PreparedSearch {
                 skip_count: request.skip_count,
             }),
             allows_outdated: request.allow_outdated,
-            is_batchable: leaf_count <= MAX_BATCHED_TERMS && !request.trace,
+            is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS && !request.trace,
             is_traced: request.trace,
             keeps_matches: false,
             caller_permits: request.caller_permits,

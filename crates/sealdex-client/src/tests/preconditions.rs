@@ -70,7 +70,10 @@ async fn restricted_update_reads_only_the_records_that_may_forbid_it() {
     let mut granted = Restriction::default();
     granted.add_granted(KeywordSet::from_allowed(&split_words("client:0 client:1")).unwrap());
     let labels = WallLabels::default();
-    labels.replace_wall(None, Some(&KeywordSet::parse_denied(split_words("client:2 client:3"))));
+    labels.replace_wall(
+        None,
+        Some(&KeywordSet::parse_denied(split_words("client:2 client:3"), Default::default())),
+    );
     let mut protecting = Restriction::default();
     protecting.protect_labels(&labels);
     for (restriction, keywords, expected) in [
@@ -83,7 +86,10 @@ async fn restricted_update_reads_only_the_records_that_may_forbid_it() {
     ] {
         assert_eq!(list_reads(&client, restriction, keywords).await, expected, "{restriction:?}");
     }
-    labels.replace_wall(None, Some(&KeywordSet::parse_denied(split_words("client:0"))));
+    labels.replace_wall(
+        None,
+        Some(&KeywordSet::parse_denied(split_words("client:0"), Default::default())),
+    );
     assert_eq!(
         list_reads(&client, &protecting, Some("client:2")).await,
         select_numbers(|n| n % 3 == 0)

@@ -67,14 +67,15 @@ impl Caller {
         let mut caller = Self::from_built_in_key(token, permission);
         caller.directory_version = directory.version;
         let restriction = if let Some(indexed) = index.keys_by_secret.get(&hash_secret(token))
-            && let DirectoryEntry::ApiKey { description: key, .. } = &*indexed.entry
+            && let DirectoryEntry::ApiKey { description: key, grammar, .. } = &*indexed.entry
         {
             caller.name = key.name.clone();
             caller.kind = CallerKind::ApiKey;
             caller.person = key.person.clone();
             caller.expiry = key.expires.as_deref().map(parse_expiry).transpose()?;
             // An older version accepted rules that have no safe reading. They permit nothing.
-            match indexed.restriction.get_or_init(|| Restriction::new(&key.require, &key.deny)) {
+            let parse = || Restriction::from_stored(&key.require, &key.deny, (*grammar).into());
+            match indexed.restriction.get_or_init(parse) {
                 Ok(own) => Principal::from_key(index, key).resolve_rights(own.clone(), permission),
                 Err(error) => {
                     Err(format!("an administrator must correct this API key's rule: {error}"))

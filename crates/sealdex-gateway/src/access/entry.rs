@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use sealdex_api::access::{ApiKeyDescription, Group, Scope, SignOnSettings, Wall};
-use sealdex_client::Tombstone;
+use sealdex_client::{KeywordSet, Tombstone};
 use serde::{Deserialize, Serialize};
 
 use super::api_key::{Salt, SecretHash, derive_api_key, generate_api_key, hash_secret};
 use super::person::Person;
-use super::rule::{normalize_rule, normalize_single_keywords};
+use super::rule::{RuleGrammar, normalize_rule, normalize_single_keywords};
 use crate::error::ApiError;
 use crate::limits::MAX_NAME_BYTES;
 
@@ -17,7 +17,7 @@ use crate::limits::MAX_NAME_BYTES;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum DirectoryEntry {
-    Wall(Wall),
+    Wall(StoredWall),
     Group(Created<Group>),
     Person(Person),
     ApiKey {
@@ -27,6 +27,8 @@ pub(crate) enum DirectoryEntry {
         /// Set if the key was created with an idempotency key. See [`derive_api_key`].
         #[serde(default, skip_serializing_if = "Option::is_none")]
         salt: Option<Salt>,
+        #[serde(default, skip_serializing_if = "RuleGrammar::is_original")]
+        grammar: RuleGrammar,
     },
     SignOn {
         settings: SignOnSettings,
@@ -40,6 +42,21 @@ pub(crate) enum DirectoryEntry {
         creation_id: Option<CreationId>,
     },
     Rule(Created<sealdex_api::DirectoryRule>),
+}
+
+/// A wall with the grammar of its keywords.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredWall {
+    #[serde(flatten)]
+    pub settings: Wall,
+    #[serde(default, skip_serializing_if = "RuleGrammar::is_original")]
+    grammar: RuleGrammar,
+}
+
+impl StoredWall {
+    pub fn parse_denied(&self) -> KeywordSet {
+        KeywordSet::parse_denied(self.settings.deny.clone(), self.grammar.into())
+    }
 }
 
 /// Tells an entry from an earlier or later one with its name. It is random, and an edit keeps it.
@@ -94,7 +111,7 @@ impl From<Format1Key> for DirectoryEntry {
             expires: None,
             export: None,
         };
-        Self::ApiKey { description, secret_hash, salt: None }
+        Self::ApiKey { description, secret_hash, salt: None, grammar: RuleGrammar::default() }
     }
 }
 
@@ -109,7 +126,7 @@ impl DirectoryEntry {
             return Err(ApiError::invalid_input("name must start with a letter or a digit"));
         }
         normalize_names("person", description.person.as_mut_slice())?;
-        normalize_rule(&mut description.require, &mut description.deny)?;
+        let grammar = normalize_rule(&mut description.require, &mut description.deny)?;
         let has_rule = !description.require.is_empty() || !description.deny.is_empty();
         if description.scope == Scope::Monitor && (has_rule || description.export == Some(true)) {
             let message =
@@ -130,7 +147,7 @@ impl DirectoryEntry {
         let salt = rand::random();
         let secret = seed.map_or_else(generate_api_key, |key| derive_api_key(&salt, key));
         let secret_hash = hash_secret(secret.as_bytes());
-        Ok((Self::ApiKey { description, secret_hash, salt: seed.and(Some(salt)) }, secret))
+        Ok((Self::ApiKey { description, secret_hash, salt: seed.and(Some(salt)), grammar }, secret))
     }
 
     /// Returns the secret of this API key, if a request with `seed` created it.
@@ -175,11 +192,15 @@ impl DirectoryEntry {
         if let Some(name) = wall.people.iter().find(|name| wall.except.contains(name)) {
             return Err(ApiError::invalid_input(format!("{name:?} is in both people and except")));
         }
-        normalize_rule(&mut [], &mut wall.deny)?;
-        Ok(Self::Wall(wall))
+        let grammar = normalize_rule(&mut [], &mut wall.deny)?;
+        Ok(Self::Wall(StoredWall { settings: wall, grammar }))
     }
 
     pub fn as_wall(&self) -> Option<&Wall> {
+        self.as_stored_wall().map(|wall| &wall.settings)
+    }
+
+    pub fn as_stored_wall(&self) -> Option<&StoredWall> {
         if let Self::Wall(wall) = self { Some(wall) } else { None }
     }
 
@@ -281,7 +302,7 @@ impl DirectoryEntry {
 
     pub fn get_id(&self) -> DirectoryEntryId {
         match self {
-            Self::Wall(wall) => DirectoryEntryId::Wall(wall.name.clone()),
+            Self::Wall(wall) => DirectoryEntryId::Wall(wall.settings.name.clone()),
             Self::Group(group) => DirectoryEntryId::Group(group.settings.name.clone()),
             Self::ApiKey { description, .. } => DirectoryEntryId::ApiKey(description.name.clone()),
             Self::Person(person) => DirectoryEntryId::Person(person.id.clone()),

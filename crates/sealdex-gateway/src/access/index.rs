@@ -45,7 +45,7 @@ impl DirectoryIndex {
             Some(new) => self.entries.insert(id, new.clone()),
             None => self.entries.remove(&id),
         };
-        let [old_wall, new_wall] = [old.as_ref(), new].map(|entry| entry?.as_wall());
+        let [old_wall, new_wall] = [old.as_ref(), new].map(|entry| entry?.as_stored_wall());
         self.walls.replace_wall(old_wall, new_wall);
         if let Some(old) = &old {
             self.remove_from_tables(old);
@@ -172,7 +172,7 @@ pub(super) fn iter_person_groups(person: &Person) -> impl Iterator<Item = &str> 
 /// Returns the number of terms to which the ranges in `deny` of a wall or an API key expand.
 pub(super) fn count_entry_range_terms(entry: &DirectoryEntry) -> usize {
     let deny = match entry {
-        DirectoryEntry::Wall(wall) => &wall.deny,
+        DirectoryEntry::Wall(wall) => &wall.settings.deny,
         DirectoryEntry::ApiKey { description, .. } => &description.deny,
         _ => return 0,
     };

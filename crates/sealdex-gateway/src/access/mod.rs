@@ -21,7 +21,7 @@ pub(crate) use authenticator::CallerAuthenticator;
 pub(crate) use built_in_key::BuiltInKey;
 pub(crate) use caller::{BUILT_IN_KEY_NAME, Caller, CallerKind};
 pub(crate) use directory::{DirectoryStore, list_snapshot_entries};
-pub(crate) use entry::{DirectoryEntry, DirectoryEntryId, Format1Key, normalize_name};
+pub(crate) use entry::{DirectoryEntry, DirectoryEntryId, Format1Key, StoredWall, normalize_name};
 pub(crate) use provider::{AttemptSecret, Provider};
 pub(crate) use restore::RestoreOutcome;
 pub(crate) use token::TokenClaims;

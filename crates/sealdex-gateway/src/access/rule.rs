@@ -3,13 +3,36 @@
 use sealdex_client::KeywordSet;
 use sealdex_protocol::limits::MAX_KEYWORD_BYTES;
 use sealdex_text::normalize_keyword;
-use sealdex_text::query::{check_denied_keyword, parse_denied_keyword, parse_required_keyword};
+use sealdex_text::query::{
+    Grammar, Query, check_denied_keyword, parse_denied_keyword, parse_required_keyword,
+};
+use serde::{Deserialize, Serialize};
 
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{MAX_RULE_KEYWORDS, MAX_RULE_RANGE_TERMS};
 
-/// Normalizes `require` and `deny` in place.
-pub(super) fn normalize_rule(require: &mut [String], deny: &mut [String]) -> Result<(), ApiError> {
+/// The grammar of the denied keywords of a stored rule. `None` is that of the releases which stored
+/// none, and of every rule that means the same in it.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RuleGrammar(Option<Grammar>);
+
+impl RuleGrammar {
+    pub fn is_original(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
+impl From<RuleGrammar> for Grammar {
+    fn from(stored: RuleGrammar) -> Self {
+        stored.0.unwrap_or(Self::V4)
+    }
+}
+
+/// Normalizes `require` and `deny` in place, and returns the grammar to store with them.
+pub(super) fn normalize_rule(
+    require: &mut [String],
+    deny: &mut [String],
+) -> Result<RuleGrammar, ApiError> {
     let count = require.len() + deny.len();
     if count > MAX_RULE_KEYWORDS {
         let message =
@@ -23,21 +46,21 @@ pub(super) fn normalize_rule(require: &mut [String], deny: &mut [String]) -> Res
         return Err(ApiError::invalid_input(format!("{keyword:?} is in both require and deny")));
     }
     check_range_terms(deny)?;
-    KeywordSet::from_denied(&typed)?;
+    let denied = KeywordSet::from_denied(&typed, Grammar::default())?;
     let result = typed.iter().try_for_each(|keyword| check_denied_keyword(keyword));
-    result.map_err(|error| ApiError::invalid_input(format!("deny {error}")))
+    result.map_err(|error| ApiError::invalid_input(format!("deny {error}")))?;
+    let original = KeywordSet::parse_denied(deny.to_vec(), RuleGrammar::default().into());
+    Ok(RuleGrammar((denied != original).then(Grammar::default)))
 }
 
 /// Returns the number of terms to which the normalized denied `keyword` expands if it has a range,
 /// and otherwise 0.
 pub(super) fn count_range_terms(keyword: &str) -> usize {
-    let mut term_count = 0;
-    if keyword.contains("..") {
-        for query in parse_denied_keyword(keyword).unwrap_or_default() {
-            query.visit_leaves(&mut |_| term_count += 1);
-        }
+    if !keyword.contains("..") {
+        return 0;
     }
-    term_count
+    let queries = parse_denied_keyword(keyword, Grammar::default()).unwrap_or_default();
+    queries.iter().map(Query::count_leaves).sum()
 }
 
 /// Expands one keyword of `deny` at a time, and stops at the limit.

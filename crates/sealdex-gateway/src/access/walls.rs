@@ -6,6 +6,8 @@ use std::sync::Arc;
 use sealdex_api::access::Wall;
 use sealdex_client::{KeywordSet, Restriction, SharedSets, WallLabels};
 
+use super::entry::StoredWall;
+
 /// Maps a name to the names or IDs of the entries that have it.
 #[derive(Default)]
 pub(super) struct NameIndex(HashMap<String, Vec<Arc<str>>>);
@@ -62,8 +64,8 @@ pub(super) struct WallIndex {
 
 impl WallIndex {
     /// Replaces the wall `old` with `new`, which has the same name. `None` stands for no wall.
-    pub fn replace_wall(&mut self, old: Option<&Wall>, new: Option<&Wall>) {
-        let old_set = old.and_then(|wall| {
+    pub fn replace_wall(&mut self, old: Option<&StoredWall>, new: Option<&StoredWall>) {
+        let old_set = old.and_then(|StoredWall { settings: wall, .. }| {
             self.by_person.remove_entry(&wall.people, &wall.name);
             self.by_group.remove_entry(iter_wall_groups(wall), &wall.name);
             self.by_exception.remove_entry(&wall.except, &wall.name);
@@ -72,7 +74,7 @@ impl WallIndex {
             }
             self.sets.remove(&wall.name)
         });
-        let new_set = new.map(|wall| {
+        let new_set = new.map(|stored @ StoredWall { settings: wall, .. }| {
             self.by_person.insert_entry(&wall.people, &wall.name);
             self.by_group.insert_entry(iter_wall_groups(wall), &wall.name);
             self.by_exception.insert_entry(&wall.except, &wall.name);
@@ -80,12 +82,12 @@ impl WallIndex {
                 let index = self.shared_names.partition_point(|name| *name < wall.name);
                 self.shared_names.insert(index, wall.name.clone());
             }
-            let set = KeywordSet::parse_denied(wall.deny.clone());
+            let set = stored.parse_denied();
             self.sets.insert(wall.name.clone(), set.clone());
             set
         });
         self.labels.replace_wall(old_set.as_ref(), new_set.as_ref());
-        self.is_shared_outdated |= old.into_iter().chain(new).any(|wall| wall.everyone);
+        self.is_shared_outdated |= old.into_iter().chain(new).any(|wall| wall.settings.everyone);
     }
 
     /// Must follow a series of calls of [`Self::replace_wall`].

@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 
-use sealdex_api::access::Wall;
 use sealdex_client::{Attempt, Hold, HoldExemption, RESTORED_SUFFIX, SetChange, Tombstone};
 use tempfile::SpooledTempFile;
 
-use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore, RestoreOutcome};
+use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore, RestoreOutcome, StoredWall};
 use crate::backup::format::{Entry, FRAME_BYTES, build_error};
 use crate::context::GatewayState;
 use crate::error::ApiError;
@@ -279,16 +278,16 @@ impl RestoredSettings {
     }
 
     /// Another wall of the same name does not protect the restored documents.
-    async fn install_wall(&self, mut wall: Wall) -> Result<(), ApiError> {
+    async fn install_wall(&self, mut wall: StoredWall) -> Result<(), ApiError> {
         let directory = &self.state.access.directory;
         // An admin may have removed the wall since an earlier attempt installed or found it.
-        let Some(step) = self.step.begin_single_step(wall.name.as_bytes()).await? else {
+        let Some(step) = self.step.begin_single_step(wall.settings.name.as_bytes()).await? else {
             return Ok(());
         };
         loop {
             let entry = DirectoryEntry::Wall(wall.clone());
             match directory.restore_entry(&entry, self.get_tombstones(), &step).await? {
-                RestoreOutcome::Conflicting => wall.name += RESTORED_SUFFIX,
+                RestoreOutcome::Conflicting => wall.settings.name += RESTORED_SUFFIX,
                 RestoreOutcome::Present => return Ok(step.commit_step_record().await?),
                 RestoreOutcome::Added | RestoreOutcome::Removed => return Ok(()),
             }

@@ -12,6 +12,7 @@ use sealdex_api::{
 };
 use sealdex_client::{Client, KeywordSet, Restriction, SearchRequest, build_source_query};
 use sealdex_text::query::Query;
+use sealdex_text::term::is_range_term;
 use sealdex_text::{
     LabelSelection, list_covering_terms, list_deniable_labels, remove_label_quotes,
 };
@@ -27,10 +28,9 @@ pub(crate) struct ProtectedLabels(pub LabelSelection);
 
 impl ProtectedLabels {
     pub fn new(entries: &[DirectoryEntry], holds: &Query) -> Self {
-        let walls = Vec::from_iter(entries.iter().filter_map(|entry| match entry {
-            DirectoryEntry::Wall(wall) => Some(KeywordSet::parse_denied(wall.deny.clone())),
-            _ => None,
-        }));
+        let walls = Vec::from_iter(
+            entries.iter().filter_map(|entry| Some(entry.as_stored_wall()?.parse_denied())),
+        );
         let denied = walls.iter().flat_map(KeywordSet::get_queries);
         Self(LabelSelection::from_queries(denied.chain([holds])))
     }
@@ -190,6 +190,7 @@ impl LabelFinder<'_> {
                 let is_listed = |common: &String| list_deniable_labels(common).contains(&meaning);
                 let spellings = list_covering_terms(&meaning).into_iter().map(Query::Term);
                 if self.protected.0.terms.contains(&meaning)
+                    && !is_range_term(&meaning)
                     && !common_labels.iter().any(is_listed)
                     && is_common(Query::any(spellings)).await?
                 {

@@ -15,7 +15,7 @@ use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::request::read_json;
 use crate::response::respond_with_json;
-use crate::search::matches::find_matches;
+use crate::search::matches::{check_one_meaning, find_matches};
 
 /// Add labels to every match of a query, and remove others
 #[utoipa::path(post, path = "/v1/update-by-query", request_body = UpdateByQueryBody,
@@ -92,6 +92,7 @@ async fn select_documents(
     let (query, mut ids) = find_matches(context, query_text, |id| 64 + 2 * id.len()).await?;
     let mut excluded_ids = Vec::new();
     if is_deletion {
+        check_one_meaning(context, query_text, &query).await?;
         let restriction = context.caller.restriction.clone();
         excluded_ids = context.state.client.list_partial_matches(&query, restriction).await?;
     }

@@ -121,10 +121,9 @@ fn list_protected_labels(state: &GatewayState) -> sealdex_client::Result<LabelSe
         entries.map_err(|error| sealdex_client::Error::Corrupt { reason: error.message })?;
     let mut queries = vec![state.client.get_hold_query()?];
     for entry in &entries {
-        if let DirectoryEntry::ApiKey { description, .. } = entry {
-            queries.extend_from_slice(
-                KeywordSet::parse_denied(description.deny.clone()).get_queries(),
-            );
+        if let DirectoryEntry::ApiKey { description, grammar, .. } = entry {
+            let denied = KeywordSet::parse_denied(description.deny.clone(), (*grammar).into());
+            queries.extend_from_slice(denied.get_queries());
         }
     }
     Ok(ProtectedLabels::new(&entries, &Query::any(queries)).0)

@@ -2,7 +2,7 @@
 
 use sealdex_api::SearchBody;
 use sealdex_client::SearchRequest;
-use sealdex_text::query::Query;
+use sealdex_text::query::{Query, parse_label_meaning};
 
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -28,6 +28,34 @@ pub(crate) async fn find_matches(
         ids.extend(batch.iter().map(str::to_owned));
     }
     Ok((query, ids))
+}
+
+/// Refuses a delete by `query_text`, which is parsed as `query`, if it selects other documents for the
+/// caller than it does with `subject:`, `cc:`, `bcc:` and `has:ocr` as labels.
+pub(crate) async fn check_one_meaning(
+    context: &mut RequestContext,
+    query_text: &str,
+    query: &Query,
+) -> Result<(), ApiError> {
+    let text = query_text.to_owned();
+    let labels = context.get_user_share().run_blocking(move || parse_label_meaning(&text)).await?;
+    let Some(labels) = labels.filter(|labels| labels != query) else { return Ok(()) };
+    let subtract = |kept: &Query, removed: &Query| Query::all([kept.clone(), !removed.clone()]);
+    let search = SearchRequest {
+        query: Some(Query::any([subtract(query, &labels), subtract(&labels, query)])),
+        restriction: context.caller.restriction.clone(),
+        limit: Some(1),
+        skip_count: true,
+        ..SearchRequest::default()
+    };
+    match context.state.client.search(search).await?.collect_ids().await?.pop() {
+        None => Ok(()),
+        Some(id) => Err(ApiError::invalid_input(format!(
+            "query has subject:, cc:, bcc: or has:ocr, which may be a label or a field, and these \
+             differ for {id:?}; write `\"subject\":value` for the label, or give the matches of \
+             the field a label and delete by that"
+        ))),
+    }
 }
 
 /// Returns the admitted search for the matches of `query_text` that the caller may read.

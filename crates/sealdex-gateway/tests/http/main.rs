@@ -14,6 +14,7 @@ mod expansions;
 mod fairness;
 mod fencing;
 mod footnotes;
+mod grammars;
 mod harness;
 mod holds;
 mod interruptions;

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use crate::grammars::store_released_rules;
 use crate::harness::{ExpectResponse, TestSystem};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -11,7 +12,7 @@ async fn undecided_proximity_is_refused_only_if_it_decides_about_a_visible_docum
     let chain = ["aa"; 6].join(" w/99 ");
     let query = format!("({chain}) w/99 ({chain})");
     for min_segment_pairs in [0, 1 << 20] {
-        let system = TestSystem::start(1).await;
+        let system = store_released_rules(&[&format!("all -({query})")], &[]).await;
         let mut config = system.build_config("gateway");
         config.client.indexer.min_segment_pairs = min_segment_pairs;
         let api = system.start_gateway_with(config).await;
@@ -20,7 +21,7 @@ async fn undecided_proximity_is_refused_only_if_it_decides_about_a_visible_docum
         let matching_text = "aa ".repeat(12);
         api.put_document("match", json!({"text": matching_text, "keywords": ["all", "open"]}))
             .await;
-        let clerk = json!({"name": "clerk", "scope": "read", "deny": ["walled"]});
+        let clerk = json!({"name": "reader", "scope": "read", "deny": ["walled"]});
         let clerk = api.create_key(clerk).await;
         for _ in ["tail", "run"] {
             for query in [query.clone(), format!("all -({query})")] {
@@ -33,8 +34,6 @@ async fn undecided_proximity_is_refused_only_if_it_decides_about_a_visible_docum
         }
         let delete = json!({"query": query, "expected_count": 2});
         api.request("POST /v1/delete-by-query").json(&delete).expect_error(400, "step limit").await;
-        let hold = json!({"name": "h", "query": format!("all -({query})")});
-        api.request("POST /v1/holds").json(&hold).expect_json().await;
         api.request("DELETE /v1/documents/undecided").expect_error(409, "hold").await;
         api.request("DELETE /v1/documents/match").expect_json().await;
     }
@@ -55,7 +54,7 @@ async fn expensive_texts_share_a_step_limit_that_hidden_ones_do_not_use() {
             api.put_document(&format!("miss-{index:03}"), document).await;
         }
         api.put_document("match", json!({"text": "aa ".repeat(9), "keywords": ["all"]})).await;
-        let clerk = json!({"name": "clerk", "scope": "read", "deny": ["walled"]});
+        let clerk = json!({"name": "reader", "scope": "read", "deny": ["walled"]});
         let clerk = api.create_key(clerk).await;
         for _ in ["tail", "run"] {
             let search = api.request("POST /v1/search").json(&json!({"query": query}));
@@ -70,7 +69,7 @@ async fn expensive_texts_share_a_step_limit_that_hidden_ones_do_not_use() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn walls_and_holds_cover_each_text_that_needs_extra_steps() {
+async fn stored_walls_and_holds_cover_each_text_that_needs_extra_steps() {
     let chain = ["aa"; 6].join(" w/99 ");
     let query = format!("({chain}) w/99 ({chain})");
     // The search exhausts any step limit in the first passage, and so misses the match in the last.
@@ -82,17 +81,14 @@ async fn walls_and_holds_cover_each_text_that_needs_extra_steps() {
         ("miss", "aa ".repeat(4)),
     ];
     for min_segment_pairs in [0, 1 << 20] {
-        let system = TestSystem::start(1).await;
+        let system = store_released_rules(&[&query], &[&query]).await;
         let mut config = system.build_config("gateway");
         config.client.indexer.min_segment_pairs = min_segment_pairs;
         let api = system.start_gateway_with(config).await;
         for (id, text) in &texts {
             api.put_document(id, json!({"text": text})).await;
         }
-        let clerk = json!({"name": "clerk", "scope": "write", "deny": [query]});
-        let clerk = api.create_key(clerk).await;
-        let hold = json!({"name": "h", "query": query});
-        api.request("POST /v1/holds").json(&hold).expect_json().await;
+        let clerk = api.with_key("clerk");
         for _ in ["tail", "run"] {
             for (id, _) in &texts[..3] {
                 let [get, delete] =

@@ -14,6 +14,8 @@ const FIELD_BYTES_PER_DOCUMENT: usize = 24;
 const FIELD_BYTES_PER_RUN: usize = 256 << 10;
 /// The most field names in an index. With more, no field is known to be absent.
 const MAX_NAMED_FIELDS: usize = 256;
+/// Starts the names of the fields that are derived from others for ranges.
+const RANGE_FIELD_TAG: &[u8] = b"R";
 
 /// The start of an encoded index. Offsets count from its end.
 #[derive(Serialize, Deserialize)]
@@ -88,7 +90,7 @@ pub fn encode_resident_index<'a>(
 }
 
 /// Returns the labels of each field. Fields whose labels are shared by the most documents come
-/// first, because rules name those, and not a field with a serial number.
+/// first, because rules name those, and not a field with a serial number. Derived fields come last.
 fn group_labels<'a>(
     lists: impl Iterator<Item = KeywordList<'a>>,
 ) -> Vec<(&'a [u8], Vec<KeywordList<'a>>)> {
@@ -100,7 +102,8 @@ fn group_labels<'a>(
     }
     let mut fields = Vec::from_iter(labels_by_field);
     fields.sort_by_cached_key(|(name, labels)| {
-        (Reverse(labels.iter().map(|label| label.ordinals.len() - 1).sum::<usize>()), *name)
+        let shared_count: usize = labels.iter().map(|label| label.ordinals.len() - 1).sum();
+        (name.starts_with(RANGE_FIELD_TAG), Reverse(shared_count), *name)
     });
     fields
 }

@@ -3,7 +3,7 @@
 use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
 use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
 use super::operand::{is_punctuation, strip_wildcard};
-use super::parser::{parse_query, read_lexemes};
+use super::parser::{check_foreign_operators, parse_query, read_lexemes};
 use super::range::expand_range;
 use super::typed_label::{split_ambiguous_label, split_typed_label};
 use super::word_operators::{check_ambiguities, spell_operators};
@@ -12,6 +12,19 @@ use crate::label::QUOTES;
 /// Joins `arguments` into a query. The shell has removed their quotes, so an argument with spaces
 /// and no operator is one phrase or label.
 pub fn join_arguments(arguments: &[String]) -> Result<String, QueryError> {
+    // The quotes that an argument gets would make such an operator text.
+    for argument in arguments.iter().map(|argument| argument.trim()) {
+        if split_spaced_label(argument.trim_start_matches('-')).is_none()
+            && is_single_term(argument)
+        {
+            check_foreign_operators(argument)?;
+        }
+    }
+    join_unchecked_arguments(arguments)
+}
+
+/// Like [`join_arguments`], for the keyword of a stored rule.
+pub(super) fn join_unchecked_arguments(arguments: &[String]) -> Result<String, QueryError> {
     let is_alone = arguments.len() == 1;
     let parts = arguments.iter().map(|argument| convert_argument(argument.trim(), is_alone));
     let parts = parts.collect::<Result<Vec<_>, _>>()?;
@@ -52,6 +65,11 @@ pub fn read_spaced_name(argument: &str) -> Option<(String, [String; 2])> {
 /// Refuses a whole query that [`join_arguments`] would read as one phrase or label, and a search
 /// field as separate terms.
 pub fn check_query_argument(query: &str) -> Result<(), QueryError> {
+    check_foreign_operators(query).and_then(|()| check_argument_readings(query))
+}
+
+/// Like [`check_query_argument`], for the query of a stored hold.
+pub(super) fn check_argument_readings(query: &str) -> Result<(), QueryError> {
     let query = query.trim();
     if read_lexemes(query, Syntax::Current)?.len() < 2 || !is_single_term(query) {
         return Ok(());

@@ -125,6 +125,28 @@ pub enum SyntaxProblem {
     #[error("results are not ranked; remove the `^` and its weight, or put the text in quotes")]
     UnsupportedBoost,
     #[error(
+        "fuzzy, phonic and synonym searches and regular expressions are not supported; write \
+         `indemn*` or `smith|smyth`, or put the text in quotes"
+    )]
+    UnsupportedPattern,
+    #[error(
+        "comparisons are not supported; write `client:acme`, `year:2018..2021`, `date:2018-03..` \
+         or `date:..2021`, or put the text or the label in quotes"
+    )]
+    UnsupportedComparison,
+    #[error("braces are not supported; write `(a OR b)`, or put the text in quotes")]
+    UnsupportedBraces,
+    #[error(
+        "functions and segments are not supported; write `subject:word` or `a OR b`, add a space \
+         before a group, or put the text in quotes"
+    )]
+    UnsupportedFunction,
+    #[error(
+        "this field is not supported; write from:, to:, cc:, bcc:, subject:, name:, date: or only \
+         the word, or for a label put its name in quotes, as in `\"body\":senate`"
+    )]
+    UnsupportedField,
+    #[error(
         "a label matches whole; write `client:a|client:b` or `year:2018..2021`, or put the value \
          in quotes"
     )]
@@ -141,8 +163,8 @@ pub enum SyntaxProblem {
     )]
     InvalidRange,
     #[error(
-        "a range lists labels with whole numbers from 0, without separators; write \
-         `amt:1.5|amt:2..10`, or put the text in quotes"
+        "the ends of a range are whole numbers from 0, without separators; write `amt:1..10`, \
+         which includes `amt:1.5`, or put the text in quotes"
     )]
     InexactRange,
     #[error(

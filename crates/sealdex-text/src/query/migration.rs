@@ -1,38 +1,23 @@
 //! Queries that an earlier release stored, such as those of holds.
 
 use indexmap::IndexSet;
-use serde::{Deserialize, Serialize};
 
-use super::arguments::check_query_argument;
+use super::arguments::check_argument_readings;
 use super::error::QueryError;
+use super::grammar::Grammar;
 use super::label_lists::spell_label_lists;
 use super::lexer::Syntax;
-use super::parser::{parse_query, parse_with_syntax, read_lexemes};
+use super::parser::{parse_in_grammar, parse_with_syntax, read_lexemes};
 use super::spellings::{list_meanings, list_spellings};
 use super::tree::Query;
 use super::word_operators::spell_operators;
-
-/// The version of the query language that a stored query was written in. The index of the variant
-/// is stored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Grammar {
-    /// That of the third release.
-    V3,
-    /// That of the first two releases.
-    V2,
-    /// That of the fourth release.
-    V4,
-    /// That of [`parse_query`].
-    #[default]
-    V5,
-}
 
 /// Returns the distinct meanings of a `query` that was stored in `grammar`, the original one first.
 pub fn parse_stored_query(query: &str, grammar: Grammar) -> Result<Vec<Query>, QueryError> {
     match grammar {
         Grammar::V2 => parse_legacy_query(query),
         Grammar::V3 => parse_previous_query(query),
-        Grammar::V4 | Grammar::V5 => parse_query(query).map(|meaning| vec![meaning]),
+        Grammar::V4 | Grammar::V5 => parse_in_grammar(query, grammar).map(|meaning| vec![meaning]),
     }
 }
 
@@ -50,16 +35,16 @@ fn parse_legacy_query(query: &str) -> Result<Vec<Query>, QueryError> {
     Ok(Vec::from_iter(meanings))
 }
 
-/// Returns what `query` meant in the third release, and then its distinct current meanings. A form
-/// that is now refused with two spellings has the meanings of both.
+/// Returns what `query` meant in the third release, and then its distinct meanings in the fourth. A
+/// form that is refused there with two spellings has the meanings of both.
 fn parse_previous_query(query: &str) -> Result<Vec<Query>, QueryError> {
     let mut meanings = IndexSet::from([parse_with_syntax(query, Syntax::Previous)?]);
     // `hold create` refuses `client:Acme Corp`, although the parser accepts it.
     let argument = query.trim();
     let spellings =
-        check_query_argument(argument).err().map(|error| list_spellings(argument, error));
+        check_argument_readings(argument).err().map(|error| list_spellings(argument, error));
     for spelling in [query].into_iter().chain(spellings.iter().flatten().map(String::as_str)) {
-        meanings.extend(list_meanings(spelling).into_iter().filter(Query::is_bounded));
+        meanings.extend(list_meanings(spelling, Grammar::V4).into_iter().filter(Query::is_bounded));
     }
     Ok(Vec::from_iter(meanings))
 }

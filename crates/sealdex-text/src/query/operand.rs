@@ -53,7 +53,7 @@ pub(super) fn lower_operand(source: &str, syntax: Syntax) -> Result<Operand, Syn
 }
 
 /// Returns `source` without the unquoted punctuation and invisible characters that may only follow it.
-fn trim_final_punctuation(source: &str) -> &str {
+pub(super) fn trim_final_punctuation(source: &str) -> &str {
     let is_separator = |last| ",;，；、。".contains(last) || is_format_control(last);
     let mut trimmed = source.trim_end_matches(is_separator);
     // A period ends abbreviations in text, and two of them an open range.
@@ -63,7 +63,7 @@ fn trim_final_punctuation(source: &str) -> &str {
     if trimmed.ends_with(':') || trimmed.is_empty() { source } else { trimmed }
 }
 
-fn normalize_operand(source: &str) -> String {
+pub(super) fn normalize_operand(source: &str) -> String {
     normalize_keyword(&source.replace(QUOTES, "")).into_owned()
 }
 
@@ -196,6 +196,15 @@ fn lower_date_operand(
     Ok(Operand { query: Query::any([labels.query].into_iter().chain(dates)), ..labels })
 }
 
+/// Lowers the `value` of `field`. The whole operand is the label `keyword`.
+pub(super) fn lower_field(
+    field: Field,
+    value: &str,
+    keyword: &str,
+) -> Result<Operand, SyntaxProblem> {
+    lower_text(field, value, keyword, Syntax::Current)
+}
+
 fn lower_text(
     field: Field,
     source: &str,
@@ -227,7 +236,9 @@ fn lower_text(
     }
     let is_exact = !is_open && !pattern.has_leaf(&|leaf| matches!(leaf, Pattern::Prefix(_)));
     let addresses = match field {
-        Field::From | Field::To if is_exact && syntax == Syntax::Current => {
+        Field::From | Field::To | Field::Cc | Field::Bcc
+            if is_exact && syntax == Syntax::Current =>
+        {
             list_addresses(&fold_words(source))
         }
         _ => Vec::new(),
@@ -266,7 +277,7 @@ fn check_symbols(text: &str) -> Result<(), SyntaxProblem> {
 }
 
 /// Replaces each quoted part of `source` by one letter.
-fn mask_quoted(source: &str) -> String {
+pub(super) fn mask_quoted(source: &str) -> String {
     if measure_passage(source) == Some(source.len()) {
         return "q".to_owned();
     }

@@ -12,6 +12,9 @@
 use std::ops::Range;
 
 use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
+use super::extensions::{Extension, add_finer_labels};
+use super::foreign_operators::check_lexemes;
+use super::grammar::Grammar;
 use super::hidden_operators::check_hidden_operators;
 use super::label_lists::check_label_lists;
 use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
@@ -28,11 +31,36 @@ use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
 
 /// Parses and lowers `query`. The result may be only exclusions: see [`Query::is_bounded`].
 pub fn parse_query(query: &str) -> Result<Query, QueryError> {
-    parse_with_syntax(query, Syntax::Current)
+    let parsed = parse_in_grammar(query, Grammar::default())?;
+    check_foreign_operators(query).map(|()| parsed)
+}
+
+/// Refuses a new `query` that has an operator of another search tool.
+pub fn check_foreign_operators(query: &str) -> Result<(), QueryError> {
+    check_lexemes(query, &read_lexemes(query, Syntax::Current).unwrap_or_default())
+}
+
+/// Returns the meaning of `query` in which `subject:`, `cc:`, `bcc:` and `has:ocr` are only labels,
+/// as they were in earlier releases, if it has one.
+pub fn parse_label_meaning(query: &str) -> Option<Query> {
+    parse_with_extensions(query, Syntax::Current, &[add_finer_labels]).ok()
+}
+
+/// Parses `query` in [`Grammar::V4`] or a later `grammar`.
+pub(super) fn parse_in_grammar(query: &str, grammar: Grammar) -> Result<Query, QueryError> {
+    parse_with_extensions(query, Syntax::Current, grammar.list_extensions())
 }
 
 pub(super) fn parse_with_syntax(query: &str, syntax: Syntax) -> Result<Query, QueryError> {
-    let clauses = Parser::parse_clauses(query, syntax)?;
+    parse_with_extensions(query, syntax, &[])
+}
+
+fn parse_with_extensions(
+    query: &str,
+    syntax: Syntax,
+    extensions: &[Extension],
+) -> Result<Query, QueryError> {
+    let clauses = Parser::parse_clauses(query, syntax, extensions)?;
     Ok(Query::all(clauses.into_iter().map(|clause| clause.operand.query)))
 }
 
@@ -46,7 +74,8 @@ pub(super) fn read_lexemes(query: &str, syntax: Syntax) -> Result<Vec<Lexeme>, Q
 /// Returns the text and the query of each part of `query` that every match must satisfy, without
 /// the exclusions.
 pub fn list_required_operands(query: &str) -> Result<Vec<(&str, Query)>, QueryError> {
-    let clauses = Parser::parse_clauses(query, Syntax::Current)?.into_iter();
+    let extensions = Grammar::default().list_extensions();
+    let clauses = Parser::parse_clauses(query, Syntax::Current, extensions)?.into_iter();
     let operands = clauses.map(|clause| (&query[clause.span], clause.operand.query));
     Ok(operands.filter(|(_, query)| query.is_bounded()).collect())
 }
@@ -63,6 +92,7 @@ struct Clause {
 struct Parser<'a> {
     query: &'a str,
     syntax: Syntax,
+    extensions: &'a [Extension],
     lexemes: Vec<Lexeme>,
     next_index: usize,
     depth: usize,
@@ -70,7 +100,11 @@ struct Parser<'a> {
 }
 
 impl<'a> Parser<'a> {
-    fn parse_clauses(query: &'a str, syntax: Syntax) -> Result<Vec<Clause>, QueryError> {
+    fn parse_clauses(
+        query: &'a str,
+        syntax: Syntax,
+        extensions: &'a [Extension],
+    ) -> Result<Vec<Clause>, QueryError> {
         let mut lexemes = if syntax == Syntax::Legacy {
             let mut lexemes = split_lexemes(query, syntax)?;
             let words = lexemes.iter_mut().filter(|next| next.kind == LexemeKind::OperatorOrWord);
@@ -93,7 +127,8 @@ impl<'a> Parser<'a> {
         if lexemes.is_empty() {
             return Err(QueryError::Empty);
         }
-        let mut parser = Self { query, syntax, lexemes, next_index: 0, depth: 0, word_count: 0 };
+        let mut parser =
+            Self { query, syntax, extensions, lexemes, next_index: 0, depth: 0, word_count: 0 };
         let clauses = parser.parse_group()?;
         match parser.peek_kind() {
             None if syntax == Syntax::Current => {
@@ -273,7 +308,7 @@ impl<'a> Parser<'a> {
         self.next_index += 1;
         let words = Query::all([operand.query, self.lower_lexeme(index + 1)?.query]);
         let value = self.get_source(index + 1);
-        let label = lower_operand(&[source, value].concat(), self.syntax);
+        let label = self.lower_source(&[source, value].concat());
         if matches!(expand_range(value), Ok(Some(_))) {
             return label.map_err(|problem| self.build_error(index + 1, problem));
         }
@@ -281,13 +316,19 @@ impl<'a> Parser<'a> {
     }
 
     fn lower_lexeme(&mut self, index: usize) -> Result<Operand, QueryError> {
-        let operand = lower_operand(self.get_source(index), self.syntax)
+        let operand = self
+            .lower_source(self.get_source(index))
             .map_err(|problem| self.build_error(index, problem))?;
         self.word_count += operand.word_count;
         if self.word_count > MAX_QUERY_WORDS {
             return Err(self.build_error(index, SyntaxProblem::TooManyWords));
         }
         Ok(operand)
+    }
+
+    fn lower_source(&self, source: &str) -> Result<Operand, SyntaxProblem> {
+        let lowered = lower_operand(source, self.syntax);
+        self.extensions.iter().fold(lowered, |lowered, extend| extend(source, lowered))
     }
 
     fn get_source(&self, index: usize) -> &'a str {

@@ -32,10 +32,27 @@ pub enum RepetitionError {
     Repeated(Term),
 }
 
+/// A new wall or hold has a proximity inside another.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "has a proximity inside another, so it could also cover texts that do not match; write \
+     `(a w/5 b) AND (b w/5 c)` for `a w/5 b w/5 c`, or label the matches and use that label"
+)]
+pub struct NestedProximityError;
+
 type WordCounts<'a> = HashMap<&'a Term, usize>;
 type OperandCounts<'a> = HashMap<&'a Pattern, usize>;
 
 impl Query {
+    /// Refuses the query of a new wall or hold if a step limit could leave a match undecided.
+    pub fn check_proximity_depth(&self) -> Result<(), NestedProximityError> {
+        let is_nested = |leaf: &Self| {
+            matches!(leaf, Self::Check(check)
+                if matches!(&check.0, Condition::Pattern(pattern) if pattern.get_proximity_depth() > 1))
+        };
+        if self.has_leaf(is_nested) { Err(NestedProximityError) } else { Ok(()) }
+    }
+
     /// Refuses a new query that repeats a word too often. This depends on no stored word, so it
     /// reveals none behind a wall. Stored holds are not checked.
     pub fn check_repetitions(&self) -> Result<(), RepetitionError> {

@@ -8,12 +8,14 @@
 
 use indexmap::IndexSet;
 
-use super::arguments::join_arguments;
+use super::arguments::{join_arguments, join_unchecked_arguments};
 use super::denied_terms::{DeniedTerms, split_name};
 use super::error::{QueryError, SyntaxProblem};
+use super::grammar::Grammar;
 use super::lexer::{LexemeKind, Syntax, quote_text, split_lexemes};
-use super::parser::parse_query;
+use super::parser::{check_foreign_operators, parse_query};
 use super::range::{expand_range, lower_dates};
+use super::repetition::NestedProximityError;
 use super::spellings::{list_meanings, list_spellings};
 use super::tree::Query;
 use super::typed_label::QuotedNameLabel;
@@ -42,6 +44,9 @@ pub enum RuleError {
          you mean: the first is the whole keyword as one label or phrase"
     )]
     SeveralReadings { keyword: String, terms: Vec<String> },
+    /// The denied `keyword` has a proximity inside another.
+    #[error("{keyword:?} {error}")]
+    NestedProximity { keyword: String, error: NestedProximityError },
     /// The required `keyword` lists several.
     #[error(
         "{keyword:?} lists several keywords; a document needs every required keyword, so give \
@@ -57,21 +62,33 @@ pub enum RuleError {
 
 /// Returns the queries for the documents that `keyword` hides: those of its readings, and those with
 /// any label, address or date that it names.
-pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
-    let mut queries = parse_readings(keyword)?;
+pub fn parse_denied_keyword(keyword: &str, grammar: Grammar) -> Result<Vec<Query>, RuleError> {
+    // A later grammar hides no less, also where it takes a label for a field.
+    let mut queries = list_denied_queries(keyword, Grammar::V4)?;
+    if grammar == Grammar::V5 {
+        for query in list_denied_queries(keyword, grammar)? {
+            add_alternatives(&mut queries, query);
+        }
+    }
+    Ok(queries.into_iter().collect())
+}
+
+fn list_denied_queries(keyword: &str, grammar: Grammar) -> Result<IndexSet<Query>, RuleError> {
+    let mut queries = parse_readings(keyword, grammar)?;
     let keyword = &*normalize_keyword(keyword);
     // A stored `status:filed not served` is one label. A new one is refused.
     let DeniedTerms { terms, adjacent_labels: labels } = DeniedTerms::split_keyword(keyword, false);
-    let labels = labels.iter().filter(|&label| label != keyword && !has_field(label));
-    let readings = labels.flat_map(|label| parse_readings(label).unwrap_or_default());
+    let labels = labels.iter().filter(|&label| label != keyword && !has_field(label, grammar));
+    let readings = labels.flat_map(|label| parse_readings(label, grammar).unwrap_or_default());
     queries.extend(readings.filter(|query| get_term(query).is_some_and(|term| term.contains(':'))));
     // A part of a file name is a word, which is not hidden on a guess.
-    let fields = terms.iter().filter(|term| has_field(term) && !term.starts_with("name:"));
-    let fields = fields.filter(|&term| term != keyword && check_search_syntax(term).is_ok());
-    for query in fields.flat_map(|term| parse_readings(term).unwrap_or_default()) {
+    let fields = terms.iter().filter(|term| has_field(term, grammar) && !term.starts_with("name:"));
+    let fields =
+        fields.filter(|&term| term != keyword && check_search_syntax(term, grammar).is_ok());
+    for query in fields.flat_map(|term| parse_readings(term, grammar).unwrap_or_default()) {
         add_alternatives(&mut queries, query);
     }
-    Ok(queries.into_iter().collect())
+    Ok(queries)
 }
 
 fn get_term(query: &Query) -> Option<&str> {
@@ -80,7 +97,7 @@ fn get_term(query: &Query) -> Option<&str> {
 
 /// Returns the queries for `keyword` itself, for each item of it if it reads as a list or a range,
 /// and for what a search for either finds.
-fn parse_readings(keyword: &str) -> Result<IndexSet<Query>, RuleError> {
+fn parse_readings(keyword: &str, grammar: Grammar) -> Result<IndexSet<Query>, RuleError> {
     // A stored keyword is normalized, so it cannot tell these operators from words.
     if has_narrowing_operator(keyword) {
         return Err(RuleError::UnsupportedOperator { keyword: keyword.to_owned() });
@@ -99,7 +116,7 @@ fn parse_readings(keyword: &str) -> Result<IndexSet<Query>, RuleError> {
         if keyword.contains(QUOTES) { list_quoted_arguments(keyword) } else { readings };
     let is_label = is_label_with_operator_word(keyword);
     let searches = arguments.iter().filter(|next| !is_label || !is_label_with_operator_word(next));
-    for query in searches.flat_map(|argument| parse_argument(argument)) {
+    for query in searches.flat_map(|argument| parse_argument(argument, grammar)) {
         add_alternatives(&mut queries, query);
     }
     let mut guesses =
@@ -108,9 +125,9 @@ fn parse_readings(keyword: &str) -> Result<IndexSet<Query>, RuleError> {
     if values.is_empty()
         && !is_plain_label(keyword)
         && parse_date_comparison(keyword).is_none()
-        && check_search_syntax(keyword).is_err()
+        && check_search_syntax(keyword, grammar).is_err()
     {
-        guesses.extend(parse_invalid_search(keyword));
+        guesses.extend(parse_invalid_search(keyword, grammar));
     }
     guesses.into_iter().for_each(|query| add_alternatives(&mut queries, query));
     Ok(queries)
@@ -133,12 +150,12 @@ fn list_completed_fragments(keyword: &str) -> Vec<String> {
 
 /// Returns a query for each operand of the invalid search `keyword`, which together cover whatever
 /// it was meant to find. A `date:` that names no period stands for any date.
-fn parse_invalid_search(keyword: &str) -> impl Iterator<Item = Query> {
+fn parse_invalid_search(keyword: &str, grammar: Grammar) -> impl Iterator<Item = Query> {
     let lexemes = split_lexemes(keyword, Syntax::Current).unwrap_or_default();
     let operands = lexemes.into_iter().filter(|lexeme| lexeme.kind == LexemeKind::Operand);
-    operands.flat_map(|lexeme| {
+    operands.flat_map(move |lexeme| {
         let operand = &keyword[lexeme.span];
-        let mut meanings = parse_argument(operand);
+        let mut meanings = parse_argument(operand, grammar);
         if operand.starts_with("date:")
             && !meanings.iter().any(|next| next.has_leaf(Query::tests_date))
         {
@@ -170,8 +187,10 @@ fn is_plain_label(keyword: &str) -> bool {
     let is_label = |word| split_any_label(word).is_some_and(|(_, value)| !value.is_empty());
     !keyword.contains(QUOTES)
         && split_any_label(keyword).is_some()
-        && name_end.is_some_and(|(kind, word)| kind == LexemeKind::Operand && !has_field(word))
-        && !words.any(|(_, word)| is_label(word) || has_field(word))
+        && name_end.is_some_and(|(kind, word)| {
+            kind == LexemeKind::Operand && !has_field(word, Grammar::V4)
+        })
+        && !words.any(|(_, word)| is_label(word) || has_field(word, Grammar::V4))
 }
 
 /// Whether the normalized `keyword` is a plain label with `or` or `not` after a word of its value.
@@ -187,10 +206,20 @@ fn is_label_with_operator_word(keyword: &str) -> bool {
 pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
     let keyword = keyword.trim();
     let normalized = &*normalize_keyword(keyword);
-    let mut hidden = IndexSet::<_>::from_iter(parse_denied_keyword(keyword)?);
+    let grammar = Grammar::default();
+    let mut hidden = IndexSet::<_>::from_iter(parse_denied_keyword(keyword, grammar)?);
+    if let Some(error) = hidden.iter().find_map(|query| query.check_proximity_depth().err()) {
+        return Err(RuleError::NestedProximity { keyword: keyword.to_owned(), error });
+    }
+    // A rule is more often on a label than on a search, so only text and fields are checked.
+    if (split_any_label(normalized).is_none() || has_field(normalized, grammar))
+        && let Err(error) = check_foreign_operators(keyword)
+    {
+        return Err(RuleError::InvalidSearch { keyword: keyword.to_owned(), error: error.into() });
+    }
     let hidden_count = hidden.len();
     if !is_label_with_operator_word(normalized) {
-        check_search_syntax(keyword)?;
+        check_search_syntax(keyword, grammar)?;
         let lexemes = split_lexemes(normalized, Syntax::Current).unwrap_or_default();
         // The operands of a proximity search are no terms by themselves.
         if lexemes.iter().any(|lexeme| matches!(lexeme.kind, LexemeKind::Near { .. })) {
@@ -200,23 +229,24 @@ pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
     let DeniedTerms { mut terms, adjacent_labels: mut labels } =
         DeniedTerms::split_keyword(normalized, true);
     terms.retain(|term| term != normalized);
-    labels.retain(|label| !has_field(label));
+    labels.retain(|label| !has_field(label, grammar));
     for term in &terms {
-        check_search_syntax(term)?;
+        check_search_syntax(term, grammar)?;
         // A label with quotes is also indexed without them.
         let has_quotes = |query: &Query| get_term(query).is_some_and(|term| term.contains(QUOTES));
-        let queries = parse_readings(term)?.into_iter().filter(|query| !has_quotes(query));
+        let queries = parse_readings(term, grammar)?.into_iter().filter(|query| !has_quotes(query));
         queries.for_each(|query| add_alternatives(&mut hidden, query));
     }
     if hidden.len() > hidden_count || labels.iter().any(|label| !has_label(&hidden, label)) {
         terms.shift_insert(0, quote_text(normalized));
-        let advised = terms.iter().flat_map(|term| parse_denied_keyword(term).unwrap_or_default());
+        let advised =
+            terms.iter().flat_map(|term| parse_denied_keyword(term, grammar).unwrap_or_default());
         let advised = advised.collect();
         terms.extend(labels.into_iter().filter(|label| !has_label(&advised, label)));
         let terms = terms.into_iter().collect();
         return Err(RuleError::SeveralReadings { keyword: keyword.to_owned(), terms });
     }
-    check_search_syntax(keyword)
+    check_search_syntax(keyword, grammar)
 }
 
 /// Whether `queries` hide `label`, with or without its quotes.
@@ -227,8 +257,8 @@ fn has_label(queries: &IndexSet<Query>, label: &str) -> bool {
 }
 
 /// Refuses a `keyword` that has a field or an operator, but is no valid search.
-fn check_search_syntax(keyword: &str) -> Result<(), RuleError> {
-    if !has_search_syntax(keyword) || !parse_argument(keyword).is_empty() {
+fn check_search_syntax(keyword: &str, grammar: Grammar) -> Result<(), RuleError> {
+    if !has_search_syntax(keyword, grammar) || !parse_argument(keyword, grammar).is_empty() {
         return Ok(());
     }
     let keyword = keyword.to_owned();
@@ -282,13 +312,13 @@ fn has_narrowing_operator(keyword: &str) -> bool {
 }
 
 /// Returns the query of a search for each meaning of `argument`, without its exclusions.
-fn parse_argument(argument: &str) -> Vec<Query> {
+fn parse_argument(argument: &str, grammar: Grammar) -> Vec<Query> {
     let argument = argument.trim();
-    let spellings = match join_arguments(&[argument.to_owned()]) {
+    let spellings = match join_unchecked_arguments(&[argument.to_owned()]) {
         Ok(query) => vec![query],
         Err(error) => list_spellings(argument, error),
     };
-    let meanings = spellings.iter().flat_map(|spelling| list_meanings(spelling));
+    let meanings = spellings.iter().flat_map(|spelling| list_meanings(spelling, grammar));
     let queries = meanings.map(|query| {
         query.replace_leaves(&|leaf, is_positive| match is_positive {
             true => leaf.clone(),
@@ -316,17 +346,15 @@ fn list_quoted_arguments(keyword: &str) -> IndexSet<String> {
 }
 
 /// Whether `text` starts with a field of the query language.
-fn has_field(text: &str) -> bool {
-    split_label(text).is_some_and(|(name, _)| {
-        ["from", "to", "name", "date"].iter().any(|field| name.eq_ignore_ascii_case(field))
-    })
+fn has_field(text: &str, grammar: Grammar) -> bool {
+    split_label(text).is_some_and(|(name, _)| grammar.has_field(name))
 }
 
 /// Whether `keyword` has an operator or a field that no label is likely to have.
-fn has_search_syntax(keyword: &str) -> bool {
+fn has_search_syntax(keyword: &str, grammar: Grammar) -> bool {
     use SyntaxProblem::{InvalidDistance, UnsupportedOperator, UnsupportedScope};
     let lexemes = split_lexemes(keyword, Syntax::Current).unwrap_or_default();
-    has_field(keyword)
+    has_field(keyword, grammar)
         || QuotedNameLabel::parse(keyword).is_some_and(|label| label.is_range())
         || lexemes.iter().any(|lexeme| {
             matches!(

@@ -4,7 +4,7 @@ use std::ops::{Not, RangeInclusive};
 
 use super::check::Check;
 use crate::fold::is_unspaced;
-use crate::term::{Term, is_extracted};
+use crate::term::{Term, is_extracted, is_range_term};
 
 /// A condition on a document.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -74,6 +74,15 @@ impl Query {
             Self::Not(part) => part.visit_leaves(visit),
             leaf => visit(leaf),
         }
+    }
+
+    /// Returns the number of leaves, without the terms that a range adds to its values.
+    pub fn count_leaves(&self) -> usize {
+        let mut leaf_count = 0;
+        self.visit_leaves(&mut |leaf| {
+            leaf_count += usize::from(!matches!(leaf, Self::Term(term) if is_range_term(term)));
+        });
+        leaf_count
     }
 
     /// Whether `predicate` holds for any leaf.

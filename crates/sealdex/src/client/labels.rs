@@ -32,7 +32,7 @@ pub struct LabelArguments {
     #[arg(long, requires = "query", conflicts_with = "ids")]
     dry_run: bool,
     /// A label to add; may be repeated
-    #[arg(long, group = "change", value_name = "LABEL")]
+    #[arg(long, group = "change", value_name = "LABEL", value_parser = sealdex_text::parse_typed_label)]
     add: Option<Vec<String>>,
     /// A label to remove; may be repeated
     #[arg(long, group = "change", value_name = "LABEL")]

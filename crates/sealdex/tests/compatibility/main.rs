@@ -3,6 +3,7 @@
 
 mod fixture;
 mod fourth_release;
+mod grammars;
 mod odd_documents;
 #[path = "../cli/process.rs"]
 mod process;

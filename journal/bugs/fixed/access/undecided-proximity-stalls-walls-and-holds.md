@@ -21,7 +21,7 @@ A text has 1,024 steps for each of its windows and now also 64 for each token in
 **Cost.** A wall or a hold can cover a text that has all its words close together but does not match. I tried 200,000 random proximities of 3 to 8 neighbouring words, with distances up to 255, on five software licenses.
 16 covered the text without a match. All had six or eight words, and came from the half of the trials that allowed words of under five letters.
 A segment orders the operands by their counts in all its texts, so for such a text a search and a get can disagree. Neither shows a match.
-A [later fix](../../open/wall-hides-undecided-text.md) decides nearly all such texts.
+A [later fix](wall-hides-undecided-text.md) decides nearly all such texts.
 
 **Tests.** `walls_and_holds_cover_each_text_that_needs_extra_steps` in `crates/sealdex-gateway/tests/http/undecided_proximity.rs`,
 and `test_wall_and_hold_on_an_undecided_proximity_cover_many_documents` in `tests/known_bugs/test_limits.py`, whose search over 50,000 texts may take 30 CPU seconds.

@@ -1,10 +1,10 @@
 # A wall on a nested proximity hides a text that does not match
 
-Found by a model tester. **Fixed for nearly all ordinary texts. Open for texts that nearly match in very many ways.**
+Found by a model tester. **A new wall or hold on a nested proximity is now refused.** Stored ones stay in force, as described here.
 
 **How it showed.** A key was denied a proximity of seven frequent words, over 14 software licenses. Two that do not match got 404, and an export omitted them. One of those was listed by a search in two of three runs.
 
-**Cause.** Since [walls and holds get no extra steps](../fixed/access/undecided-proximity-stalls-walls-and-holds.md), they cover each undecided text. One operand had no match in the window,
+**Cause.** Since [walls and holds get no extra steps](undecided-proximity-stalls-walls-and-holds.md), they cover each undecided text. One operand had no match in the window,
 and the backtracking repeated that failure for every match of the other operands. A segment orders the operands by its own counts, so it can decide a text that the single record does not, or the reverse.
 
 **Fix.** A window that 128 steps do not decide is searched for each operand alone first (`match_operands_first`). A text also gets the squared distance from its first window to its last, up to 262,144 steps.
@@ -31,7 +31,7 @@ The search over 50,000 short ones takes about 3 CPU seconds.
 A search and a get can disagree on such a text. Neither shows a match. Counting the occurrences would decide this example, but not competing prefixes or alternatives.
 
 **Tests.** `operand_without_a_match_needs_no_extra_steps` and `long_text_with_expensive_windows_needs_no_extra_steps` in `crates/sealdex-text/tests/proximity.rs`.
-Expected to fail: `test_wall_shows_a_text_that_nearly_matches_its_proximity` in `tests/known_bugs/test_limits.py`.
+The refusal: `a_new_rule_or_hold_is_refused_in_a_form_that_only_stored_ones_have` in `crates/sealdex-gateway/tests/http/grammars.rs`.
 
 **The fix can also undo a decision.** A model tester constructed a query and a text of 32 words for which the search of one operand alone takes all the steps, where the plain search needed a few hundred.
 That search now gets 400, and a wall hides the text. Of 2,461 random walls on licenses, none hid more than before, and 58 hid less. A share of the steps for those searches would end it, and was not built.

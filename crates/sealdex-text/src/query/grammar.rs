@@ -1,0 +1,39 @@
+//! The versions of the query language.
+//!
+//! The lexer, the parser and the lowering of operands are frozen at [`Grammar::V4`], because stored
+//! holds and rules depend on them. A later grammar is a list of [`Extension`]s, each of which widens
+//! single operands. A new refusal belongs to no grammar, and applies only to new queries.
+
+use serde::{Deserialize, Serialize};
+
+use super::extensions::{Extension, add_finer_labels, add_mail_fields};
+
+/// The version of the query language that a stored query was written in. Holds store the index of
+/// the variant, and access rules its name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grammar {
+    /// That of the third release.
+    V3,
+    /// That of the first two releases.
+    V2,
+    /// That of the fourth release, and of the access rules of every release until then.
+    V4,
+    /// It adds `subject:`, `cc:`, `bcc:`, `has:ocr`, and decimals and timestamps in ranges.
+    #[default]
+    V5,
+}
+
+impl Grammar {
+    pub(super) fn list_extensions(self) -> &'static [Extension] {
+        match self {
+            Self::V2 | Self::V3 | Self::V4 => &[],
+            Self::V5 => &[add_finer_labels, add_mail_fields],
+        }
+    }
+
+    /// Whether `name:` is a field, in any letter case.
+    pub(super) fn has_field(self, name: &str) -> bool {
+        ["from", "to", "name", "date"].iter().any(|field| name.eq_ignore_ascii_case(field))
+            || self == Self::V5 && super::extensions::get_mail_field(name).is_some()
+    }
+}
