@@ -152,7 +152,9 @@ def record_answers() -> None:
     hidden_ids = {}
     for name in WALLS:
         export = run_command("export", f"--api-key={Path(f'{name}.key').read_text().strip()}")
-        hidden_ids[name] = sorted(all_ids - {json.loads(line)["id"] for line in export.splitlines()})
+        hidden_ids[name] = sorted(
+            all_ids - {json.loads(line)["id"] for line in export.splitlines()}
+        )
     answers = {
         "matching_ids": {query: search_ids("--query", query) for query in QUERIES},
         "hidden_ids": hidden_ids,

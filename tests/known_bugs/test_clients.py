@@ -8,7 +8,7 @@ import socket
 import subprocess
 
 from harness import BINARY, check_behavior, write_file
-from proxies import open_connection, start_http_proxy
+from proxies import open_connection, start_http_proxy, start_thread
 
 from sealdex import Client, Put, SealdexError
 
@@ -118,9 +118,16 @@ def test_text_of_another_version_is_refused(cluster):
     check_behavior(status == 412, status)
 
 
+def answer_log_index_request(listener, log_index):
+    with listener.accept()[0] as connection:
+        assert connection.recv(4096).startswith(b"GET /v1/identity")
+        connection.sendall(b"HTTP/1.0 200 OK\r\nSealdex-Log-Index: %d\r\n\r\n" % log_index)
+
+
 def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(cluster, directory):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         urls = f"http://127.0.0.1:{listener.getsockname()[1]},{cluster.url}"
+        start_thread(answer_log_index_request, listener, cluster.get_status()["log_index"])
         with Client(urls, cluster.api_key, timeout=5) as client:
             client.apply_batch([Put("memo", [], "lease")])
         listener.settimeout(0)
@@ -143,7 +150,7 @@ def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(cluster, di
         assert connections[0].recv(4096).startswith(b"HTTP/1.1 428")
     assert cluster.get_labels("memo") is None
 
-    # A new client learns the index from the refusal of its first change, whatever its size.
+    # A new client learns the index before its first change, whatever its size.
     path = write_file(directory / "large.bin", b"\0\0" + os.urandom(20 << 20))
     with Client(cluster.url, cluster.api_key, retry_timeout=0) as client:
         client.upload_file("large", path)

@@ -121,3 +121,10 @@ def test_key_rotation_needs_a_next_key(client: Client) -> None:
     with pytest.raises(SealdexError, match="invalid_input"):
         client.start_key_rotation()
     assert client.get_status()["master_key"]["epoch"] == 0
+
+
+def test_text_says_whether_it_is_truncated(client: Client) -> None:
+    for text, is_truncated in [("A short text.", False), ("A long text. " * 400_000, True)]:
+        client.put_document("readable", text=text)
+        assert client.get_text("readable").truncated == is_truncated
+    client.delete_document("readable")

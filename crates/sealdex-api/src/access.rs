@@ -121,7 +121,7 @@ pub struct Wall {
 #[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema, Args)]
 #[serde(deny_unknown_fields)]
 pub struct SignOnSettings {
-    /// The identity provider's issuer URL
+    /// The identity provider's issuer URL. A query, such as ?appid=ID, goes to its discovery URL
     #[arg(long, value_name = "URL")]
     pub issuer: String,
     /// The client ID that the provider assigned

@@ -20,7 +20,15 @@ pub(crate) struct Endpoint {
     pub path: &'static str,
     pub permission: Permission,
     pub class: RequestClass,
-    /// Whether the handler reads query parameters, and refuses unknown ones. Otherwise any is refused.
+    /// Whether the handler reads query parameters, and refuses unknown ones. Otherwise any but
+    /// that of the path is refused.
     pub reads_query_string: bool,
     pub handler: for<'a> fn(&'a mut RequestContext, Request) -> BoxFuture<'a, HandlerResult>,
+}
+
+impl Endpoint {
+    /// Returns the name of the parameter in `path`, whose value may also be in the query string.
+    pub fn get_path_parameter(&self) -> Option<&'static str> {
+        Some(self.path.split_once('{')?.1.split_once('}')?.0)
+    }
 }

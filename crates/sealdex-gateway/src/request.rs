@@ -1,5 +1,9 @@
 //! Reading path parameters and bodies, within the limits.
 
+mod surrogates;
+
+use std::borrow::Cow;
+
 use axum::RequestExt;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Path, Request};
@@ -8,6 +12,7 @@ use http_body_util::BodyExt;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
+use self::surrogates::replace_unpaired_surrogates;
 use crate::context::RequestContext;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{
@@ -21,25 +26,34 @@ const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
 /// serde quotes the offending value, which can be as large as the body.
 const MAX_PARSE_ERROR_BYTES: usize = 512;
 
-/// Returns the percent-decoded value of the route's only parameter.
+/// Returns the percent-decoded value of the route's only parameter. If the path has `-` for it, this
+/// is the query parameter of the same name.
+///
+/// Most URL libraries resolve the path segments `.` and `..`, and many proxies decode `%2F`.
 pub(crate) async fn read_path_parameter(request: &mut Request) -> Result<String, ApiError> {
-    match request.extract_parts().await {
-        Ok(Path(value)) => Ok(value),
-        Err(rejection) => Err(ApiError::invalid_input(rejection.body_text())),
+    let parameter = request.extract_parts::<Path<[(String, String); 1]>>().await;
+    let Path([(name, value)]) =
+        parameter.map_err(|error| ApiError::invalid_input(error.body_text()))?;
+    let mut pairs = request.uri().query().unwrap_or_default().split('&');
+    match pairs.find_map(|pair| pair.strip_prefix(&name)?.strip_prefix('=')) {
+        None => Ok(value),
+        Some(encoded) if value == "-" => decode_query_value(&name, encoded),
+        Some(_) => Err(ApiError::invalid_input(format!(
+            "the query parameter {name} requires - as the {name} in the path"
+        ))),
     }
 }
 
-/// Returns the ID in the path, or the query parameter `id` if the path has `-` in its place.
-///
-/// Most URL libraries resolve the path segments `.` and `..`, even if they are percent-encoded.
+/// Like [`read_path_parameter`], for a route that has no other query parameter than `id`.
 pub(crate) async fn read_document_id(request: &mut Request) -> Result<String, ApiError> {
-    match (read_path_parameter(request).await?, read_query_parameter(request, "id")?) {
-        (id, None) => Ok(id),
-        (placeholder, Some(id)) if placeholder == "-" => Ok(id),
-        _ => {
-            Err(ApiError::invalid_input("the query parameter id requires - as the ID in the path"))
-        }
-    }
+    read_query_parameter(request, "id")?;
+    read_path_parameter(request).await
+}
+
+/// `form_urlencoded` would replace invalid UTF-8, and so name another document.
+fn decode_query_value(name: &str, encoded: &str) -> Result<String, ApiError> {
+    let value = percent_decode_str(&encoded.replace('+', " ")).decode_utf8().map(String::from);
+    value.map_err(|error| ApiError::invalid_input(error).with_location(name))
 }
 
 /// Returns the percent-decoded values of `names`, the route's query parameters. Any other is an
@@ -51,9 +65,9 @@ pub(crate) fn read_query_parameters<const COUNT: usize>(
     let mut values = [const { None }; COUNT];
     let query = request.uri().query().filter(|query| !query.is_empty());
     for pair in query.iter().flat_map(|query| query.split('&')) {
-        let parameter = pair.split_once('=').and_then(|(key, value)| {
-            Some((names.iter().position(|name| *name == key)?, value.replace('+', " ")))
-        });
+        let parameter = pair
+            .split_once('=')
+            .and_then(|(key, value)| Some((names.iter().position(|name| *name == key)?, value)));
         let Some((index, value)) = parameter.filter(|(index, _)| values[*index].is_none()) else {
             let expected = names.map(|name| format!("{name}=VALUE")).join("&");
             return Err(ApiError::invalid_input(match COUNT {
@@ -61,11 +75,7 @@ pub(crate) fn read_query_parameters<const COUNT: usize>(
                 _ => format!("the query string may only be {expected}"),
             }));
         };
-        // `form_urlencoded` would replace invalid UTF-8, and so name another document.
-        let value = percent_decode_str(&value).decode_utf8().map(String::from);
-        values[index] = Some(
-            value.map_err(|error| ApiError::invalid_input(error).with_location(names[index]))?,
-        );
+        values[index] = Some(decode_query_value(names[index], value)?);
     }
     Ok(values)
 }
@@ -171,10 +181,17 @@ pub(crate) fn parse_json_object<T: DeserializeOwned>(json: &[u8]) -> Result<T, A
         return Err(ApiError::invalid_input("invalid JSON: expected an object, starting with `{`"));
     }
     check_string_count(json.as_bytes())?;
-    serde_json::from_str(json).map_err(|error| {
+    // Only invalid input is searched for surrogates, which keeps the parsing of valid input fast.
+    let mut result = serde_json::from_str(json);
+    let mut json = Cow::Borrowed(json);
+    if result.as_ref().is_err_and(serde_json::Error::is_syntax) {
+        json = replace_unpaired_surrogates(&json)?.map_or(json, Cow::Owned);
+        result = serde_json::from_str(&json);
+    }
+    result.map_err(|error| {
         let mut reason = error.to_string().replace(" at line 1 column ", " at column ");
         // Tracking the path slows parsing down, so only invalid input is parsed again with it.
-        let mut deserializer = serde_json::Deserializer::from_str(json);
+        let mut deserializer = serde_json::Deserializer::from_str(&json);
         if error.is_data()
             && let Err(error) = serde_path_to_error::deserialize::<_, T>(&mut deserializer)
             && error.path().iter().next().is_some()

@@ -176,8 +176,11 @@ async fn run_handler(
     request: Request,
 ) -> HandlerResult {
     context.caller.check_permission()?;
-    if !endpoint.reads_query_string {
-        read_query_parameters(&request, [])?;
+    if !endpoint.reads_query_string && request.uri().query().is_some() {
+        match endpoint.get_path_parameter() {
+            Some(name) => _ = read_query_parameters(&request, [name])?,
+            None => _ = read_query_parameters(&request, [])?,
+        }
     }
     if !endpoint.class.is_read() {
         context.begin_attempt(&request)?;

@@ -30,9 +30,11 @@ const RETRY_DELAYS_MS = [500, 1500, 3000];
 const AMBIGUOUS_STATUSES = [0, 500, 502, 504];
 /** Temporary refusals, which are retried like ambiguous errors. */
 const RETRIED_STATUSES = [428, 429, 503];
-/** Lets a gateway refuse an attempt that a proxy has held for too long. */
+/** Lets a gateway refuse an attempt if it may have forgotten an earlier one that applied. The
+ * replies to the page's polls of its identity keep the index recent. */
 const LOG_INDEX_HEADER = "Sealdex-Log-Index";
 let logIndex = "0";
+export const getLogIndex = () => logIndex;
 
 /** @type {Record<number, string>} */
 const MESSAGES_BY_STATUS = {
@@ -99,7 +101,8 @@ async function bufferResponse(response, onTimeout) {
  * @returns {Promise<Response>} */
 export async function sendRequest(path, options = {}, hasRefreshedIndex = false) {
   const headers = new Headers({ Authorization: `Bearer ${getCredential()}`, ...options.headers });
-  headers.set(LOG_INDEX_HEADER, logIndex);
+  const hasOwnIndex = headers.has(LOG_INDEX_HEADER);
+  if (!hasOwnIndex) headers.set(LOG_INDEX_HEADER, logIndex);
   if (options.body) headers.set("Content-Type", "application/json");
   const timeout = new AbortController();
   const signal = AbortSignal.any([timeout.signal, ...(options.signal ? [options.signal] : [])]);
@@ -110,7 +113,8 @@ export async function sendRequest(path, options = {}, hasRefreshedIndex = false)
     .catch(() => Promise.reject(new RequestError(0)));
   logIndex = response.headers.get(LOG_INDEX_HEADER) ?? logIndex;
   if (response.ok) return response;
-  if (response.status === 428 && !hasRefreshedIndex) return sendRequest(path, options, true);
+  if (response.status === 428 && !hasOwnIndex && !hasRefreshedIndex)
+    return sendRequest(path, options, true);
   if (response.status === 401) expireCredential();
   throw new RequestError(response.status, await response.json().catch(() => null));
 }
@@ -136,16 +140,19 @@ export async function fetchDocument(id, signal) {
  * nothing about an earlier attempt, so after an ambiguous one it throws `UnknownOutcomeError`.
  * @param {(headers: Record<string, string>) => Promise<unknown>} sendAttempt */
 export async function retryUpdate(sendAttempt) {
-  const headers = { "Idempotency-Key": generateId() };
+  const headers = { "Idempotency-Key": generateId(), [LOG_INDEX_HEADER]: logIndex };
   let mayHaveApplied = false;
   for (let retryCount = 0; ; await sleep(RETRY_DELAYS_MS[retryCount++])) {
+    // With a later index, an attempt that the cluster has forgotten would apply again.
+    if (!mayHaveApplied) headers[LOG_INDEX_HEADER] = logIndex;
     try {
       return await sendAttempt(headers);
     } catch (error) {
       if (!(error instanceof RequestError)) throw error;
       mayHaveApplied ||= error.isAmbiguous;
       const isRetried = error.isAmbiguous || RETRIED_STATUSES.includes(error.status);
-      if (!isRetried || retryCount === RETRY_DELAYS_MS.length)
+      const isExpired = mayHaveApplied && error.status === 428;
+      if (!isRetried || isExpired || retryCount === RETRY_DELAYS_MS.length)
         throw mayHaveApplied ? new UnknownOutcomeError() : error;
     }
   }
@@ -161,7 +168,6 @@ export const putFile = (id, form, headers, onProgress) =>
     request.open("PUT", `v1/${buildDocumentPath(id)}`);
     request.responseType = "json";
     request.setRequestHeader("Authorization", `Bearer ${getCredential()}`);
-    request.setRequestHeader(LOG_INDEX_HEADER, logIndex);
     for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
     let stopWatchdog = startWatchdog(() => request.abort());
     request.upload.onprogress = (event) => {

@@ -21,7 +21,7 @@ import {
 } from "./dom.js";
 import { showNotice } from "./notices.js";
 import { getLoadedId, showDocument } from "./reader.js";
-import { listHitIds, refreshResults, searchDocuments } from "./results.js";
+import { listHitIds, refreshCount, refreshResults, searchDocuments } from "./results.js";
 import {
   clearSession,
   clearUnconfirmedSignOut,
@@ -34,7 +34,13 @@ import {
   SIGN_IN_ERROR_ITEM,
   storeCredential,
 } from "./session.js";
-import { confirmSignOut, describeStoppedUpload } from "./upload.js";
+import {
+  confirmSignOut,
+  describeStoppedUpload,
+  listExistingIds,
+  removeHiddenUploads,
+  setUploadPermission,
+} from "./upload.js";
 
 /** @typedef {{ api_key: string | null, person: string | null, permissions: string[], restricted: boolean, rights_digest: string }} Identity */
 
@@ -46,6 +52,8 @@ const DETAILED_STOPPED_UPLOAD_ITEM = "sealdex-detailed-stopped-upload";
 /** The next person at this computer must not see that ID. */
 const DETAILED_REPORT_DURATION_MS = 30_000;
 const IDENTITY_INTERVAL_MS = 3000;
+/** The limit of one request to `readable-documents`. */
+const MAX_POLLED_IDS = 32;
 const RETRY_INTERVAL_MS = 3000;
 const NO_ACCESS_MESSAGE =
   "You are signed in, but have no access to documents. Ask your administrator to add you to a group.";
@@ -116,7 +124,7 @@ function applyIdentity(identity) {
   setText("identity", `${name}${identity && !canWrite ? " (read only)" : ""}`);
   for (const element of document.querySelectorAll("[data-signed-in]"))
     element.toggleAttribute("hidden", !identity);
-  getElement("show-upload").hidden = !canWrite;
+  setUploadPermission(canWrite ?? false);
   getElement("sidebar").hidden = identity?.restricted ?? true;
   if (shownSearch) {
     // What the page shows may now be behind a wall.
@@ -130,17 +138,21 @@ function applyIdentity(identity) {
   }
 }
 
-/** Loads the results and the open document again if a change to a document has hidden it. */
+/** Removes each document that a change has hidden from the results, the reader and the upload dialog. */
 async function removeHiddenDocuments() {
-  const [hitIds, openId] = [listHitIds(), getLoadedId()];
-  const ids = openId ? [...hitIds, openId] : hitIds;
-  if (!ids.length) return;
-  /** @type {{ ids: string[] }} */
-  const reply = await requestJson("readable-documents", undefined, { ids });
+  const ids = [...listHitIds(), getLoadedId(), ...listExistingIds()].filter(Boolean);
+  const hiddenIds = new Set(ids);
+  for (let start = 0; start < ids.length; start += MAX_POLLED_IDS) {
+    const body = { ids: ids.slice(start, start + MAX_POLLED_IDS) };
+    const reply = await requestJson("readable-documents", undefined, body);
+    for (const id of reply.ids) hiddenIds.delete(id);
+  }
   /** @param {string} id */
-  const isHidden = (id) => ids.includes(id) && !reply.ids.includes(id);
+  const isHidden = (id) => hiddenIds.has(id);
   if (!getCredential()) return;
+  removeHiddenUploads(isHidden);
   if (listHitIds().some(isHidden)) refreshResults();
+  else refreshCount();
   if (isHidden(getLoadedId())) showDocument();
 }
 

@@ -1,7 +1,7 @@
 // The search and its list of hits.
 
 import { navigateTo, readView, setLinkTarget } from "./address.js";
-import { buildDocumentPath, hasStatus, requestJson } from "./api.js";
+import { buildDocumentPath, getLogIndex, hasStatus, requestJson } from "./api.js";
 import { hideSidebarIfForbidden, renderTrace, setSearchProblem } from "./cluster.js";
 import {
   createChips,
@@ -30,9 +30,16 @@ import {
 const PAGE_SIZE = 12;
 const CONCURRENT_HIT_LOADS = 3;
 const SLOW_SEARCH_MS = 2000;
+/** A count is repeated only after this many times its duration, which bounds the load of a tab. */
+const RECOUNT_DELAY_FACTOR = 30;
 
 /** The number of matches of the displayed search, once it is known. @type {number | undefined} */
 let matchCount;
+
+/** Repeats the count of the displayed search, if it has other pages. @type {(() => Promise<void>) | null} */
+let repeatCount = null;
+let nextCountTime = 0;
+let countedLogIndex = "";
 
 /** @type {string[]} */
 let hitIds = [];
@@ -54,6 +61,8 @@ export function refreshResults() {
   for (const id of ["search-time", "results"]) setText(id, "");
   getElement("paging").hidden = true;
   matchCount = undefined;
+  repeatCount = null;
+  nextCountTime = 0;
   hitIds = [];
   const link = /** @type {HTMLAnchorElement} */ (getElement("search-link"));
   link.hidden = !view.query;
@@ -143,9 +152,12 @@ async function showCount(reply, view, signal) {
     const lastRound = pageTrace.at(-1)?.round ?? 0;
     const countTrace = trace.map((message) => ({ ...message, round: message.round + lastRound }));
     renderTrace([...pageTrace, ...countTrace]);
-    matchCount = count;
-    setText("result-count", formatCount(count, "document"));
-    setText("page-range", formatPageRange(reply, view, count));
+    renderCount(reply, view, count);
+    if (reply.cursor || view.cursors.length)
+      repeatCount = async () => {
+        const later = await requestJson("search", signal, { query: view.query, limit: 0 });
+        if (later.count !== matchCount) renderCount(reply, view, later.count);
+      };
   } catch (error) {
     if (signal.aborted) return;
     setText(
@@ -153,6 +165,27 @@ async function showCount(reply, view, signal) {
       hasStatus(error, 400) ? "Too many documents to count" : "The count is unavailable",
     );
   }
+}
+
+/** @param {SearchReply} reply @param {import("./address.js").View} view @param {number} count */
+function renderCount(reply, view, count) {
+  matchCount = count;
+  setText("result-count", formatCount(count, "document"));
+  setText("page-range", formatPageRange(reply, view, count));
+}
+
+/** Counts the matches again if any update may have hidden one on another page. */
+export async function refreshCount() {
+  const [startTime, logIndex] = [performance.now(), getLogIndex()];
+  if (!repeatCount || logIndex === countedLogIndex || startTime < nextCountTime) return;
+  nextCountTime = Infinity;
+  try {
+    await repeatCount();
+    countedLogIndex = logIndex;
+  } catch {
+    // The next poll of the identity repeats it.
+  }
+  nextCountTime = startTime + RECOUNT_DELAY_FACTOR * (performance.now() - startTime);
 }
 
 /** @param {SearchReply} reply @param {import("./address.js").View} view */

@@ -34,6 +34,8 @@ import { EXPIRY_EVENT, getCredential, reloadAfterExpiry } from "./session.js";
  * @property {boolean} isDuplicate Whether another of the selected files has its name.
  * @property {Awaited<ReturnType<typeof fetchDocument>>} [existing]
  * @property {boolean} [hasConflictingLabels]
+ * @property {boolean} [isHidden] Whether the caller could read `existing`, and no longer can.
+ * @property {HTMLElement} [row] Its line of the report.
  */
 
 /** A tab has an item with this prefix in `localStorage` while it uploads. */
@@ -43,6 +45,10 @@ const uploadingItem = UPLOADING_ITEM_PREFIX + generateId();
 let isUploading = false;
 let isExpiryReported = false;
 const batch = { fileCount: 0, savedCount: 0, sendingId: "" };
+/** The files of the prompt or the report. @type {Upload[]} */
+let uploads = [];
+/** Ends the open prompt with "replace", "skip" or "cancel". @type {((choice: string) => void) | null} */
+let answerPrompt = null;
 
 const listUploadingItems = () =>
   Object.keys(localStorage).filter((name) => name.startsWith(UPLOADING_ITEM_PREFIX));
@@ -75,8 +81,17 @@ function readLabels() {
     getInput("upload-keywords")
       .value.replace(/[“”„＂]/g, '"')
       .match(/(?:"[^"]*"?|[^,，、､،"])+/g) ?? [];
-  return items.map((item) => item.replaceAll('"', "").trim()).filter(Boolean);
+  return items.map((item) => item.trim()).filter((item) => removeQuotes(item));
 }
+
+/** @param {string} label */
+const removeQuotes = (label) => label.replaceAll('"', "").trim();
+
+/** Only the gateway knows which labels are ambiguous, and which spellings are one label.
+ * @param {string[]} typed @param {string[]} stored
+ * @returns {Promise<{ labels: string[], normalized: string[] }>} */
+const checkLabels = (typed, stored = []) =>
+  requestJson("check-labels", undefined, { typed, stored });
 
 /** @param {boolean} value */
 function setUploading(value) {
@@ -92,15 +107,42 @@ function resetForm() {
   setText("upload-labels", "");
 }
 
+function clearReport() {
+  uploads = [];
+  for (const part of ["progress", "error", "report"]) setText(`upload-${part}`, "");
+}
+
+/** Returns the IDs of the stored documents whose labels the dialog shows, or is about to. */
+export const listExistingIds = () => uploads.filter(({ existing }) => existing).map(({ id }) => id);
+
+/** Removes what the dialog has of the documents that the caller can no longer read.
+ * @param {(id: string) => boolean} isHidden */
+export function removeHiddenUploads(isHidden) {
+  for (const upload of uploads.filter(({ id, existing }) => existing && isHidden(id))) {
+    if (answerPrompt && isReplaceable(upload)) {
+      answerPrompt("cancel");
+      setText("upload-error", "A document or your access has changed, so nothing was uploaded.");
+    }
+    Object.assign(upload, { existing: undefined, isHidden: true });
+    upload.row?.querySelector(".chips")?.remove();
+  }
+}
+
+/** Offers uploads only if `canWrite`. A report stays, without the stored documents' labels.
+ * @param {boolean} canWrite */
+export function setUploadPermission(canWrite) {
+  getElement("show-upload").hidden = getElement("upload-fields").hidden = !canWrite;
+  if (canWrite) return;
+  removeHiddenUploads(() => true);
+  if (!isUploading && !uploads.length) getDialog("upload").close();
+}
+
 /** Returns whether the document and `labels` each have a label that the other lacks. The file may
  * then be another client's: a union would mix two clients, and a replacement could remove a wall.
  * @param {string[]} storedLabels @param {string[]} labels */
 async function checkLabelConflict(storedLabels, labels) {
   if (!storedLabels.length || !labels.length) return false;
-  // JavaScript has no case folding, and only the gateway knows which spellings are one label.
-  const body = { labels: [...storedLabels, ...labels] };
-  /** @type {{ normalized: string[] }} */
-  const { normalized } = await requestJson("directory-labels", undefined, body);
+  const { normalized } = await checkLabels([], [...storedLabels, ...labels]);
   const stored = new Set(normalized.slice(0, storedLabels.length));
   const typed = new Set(normalized.slice(storedLabels.length));
   return new Set(normalized).size > Math.max(stored.size, typed.size);
@@ -111,15 +153,14 @@ function showDialog() {
 }
 
 async function uploadFiles() {
-  const labels = readLabels();
+  const typedLabels = readLabels();
   const prefix = getInput("upload-prefix").value.trim();
   const files = Array.from(getInput("upload-files").files ?? []);
   const lastFiles = new Map(files.map((file) => [file.name, file]));
   const duplicateNames = new Set(
     files.filter((file) => lastFiles.get(file.name) !== file).map((file) => file.name),
   );
-  /** @type {Upload[]} */
-  const uploads = files.map((file) => ({
+  uploads = files.map((file) => ({
     id: prefix + file.name,
     file,
     isDuplicate: duplicateNames.has(file.name),
@@ -130,9 +171,8 @@ async function uploadFiles() {
   Object.assign(batch, { fileCount: uploads.length, savedCount: 0, sendingId: "" });
   setUploading(true);
   try {
-    const choice = await resolveConflicts(uploads, labels).finally(() =>
-      setText("upload-progress", ""),
-    );
+    const { labels } = typedLabels.length ? await checkLabels(typedLabels) : { labels: [] };
+    const choice = await resolveConflicts(labels);
     if (choice === "cancel") return;
     const failedFiles = new DataTransfer();
     for (const [index, upload] of uploads.entries()) {
@@ -141,6 +181,7 @@ async function uploadFiles() {
         `Uploading file ${index + 1} of ${uploads.length}. Keep this tab open.`,
       );
       const row = getElement("upload-report").appendChild(createElement("li", {}));
+      upload.row = row;
       if (isReplaceable(upload) && choice === "skip")
         showOutcome(row, "warning", `${upload.id}: skipped`);
       else if (!(await uploadFile(upload, labels, row))) failedFiles.items.add(upload.file);
@@ -154,6 +195,10 @@ async function uploadFiles() {
     else resetForm();
     showDialog();
     if (getCredential()) searchDocuments();
+  } catch (error) {
+    setText("upload-progress", "");
+    showDialog();
+    throw error;
   } finally {
     setUploading(false);
   }
@@ -164,8 +209,8 @@ const isReplaceable = ({ existing, hasConflictingLabels }) =>
   existing?.isWritable && !hasConflictingLabels;
 
 /** Asks once about all replaceable documents. Returns "replace", "skip" or "cancel".
- * @param {Upload[]} uploads @param {string[]} labels @returns {Promise<string>} */
-async function resolveConflicts(uploads, labels) {
+ * @param {string[]} labels @returns {Promise<string>} */
+async function resolveConflicts(labels) {
   for (const upload of uploads.filter(({ isDuplicate }) => !isDuplicate)) {
     upload.existing = await fetchDocument(upload.id).catch((error) => {
       if (!hasStatus(error, 404)) throw error;
@@ -174,8 +219,8 @@ async function resolveConflicts(uploads, labels) {
     upload.hasConflictingLabels = await checkLabelConflict(upload.existing?.keywords ?? [], labels);
   }
   const conflicts = uploads.filter(isReplaceable);
-  if (!conflicts.length) return "skip";
   setText("upload-progress", "");
+  if (!conflicts.length) return "skip";
   setText(
     "conflict-summary",
     `Already stored: ${formatCount(conflicts.length, "file")}. A replaced file keeps the labels shown here.`,
@@ -190,10 +235,13 @@ async function resolveConflicts(uploads, labels) {
   showDialog();
   getElement("skip-existing").focus();
   const choice = await new Promise((resolve) => {
+    answerPrompt = resolve;
     for (const button of panel.querySelectorAll("button"))
       button.onclick = () => resolve(button.value);
   });
+  answerPrompt = null;
   panel.hidden = true;
+  setText("conflict-list", "");
   getElement("close-upload").focus();
   return choice;
 }
@@ -217,12 +265,12 @@ async function uploadFile(upload, labels, row) {
     );
     return false;
   }
-  if (existing && !isReplaceable(upload)) {
-    const reason = existing.isWritable
+  if (upload.isHidden || (existing && !isReplaceable(upload))) {
+    const reason = existing?.isWritable
       ? "with other labels has this ID. Enter an ID prefix to keep both, or clear the labels to replace it"
       : "that you may not replace has this ID. Enter an ID prefix to keep both";
     showOutcome(row, "error", `${id}: not saved, because a document ${reason}.`);
-    row.append(createLabelList(existing.keywords));
+    if (existing) row.append(createLabelList(existing.keywords));
     return false;
   }
   const form = new FormData();
@@ -265,11 +313,12 @@ async function uploadFile(upload, labels, row) {
 
 handleSubmit("upload-form", () => runAction("upload-error", uploadFiles));
 getElement("upload-keywords").oninput = () =>
-  getElement("upload-labels").replaceChildren(...createChips(readLabels()));
+  getElement("upload-labels").replaceChildren(...createChips(readLabels().map(removeQuotes)));
 getElement("show-upload").onclick = () => {
   if (!isUploading) resetForm();
   getDialog("upload").showModal();
 };
+getDialog("upload").onclose = () => isUploading || getDialog("upload").open || clearReport();
 getElement("close-upload").onclick = () => getDialog("upload").close();
 window.addEventListener("beforeunload", (event) => {
   if (isUploading && getCredential()) event.preventDefault();

@@ -1,7 +1,17 @@
 """Client for the HTTP API of a Sealdex gateway."""
 
 from sealdex._client import Client
-from sealdex._types import Delete, Document, Hold, Put, SealdexError, Search, SearchResult, Upload
+from sealdex._types import (
+    Delete,
+    Document,
+    Hold,
+    Put,
+    SealdexError,
+    Search,
+    SearchResult,
+    Text,
+    Upload,
+)
 
 __all__ = [
     "Client",
@@ -12,5 +22,6 @@ __all__ = [
     "SealdexError",
     "Search",
     "SearchResult",
+    "Text",
     "Upload",
 ]

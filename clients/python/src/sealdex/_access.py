@@ -1,9 +1,8 @@
 """API keys, groups, walls and sign-on. The keyword arguments are the fields of the HTTP API."""
 
 from typing import Any
-from urllib.parse import quote
 
-from sealdex._transport import Transport
+from sealdex._transport import Transport, build_path
 
 
 class Access:
@@ -27,11 +26,11 @@ class Access:
 
     def revoke_api_key(self, name: str) -> None:
         """Make every gateway refuse the key `name`."""
-        self._request_json("DELETE", "api-keys", name)
+        self._request_json("DELETE", "api-keys/{name}", name)
 
     def put_group(self, name: str, scope: str = "read", **fields: object) -> None:
         """Create or replace the rights of the identity provider's group `name`."""
-        self._request_json("PUT", "groups", name, json={"scope": scope, **fields})
+        self._request_json("PUT", "groups/{name}", name, json={"scope": scope, **fields})
 
     def list_groups(self) -> list[dict[str, Any]]:
         """Return all groups."""
@@ -39,14 +38,14 @@ class Access:
 
     def remove_group(self, name: str) -> None:
         """Remove the rights of the group `name`."""
-        self._request_json("DELETE", "groups", name)
+        self._request_json("DELETE", "groups/{name}", name)
 
     def put_wall(self, name: str, deny: list[str], **fields: object) -> list[str]:
         """Create or replace the wall `name`, which hides the documents with a label of `deny`.
 
         Return a warning for each person or group that matches nobody known.
         """
-        reply = self._request_json("PUT", "walls", name, json={"deny": deny, **fields})
+        reply = self._request_json("PUT", "walls/{name}", name, json={"deny": deny, **fields})
         return list(reply["warnings"])
 
     def list_walls(self) -> list[dict[str, Any]]:
@@ -55,7 +54,7 @@ class Access:
 
     def remove_wall(self, name: str) -> None:
         """Remove the wall `name`."""
-        self._request_json("DELETE", "walls", name)
+        self._request_json("DELETE", "walls/{name}", name)
 
     def put_sign_on(self, **fields: object) -> None:
         """Set the identity provider, and sign everyone out."""
@@ -75,12 +74,12 @@ class Access:
 
     def sign_out_person(self, name: str) -> None:
         """Revoke every sign-in token of the person with the name or ID `name`."""
-        self._request_json("POST", "people", name, "sign-out")
+        self._request_json("POST", "people/{name}/sign-out", name)
 
     def sign_out(self) -> None:
         """Revoke the sign-in token of this client. This needs no scope."""
         self._request_json("POST", "sign-out")
 
-    def _request_json(self, method: str, *segments: str, **body: Any) -> Any:
-        path = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
-        return self._transport.send_request(method, f"/v1/{path}", **body)
+    def _request_json(self, method: str, route: str, name: str | None = None, **body: Any) -> Any:
+        path = f"/v1/{route}" if name is None else build_path(f"/v1/{route}", name=name)
+        return self._transport.send_request(method, path, **body)

@@ -7,11 +7,20 @@ import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 from typing import IO, Any, Literal, TypeVar
-from urllib.parse import quote
 
 from sealdex._access import Access
-from sealdex._transport import Transport
-from sealdex._types import Delete, Document, Hold, Put, SealdexError, Search, SearchResult, Upload
+from sealdex._transport import Transport, build_path
+from sealdex._types import (
+    Delete,
+    Document,
+    Hold,
+    Put,
+    SealdexError,
+    Search,
+    SearchResult,
+    Text,
+    Upload,
+)
 
 Reply = TypeVar("Reply", Document, Hold, SearchResult, Upload)
 
@@ -157,7 +166,7 @@ class Client:
 
     def release_hold(self, name: str) -> None:
         """Release a hold. An unknown `name` raises the code "not_found"."""
-        self._transport.send_update("DELETE", "/v1/holds/" + quote(name, safe=""))
+        self._transport.send_update("DELETE", build_path("/v1/holds/{name}", name=name))
 
     def create_directory_rule(
         self, directory: str, keywords: Iterable[str] = (), path_labels: str | None = None
@@ -175,7 +184,7 @@ class Client:
 
     def remove_directory_rule(self, rule_id: str) -> None:
         """Remove a directory rule. Stored documents keep their labels."""
-        self._transport.send_update("DELETE", "/v1/directory-rules/" + quote(rule_id, safe=""))
+        self._transport.send_update("DELETE", build_path("/v1/directory-rules/{id}", id=rule_id))
 
     def apply_batch(self, operations: Iterable[Put | Delete]) -> None:
         """Apply `operations` in order, all or nothing."""
@@ -224,10 +233,13 @@ class Client:
         path = build_document_path(document_id, "/content")
         return bytes(self._transport.send_request("GET", path, is_json=False))
 
-    def get_text(self, document_id: str) -> str:
-        """Return up to 4 MiB of the readable text of a document in any indexed format."""
+    def get_text(self, document_id: str) -> Text:
+        """Return the readable text of a document. Its `truncated` is set if it is incomplete."""
         path = build_document_path(document_id, "/text")
-        return "".join(self._transport.send_request("POST", path, json={})["text"])
+        reply = self._transport.send_request("POST", path, json={})
+        text = Text("".join(reply["text"]))
+        text.truncated, text.from_index = reply["truncated"], reply["from_index"]
+        return text
 
     def search_documents(
         self,
@@ -328,11 +340,7 @@ def encode_operation(operation: Put | Delete) -> dict[str, object]:
 
 
 def build_document_path(document_id: str, suffix: str = "") -> str:
-    encoded_id = quote(document_id, safe="")
-    # A URL parser or a proxy may resolve these as path segments, and so select another document.
-    if document_id in (".", "..") or not set(document_id).isdisjoint("/\\;"):
-        return f"/v1/documents/-{suffix}?id={encoded_id}"
-    return f"/v1/documents/{encoded_id}{suffix}"
+    return build_path("/v1/documents/{id}" + suffix, id=document_id)
 
 
 def decode_reply(reply_type: type[Reply], body: dict[str, Any]) -> Reply:

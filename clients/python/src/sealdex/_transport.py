@@ -1,12 +1,14 @@
 """HTTP requests with retries, idempotency keys and failover between gateways."""
 
 import functools
+import math
 import os
 import random
 import ssl
 import time
 import uuid
 from typing import IO, Any
+from urllib.parse import quote
 
 import h11
 import httpx
@@ -15,8 +17,10 @@ from sealdex._types import SealdexError
 
 RETRYABLE_STATUSES = {None, 408, 428, 429, 502, 503, 504}
 READING_POST_SUFFIXES = ("/search", "/multi-search", "/text", "/export-by-query", "/backup")
-# Lets a gateway refuse an attempt that a proxy has held for too long.
+# Lets a gateway refuse an attempt if it may have forgotten an earlier one that applied.
 LOG_INDEX_HEADER = "Sealdex-Log-Index"
+# An update first fetches an index that is older, so that its retries do not expire at once.
+MAX_LOG_INDEX_AGE_SECONDS = 10.0
 CONNECT_TIMEOUT_SECONDS = 5.0
 INITIAL_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
@@ -34,6 +38,7 @@ class Transport:
         self._urls = urls
         self._preferred_index = 0
         self._log_index = "0"
+        self._log_index_time = -math.inf
         self._retry_timeout = retry_timeout
         self._create_http = functools.partial(
             httpx.Client,
@@ -75,6 +80,8 @@ class Transport:
         parsed if `is_json`, and invalid JSON counts as cut short, as an HTTP/1.0 proxy leaves it.
         """
         headers = {"Idempotency-Key": uuid.uuid4().hex, **(headers or {})}
+        if is_update(method, path):
+            self._refresh_log_index()
         http = self._get_http()
         index = self._preferred_index
         errors: list[SealdexError] = []
@@ -83,10 +90,13 @@ class Transport:
         has_refreshed_index = False
         while True:
             url = self._urls[index]
-            headers[LOG_INDEX_HEADER] = self._log_index
+            may_have_applied = is_update(method, path) and any(map(is_outcome_unknown, errors))
+            # With a later index, an attempt that the cluster has forgotten would apply again.
+            if not may_have_applied:
+                headers[LOG_INDEX_HEADER] = self._log_index
             try:
                 with http.stream(method, url + path, headers=headers, **body) as response:
-                    self._log_index = response.headers.get(LOG_INDEX_HEADER, self._log_index)
+                    self._store_log_index(response)
                     reply = read_body(response, output, is_json)
             except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as cause:
                 error = SealdexError("unavailable", f"cannot connect to {url}: {cause}")
@@ -101,14 +111,16 @@ class Transport:
                     self._preferred_index = index
                     return reply
                 error = parse_error(response)
-            # The first change of a client usually gets this, so it counts as no failure.
-            if error.code == "stale_log_index" and not has_refreshed_index:
+            is_expired = error.code == "stale_log_index"
+            if may_have_applied and (is_expired or error.status not in RETRYABLE_STATUSES):
+                reason = "has expired" if is_expired else f"was refused: {error}"
+                message = f"an attempt may have applied, and its retry {reason}"
+                raise SealdexError("outcome_unknown", message, error.status) from error
+            # The reply has a newer index, so this counts as no failure.
+            if is_expired and not has_refreshed_index:
                 has_refreshed_index = True
                 continue
             if error.status not in RETRYABLE_STATUSES:
-                if is_update(method, path) and any(map(is_outcome_unknown, errors)):
-                    message = f"an attempt may have applied, and its retry was refused: {error}"
-                    raise SealdexError("outcome_unknown", message, error.status) from error
                 raise error
             errors.append(error)
             deadline = deadline or time.monotonic() + self._retry_timeout
@@ -120,6 +132,32 @@ class Transport:
                 raise next(filter(is_outcome_unknown, errors), error)
             time.sleep(backoff * random.uniform(0.5, 1.0))
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
+
+    def _refresh_log_index(self) -> None:
+        if time.monotonic() - self._log_index_time <= MAX_LOG_INDEX_AGE_SECONDS:
+            return
+        try:
+            self.send_request("GET", "/v1/identity", is_json=False)
+        except SealdexError as error:
+            # After any other error, the update's own reply names the cause.
+            if error.status in RETRYABLE_STATUSES:
+                code = "unavailable" if is_outcome_unknown(error) else error.code
+                raise SealdexError(code, error.message, error.status) from error
+
+    def _store_log_index(self, response: httpx.Response) -> None:
+        if LOG_INDEX_HEADER in response.headers:
+            self._log_index = response.headers[LOG_INDEX_HEADER]
+            self._log_index_time = time.monotonic()
+
+
+def build_path(template: str, **parameter: str) -> str:
+    """Return `template`, such as "/v1/walls/{name}", with the value of its one `parameter`."""
+    [(name, value)] = parameter.items()
+    encoded_value = quote(value, safe="")
+    # A URL parser or a proxy may resolve these as path segments, and so select another item.
+    if value in (".", "..") or not set(value).isdisjoint("/\\;"):
+        return f"{template.format_map({name: '-'})}?{name}={encoded_value}"
+    return template.format_map({name: encoded_value})
 
 
 def is_update(method: str, path: str) -> bool:

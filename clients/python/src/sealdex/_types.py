@@ -72,6 +72,17 @@ class Document:
     date: str | None = None
 
 
+class Text(str):
+    """The readable text of a document.
+
+    With `truncated`, a part is missing, such as what follows the first 4 MiB. With `from_index`, it
+    has only the indexed words, without capitals or punctuation.
+    """
+
+    truncated: bool = False
+    from_index: bool = False
+
+
 @dataclass(frozen=True)
 class Hold:
     """Protects the present and future matches of `query` from deletion and replacement.

@@ -25,6 +25,7 @@ use super::person::Profile;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{MAX_REQUEST_JSON_BYTES, PROVIDER_TIMEOUT};
 
+const DISCOVERY_PATH_SUFFIX: &str = "/.well-known/openid-configuration";
 /// Okta and Dex omit the groups unless this scope is requested.
 const GROUPS_SCOPE: &str = "groups";
 /// Ends an [`AttemptSecret`] whose sign-in requests [`GROUPS_SCOPE`] without being configured to.
@@ -113,8 +114,10 @@ impl Provider {
             format!("{}/v1/sign-on/callback", settings.public_url.trim_end_matches('/'));
         let redirect_url = parse_secure_url(&redirect_url)
             .map_err(|error| ApiError::invalid_input(error).with_location("public_url"))?;
-        let issuer = IssuerUrl::new(settings.issuer.clone()).map_err(ApiError::invalid_input)?;
-        let metadata = MetadataWithLogout::discover_async(issuer, &send_request).await;
+        let (issuer, query) = split_issuer(&settings);
+        let issuer = IssuerUrl::new(issuer.to_owned()).map_err(ApiError::invalid_input)?;
+        let send_with_query = |request| send_discovery_request(request, query.map(str::to_owned));
+        let metadata = MetadataWithLogout::discover_async(issuer, &send_with_query).await;
         let metadata =
             metadata.map_err(|error| describe_failure(ErrorCode::Unavailable, &error))?;
         let has_groups_scope =
@@ -203,7 +206,21 @@ impl Provider {
             && !has_group_overage(&self.settings, &claims)
             && needs_user_info(&self.settings, &claims)
         {
-            let user_info = fetch_user_info(url, response.access_token().secret()).await?;
+            let reply = request_user_info(url, response.access_token().secret()).await?;
+            // Entra refuses an access token for another API. Any other failure may be temporary, and
+            // so hide that the address is unverified.
+            let is_refused = matches!(reply.status().as_u16(), 401 | 403);
+            if is_refused && has_name_and_groups(&self.settings, &claims) {
+                return Ok((claims, id_token));
+            } else if !reply.status().is_success() {
+                let ([name, groups], status) = (get_claim_names(&self.settings), reply.status());
+                return Err(format!(
+                    "the ID token lacks {name:?}, its verification or {groups:?}, and the userinfo \
+                     endpoint returned {status}"
+                )
+                .into());
+            }
+            let user_info: Claims = serde_json::from_slice(reply.body())?;
             if user_info.get("sub") != claims.get("sub") {
                 return Err("its userinfo endpoint and its ID token have different subjects".into());
             }
@@ -232,18 +249,14 @@ fn check_token_claims(settings: &SignOnSettings, claims: &Claims) -> Result<(), 
     Ok(())
 }
 
-async fn fetch_user_info(
+async fn request_user_info(
     url: &str,
     access_token: &str,
-) -> Result<Claims, Box<dyn Error + Send + Sync>> {
+) -> Result<HttpResponse, Box<dyn Error + Send + Sync>> {
     let request = http::Request::get(url)
         .header(http::header::AUTHORIZATION, format!("Bearer {access_token}"))
         .header(http::header::ACCEPT, "application/json");
-    let response = send_request(request.body(Vec::new())?).await?;
-    if !response.status().is_success() {
-        return Err(format!("its userinfo endpoint returned {}", response.status()).into());
-    }
-    Ok(serde_json::from_slice(response.body())?)
+    Ok(send_request(request.body(Vec::new())?).await?)
 }
 
 /// Returns the claims that hold a person's name and groups.
@@ -254,12 +267,16 @@ fn get_claim_names(settings: &SignOnSettings) -> [&str; 2] {
     ]
 }
 
+fn has_name_and_groups(settings: &SignOnSettings, claims: &Claims) -> bool {
+    get_claim_names(settings).iter().all(|&name| claims.contains_key(name))
+}
+
 /// Whether the ID token with `claims` lacks the name, the groups, or whether the name is verified.
 fn needs_user_info(settings: &SignOnSettings, claims: &Claims) -> bool {
-    let names @ [name_claim, _] = get_claim_names(settings);
-    let has_claim = |name: &&str| claims.contains_key(*name);
-    !names.iter().all(has_claim)
-        || name_claim == "email" && !VERIFICATION_CLAIMS.iter().any(has_claim)
+    let [name_claim, _] = get_claim_names(settings);
+    !has_name_and_groups(settings, claims)
+        || name_claim == "email"
+            && !VERIFICATION_CLAIMS.iter().any(|&name| claims.contains_key(name))
 }
 
 /// An absent claim counts as verified, because Entra sends none by default.
@@ -306,7 +323,7 @@ fn parse_profile(settings: &SignOnSettings, claims: &Claims) -> Result<Profile, 
         group => group.as_str().filter(is_distinct).map(normalize_name),
     });
     Ok(Profile {
-        issuer: settings.issuer.clone(),
+        issuer: split_issuer(settings).0.to_owned(),
         subject: get_claim("sub").as_str().ok_or("the ID token has no subject")?.to_owned(),
         name: normalize_name(name),
         groups: groups.collect(),
@@ -322,6 +339,25 @@ fn parse_secure_url(text: &str) -> std::io::Result<Url> {
     url.ok_or_else(|| {
         std::io::Error::other(format!("{text:?} must be an https URL, or an http URL on loopback"))
     })
+}
+
+/// Returns the issuer, and the query that follows it in the settings. An issuer itself has none.
+fn split_issuer(settings: &SignOnSettings) -> (&str, Option<&str>) {
+    let parts = settings.issuer.split_once('?');
+    parts.map_or((&settings.issuer, None), |(issuer, query)| (issuer, Some(query)))
+}
+
+/// Adds `query` to the request for the metadata. Entra names an application's own signing keys
+/// only if that request has `appid`.
+async fn send_discovery_request(
+    mut request: HttpRequest,
+    query: Option<String>,
+) -> std::io::Result<HttpResponse> {
+    if let Some(query) = query.filter(|_| request.uri().path().ends_with(DISCOVERY_PATH_SUFFIX)) {
+        *request.uri_mut() =
+            format!("{}?{query}", request.uri()).parse().map_err(std::io::Error::other)?;
+    }
+    send_request(request).await
 }
 
 async fn send_request(request: HttpRequest) -> std::io::Result<HttpResponse> {

@@ -10,6 +10,7 @@ pub(crate) mod drives;
 pub(crate) mod export;
 pub(crate) mod holds;
 pub(crate) mod import;
+pub(crate) mod labels;
 pub(crate) mod membership;
 pub(crate) mod multi_search;
 pub(crate) mod openapi;

@@ -3,12 +3,13 @@
 use axum::response::Response;
 use sealdex_api::ErrorResponse;
 use utoipa::OpenApi;
+use utoipa::openapi::path::ParameterIn;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Ref, Required, ResponseBuilder};
 
 use super::{
     archive, backup, by_query, cluster, directory, documents, drives, export, holds, import,
-    membership, multi_search, restore, search, sign_in, sign_on, text, updates,
+    labels, membership, multi_search, restore, search, sign_in, sign_on, text, updates,
 };
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
@@ -26,6 +27,7 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         updates::delete_document,
         updates::patch_document,
         updates::apply_batch,
+        labels::check_labels,
         by_query::update_by_query,
         by_query::delete_by_query,
         archive::export_by_query,
@@ -89,11 +91,24 @@ pub(crate) async fn get_openapi() -> Response {
         .description("An error")
         .content(JSON_MEDIA_TYPE, Content::new(Some(Ref::from_schema_name("ErrorResponse"))))
         .build();
-    for path in description.paths.paths.values_mut() {
+    for (name, path) in &mut description.paths.paths {
         let operations =
             [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete];
         for operation in operations.into_iter().flatten() {
             operation.responses.responses.insert("default".into(), error_response.clone().into());
+            let Some(parameters) = &mut operation.parameters else { continue };
+            let in_path =
+                parameters.iter().find(|parameter| parameter.parameter_in == ParameterIn::Path);
+            // These values are numbers or hexadecimal digits.
+            let in_path = in_path
+                .filter(|_| !name.starts_with("/v1/nodes/") && !name.starts_with("/v1/gateways/"));
+            parameters.extend(in_path.cloned().map(|mut parameter| {
+                (parameter.parameter_in, parameter.required) =
+                    (ParameterIn::Query, Required::False);
+                parameter.description =
+                    Some("With `-` in the path, a value that a proxy might change there".into());
+                parameter
+            }));
         }
     }
     respond_with_json(&description)

@@ -337,9 +337,11 @@ fn render_failure(error: ApiError, headers: &HeaderMap) -> Response {
     (error.get_status(), headers, Html(page)).into_response()
 }
 
+/// Skips the cookies of the domain's other applications that are not UTF-8.
 fn iter_cookies(headers: &HeaderMap) -> impl Iterator<Item = &str> {
-    let lists = headers.get_all(COOKIE).into_iter().flat_map(HeaderValue::to_str);
-    lists.flat_map(|list| list.split(';')).map(str::trim)
+    let lists = headers.get_all(COOKIE).into_iter();
+    let cookies = lists.flat_map(|list| list.as_bytes().split(|&byte| byte == b';'));
+    cookies.flat_map(str::from_utf8).map(str::trim)
 }
 
 struct Cookie {

@@ -5,7 +5,7 @@ use sealdex_api::access::Permission;
 
 use super::{
     archive, backup, by_query, cluster, directory, documents, drives, export, holds, import,
-    membership, multi_search, restore, search, sign_on, text, updates,
+    labels, membership, multi_search, restore, search, sign_on, text, updates,
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
@@ -40,6 +40,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/update-by-query", Write, Transfer, by_query::update_by_query),
     endpoint!(POST "/v1/delete-by-query", Write, Transfer, by_query::delete_by_query),
     endpoint!(POST "/v1/export-by-query", Export, Transfer, archive::export_by_query),
+    endpoint!(POST "/v1/check-labels", Write, Read, labels::check_labels),
     endpoint!(POST "/v1/batch", Write, Update, updates::apply_batch),
     endpoint!(POST "/v1/import", Write, Transfer, import::import_documents, reads_query_string),
     endpoint!(POST "/v1/import/buckets", Write, Read, import::get_import_buckets),

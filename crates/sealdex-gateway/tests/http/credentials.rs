@@ -47,6 +47,40 @@ async fn an_address_that_any_source_marks_as_unverified_cannot_sign_in() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_refused_userinfo_request_blocks_a_sign_in_only_if_the_token_lacks_the_name_or_groups() {
+    let (_system, admin) = start_single_server().await;
+    create_staff_group(&admin).await;
+    for (missing_claim, status, expected) in [
+        ("email_verified", 401, true),
+        ("email_verified", 403, true),
+        // Its next reply may say that the address is unverified.
+        ("email_verified", 503, false),
+        ("groups", 401, false),
+        ("email", 401, false),
+    ] {
+        let token_claims = json!({ missing_claim: null, "preferred_username": "ann" });
+        let person = sign_in_with(&admin, token_claims, json!({ "status": status })).await;
+        assert_eq!(person.is_some(), expected, "{missing_claim} {status}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_query_of_an_issuer_selects_signing_keys_and_changes_no_identity() {
+    let (_system, admin) = start_single_server().await;
+    create_staff_group(&admin).await;
+    let mut settings = start_provider_with(json!({ "appid": "c" }), json!({})).await;
+    admin.request("PUT /v1/sign-on").json(&settings).expect_error(503, "identity provider").await;
+    let issuer = settings["issuer"].as_str().unwrap().to_owned();
+    for query in ["appid=c", "appid=d"] {
+        settings["issuer"] = format!("{issuer}?{query}").into();
+        admin.request("PUT /v1/sign-on").json(&settings).expect_json().await;
+        assert!(try_sign_in(&admin).await.is_some());
+    }
+    let people = admin.request("GET /v1/people").expect_json().await;
+    assert_eq!(people["people"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_of_the_provider_passes_no_exception_to_another_subject() {
     let (_system, admin) = start_single_server().await;
     create_staff_group(&admin).await;

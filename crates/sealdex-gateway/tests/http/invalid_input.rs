@@ -122,3 +122,23 @@ async fn body_that_is_cut_off_after_valid_json_is_not_applied() {
     assert!(read_audit_records(&system).iter().all(|record| record["status"] == 400));
     assert!(api.export_documents().await.is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unpaired_surrogate_is_replaced_in_a_text_and_refused_in_a_name() {
+    let (_system, api) = start_single_server().await;
+    let text = r#""text" : "\ude00 \"\\ud83d \ud83d\ud83d\uDE00 \uD83D""#;
+    for (route, body) in [
+        (PUT, format!("{{{text}}}")),
+        (BATCH, format!(r#"{{"operations":[{{"op":"put","id":"b",{text}}}]}}"#)),
+        (IMPORT, format!(r#"{{"id":"c",{text}}}"#)),
+    ] {
+        api.request(route).body(body).expect_json().await;
+    }
+    for names in [r#""id":"d\ud83d""#, r#""id":"d","keywords":["text","\udc00"]"#] {
+        let request = api.request(IMPORT).body(format!("{{{text},{names}}}"));
+        request.expect_error(400, "unpaired UTF-16 surrogate").await;
+    }
+    let documents = api.export_documents().await;
+    let texts = Vec::from_iter(documents.values().map(|line| line["text"].as_str().unwrap()));
+    assert_eq!(texts, ["\u{fffd} \"\\ud83d \u{fffd}😀 \u{fffd}"; 3]);
+}

@@ -1,11 +1,15 @@
 //! An identity provider that signs in everyone as `ann`.
 
+use axum::http::{StatusCode, Uri};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use hmac::{Hmac, Mac};
 use openidconnect::url::form_urlencoded;
 use serde_json::{Value, json};
 
 use crate::harness::Api;
+
+/// Another application's cookie, which is not even UTF-8.
+const FOREIGN_COOKIE: &[u8] = b"office=Z\xFCrich; ";
 
 const CLIENT_SECRET: &str = "secret";
 
@@ -14,7 +18,8 @@ pub async fn start_provider() -> Value {
     start_provider_with(json!({}), json!({})).await
 }
 
-/// `token_claims` replace those of `ann` in the ID token, and a null removes one.
+/// `token_claims` replace those of `ann` in the ID token, and a null removes one. `status` in
+/// `user_info` is the status of that reply.
 pub async fn start_provider_with(token_claims: Value, mut user_info: Value) -> Value {
     user_info["sub"] = token_claims.get("sub").cloned().unwrap_or("1".into());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -24,11 +29,15 @@ pub async fn start_provider_with(token_claims: Value, mut user_info: Value) -> V
         "public_url": "http://localhost",
     });
     // One object serves as the metadata, the key set and the token response.
-    let respond = async move |body: String| {
+    let respond = async move |uri: Uri, body: String| {
+        // Like Entra, it names an application's own key set only if the request names the application.
+        let query = uri.query().map_or(String::new(), |query| format!("?{query}"));
+        let has_valid_keys =
+            uri.path() != "/keys" || query.is_empty() == token_claims["appid"].is_null();
         axum::Json(json!({
-            "issuer": url, "authorization_endpoint": url, "token_endpoint": url, "jwks_uri": url,
+            "issuer": url, "authorization_endpoint": url, "token_endpoint": url, "jwks_uri": format!("{url}/keys{query}"),
             "response_types_supported": ["code"], "subject_types_supported": ["public"],
-            "id_token_signing_alg_values_supported": ["HS256"], "keys": [],
+            "id_token_signing_alg_values_supported": ["HS256"], "keys": has_valid_keys.then_some([0; 0]),
             // An invalid optional endpoint must not prevent a sign-in.
             "end_session_endpoint": "",
             "userinfo_endpoint": format!("{url}/userinfo"),
@@ -36,7 +45,8 @@ pub async fn start_provider_with(token_claims: Value, mut user_info: Value) -> V
             "id_token": create_id_token(&url, &find_parameter(&body, "code"), &token_claims),
         }))
     };
-    let get_user_info = axum::routing::get(async move || axum::Json(user_info));
+    let status = StatusCode::from_u16(user_info["status"].as_u64().unwrap_or(200) as u16).unwrap();
+    let get_user_info = axum::routing::get(async move || (status, axum::Json(user_info)));
     let router = axum::Router::new().route("/userinfo", get_user_info).fallback(respond);
     tokio::spawn(axum::serve(listener, router).into_future());
     settings
@@ -66,8 +76,8 @@ async fn complete_sign_in(api: &Api, code_suffix: &str) -> Option<Api> {
         ["location", "set-cookie"].map(|name| start.headers()[name].to_str().unwrap());
     let [state, nonce] = ["state", "nonce"].map(|name| find_parameter(location, name));
     let callback = browser.get(format!("{url}/callback?state={state}&code={nonce}{code_suffix}"));
-    let response =
-        callback.header("cookie", cookie.split(';').next().unwrap()).send().await.unwrap();
+    let cookies = [FOREIGN_COOKIE, cookie.split(';').next().unwrap().as_bytes()].concat();
+    let response = callback.header("cookie", cookies).send().await.unwrap();
     let location = response.headers().get("location")?.to_str().unwrap();
     Some(api.with_key(location.split_once("#token=")?.1))
 }

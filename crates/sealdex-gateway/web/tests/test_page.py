@@ -364,6 +364,29 @@ def test_upload_with_lost_replies_is_not_reported_as_failed(page, client):
     assert client.get_document("unconfirmed.txt") is not None
 
 
+def test_expired_retry_keeps_its_index_and_is_an_unknown_outcome(page, client):
+    client.put_document("expiring", [], "expiring")
+    submit_search(page, "expiring")
+    open_hit(page, "expiring")
+    # The first delete loses its reply, and the log then passes the deduplication window.
+    page.evaluate("""() => {
+        const send = window.fetch;
+        const headers = { "Sealdex-Log-Index": "9000000" };
+        window.sentIndexes = [];
+        window.fetch = async (url, options) => {
+            if (options.method !== "DELETE") return send(url, options);
+            const index = options.headers.get("Sealdex-Log-Index");
+            if (sentIndexes.push(index) === 1) throw new TypeError("no reply");
+            return new Response("{}", { status: index === "9000000" ? 200 : 428, headers });
+        };
+    }""")
+    page.once("dialog", lambda dialog: dialog.accept())
+    page.click("#delete")
+    expect(page.locator("#document-error")).to_contain_text("could not confirm")
+    first_index, second_index = page.evaluate("sentIndexes")
+    assert first_index == second_index != "0"
+
+
 def test_delete_is_conditional_and_survives_a_lost_reply(page, client):
     client.put_document("draft", [], "superseded")
     submit_search(page, "superseded")
@@ -765,6 +788,56 @@ def test_upload_stores_the_typed_and_the_kept_labels(page, client):
     assert client.get_document("kept.txt").keywords == [kept_label]
 
 
+def test_upload_refuses_an_ambiguous_label(page, client):
+    page.click("#show-upload")
+    for labels in ["client: omega", "client:omega year:2024", "client:omega; year:2024"]:
+        page.fill("#upload-keywords", labels)
+        upload_files(page, {"ambiguous.txt": b"retainer"})
+        expect(page.locator("#upload-error")).to_contain_text(f"`{labels}` is ambiguous")
+        expect(page.locator("#upload-error")).to_contain_text("write `client:omega`")
+    assert client.get_document("ambiguous.txt") is None
+    page.fill("#upload-keywords", '"client: omega", matter:"tax"')
+    page.click("#start-upload")
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
+    assert client.get_document("ambiguous.txt").keywords == ["client: omega", "matter:tax"]
+
+
+def test_upload_dialog_drops_what_the_caller_may_no_longer_read(page, cluster, client):
+    for name in ["closed", "open", "prompt"]:
+        client.put_document(f"{name}.txt", [f"client:{name}"], "first")
+    sign_in_with_new_key(page, cluster, "filer", "--scope", "write")
+    dialog = page.locator("#upload")
+    for name in ["closed", "open"]:
+        page.click("#show-upload")
+        expect(dialog).not_to_contain_text("closed")
+        page.fill("#upload-keywords", "client:other")
+        upload_files(page, {f"{name}.txt": b"second"})
+        expect(dialog).to_contain_text(f"client:{name}")
+        if name == "closed":
+            page.click("#close-upload")
+    client.access.put_wall("filer", ["client:open", "client:later"], people=["filer"])
+    expect(dialog).not_to_contain_text("client:open")
+    page.fill("#upload-keywords", "")
+    upload_files(page, {"prompt.txt": b"second"})
+    expect(page.locator("#conflict-list")).to_contain_text("client:prompt")
+    client.change_labels("prompt.txt", ["client:later"])
+    expect(page.locator("#replace-existing")).to_be_hidden()
+    expect(dialog).not_to_contain_text("client:prompt")
+    expect(page.locator("#upload-error")).to_contain_text("nothing was uploaded")
+
+
+def test_count_drops_when_a_hit_of_another_page_is_hidden(page, cluster, client):
+    ids = {f"counted-{index}" for index in range(20)}
+    client.apply_batch(Put(document_id, ["set:counted"]) for document_id in ids)
+    sign_in_with_new_key(page, cluster, "counter", "--deny", "client:hidden")
+    submit_search(page, "set:counted")
+    expect(page.locator("#result-count")).to_have_text("20 documents")
+    other_id = min(ids - set(page.locator("#results a").all_text_contents()))
+    client.change_labels(other_id, ["client:hidden"])
+    expect(page.locator("#result-count")).to_have_text("19 documents")
+    expect(page.locator("#page-range")).to_contain_text("12 of 19")
+
+
 def test_trace_covers_the_count(page):
     page.evaluate(
         """() => {
@@ -988,6 +1061,14 @@ def test_only_permitted_actions_are_offered(browser, cluster, client):
         expect(page.locator("#show-upload")).to_be_hidden()
         expect(page.locator("#download")).to_be_visible()
         expect(page.locator("#delete")).to_be_hidden()
+        page.click("#close-document")
+        run_command(cluster, "group", "set", "team", "--scope=write", "--grant=matter:own")
+        page.click("#show-upload")
+        upload_files(page, {"own.txt": b"replacement"})
+        expect(page.locator("#replace-existing")).to_be_visible()
+        run_command(cluster, "group", "set", "team", "--scope=read", "--grant=matter:own")
+        for selector in ["#replace-existing", "#start-upload"]:
+            expect(page.locator(selector)).to_be_hidden()
 
 
 def test_expired_sign_in_offers_a_sign_out(browser, cluster, client):

@@ -6,7 +6,7 @@ use reqwest::Method;
 use sealdex_api::access::{ApiKeyDescription, Group, SignOnSettings, Wall};
 use serde_json::{Value, json};
 
-use super::gateway::{GatewayClient, build_item_path};
+use super::gateway::{GatewayClient, build_item_path, build_path};
 use super::output::{format_table, format_value, print_json, write_output};
 use super::settings::ConnectionArguments;
 
@@ -175,7 +175,7 @@ async fn run_sign_on_command(gateway: GatewayClient, command: SignOnCommand) -> 
             return list_entries(gateway, "people", ["name", "id", "former_names", "groups"]).await;
         }
         SignOnCommand::SignOut { name } => {
-            let path = build_item_path("people", &name)? + "/sign-out";
+            let path = build_path("/v1/people/{name}/sign-out", &name)?;
             let reply = gateway.request_json(Method::POST, &path, None).await?;
             return Ok((reply, format!("{name:?} is signed out everywhere.\n")));
         }

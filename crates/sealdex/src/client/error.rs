@@ -22,6 +22,9 @@ pub enum RequestError {
     /// The request may have been received, but no complete reply arrived.
     #[error("the connection to {url} failed: {cause}")]
     Interrupted { url: String, cause: String },
+    /// An attempt got no complete reply, and the cluster no longer remembers whether it applied.
+    #[error("the outcome is unknown: an attempt got no reply, and its retry has expired")]
+    Expired,
 }
 
 impl RequestError {
@@ -52,6 +55,7 @@ impl RequestError {
         match self {
             Self::Rejected { status, .. } => matches!(status.as_u16(), 408 | 428 | 429 | 502..=504),
             Self::Unreachable { .. } | Self::Interrupted { .. } => true,
+            Self::Expired => false,
         }
     }
 
@@ -76,7 +80,7 @@ impl RequestError {
         match self {
             Self::Rejected { status, .. } => matches!(status.as_u16(), 502 | 504),
             Self::Unreachable { .. } => false,
-            Self::Interrupted { .. } => true,
+            Self::Interrupted { .. } | Self::Expired => true,
         }
     }
 
@@ -97,6 +101,10 @@ impl RequestError {
             Self::Rejected { follows_unknown_outcome: true, .. } => {
                 return "this refused a retry; if the request was an update, its first attempt may \
                         have been applied in whole or in part, so check before you run it again";
+            }
+            Self::Expired => {
+                return "the update may have been applied, and others may have followed it, so check \
+                        before you run it again";
             }
             Self::Interrupted { .. } => ErrorCode::OutcomeUnknown,
             Self::Rejected { code: Some(code), .. } => *code,

@@ -2,7 +2,8 @@
 
 use std::convert::identity;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -23,6 +24,10 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+/// An update first fetches an index that is older, so that its retries do not expire at once.
+const MAX_LOG_INDEX_AGE: Duration = Duration::from_secs(10);
+/// The ends of the paths to which a `POST` changes nothing, and needs no log index.
+const READING_POST_SUFFIXES: [&str; 4] = ["/search", "/multi-search", "/text", "/buckets"];
 
 /// Where the gateways are and how to authenticate.
 #[derive(Clone)]
@@ -41,8 +46,8 @@ pub struct GatewayClient {
     routes: Vec<AtomicUsize>,
     api_key_hash: u64,
     has_connected: AtomicBool,
-    /// The last value of [`LOG_INDEX_HEADER`] in a reply.
-    log_index: AtomicU64,
+    /// The last value of [`LOG_INDEX_HEADER`] in a reply, and when it arrived.
+    log_index: Mutex<Option<(u64, Instant)>>,
     retry_timeout: Option<Duration>,
     /// Whether the retry timeout is suspended while the index is rebuilt after an upgrade.
     waits_for_upgrade: bool,
@@ -79,7 +84,7 @@ impl GatewayClient {
             routes: (0..settings.urls.len()).map(AtomicUsize::new).collect(),
             api_key_hash: hash_text(&format!("API key {}", settings.api_key)),
             has_connected: AtomicBool::new(false),
-            log_index: AtomicU64::new(0),
+            log_index: Mutex::new(None),
             retry_timeout: None,
             waits_for_upgrade: false,
             has_reported_upgrade: AtomicBool::new(false),
@@ -176,14 +181,52 @@ impl GatewayClient {
         attach_body: impl Fn(RequestBuilder) -> RequestBuilder,
         read_reply: impl Fn(Response) -> F,
     ) -> Result<T, RequestError> {
+        if is_update(&method, path) {
+            self.refresh_log_index(partition).await?;
+        }
+        self.send_attempts(idempotency_key, partition, method, path, attach_body, read_reply).await
+    }
+
+    async fn refresh_log_index(&self, partition: usize) -> Result<(), RequestError> {
+        if self.get_log_index().is_some_and(|(_, time)| time.elapsed() <= MAX_LOG_INDEX_AGE) {
+            return Ok(());
+        }
+        let path = "/v1/identity";
+        match self.send_attempts("0", partition, Method::GET, path, identity, Response::bytes).await
+        {
+            Err(RequestError::Interrupted { url, cause }) => {
+                Err(RequestError::Unreachable { url, cause })
+            }
+            Err(error) if error.is_retryable() => Err(error),
+            // After any other error, the update's own reply names the cause.
+            _ => Ok(()),
+        }
+    }
+
+    async fn send_attempts<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        idempotency_key: &str,
+        partition: usize,
+        method: Method,
+        path: &str,
+        attach_body: impl Fn(RequestBuilder) -> RequestBuilder,
+        read_reply: impl Fn(Response) -> F,
+    ) -> Result<T, RequestError> {
         let route = &self.routes[partition % self.urls.len()];
         let mut retries = RetryState::default();
         let mut has_refreshed_index = false;
+        let mut log_index = 0;
         loop {
+            let may_have_applied = is_update(&method, path)
+                && retries.error.as_ref().is_some_and(RequestError::is_outcome_unknown);
+            // With a later index, an attempt that the cluster has forgotten would apply again.
+            if !may_have_applied {
+                log_index = self.get_log_index().map_or(0, |(index, _)| index);
+            }
             let index = route.load(Relaxed);
             let url = &self.urls[index];
             let request = self.http.request(method.clone(), format!("{url}{path}"));
-            let request = request.header(LOG_INDEX_HEADER, self.log_index.load(Relaxed));
+            let request = request.header(LOG_INDEX_HEADER, log_index);
             let request = attach_body(request.header("Idempotency-Key", idempotency_key));
             let reply = self.wait_for_reply(url, request.send()).await;
             let result = match reply.inspect(|response| self.store_log_index(response)) {
@@ -200,7 +243,12 @@ impl GatewayClient {
                 self.has_connected.store(true, Relaxed);
             }
             match result {
-                // The first change of a command usually gets this, so it counts as no failure.
+                Err(RequestError::Rejected { code: Some(ErrorCode::StaleLogIndex), .. })
+                    if may_have_applied =>
+                {
+                    return Err(RequestError::Expired);
+                }
+                // The reply has a newer index, so this counts as no failure.
                 Err(RequestError::Rejected { code: Some(ErrorCode::StaleLogIndex), .. })
                     if !has_refreshed_index =>
                 {
@@ -212,21 +260,20 @@ impl GatewayClient {
                     let _ = route.compare_exchange(index, next_index, Relaxed, Relaxed);
                     self.wait_before_retry(&mut retries, error).await?;
                 }
-                Err(error)
-                    if method != Method::GET
-                        && retries.error.as_ref().is_some_and(RequestError::is_outcome_unknown) =>
-                {
-                    return Err(error.after_unknown_outcome());
-                }
+                Err(error) if may_have_applied => return Err(error.after_unknown_outcome()),
                 result => return result,
             }
         }
     }
 
+    fn get_log_index(&self) -> Option<(u64, Instant)> {
+        *self.log_index.lock().expect("no holder panics")
+    }
+
     fn store_log_index(&self, response: &Response) {
         let value = response.headers().get(LOG_INDEX_HEADER);
         if let Some(index) = value.and_then(|value| value.to_str().ok()?.parse().ok()) {
-            self.log_index.store(index, Relaxed);
+            *self.log_index.lock().expect("no holder panics") = Some((index, Instant::now()));
         }
     }
 
@@ -299,20 +346,31 @@ struct RetryState {
     error: Option<RequestError>,
 }
 
-/// Returns the path of the item `name` in `collection`, such as `documents`.
+fn is_update(method: &Method, path: &str) -> bool {
+    let path = path.split_once('?').map_or(path, |(path, _)| path);
+    let is_reading_path = READING_POST_SUFFIXES.iter().any(|suffix| path.ends_with(suffix));
+    !(method.is_safe() || method == Method::POST && is_reading_path)
+}
+
+/// Returns `template`, such as `/v1/walls/{name}`, with `value` for its parameter.
+pub(super) fn build_path(template: &str, value: &str) -> Result<String> {
+    ensure!(!value.is_empty(), "an ID or a name must not be empty");
+    let (prefix, rest) = template.split_once('{').expect("the template has a parameter");
+    let (parameter, suffix) = rest.split_once('}').expect("the template has a parameter");
+    let encoded = utf8_percent_encode(value, NON_ALPHANUMERIC);
+    // A URL parser or a proxy may resolve these as path segments, and so select another item.
+    Ok(match matches!(value, "." | "..") || value.contains(['/', '\\', ';']) {
+        true => format!("{prefix}-{suffix}?{parameter}={encoded}"),
+        false => format!("{prefix}{encoded}{suffix}"),
+    })
+}
+
+/// Returns the path of the item `name` in `collection`, such as `walls`.
 pub(super) fn build_item_path(collection: &str, name: &str) -> Result<String> {
-    ensure!(!matches!(name, "" | "." | ".."), "{name:?} cannot be part of a URL");
-    Ok(format!("/v1/{collection}/{}", utf8_percent_encode(name, NON_ALPHANUMERIC)))
+    build_path(&format!("/v1/{collection}/{{name}}"), name)
 }
 
 /// Returns the path of the document `id`, followed by `suffix`.
 pub(super) fn build_document_path(id: &str, suffix: &str) -> Result<String> {
-    // A URL parser or a proxy may resolve these as path segments, and so select another document.
-    if matches!(id, "." | "..") || id.contains(['/', '\\', ';']) {
-        return Ok(format!(
-            "/v1/documents/-{suffix}?id={}",
-            utf8_percent_encode(id, NON_ALPHANUMERIC)
-        ));
-    }
-    Ok(build_item_path("documents", id)? + suffix)
+    build_path(&format!("/v1/documents/{{id}}{suffix}"), id)
 }

@@ -169,10 +169,6 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
         check_modification_times(manifests.as_deref().unwrap_or_default())?;
     }
     let progress = start_progress(length);
-    if length.is_none() {
-        // The reply has the log index, without which the only attempt could be refused.
-        gateway.request_json(Method::GET, "/v1/identity", None).await?;
-    }
     let is_consumed = Arc::new(AtomicBool::new(false));
     let attach_body = |request: RequestBuilder| {
         if is_consumed.load(Relaxed) {

@@ -99,6 +99,9 @@ fn read_import(connection: TcpStream) -> Option<(TcpStream, String)> {
         let body = json!({"buckets": vec![0; 1000]});
         write!(reader.get_mut(), "HTTP/1.0 200 OK\r\n\r\n{body}").unwrap();
         return None;
+    } else if request.starts_with("GET /v1/identity") {
+        write!(reader.get_mut(), "HTTP/1.0 200 OK\r\nSealdex-Log-Index: 0\r\n\r\n{{}}").unwrap();
+        return None;
     } else if !request.starts_with("POST /v1/import") {
         return None;
     }

@@ -47,6 +47,7 @@ fn update_whose_reply_was_lost_applies_once() {
     let arguments = format!("delete memo.txt {options}");
     let mut delete = cluster.build_command(&arguments).spawn().unwrap();
 
+    crate::retries::answer_log_index_request(&proxy);
     let (client, _) = proxy.accept().unwrap();
     let gateway = TcpStream::connect(cluster.get_gateway_address(0)).unwrap();
     let (mut source, mut destination) = (client.try_clone().unwrap(), gateway.try_clone().unwrap());
@@ -88,5 +89,29 @@ fn closed_pipe_does_not_change_the_exit_status() {
         let mut command = build_command(&home, arguments);
         let output = command.stdout(pipe.try_clone().unwrap()).stderr(pipe).output().unwrap();
         assert_eq!(output.status.code(), Some(expected_code), "{arguments}");
+    }
+}
+
+#[test]
+fn names_that_a_proxy_may_resolve_are_not_in_the_path() {
+    let cluster = Cluster::start(1);
+    for name in ["acme/merger", "a/../b", "a;b\\c"] {
+        for (command, is_known) in [
+            (format!("wall set {name} --deny a:b --everyone"), true),
+            (format!("wall remove {name}"), true),
+            (format!("group set {name} --grant a:b"), true),
+            (format!("group remove {name}"), true),
+            (format!("hold create {name} a:b"), true),
+            (format!("hold release {name}"), true),
+            (format!("api-key create {name}"), true),
+            (format!("api-key revoke {name}"), true),
+            (format!("sign-on sign-out {name}"), false),
+        ] {
+            let output = crate::request_proxy::run_through_proxy(&cluster, &command, |line| {
+                !line.split('?').next().unwrap().contains('%')
+            });
+            assert_eq!(output.succeeded, is_known, "{command}: {}", output.stderr);
+            assert!(is_known || output.stderr.contains(&format!("{name:?}")), "{}", output.stderr);
+        }
     }
 }
