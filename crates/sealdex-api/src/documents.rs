@@ -32,6 +32,12 @@ pub struct DocumentResponse {
     /// Where the file came from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
+    /// Only for a message of a mailbox or a member of an archive: the ID of that container.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub container_id: Option<String>,
+    /// Only for a mailbox or an archive. A search with `container_id` lists its members.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub container: Option<ContainerState>,
     /// Why its text is missing or incomplete in the index.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
@@ -57,6 +63,16 @@ pub enum DocumentKind {
     File,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ContainerState {
+    /// Not all of its members are stored yet.
+    Expanding,
+    Complete,
+    /// Its bytes were deleted with one of its members.
+    ContentDeleted,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PutBody {
@@ -79,6 +95,9 @@ pub struct UpdateResponse {
     /// Only for a file: null, or why its text is missing or incomplete.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub warning: Option<Option<String>>,
+    /// Only for a mailbox or an archive: the number of its members, which have its words.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub member_count: Option<u64>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]

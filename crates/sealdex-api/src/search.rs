@@ -22,6 +22,9 @@ pub struct SearchBody {
     /// A document must be a file whose source is under this directory, such as `host:/cases/`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
+    /// A document must be a member of the mailbox or archive with this ID.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub container_id: Option<String>,
     /// The page size. Without it, every ID is returned.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,

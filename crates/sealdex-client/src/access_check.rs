@@ -4,6 +4,7 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 
 use crate::read::TailLookup;
+use crate::record::relation::IS_DELETED;
 use crate::{Client, Restriction, Result};
 
 impl Client {
@@ -39,7 +40,9 @@ impl Client {
             Ok(allowed)
         };
         let allowed = self.0.snapshots.retry_read(find_allowed_hashes).await?;
-        ids.retain(|id| allowed.contains(&hash_id(id)));
+        let deleted = self.read_marked_records(&allowed, &[IS_DELETED]).await?;
+        let deleted_ids = Vec::from_iter(deleted.iter().map(|record| record.get_id()));
+        ids.retain(|id| allowed.contains(&hash_id(id)) && !deleted_ids.contains(id));
         Ok(ids)
     }
 }

@@ -9,6 +9,7 @@ use tokio_util::sync::DropGuard;
 use crate::arrival::{Arrival, ArrivalClock, SAMPLE_INTERVAL};
 use crate::attempt::Attempt;
 use crate::cluster::{Cluster, HeadFile, HeadTransport, read_member_file};
+use crate::containers::BacklogCache;
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
@@ -40,6 +41,7 @@ pub(crate) struct Components {
     pub searcher: Arc<Searcher>,
     pub uploader: Uploader,
     pub holds: HoldCache,
+    pub container_backlog: BacklogCache,
     pub contended_documents: ContendedDocuments,
     pub tail_reserve: TailReserve,
     pub indexer: Arc<Indexer>,
@@ -89,6 +91,7 @@ impl Client {
         let client = Self(Arc::new(Components {
             searcher: Searcher::start(snapshots.clone()),
             holds: HoldCache::default(),
+            container_backlog: BacklogCache::default(),
             contended_documents: ContendedDocuments::default(),
             tail_reserve: TailReserve::default(),
             uploader: Uploader::start(cluster.clone()),

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::error::{Error, Result, check_limit};
+use crate::record::relation::Relation;
 use crate::update::Uploaded;
 
 /// A document to store.
@@ -79,6 +80,42 @@ impl Body {
         }
     }
 
+    /// Returns a [`Body::File`] without further words and without a source.
+    pub fn from_extracted_file(
+        name: String,
+        content: impl Into<Content>,
+        extracted: ExtractedText,
+    ) -> Self {
+        Self::File {
+            name,
+            media_type: String::new(),
+            words: Vec::new(),
+            content: content.into(),
+            source: None,
+            extracted: Some(extracted),
+        }
+    }
+
+    /// Declares a [`Body::File`] to be a mailbox or an archive. Its put then leaves a split for
+    /// [`Client::open_split`](crate::Client::open_split), which every gateway looks for.
+    pub fn mark_as_container(&mut self, detected_type: Option<String>) {
+        self.add_extraction(ExtractedText::default(), detected_type);
+        self.set_relation(Relation::for_new_container());
+    }
+
+    /// Declares that a [`Body::File`] cannot be split, even if its text has several members.
+    pub fn mark_as_single_document(&mut self) {
+        if matches!(self, Self::File { extracted: Some(file), .. } if file.members.len() > 1) {
+            self.set_relation(Relation::default());
+        }
+    }
+
+    pub(crate) fn set_relation(&mut self, relation: Relation) {
+        if let Self::File { content, .. } = self {
+            content.relation = Some(relation.into());
+        }
+    }
+
     /// Returns the fields of a file other than its name and content, as the request gave them.
     pub(crate) fn encode_request_fields(&self) -> Option<Bytes> {
         if let Self::Analyzed { kind, content: _, source, analysis } = self {
@@ -111,6 +148,8 @@ pub struct Content {
     request_fields: Option<Bytes>,
     /// Set by [`Body::mark_as_edited`].
     pub(crate) is_text_edited: bool,
+    /// Set by [`Body::set_relation`].
+    pub(crate) relation: Option<Box<Relation>>,
 }
 
 #[derive(Clone)]
@@ -151,7 +190,7 @@ impl From<Bytes> for Content {
 
 impl From<ContentSource> for Content {
     fn from(source: ContentSource) -> Self {
-        Self { source, request_fields: None, is_text_edited: false }
+        Self { source, request_fields: None, is_text_edited: false, relation: None }
     }
 }
 

@@ -51,6 +51,23 @@ pub enum Error {
         if *is_uncertain { UNCERTAIN_HOLD_CAUSE } else { "" }
     )]
     OnHold { id: String, hold: Option<String>, is_uncertain: bool },
+    /// A hold forbids what the update implies for the members or the bytes of the container `id`.
+    /// `member` has the held document and the hold, unless the caller is restricted.
+    #[error(
+        "the container {id:?} has content on hold{}: no member can be deleted, and that content cannot change or stop matching the hold",
+        member.as_ref().map_or(String::new(), |(id, hold)| format!(" (document {id:?}, hold {hold:?})"))
+    )]
+    HeldMember { id: String, member: Option<(String, String)> },
+    /// The operation needs every member of the container `id`, and the caller may not access one.
+    #[error(
+        "the container {id:?} has content outside the keywords that the caller may access; use its members one by one"
+    )]
+    HiddenMembers { id: String },
+    /// The bytes of the container `id` were deleted with one of its members.
+    #[error(
+        "the bytes of the container {id:?} were deleted with one of its members; get the remaining members"
+    )]
+    ContentDeleted { id: String },
     /// A delete by query found another number of matches than its caller expected.
     #[error("expected_count is {expected}, but the query's count is {actual}")]
     CountMismatch { expected: u64, actual: u64 },
@@ -123,6 +140,12 @@ impl Error {
         let reason = "has a nested proximity that exceeds the step limit in a document; repeat \
             its words less often, or use smaller distances";
         Self::from_input("query", reason)
+    }
+
+    /// Returns the refusal of an operation that has to wait for the members of the container `id`.
+    pub fn from_busy_container(id: &str) -> Self {
+        let reason = format!("the container {id:?} is being expanded or changed; retry later");
+        Self::Unavailable { reason }
     }
 
     /// Returns the refusal to replace the content of `id` with an import line that has none.

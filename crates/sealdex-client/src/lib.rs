@@ -36,6 +36,7 @@ mod attempt;
 mod client;
 mod cluster;
 mod config;
+mod containers;
 mod content_check;
 mod document;
 mod drives;
@@ -74,6 +75,10 @@ pub use attempt::{Attempt, RequestDigest};
 pub use client::{Client, GatewayOptions};
 pub use cluster::HeadTransport;
 pub use config::{ClientConfig, IndexerConfig};
+pub use containers::{
+    ContainerSplit, DocumentRole, MAX_CONCURRENT_MEMBERS, MAX_CONTAINER_ID_BYTES, SplitMember,
+    build_member_query,
+};
 pub use content_check::ContentCheck;
 pub use document::{Body, BodyKind, Content, Document, Operation, StoredAnalysis};
 pub use drives::{FileEntries, RecordedFile};

@@ -19,6 +19,7 @@ use crate::cluster::{
     Cluster, Layouts, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
 use crate::document::validate_id;
+use crate::record::relation::IS_DELETED;
 use crate::record::{ContentLocation, Record};
 use crate::snapshot::CatalogView;
 use crate::{BodyKind, Client, Restriction, Result, SettingsSnapshot, StoredAnalysis};
@@ -150,7 +151,7 @@ impl Client {
     /// Returns the current version of the document `id`.
     pub async fn get_document(&self, id: &str) -> Result<Option<StoredDocument>> {
         validate_id(id)?;
-        Ok(self.get_documents(&[id]).await?.pop())
+        Ok(self.get_documents(&[id]).await?.pop().filter(|stored| !stored.record.get_role().is_deleted()))
     }
 
     /// Returns the current versions of those of `ids` that exist, in any order.
@@ -261,8 +262,13 @@ impl Client {
 
     /// Returns those of `ids` that no document has. Servers see none of the lookups.
     pub async fn find_missing_ids(&self, mut ids: Vec<String>) -> Result<Vec<String>> {
-        let sizes = self.measure_records(&ids).await?;
-        ids.retain(|id| !sizes.contains_key(&self.0.cluster.keys.hash_document_id(id.as_bytes())));
+        let hash_id = |id: &[u8]| self.0.cluster.keys.hash_document_id(id);
+        let mut sizes = self.measure_records(&ids).await?;
+        let hashes = Vec::from_iter(sizes.keys().copied());
+        for deleted in self.read_marked_records(&hashes, &[IS_DELETED]).await? {
+            sizes.remove(&hash_id(deleted.get_header().id));
+        }
+        ids.retain(|id| !sizes.contains_key(&hash_id(id.as_bytes())));
         Ok(ids)
     }
 

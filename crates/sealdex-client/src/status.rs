@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use crate::gateway_list::{GatewaySummary, list_gateways};
 use crate::snapshot::CatalogView;
+use crate::containers::count_documents;
 use crate::{Client, Result, StalledTask};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -149,11 +150,7 @@ impl Client {
                 Ok(snapshot) => {
                     may_be_outdated |= snapshot.get_outdated_version().is_some();
                     let versions = &snapshot.tail.versions.0;
-                    let sealed_count: usize =
-                        snapshot.hidden.iter().map(|hidden| hidden.count_zeroes(..)).sum();
-                    let tail_count =
-                        versions.values().filter(|(_, record)| record.is_some()).count();
-                    (Some((sealed_count + tail_count) as u64), versions.len())
+                    (Some(count_documents(&cluster.keys, &snapshot) as u64), versions.len())
                 }
                 // During an outage the snapshot can be busy for long.
                 Err(_) => (None, cluster.read_state(|state| state.tail.len())),

@@ -18,6 +18,7 @@ use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
 use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
+use crate::containers::locks::ContainerLocks;
 use crate::data_directory::recreate_directory;
 use crate::error::{ApiError, ErrorCode};
 use crate::key_files::KeyFiles;
@@ -34,6 +35,7 @@ pub(crate) struct GatewayState {
     pub access: CallerAuthenticator,
     pub admission: Admission,
     pub audit_log: Arc<AuditLog>,
+    pub container_locks: ContainerLocks,
     pub metrics: Metrics,
     pub health_barrier: SharedBarrier,
     pub key_files: KeyFiles,
@@ -58,6 +60,7 @@ impl GatewayState {
             client,
             health_barrier: SharedBarrier::default(),
             audit_log: AuditLog::start(audit_directory),
+            container_locks: ContainerLocks::default(),
             metrics: Metrics::new(),
             key_files: config.key_files.clone(),
             spool_directory,

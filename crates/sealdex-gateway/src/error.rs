@@ -94,12 +94,13 @@ impl From<sealdex_client::Error> for ApiError {
             Error::InvalidInput { .. } => ErrorCode::InvalidInput,
             Error::TooLarge { .. } => ErrorCode::TooLarge,
             Error::Forbidden { .. }
+            | Error::HiddenMembers { .. }
             | Error::ProtectedLabel { .. }
             | Error::ProtectedMatch { .. } => ErrorCode::Forbidden,
             Error::IdempotencyKeyReused => ErrorCode::IdempotencyKeyReused,
-            Error::NotFound { .. } => ErrorCode::NotFound,
+            Error::NotFound { .. } | Error::ContentDeleted { .. } => ErrorCode::NotFound,
             Error::PreconditionFailed { .. } => ErrorCode::PreconditionFailed,
-            Error::OnHold { .. } => ErrorCode::OnHold,
+            Error::OnHold { .. } | Error::HeldMember { .. } => ErrorCode::OnHold,
             Error::CountMismatch { .. } => ErrorCode::CountMismatch,
             Error::Overloaded { .. } => ErrorCode::Overloaded,
             Error::Unavailable { .. } | Error::Superseded => ErrorCode::Unavailable,

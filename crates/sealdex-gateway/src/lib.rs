@@ -13,6 +13,7 @@ mod backup;
 mod conditions;
 mod config;
 mod connection;
+mod containers;
 mod content_encoding;
 mod context;
 mod data_directory;

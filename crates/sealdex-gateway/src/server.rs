@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
+use crate::containers::expander::run_expander;
 use crate::context::GatewayState;
 use crate::extraction::reindexer::run_reindexer;
 use crate::head_exchange::HttpHeadTransport;
@@ -91,6 +92,8 @@ impl Gateway {
             shutdown.clone().run_until_cancelled_owned(run_reindexer(self.state.clone()));
         // Searches for words wait for it, so it does not run at the priority of merges.
         let _reindexer = AbortOnDropHandle::new(get_large_runtime().spawn(reindexer));
+        let expander = shutdown.clone().run_until_cancelled_owned(run_expander(self.state.clone()));
+        let _expander = AbortOnDropHandle::new(get_large_runtime().spawn(expander));
         let budget_bytes = self.state.client.get_memory_budget().get_total_bytes();
         let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, budget_bytes, shutdown.clone());
         tokio::select! {

@@ -61,6 +61,19 @@ impl Client {
         Ok(table.check_replacement(&document.record, None).is_err())
     }
 
+    /// Makes every later update look up the versions that it replaces, as it does under a hold.
+    /// Servers reject an update that has not, because it names an earlier version of the holds.
+    pub(crate) async fn require_guards(&self) -> Result<()> {
+        loop {
+            let table = self.0.holds.load_table(&self.0.cluster)?;
+            if table.requires_guards() {
+                return Ok(());
+            }
+            replace_holds(&table, &[], &self.begin_attempt(None, None), &[]).await?;
+            self.synchronize().await?;
+        }
+    }
+
     /// Places `hold` unless its name is taken, and returns the hold that has the name.
     pub async fn add_hold(&self, hold: Hold, attempt: &Attempt) -> Result<Hold> {
         check_limit("name", hold.name.len(), MAX_HOLD_NAME_BYTES)?;

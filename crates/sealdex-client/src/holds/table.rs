@@ -17,7 +17,7 @@ pub(super) use crate::attempt::proposal::HOLDS_SETTING;
 use crate::cluster::Cluster;
 use crate::error::{Error, Result};
 use crate::formula::{Condition, convert_query};
-use crate::record::{Record, assume_further_content};
+use crate::record::{HoldId, Record, assume_further_content};
 use crate::settings::{Setting, decrypt_setting, get_setting};
 
 pub(crate) struct HoldTable {
@@ -105,6 +105,25 @@ impl HoldTable {
         self.holds.is_empty()
     }
 
+    /// Whether each update has to look up the versions that it replaces: the cluster has had a hold
+    /// or a container. See [`Client::require_guards`](crate::Client).
+    pub fn requires_guards(&self) -> bool {
+        self.version > 0
+    }
+
+    /// Returns a query without patterns that every covered document matches.
+    pub fn select_candidates(&self) -> Query {
+        let is_pattern = |leaf: &Query| matches!(leaf, Query::Check(_) | Query::Prefix(_) | Query::Date(_));
+        self.union.include_outdated_documents().remove_leaves(is_pattern)
+    }
+
+    /// Returns the IDs of the holds whose covering query satisfies `predicate`.
+    pub fn list_hold_ids(&self, predicate: impl Fn(&Query) -> bool) -> Vec<HoldId> {
+        let holds = self.holds.iter().zip(&self.covering_queries);
+        let selected = holds.filter(|(_, query)| predicate(query));
+        selected.map(|(hold, _)| hold.get_tombstone().into_bytes()).collect()
+    }
+
     /// Returns the condition under which the servers accept a command that this table allows.
     pub fn get_required_setting(&self) -> SettingVersion {
         SettingVersion { name: HOLDS_SETTING.into(), version: self.version }
@@ -117,7 +136,7 @@ impl HoldTable {
 
     /// Whether a hold covers `record`.
     fn covers_record(&self, record: &Record) -> bool {
-        !self.is_empty() && record.may_match(&self.union)
+        !self.is_empty() && record.may_match(&self.union) && !record.get_role().is_deleted()
     }
 
     /// Fails unless each hold that covers `old` also covers `new`, with the same content.
@@ -125,7 +144,9 @@ impl HoldTable {
         if !self.covers_record(old) {
             return Ok(());
         }
-        let new = new.filter(|new| new.hash_content() == old.hash_content()).map(Record::upgrade);
+        let has_content =
+            |new: &&Record| new.hash_content() == old.hash_content() && !new.conceals_content(old);
+        let new = new.filter(has_content).map(Record::upgrade);
         // An outdated file may match any word, but its next analysis need not restore one that it lacks.
         let is_violated = |query: &Query| {
             [Record::may_match, Record::matches_without_extra_steps].iter().any(|matches| {

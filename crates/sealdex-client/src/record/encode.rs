@@ -71,6 +71,7 @@ impl Record {
             }
             Body::File { name, words, content, source, extracted, .. } => {
                 parts.set_content_details(content, source)?;
+                parts.details.relation = content.relation.as_deref().cloned();
                 let rebuilt = extracted.as_ref().filter(|file| {
                     origin == Origin::Backup
                         || !words.is_empty()
@@ -229,6 +230,7 @@ impl<'a> Parts<'a> {
         let mut details = Vec::new();
         let mut explicit_count = 0;
         if self.kind == BodyKind::Empty
+            && self.details.relation.is_none()
             && labels.iter().all(|label| is_plain_label(label.as_bytes()))
         {
             terms.append_terms(labels);
@@ -239,6 +241,11 @@ impl<'a> Parts<'a> {
             self.append_variants(&mut terms);
             self.assign_dates(&mut terms);
             self.append_markers(&mut terms);
+            if let Some(relation) = &self.details.relation {
+                terms.append_terms(relation.list_terms(self.id));
+                let deleted_hash = relation.role.get_deleted_content_hash();
+                self.details.content_hash = deleted_hash.or(self.details.content_hash);
+            }
             details = codec::encode(&self.details);
         }
         let mut bytes = Vec::with_capacity(self.id.len() + terms.bytes.len() + details.len() + 32);

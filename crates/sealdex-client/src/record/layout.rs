@@ -19,6 +19,7 @@ use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, MailFields, Membe
 use serde::{Deserialize, Serialize};
 
 use super::escaped_words::unescape_word;
+use super::relation::Relation;
 use crate::cluster::Extents;
 use crate::document::BodyKind;
 use crate::error::{Error, Result};
@@ -78,6 +79,9 @@ pub(crate) struct Details<'a> {
     pub has_ocr: bool,
     #[serde(deserialize_with = "deserialize_later_field")]
     pub zoneless_dates: Option<ZonelessDates>,
+    /// `None` unless the document is, or was, a container or a member of one.
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub relation: Option<Relation>,
 }
 
 impl Details<'_> {
@@ -95,6 +99,7 @@ impl Details<'_> {
             mail: other.mail,
             has_ocr: other.has_ocr,
             zoneless_dates: other.zoneless_dates,
+            relation: other.relation,
             ..self
         }
     }
@@ -205,7 +210,9 @@ impl Record {
 
     /// Whether the content has to be indexed again.
     pub fn is_outdated(&self) -> bool {
-        self.get_analyzer_version() < ANALYZER_VERSION && self.get_kind() != BodyKind::Empty
+        self.get_analyzer_version() < ANALYZER_VERSION
+            && self.get_kind() != BodyKind::Empty
+            && !self.get_role().is_hidden()
     }
 
     /// Returns [`Details::analyzer_version`] without decoding the other details.

@@ -1,6 +1,7 @@
 //! Records: the stored form of one document version.
 
 mod analysis;
+mod containers;
 mod encode;
 mod escaped_words;
 mod extracted;
@@ -9,6 +10,7 @@ mod field_tests;
 mod layout;
 mod matching;
 mod reanalysis;
+pub(crate) mod relation;
 mod renaming;
 mod stored_analysis;
 #[cfg(test)]

@@ -21,6 +21,7 @@ pub use self::keyword_set::{KeywordSet, SharedSets};
 pub use self::wall_labels::WallLabels;
 use self::wall_labels::is_certain;
 use crate::formula::{Condition, Wall, convert_query};
+use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::{Error, Result};
 
@@ -171,6 +172,13 @@ impl Restriction {
         restriction
     }
 
+    /// Returns a restriction that allows every document, and protects the same labels.
+    pub(crate) fn keep_only_protected_labels(&self) -> Self {
+        let mut restriction = Self::default();
+        self.get_protected_labels().into_iter().for_each(|labels| restriction.protect_labels(labels));
+        restriction
+    }
+
     fn get_protected_labels(&self) -> Option<&WallLabels> {
         self.0.as_ref()?.protected_labels.as_ref()
     }
@@ -298,6 +306,24 @@ impl Restriction {
         match labels.is_match_removed(old, new) {
             true => Err(Error::ProtectedMatch { id: old.get_id() }),
             false => Ok(()),
+        }
+    }
+
+    /// Like [`Self::check_replacement`], and also fails if `holds` forbid the replacement.
+    pub(crate) fn check_operation(
+        &self,
+        old: Option<&Record>,
+        new: Option<&Record>,
+        holds: Option<&HoldTable>,
+    ) -> Result<()> {
+        self.check_replacement(old, new)?;
+        let Some((old, holds)) = old.zip(holds) else { return Ok(()) };
+        match holds.check_replacement(old, new) {
+            // The name of a hold can reveal a matter that is behind the caller's wall.
+            Err(Error::OnHold { id, is_uncertain, .. }) if !self.is_empty() => {
+                Err(Error::OnHold { id, hold: None, is_uncertain })
+            }
+            result => result,
         }
     }
 

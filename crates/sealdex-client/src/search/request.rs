@@ -9,6 +9,7 @@ use tokio::sync::Semaphore;
 
 use super::cursor::{Position, SortOrder};
 use crate::Restriction;
+use crate::containers::exclude_hidden_documents;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
 
@@ -97,6 +98,7 @@ impl PreparedSearch {
                 "must contain at least one keyword to match",
             ));
         }
+        query = exclude_hidden_documents(query);
         if restriction.get_required_set().is_some() || !restriction.get_granted_sets().is_empty() {
             query = Query::all(restriction.iter_required().chain([query]));
         }

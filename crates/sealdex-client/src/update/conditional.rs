@@ -19,9 +19,10 @@ use super::commit::Commit;
 use super::request::{Dependency, Records, UpdateRequest};
 use super::versions::Versions;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
+use crate::containers::RelatedRecords;
 use crate::holds::HoldTable;
 use crate::record::Record;
-use crate::snapshot::{LoggedOperation, Snapshot};
+use crate::snapshot::{LoggedOperation, Resolution, Snapshot};
 use crate::{Attempt, Client, Error, Restriction, Result};
 
 /// The result of one round.
@@ -51,9 +52,14 @@ impl Client {
         };
         let size_seconds = byte_count / MIN_UPDATE_BYTES_PER_SECOND;
         let limit = UPDATE_TIMEOUT + Duration::from_secs(size_seconds as u64);
-        timeout(limit, self.repeat_rounds(update, decide)).await.unwrap_or_else(|_| {
+        let (hashes, is_analysis) = (update.hashes, matches!(update.dependency, Dependency::Analysis));
+        let output = timeout(limit, self.repeat_rounds(update, decide)).await.unwrap_or_else(|_| {
             Err(Error::OutcomeUnknown { reason: format!("it did not finish within {limit:?}") })
-        })
+        })?;
+        if !is_analysis {
+            self.apply_pending_changes(hashes).await?;
+        }
+        Ok(output)
     }
 
     async fn repeat_rounds<T: Send + 'static>(
@@ -169,7 +175,7 @@ impl Client {
         let holds = self.0.holds.load_table(&self.0.cluster)?;
         if matches!(dependency, Dependency::Request(_))
             && !update.restriction.needs_records()
-            && holds.is_empty()
+            && !holds.requires_guards()
             && !round.needs_guard()
         {
             let (mut operations, output) = decide(&Records::default())?;
@@ -189,7 +195,7 @@ impl Client {
             }
             result
         };
-        let Versions { index, records, resolution, holds } =
+        let Versions { index, mut records, mut resolution, holds } =
             self.0.snapshots.retry_read(read_versions).await?;
         let byte_count: usize = records.values().map(|record| record.0.len()).sum();
         let is_input = match dependency {
@@ -199,23 +205,33 @@ impl Client {
             }
             Dependency::Analysis => false,
         };
-        let (mut operations, output, records) =
+        let is_analysis = matches!(dependency, Dependency::Analysis);
+        let (mut operations, output, records, related) =
             run_blocking(8 * byte_count + 256 * update.hashes.len(), {
                 let restriction = update.restriction.clone();
-                let holds = (!matches!(dependency, Dependency::Analysis)).then(|| holds.clone());
+                let holds = (!is_analysis).then(|| holds.clone());
                 let depends_on_versions =
                     !matches!(dependency, Dependency::Request(_)) || !restriction.is_empty();
                 move || {
+                    let related = (!is_analysis).then(|| RelatedRecords::extract(&mut records));
                     let (mut operations, output) = decide(&records)?;
+                    related.iter().try_for_each(|related| related.adapt_puts(&mut operations))?;
                     if depends_on_versions {
                         set_deleted_versions(&mut operations, &records);
                     }
                     check_operations(&operations, &records, &restriction, holds.as_deref())?;
-                    Ok::<_, Error>((operations, output, records))
+                    Ok::<_, Error>((operations, output, records, related))
                 }
             })
             .await??;
-        operations.extend(self.derive_rows(dependency, &records, &operations).await?);
+        let rows = self.derive_rows(dependency, &records, &operations).await?;
+        let rules = (update.restriction, &*holds);
+        if let Some(related) = &related
+            && Box::pin(self.complete_container_operations(&mut operations, related, rules)).await?
+        {
+            resolution = Resolution::default();
+        }
+        operations.extend(rows);
         if operations.is_empty() {
             self.record_completion(round, digest).await?;
             return Ok(Round { guarded_index: None, output: Some(output) });
@@ -324,17 +340,8 @@ pub(super) fn check_operations(
     restriction: &Restriction,
     holds: Option<&HoldTable>,
 ) -> Result<()> {
-    for operation in operations {
+    operations.iter().try_for_each(|operation| {
         let old = records.get(&operation.get_hash());
-        restriction.check_replacement(old, operation.record.as_ref())?;
-        let Some((old, holds)) = old.zip(holds) else { continue };
-        match holds.check_replacement(old, operation.record.as_ref()) {
-            // The name of a hold can reveal a matter that is behind the caller's wall.
-            Err(Error::OnHold { id, is_uncertain, .. }) if !restriction.is_empty() => {
-                return Err(Error::OnHold { id, hold: None, is_uncertain });
-            }
-            result => result?,
-        }
-    }
-    Ok(())
+        restriction.check_operation(old, operation.record.as_ref(), holds)
+    })
 }

@@ -5,6 +5,7 @@ use serde::Serialize;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result};
 use crate::record::Record;
+use crate::record::relation::PendingChange;
 
 /// Labels to add and to remove, normalized.
 #[derive(Clone, Debug, Serialize)]
@@ -34,8 +35,17 @@ impl LabelChange {
         Ok(change)
     }
 
+    /// Returns the change that the members of a container await, if any.
+    pub(crate) fn from_pending(pending: &PendingChange) -> Option<Self> {
+        Self::new(&pending.added_labels, &pending.removed_labels).ok()
+    }
+
+    pub(crate) fn omit_removals(&self) -> Self {
+        Self { added: self.added.clone(), removed: Vec::new() }
+    }
+
     /// Returns `record` with the change, or `None` if that changes nothing.
-    pub(super) fn apply_to_record(&self, record: &Record) -> Result<Option<Record>> {
+    pub(crate) fn apply_to_record(&self, record: &Record) -> Result<Option<Record>> {
         let kept = record.list_labels().into_iter().filter(|label| !self.removes_label(label));
         let mut labels = Vec::from_iter(kept.map(str::to_owned));
         labels.extend_from_slice(&self.added);

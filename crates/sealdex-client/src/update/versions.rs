@@ -10,9 +10,11 @@ use sealdex_transport::Lane;
 
 use super::request::{Dependency, Records, UpdateRequest};
 use crate::cluster::run_concurrently;
+use crate::containers::RoleFilter;
 use crate::content_check::{ContentCandidates, find_content_candidates, may_have_content};
 use crate::holds::HoldTable;
 use crate::read::TailLookup;
+use crate::record::relation::ROLE_TERMS;
 use crate::snapshot::{CatalogView, LoggedOperation, Resolution, RunView};
 use crate::{Client, Restriction, Result};
 
@@ -67,7 +69,8 @@ impl Client {
         }
     }
 
-    /// Removes the `versions` whose replacement by `operations` neither a rule nor a hold can forbid.
+    /// Removes the `versions` whose replacement by `operations` neither a rule nor a hold can forbid,
+    /// and that are neither containers nor members.
     async fn retain_undecided(
         &self,
         versions: &mut LiveVersions<'_>,
@@ -88,12 +91,14 @@ impl Client {
         {
             content = find_content_candidates(self, catalog, &content).await.unwrap_or_default();
         }
+        let related = holds.requires_guards().then(|| RoleFilter::new(&self.0.cluster.keys, &ROLE_TERMS));
         for operation in operations {
             let Some(&(run, ordinal)) = versions.get(&operation.get_hash()) else { continue };
             let keys = &self.0.cluster.keys;
             let mut ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
             let new = operation.record.as_ref();
             if (new.is_some() || !needs_deleted_versions)
+                && !related.as_ref().is_some_and(|related| related.may_match(run, ordinal))
                 && !(restriction.may_erase_protected_content(new)
                     && may_have_content(&content, run, ordinal))
                 && restriction.certainly_allows(keys, run.get_resident_index(), &ordinals, new)

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::StreamExt;
 use sealdex_client::StoredDocument;
 use sealdex_extract::{ExtractOptions, Extraction, extract_file};
-use sealdex_text::ExtractedText;
 use tempfile::NamedTempFile;
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
@@ -56,20 +55,15 @@ pub(crate) async fn extract_spooled_file(
     }
 }
 
-/// Extracts the text of the file `name` from its `bytes`.
-pub(crate) async fn extract_bytes(
+/// Copies `bytes` into a temporary file.
+pub(crate) async fn spool_bytes(
     state: &GatewayState,
-    user: &UserShare,
-    name: String,
     bytes: Bytes,
-) -> Result<ExtractedText, ApiError> {
+) -> Result<NamedTempFile, ApiError> {
     let spool = NamedTempFile::new_in(state.prepare_spool_directory())
         .map_err(ApiError::from_spool_error)?;
     tokio::fs::write(&spool, bytes).await.map_err(ApiError::from_spool_error)?;
-    let options = state.extract_options.clone();
-    Ok(extract_spooled_file(user, RequestClass::Extraction, spool.path(), name, options)
-        .await?
-        .into())
+    Ok(spool)
 }
 
 /// Copies the content of `document` into a temporary file. `inspect_chunk` sees all of it.

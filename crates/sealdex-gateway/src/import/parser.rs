@@ -7,15 +7,17 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use sealdex_api::{DocumentLine, FileField};
 use sealdex_client::{Body, Document, EncodedDocuments, MemoryReservation};
+use sealdex_text::ExtractedText;
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::{RequestClass, UserShare};
+use crate::containers::members::detect_container;
 use crate::context::{GatewayState, RequestContext};
 use crate::document::build_document;
 use crate::error::ApiError;
 use crate::export::analysis::apply_analysis;
-use crate::extraction::parsing::{estimate_parser_memory, extract_bytes, extract_spooled_file};
+use crate::extraction::parsing::{estimate_parser_memory, extract_spooled_file, spool_bytes};
 use crate::import::content_spooler::{SpooledContent, SpooledContents};
 use crate::import::guard::{GuardedLines, ImportGuard};
 use crate::import::line_blocks::{LineBlock, LineBlockReader};
@@ -229,16 +231,20 @@ async fn add_deferred_lines<T: DocumentCollection>(
             let length = spooled.as_ref().map_or(bytes.len(), |spooled| spooled.length);
             let parser_bytes = estimate_parser_memory(length).min(max_bytes / 16);
             resize_reservation(&mut reservation, memory_bytes + parser_bytes).await?;
-            let file = match &spooled {
-                Some(spooled) => {
-                    let (path, options) = (spooled.file.path(), state.extract_options.clone());
-                    let class = RequestClass::Extraction;
-                    extract_spooled_file(user, class, path, name.clone(), options).await?.into()
-                }
-                None => extract_bytes(state, user, name.clone(), bytes).await?,
+            let spool = match spooled {
+                Some(spooled) => spooled.file,
+                None => spool_bytes(state, bytes).await?,
             };
-            memory_bytes += file.text.len() * MEMORY_PER_TEXT_BYTE;
-            document.body.add_extraction(file, None);
+            if detect_container(state, user, (spool.path(), name)).await?.is_some() {
+                document.body.mark_as_container(None);
+            } else {
+                let (class, options) = (RequestClass::Extraction, state.extract_options.clone());
+                let file = extract_spooled_file(user, class, spool.path(), name.clone(), options);
+                let file = ExtractedText::from(file.await?);
+                memory_bytes += file.text.len() * MEMORY_PER_TEXT_BYTE;
+                document.body.add_extraction(file, None);
+                document.body.mark_as_single_document();
+            }
             resize_reservation(&mut reservation, memory_bytes).await?;
         }
         let add_document = move || documents.add_document(document, line_bytes).map(|()| documents);

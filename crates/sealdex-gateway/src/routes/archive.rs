@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rawzip::time::UtcDateTime;
 use rawzip::{CompressionMethod, ZipArchiveWriter};
 use sealdex_api::{ExportByQueryBody, MANIFEST_FILE_NAME};
-use sealdex_client::MatchedVersion;
+use sealdex_client::{DocumentRole, Error, MatchedVersion};
 use sealdex_text::DocumentDate;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -111,6 +111,8 @@ async fn list_versions(
     query_text: &str,
 ) -> Result<Vec<(String, MatchedVersion)>, ApiError> {
     let search = prepare_search(context, query_text).await?;
+    let query = search.query.as_ref().expect("a search without keywords has a query");
+    context.state.client.check_expanded(query, &search.restriction).await?;
     let (mut versions, mut memory_bytes) = (Vec::new(), MEMORY_PER_QUERY_REQUEST);
     for version in context.state.client.search_versions(search).await? {
         let id = version.get_id()?;
@@ -139,6 +141,9 @@ pub(crate) async fn export_by_query(
         AbortOnDropHandle::new(tokio::spawn(async move {
             let (state, caller) = &*selection;
             let document = state.client.read_version(&version).await?;
+            if document.get_role() == DocumentRole::Unexpanded {
+                return Err(Error::from_busy_container(&id).into());
+            }
             let restriction = &caller.restriction;
             // A label that hides the document also hides its earlier version.
             let current = match restriction.is_empty() {

@@ -5,8 +5,8 @@ use axum::http::{HeaderValue, header};
 use futures::TryStreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sealdex_api::access::Permission;
-use sealdex_api::{DocumentIds, DocumentKind, DocumentResponse};
-use sealdex_client::{BodyKind, StoredDocument};
+use sealdex_api::{ContainerState, DocumentIds, DocumentKind, DocumentResponse};
+use sealdex_client::{BodyKind, DocumentRole, StoredDocument};
 
 use crate::conditions::{attach_etag, check_read_condition, format_etag, read_condition};
 use crate::context::RequestContext;
@@ -37,6 +37,13 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
         write_rule.is_some_and(|rule| rule.allows_document(&document).unwrap_or(false));
     let day = document.date.map(|date| date.get_day());
     let utc_date = document.date.map(|date| date.to_utc()).filter(|utc| Some(utc.get_day()) != day);
+    let (container_id, container) = match document.get_role() {
+        DocumentRole::Member { container_id } => (Some(container_id), None),
+        DocumentRole::Unexpanded => (None, Some(ContainerState::Expanding)),
+        DocumentRole::Container { has_content: true } => (None, Some(ContainerState::Complete)),
+        DocumentRole::Container { has_content: false } => (None, Some(ContainerState::ContentDeleted)),
+        DocumentRole::Single | DocumentRole::Deleted => (None, None),
+    };
     let (kind, file_name, media_type) = match document.kind {
         BodyKind::Empty => (DocumentKind::Empty, None, None),
         BodyKind::Text => (DocumentKind::Text, None, None),
@@ -53,6 +60,8 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
         etag: format_etag(&version),
         sha256: document.content_hash.map(hex::encode),
         source: document.source,
+        container_id,
+        container,
         warning: document.warning,
         date: document.date.map(|date| date.to_string()),
         utc_date: utc_date.map(|date| date.to_string()),
@@ -71,7 +80,7 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
     responses((status = 200, description = "The text or the file", content_type = "*/*")))]
 pub(crate) async fn get_content(context: &mut RequestContext, request: Request) -> HandlerResult {
     let condition = read_condition(request.headers())?;
-    let document = find_permitted_document(context, request).await?;
+    let document = find_permitted_content(context, request).await?;
     if let Some(not_modified) = check_read_condition(&condition, &document)? {
         return Ok(not_modified);
     }
@@ -124,8 +133,18 @@ pub(crate) async fn find_readable_documents(
     Ok(respond_with_json(&DocumentIds { ids }))
 }
 
+/// Like [`find_permitted_document`], but also fails if the caller may not get the content.
+pub(super) async fn find_permitted_content(
+    context: &mut RequestContext,
+    request: Request,
+) -> Result<StoredDocument, ApiError> {
+    let document = find_permitted_document(context, request).await?;
+    context.state.client.check_content_access(&document, &context.caller.restriction).await?;
+    Ok(document)
+}
+
 /// A document outside the API key's rule gets the same error as an absent one.
-pub(super) async fn find_permitted_document(
+async fn find_permitted_document(
     context: &mut RequestContext,
     mut request: Request,
 ) -> Result<StoredDocument, ApiError> {

@@ -7,7 +7,7 @@ use base64::prelude::BASE64_STANDARD;
 use base64::write::EncoderWriter;
 use futures::TryStreamExt;
 use sealdex_api::DocumentLine;
-use sealdex_client::{BodyKind, StoredDocument};
+use sealdex_client::{BodyKind, DocumentRole, Error, StoredDocument};
 
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -29,14 +29,23 @@ pub(crate) async fn export_documents(
     let has_end_marker = read_boolean_parameter(&request, "end_marker")?;
     let restriction = context.caller.restriction.clone();
     let selection = restriction.clone();
-    let is_allowed =
-        move |document: &StoredDocument| selection.allows_document(document).unwrap_or(false);
+    let is_allowed = move |document: &StoredDocument| {
+        selection.allows_document(document).unwrap_or(false)
+            && document.get_role() != DocumentRole::Deleted
+    };
+    let client = context.state.client.clone();
     let (mut scan, _) =
-        DocumentScan::start(context.state.client.clone(), is_allowed, context.get_permit()).await?;
+        DocumentScan::start(client.clone(), is_allowed, context.get_permit()).await?;
     let produce = async move |mut writer: BodyWriter| {
         while let Some((document, content)) = scan.next_document().await? {
             if let Some(content) = content {
-                write_line(&mut writer, &document, content).await?;
+                match client.check_content_access(&document, &restriction).await {
+                    Err(Error::HiddenMembers { .. }) => {}
+                    Ok(()) | Err(Error::ContentDeleted { .. }) => {
+                        write_line(&mut writer, &document, content).await?
+                    }
+                    Err(error) => return Err(error.into()),
+                }
             } else {
                 // An export must not omit a document that may turn out to be allowed.
                 restriction.allows_document(&document)?;

@@ -7,6 +7,7 @@ use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, ImportResponse};
 use sealdex_client::{BatchImporter, ContentCheck, EncodedDocuments};
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 
+use crate::containers::expander::ContainerBacklog;
 use crate::content_encoding::decode_body;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -42,6 +43,7 @@ pub(crate) async fn import_documents(
         ContentSpooler::new(context.state.prepare_spool_directory().to_owned(), max_inline_bytes);
     let body = decode_body(request)?;
     let reader = LineBlockReader::new(body, spooler, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
+    let backlog = ContainerBacklog::capture(&context.state.client).await;
     let imported = if is_atomic {
         import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await?
     } else if context.caller.restriction.needs_records() {
@@ -49,6 +51,7 @@ pub(crate) async fn import_documents(
     } else {
         import_as_segments(context, reader, guard).await?
     };
+    backlog.finish_new_containers(context).await?;
     let response = ImportResponse { imported };
     context.set_audit_target(&response);
     Ok(respond_with_json(&response))

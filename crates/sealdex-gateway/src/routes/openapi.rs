@@ -25,6 +25,7 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         text::get_text,
         updates::put_document,
         updates::delete_document,
+        updates::release_container,
         updates::patch_document,
         updates::apply_batch,
         labels::check_labels,

@@ -25,6 +25,7 @@ use crate::backup::format::{
 use crate::backup::lineage::LineageCheck;
 use crate::backup::restored_settings::RestoredSettings;
 use crate::backup::version_set::VersionSet;
+use crate::containers::expander::ContainerBacklog;
 use crate::context::{GatewayState, RequestContext};
 use crate::drives::ProtectedLabels;
 use crate::endpoint::HandlerResult;
@@ -103,11 +104,13 @@ pub(crate) async fn restore_backup(
         state,
         account,
     };
+    let backlog = ContainerBacklog::capture(&restore.state.client).await;
     let result = restore.store_all(assumes_order).await;
     let has_changes = restore.settings.has_changes || restore.importer.may_have_published();
     result.map_err(|error| error.qualify(has_changes))?;
     let restored = restore.importer.finish().await;
     let restored = restored.map_err(|error| ApiError::from(error).qualify(has_changes))?;
+    backlog.finish_new_containers(context).await?;
     let RestoredSettings { added_key_names: api_keys, warnings, .. } = restore.settings;
     let response = RestoreResponse { restored, api_keys, warnings };
     context.set_audit_target(&response);

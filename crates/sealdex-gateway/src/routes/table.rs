@@ -37,6 +37,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(PUT "/v1/documents/{id}", Write, Update, updates::put_document, reads_query_string),
     endpoint!(DELETE "/v1/documents/{id}", Write, Update, updates::delete_document, reads_query_string),
     endpoint!(PATCH "/v1/documents/{id}", Write, Update, updates::patch_document, reads_query_string),
+    endpoint!(POST "/v1/documents/{id}/release", Admin, Transfer, updates::release_container, reads_query_string),
     endpoint!(POST "/v1/update-by-query", Write, Transfer, by_query::update_by_query),
     endpoint!(POST "/v1/delete-by-query", Write, Transfer, by_query::delete_by_query),
     endpoint!(POST "/v1/export-by-query", Export, Transfer, archive::export_by_query),

@@ -16,7 +16,7 @@ use sealdex_text::query::{Query, find_matches};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::documents::find_permitted_document;
+use super::documents::find_permitted_content;
 use crate::admission::RequestClass;
 use crate::conditions::{check_read_condition, read_condition};
 use crate::context::RequestContext;
@@ -75,7 +75,7 @@ pub(crate) async fn get_text(context: &mut RequestContext, mut request: Request)
         .await?;
     // `If-None-Match` cannot apply, because the reply also depends on the request's body.
     let condition = Condition { if_none_match: None, ..read_condition(request.headers())? };
-    let document = find_permitted_document(context, request).await?;
+    let document = find_permitted_content(context, request).await?;
     check_read_condition(&condition, &document)?;
 
     // Like an upload, this spools a file and runs a parser.

@@ -33,11 +33,13 @@ pub(crate) async fn put_document(
     context.set_audit_target(&id);
     let (head, body) = request.into_parts();
     let condition = read_condition(&head.headers)?;
-    let mut response = UpdateResponse { id: id.clone(), word_count: None, warning: None };
-    let (document, _reservation) = if let Some(boundary) = find_multipart_boundary(&head.headers)? {
+    let mut response = UpdateResponse { id: id.clone(), ..UpdateResponse::default() };
+    let mut container = None;
+    let (document, reservation) = if let Some(boundary) = find_multipart_boundary(&head.headers)? {
         let upload = Box::pin(receive_upload(context, &id, body, boundary)).await?;
         response.word_count = Some(upload.word_count);
         response.warning = Some(upload.warning);
+        container = upload.container;
         (Document { id, keywords: upload.keywords, body: upload.body }, Some(upload.reservation))
     } else {
         synchronize_unless_keyed(context).await?;
@@ -47,7 +49,14 @@ pub(crate) async fn put_document(
         }
         (build_document(id, put.keywords, put.text), None)
     };
+    if let Some(container) = &container {
+        Box::pin(container.check_replacement(context)).await?;
+    }
     let version = apply_conditionally(context, Operation::Put(document), condition).await?;
+    drop(reservation);
+    if let Some(container) = &container {
+        Box::pin(container.store_members(context, &mut response)).await?;
+    }
     Ok(attach_etag(respond_with_json(&response), version.as_deref()))
 }
 
@@ -93,7 +102,22 @@ pub(crate) async fn delete_document(
     let condition = read_condition(request.headers())?;
     synchronize_unless_keyed(context).await?;
     apply_conditionally(context, Operation::Delete(id.clone()), condition).await?;
-    Ok(respond_with_json(&UpdateResponse { id, word_count: None, warning: None }))
+    Ok(respond_with_json(&UpdateResponse { id, ..UpdateResponse::default() }))
+}
+
+/// Release a container's members from the walls and holds that they inherited in its expansion
+#[utoipa::path(post, path = "/v1/documents/{id}/release", params(("id" = String, Path)),
+    responses((status = 200, description = "The release is durable", body = UpdateResponse)))]
+pub(crate) async fn release_container(
+    context: &mut RequestContext,
+    mut request: Request,
+) -> HandlerResult {
+    let id = read_document_id(&mut request).await?;
+    context.set_audit_target(&id);
+    context.synchronize_caller().await?;
+    context.caller.check_unrestricted("a release")?;
+    context.state.client.release_container(&id).await?;
+    Ok(respond_with_json(&UpdateResponse { id, ..UpdateResponse::default() }))
 }
 
 /// Apply puts and deletes atomically

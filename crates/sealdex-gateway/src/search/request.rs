@@ -1,7 +1,7 @@
 //! Turns the body of a search into the client's request.
 
 use sealdex_api::{SearchBody, SortKey};
-use sealdex_client::{SearchRequest, SortOrder, build_source_query};
+use sealdex_client::{SearchRequest, SortOrder, build_member_query, build_source_query};
 use sealdex_text::query::Query;
 
 use crate::access::Caller;
@@ -20,11 +20,13 @@ pub(crate) fn build_search_request(
 ) -> Result<SearchRequest, ApiError> {
     let typed = parse_query_field(body.query.as_deref())?;
     let source = body.source.map(|directory| build_source_query(&complete_directory(&directory)));
+    let members = body.container_id.as_deref().map(build_member_query);
+    let conditions = typed.into_iter().chain(source).chain(members);
     let search = SearchRequest {
         keywords: body.keywords.unwrap_or_default(),
         any_of: body.any_of.unwrap_or_default(),
         exclude: body.exclude.unwrap_or_default(),
-        query: typed.into_iter().chain(source).reduce(|typed, source| Query::all([typed, source])),
+        query: conditions.reduce(|first, second| Query::all([first, second])),
         restriction: caller.restriction.clone(),
         limit: body.limit,
         cursor: body.cursor,

@@ -20,6 +20,7 @@ pub(crate) fn get_listed_directory(body: &SearchBody) -> Option<String> {
         SearchBody {
             source: Some(_),
             allow_outdated: _,
+            container_id: None,
             keywords: None,
             any_of: None,
             exclude: None,

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use axum::body::HttpBody;
 use axum::http::{HeaderMap, header};
 use multer::{Field, Multipart};
-use sealdex_client::{Body, MemoryReservation};
+use sealdex_client::{Body, MAX_CONTAINER_ID_BYTES, MemoryReservation};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use sealdex_text::ExtractedText;
 use sealdex_text::limits::MAX_TEXT_BYTES;
@@ -16,6 +16,8 @@ use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
 use crate::admission::RequestClass;
+use crate::containers::members::detect_container;
+use crate::containers::upload::ContainerUpload;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
 use crate::extraction::parsing::{estimate_parser_memory, extract_spooled_file};
@@ -57,6 +59,8 @@ pub(crate) struct Upload {
     pub warning: Option<String>,
     /// The memory of the form's fields, and of the content and its text.
     pub reservation: MemoryReservation,
+    /// Set if the file is a mailbox or an archive, whose text is that of its members.
+    pub container: Option<ContainerUpload>,
 }
 
 /// Returns `None` if the body is not `multipart/form-data`.
@@ -88,12 +92,17 @@ pub(crate) async fn receive_upload(
         read_form(state, id, account.try_reserve(0)?, body, boundary).await?;
     let name = file_name.map_or(file.name, Ok)?;
     let keyword_bytes: usize = keywords.iter().map(|keyword| keyword.len() + 8).sum();
+    let container_type = detect_container(state, &permit.user, (file.spool.path(), &name)).await?;
+    if container_type.is_some() && id.len() > MAX_CONTAINER_ID_BYTES {
+        return Err(ApiError::too_large("the ID of a container", MAX_CONTAINER_ID_BYTES));
+    }
     // The text is taken to be as long as the file until it is known.
+    let text_bytes = if container_type.is_some() { 0 } else { file.length.min(MAX_TEXT_BYTES) };
     let estimate_memory = |text_bytes| {
         MAX_CONTENT_UPLOAD_MEMORY_BYTES.min(4 * file.length)
             + (keyword_bytes + text_bytes) * MEMORY_PER_TEXT_BYTE
     };
-    let expected_bytes = estimate_memory(file.length.min(MAX_TEXT_BYTES));
+    let expected_bytes = estimate_memory(text_bytes);
     let parsing_bytes = expected_bytes + estimate_parser_memory(file.length);
     // A larger reservation would wait until no other user holds memory.
     let parsing_bytes = parsing_bytes.min(account.get_max_bytes() / 2).max(expected_bytes);
@@ -107,10 +116,26 @@ pub(crate) async fn receive_upload(
 
     let path = file.spool.path();
     let reader = tokio::fs::File::open(path).await.map_err(ApiError::from_spool_error)?;
+    let content =
+        state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES));
+    let build_body = |name, content| Body::File {
+        name,
+        media_type: String::new(),
+        words: Vec::new(),
+        content,
+        source,
+        extracted: None,
+    };
+    if container_type.is_some() {
+        let mut body = build_body(name, content.await?);
+        body.mark_as_container(container_type);
+        let container = Some(ContainerUpload::new(id, &body, file.spool, permit));
+        return Ok(Upload { keywords, body, word_count: 0, warning: None, reservation, container });
+    }
     let options = state.extract_options.clone();
     let (extraction, content) = tokio::join!(
         extract_spooled_file(&permit.user, RequestClass::Extraction, path, name.clone(), options),
-        state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES)),
+        content,
     );
     let mut extraction = extraction?;
     let needed_bytes = estimate_memory(extraction.text.len());
@@ -134,16 +159,10 @@ pub(crate) async fn receive_upload(
         (extracted, analyzer.iter_words().len(), warning)
     };
     let (extracted, word_count, warning) = permit.user.run_blocking(count_words).await?;
-    let mut body = Body::File {
-        name,
-        media_type: String::new(),
-        words: Vec::new(),
-        content: content?,
-        source,
-        extracted: None,
-    };
+    let mut body = build_body(name, content?);
     body.add_extraction(extracted, Some(media_type));
-    Ok(Upload { keywords, body, word_count, warning, reservation })
+    body.mark_as_single_document();
+    Ok(Upload { keywords, body, word_count, warning, reservation, container: None })
 }
 
 async fn read_form(

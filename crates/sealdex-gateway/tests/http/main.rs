@@ -6,6 +6,7 @@ mod access;
 mod archives;
 mod audit;
 mod connections;
+mod containers;
 mod copies;
 mod credentials;
 mod directory;

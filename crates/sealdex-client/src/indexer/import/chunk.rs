@@ -105,6 +105,7 @@ impl Chunk {
         if let Some(keeper) = &mut label_keeper {
             keeper.add_labels(&catalog, &mut records).await?;
         }
+        self.fence.client.adapt_imported_records(&mut records).await?;
         self.fence.load_holds()?.keep_held_analyses(cluster, &catalog, &mut records).await?;
         drop(catalog);
         let mut pending = self

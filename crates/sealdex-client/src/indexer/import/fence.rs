@@ -54,7 +54,7 @@ enum NextStep {
 }
 
 pub(in crate::indexer) struct ImportFence {
-    client: Client,
+    pub(super) client: Client,
     cluster: Arc<Cluster>,
     attempt: Attempt,
     /// Lasts for the whole import. It also tells the indexers to postpone large merges.

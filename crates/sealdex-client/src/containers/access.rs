@@ -1,0 +1,180 @@
+//! Decides what a caller may do with a container, from the state of its members.
+
+use sealdex_scheme::keys::DocumentHash;
+use sealdex_text::query::Query;
+use sealdex_transport::Lane;
+
+use super::queries::{RoleFilter, build_member_query, select_any, select_unexpanded_containers};
+use crate::cluster::run_concurrently;
+use crate::holds::HoldTable;
+use crate::read::TailLookup;
+use crate::record::Record;
+use crate::record::relation::Role;
+use crate::{Client, Error, Restriction, Result, SearchRequest, StoredDocument};
+
+const MAX_CONCURRENT_READS: usize = 64;
+
+/// What a stored document is to a mailbox or an archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DocumentRole {
+    /// Neither a container nor a member.
+    Single,
+    /// A container whose members are not all stored yet.
+    Unexpanded,
+    /// A container. Its bytes are deleted with the first of its members.
+    Container { has_content: bool },
+    /// A member of this container.
+    Member { container_id: String },
+    /// The record of a deletion, which only a scan returns.
+    Deleted,
+}
+
+impl StoredDocument {
+    /// Returns what this version is to a mailbox or an archive.
+    pub fn get_role(&self) -> DocumentRole {
+        let relation = self.record.get_relation().unwrap_or_default();
+        match (relation.role, self.record.get_container_id()) {
+            (role, _) if role.is_deleted() => DocumentRole::Deleted,
+            (_, Some(id)) => DocumentRole::Member { container_id: id.to_owned() },
+            _ if relation.get_stored_count().is_some() || self.record.awaits_expansion() => {
+                DocumentRole::Unexpanded
+            }
+            (Role::Container { deleted_content_hash, .. }, _) => {
+                DocumentRole::Container { has_content: deleted_content_hash.is_none() }
+            }
+            _ => DocumentRole::Single,
+        }
+    }
+}
+
+impl Client {
+    /// Fails if `document` is a container, unless it has its bytes and `restriction` allows all of
+    /// its members.
+    pub async fn check_content_access(
+        &self,
+        document: &StoredDocument,
+        restriction: &Restriction,
+    ) -> Result<()> {
+        let (id, relation) = (&document.id, document.record.get_relation().unwrap_or_default());
+        if relation.role.get_deleted_content_hash().is_some() {
+            return Err(Error::ContentDeleted { id: id.clone() });
+        } else if restriction.is_empty() || !relation.role.keeps_members() {
+            return Ok(());
+        }
+        let (Role::Container { member_count, .. }, None) = (relation.role, &relation.pending) else {
+            return Err(Error::from_busy_container(id));
+        };
+        let allowed_count = self.count_allowed_members(id, restriction).await;
+        // The members are the same for as long as the container is.
+        let current = self.get_document(id).await?.map(|current| current.compute_version_hash());
+        if current != Some(document.compute_version_hash()) {
+            return Err(Error::from_busy_container(id));
+        }
+        // An import may have omitted members, which the bytes still have.
+        match allowed_count? == member_count {
+            true => Ok(()),
+            false => Err(Error::HiddenMembers { id: id.clone() }),
+        }
+    }
+
+    /// Fails if a member that is not stored yet may match `query`, whatever its container matches.
+    pub async fn check_expanded(&self, query: &Query, restriction: &Restriction) -> Result<()> {
+        self.synchronize().await?;
+        if !self.may_have_unfinished_containers(true).await? {
+            return Ok(());
+        }
+        let labels = query.remove_leaves(Query::depends_on_analysis);
+        let request = SearchRequest {
+            limit: Some(1),
+            ..build_request(Query::all([select_unexpanded_containers(), labels]), restriction)
+        };
+        let ids = self.search(request).await?.collect_ids().await?;
+        ids.first().map_or(Ok(()), |id| Err(Error::from_busy_container(id)))
+    }
+
+    /// Returns the number of members of `id`, and fails unless `restriction` allows them all.
+    pub(super) async fn count_allowed_members(
+        &self,
+        id: &str,
+        restriction: &Restriction,
+    ) -> Result<u64> {
+        let count_members = async |restriction| {
+            let request = build_request(build_member_query(id), restriction);
+            Ok::<_, Error>(self.search(SearchRequest { limit: Some(1), ..request }).await?.count())
+        };
+        let unrestricted = Restriction::default();
+        let member_count = count_members(&unrestricted).await?;
+        match restriction.is_empty() || count_members(restriction).await? == member_count {
+            true => Ok(member_count),
+            false => Err(Error::HiddenMembers { id: id.to_owned() }),
+        }
+    }
+
+    /// Fails if `holds` or the protected labels of `restriction` forbid replacing a member of `id`
+    /// with the result of `replace`. An error names only the container.
+    pub(super) async fn check_member_replacements(
+        &self,
+        id: &str,
+        (restriction, holds): (&Restriction, &HoldTable),
+        replace: impl Fn(&Record) -> Result<Option<Record>>,
+    ) -> Result<()> {
+        let candidates = match restriction.protects_compound_queries() {
+            true => Query::from_constant(true),
+            false if holds.is_empty() => return Ok(()),
+            false => holds.select_candidates(),
+        };
+        let query = Query::all([build_member_query(id), candidates]);
+        let protection = restriction.keep_only_protected_labels();
+        for ids in self.list_matching_ids(query).await?.chunks(MAX_CONCURRENT_READS) {
+            for StoredDocument { record, .. } in self.get_documents(ids).await? {
+                let new = replace(&record)?;
+                match protection.check_operation(Some(&record), new.as_ref(), Some(holds)) {
+                    Err(Error::OnHold { id: member_id, hold, .. }) => {
+                        let member = hold.filter(|_| restriction.is_empty());
+                        let member = member.map(|hold| (member_id, hold));
+                        return Err(Error::HeldMember { id: id.to_owned(), member });
+                    }
+                    result => result?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the matches of a `query` that no reindexing affects.
+    pub(super) async fn list_matching_ids(&self, query: Query) -> Result<Vec<String>> {
+        self.search(build_request(query, &Restriction::default())).await?.collect_ids().await
+    }
+
+    /// Returns those records of `hashes` that have any of `terms`, as of the last read barrier.
+    /// Servers see no read of another record, if the resident index can test the terms.
+    pub(crate) async fn read_marked_records(
+        &self,
+        hashes: &[DocumentHash],
+        terms: &[&str],
+    ) -> Result<Vec<Record>> {
+        let cluster = &self.0.cluster;
+        let (filter, query) = (RoleFilter::new(&cluster.keys, terms), select_any(terms));
+        let read_records = || async {
+            let TailLookup { catalog, records, sealed, .. } = self.search_cached_tail(hashes).await?;
+            let mut live = catalog.find_live_documents(cluster, sealed).await?;
+            live.retain(|_, (run, ordinal)| filter.may_match(run, *ordinal));
+            let reads =
+                live.into_values().map(|(run, ordinal)| run.read_record(cluster, ordinal, Lane::Bulk));
+            let mut all = run_concurrently(MAX_CONCURRENT_READS, reads.collect()).await?;
+            all.extend(records.into_iter().map(|(_, record)| record));
+            all.retain(|record| record.get_relation().is_some() && record.matches(&query));
+            Ok(all)
+        };
+        self.0.snapshots.retry_read(read_records).await
+    }
+}
+
+fn build_request(query: Query, restriction: &Restriction) -> SearchRequest {
+    SearchRequest {
+        query: Some(query),
+        restriction: restriction.clone(),
+        allow_outdated: true,
+        ..SearchRequest::default()
+    }
+}

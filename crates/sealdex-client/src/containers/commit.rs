@@ -1,0 +1,164 @@
+//! Completes and checks the operations of a request that affect containers or members.
+//!
+//! This runs after the request has read its documents. It writes the record of each container that
+//! it checks, so the guard of the update fails if the members have changed since.
+
+use std::collections::BTreeMap;
+
+use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
+
+use super::queries::select_members;
+use super::replacement::{RelatedRecords, adapt_delete, adapt_put};
+use crate::holds::HoldTable;
+use crate::record::Record;
+use crate::record::relation::{IS_UNREAD, ROLE_TERMS, Relation, Role};
+use crate::snapshot::{HashedRecord, LoggedOperation};
+use crate::update::{LabelChange, Records};
+use crate::{Client, Error, Restriction, Result};
+
+impl Client {
+    /// Call this before any of `records` is stored.
+    pub(crate) async fn prepare_related_puts(&self, records: Vec<&Record>) -> Result<()> {
+        let is_related = |record: &Record| record.get_role() != Role::Single;
+        let is_guarded = self.0.holds.load_table(&self.0.cluster)?.requires_guards();
+        match !is_guarded && records.into_iter().any(is_related) {
+            true => self.require_guards().await,
+            false => Ok(()),
+        }
+    }
+
+    /// Adapts the `records` of a bulk import to the containers and members that they replace.
+    pub(crate) async fn adapt_imported_records(&self, records: &mut [HashedRecord]) -> Result<()> {
+        let cluster = &self.0.cluster;
+        self.prepare_related_puts(Vec::from_iter(records.iter().map(|new| &new.record))).await?;
+        let holds = self.0.holds.load_table(cluster)?;
+        for records in records.chunks_mut(MAX_BATCH_OPERATIONS).filter(|_| holds.requires_guards()) {
+            let hashes = Vec::from_iter(records.iter().map(|new| new.hash));
+            let replaced = self.read_marked_records(&hashes, &ROLE_TERMS).await?;
+            let hash_record = |old: Record| (cluster.keys.hash_document_id(old.get_header().id), old);
+            let replaced = Records::from_iter(replaced.into_iter().map(hash_record));
+            for new in records {
+                let old = replaced.get(&new.hash);
+                new.record = adapt_put(old, &new.record)?;
+                if old.is_some() {
+                    self.check_container_change(old, &new.record, (&Restriction::default(), &holds))
+                        .await?;
+                }
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns the deletes among `operations` into the records that they store, and adds the
+    /// containers that lose their bytes. Returns whether it has added any.
+    pub(crate) async fn complete_container_operations(
+        &self,
+        operations: &mut Vec<LoggedOperation>,
+        RelatedRecords(related): &RelatedRecords,
+        rules: (&Restriction, &HoldTable),
+    ) -> Result<bool> {
+        let mut deleted_members = BTreeMap::<_, Vec<_>>::new();
+        for (index, operation) in operations.iter_mut().enumerate() {
+            let old = related.get(&operation.get_hash());
+            if let Some(old) = old.filter(|_| operation.record.is_none()) {
+                match old.get_container_id() {
+                    Some(id) => deleted_members.entry(id).or_default().push((index, old)),
+                    None => replace_delete(operation, adapt_delete(old, false)),
+                }
+            }
+            if let Some(new) = &operation.record {
+                self.check_container_change(old, new, rules).await?;
+            }
+        }
+        let operation_count = operations.len();
+        for (id, members) in deleted_members {
+            let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
+            let index = operations.iter().rposition(|operation| operation.get_hash() == hash);
+            let container = match index {
+                Some(index) => operations[index].record.clone(),
+                None => self.get_document(id).await?.map(|document| document.record),
+            };
+            let container = container.filter(|record| record.get_role().keeps_members());
+            let mut deleted_ids = Vec::new();
+            for (index, old) in members {
+                replace_delete(&mut operations[index], adapt_delete(old, container.is_some()));
+                deleted_ids.extend((!old.get_role().is_deleted()).then(|| old.get_id()));
+            }
+            let Some(container) = container.filter(|_| !deleted_ids.is_empty()) else { continue };
+            if index.is_some() {
+                let reason = format!("cannot both change {id:?} and delete its members");
+                return Err(Error::from_input("operations", reason));
+            }
+            let record = self.delete_container_bytes(&container, &deleted_ids, rules).await?;
+            operations.push(LoggedOperation::new(hash, Some(record)));
+        }
+        Ok(operations.len() > operation_count)
+    }
+
+    /// Fails unless the caller may do to all members what replacing `old` with `new` implies.
+    async fn check_container_change(
+        &self,
+        old: Option<&Record>,
+        new: &Record,
+        rules @ (restriction, _): (&Restriction, &HoldTable),
+    ) -> Result<()> {
+        let Some(relation) = new.get_relation() else { return Ok(()) };
+        let has_members = old.is_some_and(|old| old.get_role().keeps_members());
+        if relation.pending.is_none() && !has_members {
+            return Ok(());
+        }
+        let id = new.get_id();
+        if !restriction.is_empty() {
+            self.count_allowed_members(&id, restriction).await?;
+        }
+        if !relation.role.keeps_members() || old.is_some_and(|old| new.conceals_content(old)) {
+            return self.check_member_replacements(&id, rules, |_| Ok(None)).await;
+        }
+        let Some(change) = relation.pending.as_ref().and_then(LabelChange::from_pending) else {
+            return Ok(());
+        };
+        let relabel = |old: &Record| Ok(change.apply_to_record(old)?.or_else(|| Some(old.clone())));
+        self.check_member_replacements(&id, rules, relabel).await
+    }
+
+    /// Returns `container` without its bytes, which have the members `deleted_ids`.
+    async fn delete_container_bytes(
+        &self,
+        container: &Record,
+        deleted_ids: &[String],
+        rules: (&Restriction, &HoldTable),
+    ) -> Result<Record> {
+        let id = container.get_id();
+        let Some(relation @ Relation { role: Role::Container { .. }, pending: None, .. }) =
+            container.get_relation()
+        else {
+            return Err(Error::from_busy_container(&id));
+        };
+        self.check_member_replacements(&id, rules, |_| Ok(None)).await?;
+        if relation.role.get_deleted_content_hash().is_some() {
+            return Ok(container.clone());
+        } else if let Err(Error::OnHold { hold, .. }) = rules.1.check_replacement(container, None) {
+            let member = hold.filter(|_| rules.0.is_empty()).map(|hold| (id.clone(), hold));
+            return Err(Error::HeldMember { id, member });
+        }
+        let unread_ids = self.list_matching_ids(select_members(&id, &[IS_UNREAD])).await?;
+        if !unread_ids.iter().all(|id| deleted_ids.contains(id)) {
+            let reason = format!(
+                "of {id:?} cannot be deleted, because that deletes the container's bytes, which are \
+                 the only copy of its unreadable members; delete those in the same batch (the search \
+                 has:warning lists them), or delete the container"
+            );
+            return Err(Error::from_input("a member", reason));
+        }
+        let deleted_content_hash = Some(container.get_content_hash().unwrap_or_default());
+        let role = Role::Container { member_count: 0, deleted_content_hash };
+        Ok(container.replace_relation(Some(Relation { role, ..relation })))
+    }
+}
+
+fn replace_delete(delete: &mut LoggedOperation, record: Option<Record>) {
+    if record.is_some() {
+        *delete = LoggedOperation::new(delete.get_hash(), record);
+    }
+}

@@ -1,0 +1,21 @@
+//! Mailboxes and archives, whose members are documents of their own.
+//!
+//! No record lists the members: each has an index term for its container. A request changes only
+//! the container's record, and stores in it what that means for the members ([`replacement`],
+//! [`commit`]). Anyone then applies that change in batches ([`change`], [`split`]), each of which
+//! also writes the container's record, and so applies only while the change is current.
+
+mod access;
+mod backlog;
+mod change;
+mod commit;
+mod queries;
+mod replacement;
+mod split;
+
+pub use access::DocumentRole;
+pub(crate) use backlog::BacklogCache;
+pub use queries::build_member_query;
+pub(crate) use queries::{RoleFilter, count_documents, exclude_hidden_documents};
+pub(crate) use replacement::RelatedRecords;
+pub use split::{ContainerSplit, MAX_CONCURRENT_MEMBERS, MAX_CONTAINER_ID_BYTES, SplitMember};

@@ -1,0 +1,151 @@
+//! Derives the record that a put or a delete stores in place of a container or a member.
+
+use std::collections::BTreeSet;
+
+use crate::record::Record;
+use crate::record::relation::{PendingChange, Relation, Role};
+use crate::snapshot::LoggedOperation;
+use crate::update::Records;
+use crate::{Error, Result};
+
+/// Those records of an update that have a [`Relation`].
+pub(crate) struct RelatedRecords(pub(super) Records);
+
+impl RelatedRecords {
+    /// Also removes from `records` those that stand for deleted documents.
+    pub fn extract(records: &mut Records) -> Self {
+        let mut related = Records::default();
+        records.retain(|&hash, record| {
+            let Some(relation) = record.get_relation() else { return true };
+            related.insert(hash, record.clone());
+            !relation.role.is_deleted()
+        });
+        Self(related)
+    }
+
+    /// Applies [`adapt_put`] to each put of a caller, which cannot supply a change of members.
+    pub fn adapt_puts(&self, operations: &mut [LoggedOperation]) -> Result<()> {
+        for operation in operations {
+            let old = self.0.get(&operation.get_hash());
+            let Some(new) = &mut operation.record else { continue };
+            if let Some(mut relation) = new.get_relation() {
+                if relation.role.is_deleted() {
+                    return Err(Error::from_input("analysis", "is that of a deleted document"));
+                } else if let Some(pending) = &mut relation.pending {
+                    let stored_count = pending.stored_count.map(|_| 0);
+                    *pending = PendingChange { stored_count, ..PendingChange::default() };
+                    *new = new.replace_relation(Some(relation));
+                }
+            }
+            *new = adapt_put(old, new)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns what a put of `new` stores in place of `old`, which may be omitted if it has no relation.
+pub(super) fn adapt_put(old: Option<&Record>, new: &Record) -> Result<Record> {
+    let Some((old, old_relation)) = old.and_then(|old| Some((old, old.get_relation()?))) else {
+        let Some(mut relation) = new.get_relation().filter(|new| new.pending.is_some()) else {
+            return Ok(new.clone());
+        };
+        relation.pending.iter_mut().for_each(|pending| pending.id = rand::random());
+        return Ok(new.replace_relation(Some(relation)));
+    };
+    if let Some(container_id) = old.get_container_id() {
+        let record = match new.get_container_id() {
+            Some(id) if id == container_id => new.clone(),
+            _ if old.hash_content() == new.hash_content() => {
+                new.replace_relation(Some(old_relation))
+            }
+            _ => {
+                let reason = format!(
+                    "{:?} belongs to a member of {container_id:?}, whose content cannot be edited; \
+                     replace that container, or use another ID",
+                    old.get_id()
+                );
+                return Err(Error::from_input("id", reason));
+            }
+        };
+        return Ok(record.inherit_protection(old));
+    }
+    let new_relation = new.get_relation();
+    let is_same_content = old.get_content_hash() == new.get_content_hash();
+    let is_container = match &new_relation {
+        Some(relation) => relation.role.keeps_members(),
+        None => new.awaits_expansion() || is_same_content && old_relation.role.keeps_members(),
+    };
+    match (old_relation.role.keeps_members(), is_container) {
+        (true, true) => Ok(replace_container((old, old_relation), (new, new_relation))),
+        (false, _) if old_relation.pending.is_none() => adapt_put(None, new),
+        (false, true) => Err(Error::from_busy_container(&old.get_id())),
+        (_, false) => {
+            let relation = new_relation.unwrap_or_default();
+            Ok(new.replace_relation(Some(Relation { pending: Some(create_change()), ..relation })))
+        }
+    }
+}
+
+/// Returns what a delete stores in place of `old`. `has_container` says whether the container of a
+/// member exists.
+pub(super) fn adapt_delete(old: &Record, has_container: bool) -> Option<Record> {
+    let relation = old.get_relation()?;
+    let (role, pending) = match relation.role {
+        Role::Member { container_id_bytes, .. } | Role::DeletedMember { container_id_bytes } => {
+            (has_container.then_some(Role::DeletedMember { container_id_bytes })?, None)
+        }
+        Role::Single if relation.pending.is_none() => return None,
+        _ => (Role::DeletedContainer, Some(create_change())),
+    };
+    Some(Record::encode_deleted(old.get_id(), Relation { role, pending, ..Relation::default() }))
+}
+
+pub(super) fn create_change() -> PendingChange {
+    PendingChange { id: rand::random(), ..PendingChange::default() }
+}
+
+/// Returns `new` with the change that turns the members of `old` into its own.
+fn replace_container(
+    (old, old_relation): (&Record, Relation),
+    (new, new_relation): (&Record, Option<Relation>),
+) -> Record {
+    let mut relation = new_relation.unwrap_or(Relation {
+        role: Role::Unexpanded,
+        ..Relation::for_new_container()
+    });
+    // Members may have got labels that the whole file lacks, so it is never searchable again.
+    if relation.role == Role::Unexpanded && old_relation.role != Role::Unexpanded {
+        relation.role = Role::NEW_CONTAINER;
+    }
+    let has_same_bytes = old.get_content_hash() == new.get_content_hash()
+        && old_relation.role.get_deleted_content_hash().is_none();
+    let stored_count = match relation.role.get_deleted_content_hash() {
+        Some(_) => None,
+        None if has_same_bytes => old_relation.get_stored_count().or(relation.get_stored_count()),
+        None => Some(0),
+    };
+
+    let (old_labels, new_labels) = (list_labels(old), list_labels(new));
+    let earlier_changes = old_relation.pending.iter().chain(&relation.pending);
+    let mut added = BTreeSet::from_iter(new_labels.difference(&old_labels).cloned());
+    let mut removed = BTreeSet::from_iter(old_labels.difference(&new_labels).cloned());
+    let mut releases_inherited = false;
+    for change in earlier_changes {
+        added.extend(change.added_labels.iter().cloned());
+        removed.extend(change.removed_labels.iter().cloned());
+        releases_inherited |= change.releases_inherited;
+    }
+    let change = PendingChange {
+        added_labels: added.intersection(&new_labels).cloned().collect(),
+        removed_labels: removed.difference(&new_labels).cloned().collect(),
+        releases_inherited,
+        stored_count,
+        ..create_change()
+    };
+    relation.pending = (change.modifies_members() || stored_count.is_some()).then_some(change);
+    new.replace_relation(Some(relation)).inherit_protection(old)
+}
+
+fn list_labels(record: &Record) -> BTreeSet<String> {
+    record.list_labels().into_iter().map(str::to_owned).collect()
+}

@@ -1,0 +1,315 @@
+//! Stores the members of a container's file. The caller splits the file, because the parsers are
+//! not part of this library.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use futures::StreamExt;
+use sealdex_protocol::limits::{MAX_ID_BYTES, MAX_MATCH_BATCH_BYTES};
+use sealdex_scheme::keys::DocumentHash;
+use sealdex_text::ExtractedText;
+
+use super::change::ContainerChange;
+use super::queries::{build_member_query, select_members};
+use super::replacement::create_change;
+use crate::cluster::run_blocking;
+use crate::holds::HoldTable;
+use crate::indexer::check_build_memory;
+use crate::record::Record;
+use crate::record::relation::{
+    IS_DELETED, MEMBER_SEPARATOR, PendingChange, Relation, Role, compute_wall_id,
+};
+use crate::snapshot::LoggedOperation;
+use crate::update::{Records, Uploaded};
+use crate::{Body, Client, Document, Error, KeywordSet, Restriction, Result, StoredDocument};
+
+/// The longest ID of a container, which leaves room for the hash of any key.
+pub const MAX_CONTAINER_ID_BYTES: usize = MAX_ID_BYTES - MEMBER_SEPARATOR.len() - 32;
+/// The number of members whose [`SplitMember::body`] is awaited at once.
+pub const MAX_CONCURRENT_MEMBERS: usize = 4;
+
+/// One member of a file.
+pub struct SplitMember<F> {
+    /// Identifies the member in every version of the file.
+    pub key: String,
+    /// The SHA-256 of its bytes.
+    pub content_hash: [u8; 32],
+    /// Whether some of its bytes could not be read from the file.
+    pub is_unread: bool,
+    /// Gives its [`Body::File`]. It is awaited only if the member has to be stored.
+    pub body: F,
+}
+
+/// The split of one version of a container. Its methods fail with [`Error::Superseded`] if another
+/// client has finished it, or the container has changed.
+pub struct ContainerSplit {
+    change: ContainerChange,
+    document: StoredDocument,
+    /// The container with only its labels, walls and holds.
+    template: Arc<Record>,
+    /// The members that existed at the start, and that the file has not had so far.
+    unseen_ids: HashSet<String>,
+    deleted_ids: HashSet<String>,
+    /// The number of members of the file so far, and of those among them that are deleted.
+    seen_count: u64,
+    deleted_count: u64,
+}
+
+/// Members that are encoded, but not committed yet.
+#[derive(Default)]
+struct MemberBatch {
+    records: HashMap<DocumentHash, Record>,
+    streamed: Vec<Uploaded>,
+    byte_count: usize,
+}
+
+impl Client {
+    /// Applies the pending change of the container `id` as far as that needs no parser, and returns
+    /// the split that remains. If `id` is a container of an earlier release, its members inherit its
+    /// holds, and those of `denied_keywords` that cover it.
+    pub async fn open_split(
+        &self,
+        id: &str,
+        denied_keywords: Vec<String>,
+    ) -> Result<Option<ContainerSplit>> {
+        if self.get_document(id).await?.is_some_and(|stored| stored.record.awaits_expansion()) {
+            self.begin_expansion(id, denied_keywords).await?;
+        }
+        let Some(change) = self.apply_pending_change(id).await? else { return Ok(None) };
+        let document = self.get_document(id).await?.ok_or(Error::Superseded)?;
+        let relation = document.record.get_relation().unwrap_or_default();
+        if relation.pending.as_ref().is_none_or(|pending| pending.id != change.pending.id) {
+            return Err(Error::Superseded);
+        }
+        let relation = Relation { role: Role::NEW_CONTAINER, ..relation };
+        let list_ids = async |query| Ok::<_, Error>(HashSet::from_iter(self.list_matching_ids(query).await?));
+        Ok(Some(ContainerSplit {
+            template: Arc::new(document.record.replace_relation(Some(relation))),
+            unseen_ids: list_ids(build_member_query(id)).await?,
+            deleted_ids: list_ids(select_members(id, &[IS_DELETED])).await?,
+            seen_count: 0,
+            deleted_count: 0,
+            change,
+            document,
+        }))
+    }
+
+    /// Fails if a hold covers a member of the container `id` that a new file would remove or change.
+    /// `content_hashes` has the SHA-256 for the key of each member of that file.
+    pub async fn check_surviving_members(
+        &self,
+        id: &str,
+        content_hashes: Vec<(String, [u8; 32])>,
+        restriction: &Restriction,
+    ) -> Result<()> {
+        let content_hashes = HashMap::from_iter(content_hashes.into_iter().flat_map(|(key, content_hash)| {
+            list_member_ids(id, &key).map(move |member_id| (hash_member_key(&member_id), content_hash))
+        }));
+        // The error of a hold must not depend on members that the caller may not see.
+        self.count_allowed_members(id, restriction).await?;
+        let holds = self.0.holds.load_table(&self.0.cluster)?;
+        let keep_if_equal = |old: &Record| {
+            let content_hash = content_hashes.get(&hash_member_key(&old.get_id())).copied();
+            Ok((content_hash == old.get_content_hash()).then(|| old.clone()))
+        };
+        self.check_member_replacements(id, (restriction, &holds), keep_if_equal).await
+    }
+
+    async fn begin_expansion(&self, id: &str, denied_keywords: Vec<String>) -> Result<()> {
+        let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
+        let decide = move |records: &Records, holds: &HoldTable| {
+            let Some(whole) = records.get(&hash).filter(|record| record.awaits_expansion()) else {
+                return Ok(Vec::new());
+            };
+            // What covers the labels alone covers the members anyway, until a label is removed.
+            let labeled = whole.replace_relation(Some(Relation::for_new_container()));
+            let is_inherited = |query: &_| {
+                let is_covered = match whole.get_analyzer_version() {
+                    0 => whole.may_match(query),
+                    _ => whole.is_covered_by(query),
+                };
+                is_covered && !labeled.is_covered_by(query)
+            };
+            let walls = denied_keywords.iter().filter(|&keyword| {
+                KeywordSet::parse_denied(vec![keyword.clone()]).get_queries().iter().any(is_inherited)
+            });
+            let mut inherited_walls = Vec::from_iter(walls.map(|keyword| compute_wall_id(keyword)));
+            inherited_walls.sort_unstable();
+            inherited_walls.dedup();
+            let pending = Some(PendingChange { stored_count: Some(0), ..create_change() });
+            let relation = Relation { role: Role::Unexpanded, inherited_walls, pending };
+            let record = whole.replace_relation(Some(relation));
+            let record = record.keep_holds(holds.list_hold_ids(is_inherited));
+            Ok(vec![LoggedOperation::new(hash, Some(record))])
+        };
+        self.commit_derived_records(&[hash], &[], decide).await
+    }
+}
+
+impl ContainerSplit {
+    /// Returns the container, whose content is the file to split.
+    pub fn get_document(&self) -> &StoredDocument {
+        &self.document
+    }
+
+    /// Stores the next `members` of the file, except those that are deleted or unchanged.
+    pub async fn store_members<E: From<Error>, F: Future<Output = Result<Body, E>>>(
+        &mut self,
+        members: Vec<SplitMember<F>>,
+    ) -> Result<(), E> {
+        let changed = self.select_changed_members(members).await?;
+        let (client, template) = (&self.change.client, &self.template);
+        let container_id_bytes = self.change.id.len() as u32;
+        let encode_member = async |(seen_count, id, member): (u64, String, SplitMember<F>)| {
+            let role = Role::Member { container_id_bytes, is_unread: member.is_unread };
+            let (client, template, body) = (client.clone(), template.clone(), member.body.await?);
+            let encode = move || encode_member(&client, &template, id, role, body);
+            Ok::<_, E>((seen_count, run_blocking(usize::MAX, encode).await??))
+        };
+        let tasks = Vec::from_iter(changed.into_iter().map(encode_member));
+        let mut encoded = futures::stream::iter(tasks).buffered(MAX_CONCURRENT_MEMBERS);
+        // Each batch rewrites the container, which has all of the text until it is expanded.
+        let max_bytes = MAX_MATCH_BATCH_BYTES.max(self.change.record.0.len());
+        let mut batch = MemberBatch::default();
+        while let Some(result) = encoded.next().await {
+            let (seen_count, (record, uploaded)) = result?;
+            batch.byte_count += record.0.len();
+            batch.streamed.extend(uploaded);
+            batch.records.insert(client.0.cluster.keys.hash_document_id(record.get_header().id), record);
+            if batch.byte_count >= max_bytes {
+                self.commit_members(std::mem::take(&mut batch), seen_count).await?;
+            }
+        }
+        if self.seen_count > self.change.pending.stored_count.unwrap_or(0) {
+            self.commit_members(batch, self.seen_count).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends the split. If it `is_complete`, this deletes the members that the file lacks. Returns
+    /// the number of members of the file that stay deleted.
+    pub async fn finish(self, is_complete: bool) -> Result<u64> {
+        let Self { change, unseen_ids, deleted_count, .. } = self;
+        if is_complete {
+            change.delete_members(&Vec::from_iter(unseen_ids)).await?;
+        }
+        let unrestricted = Restriction::default();
+        let member_count = change.client.count_allowed_members(&change.id, &unrestricted).await?;
+        let replace_container = move |record: &Record, relation| {
+            let deleted_content_hash =
+                (deleted_count > 0).then(|| record.get_content_hash().unwrap_or_default());
+            let role = Role::Container { member_count, deleted_content_hash };
+            Some(record.replace_relation(Some(Relation { role, pending: None, ..relation })))
+        };
+        change.commit_container(replace_container).await?;
+        Ok(deleted_count)
+    }
+
+    /// Makes the file an ordinary document, because it cannot be split.
+    pub async fn keep_single_document(self) -> Result<()> {
+        let replace_container = |record: &Record, relation| {
+            let relation = Relation { role: Role::Single, pending: Some(create_change()), ..relation };
+            Some(record.replace_relation(Some(relation)))
+        };
+        self.change.commit_container(replace_container).await?;
+        self.change.client.apply_pending_change(&self.change.id).await.map(drop)
+    }
+
+    /// Returns those of `members` that have to be stored, each with its ID and the value of
+    /// `seen_count` after it.
+    async fn select_changed_members<F>(
+        &mut self,
+        members: Vec<SplitMember<F>>,
+    ) -> Result<Vec<(u64, String, SplitMember<F>)>> {
+        let mut remaining = Vec::new();
+        for member in members {
+            self.seen_count += 1;
+            let mut ids = Vec::from_iter(list_member_ids(&self.change.id, &member.key));
+            if ids.iter().any(|id| self.deleted_ids.contains(id)) {
+                self.deleted_count += 1;
+                continue;
+            }
+            if let Some(index) = ids.iter().position(|id| self.unseen_ids.remove(id)) {
+                ids = vec![ids.swap_remove(index)];
+            }
+            if self.seen_count > self.change.pending.stored_count.unwrap_or(0) {
+                remaining.push((self.seen_count, ids, member));
+            }
+        }
+        let ids = Vec::from_iter(remaining.iter().flat_map(|(_, ids, _)| ids));
+        let stored = self.change.client.get_documents(&ids).await?;
+        let stored = HashMap::from_iter(stored.iter().map(|stored| (&stored.id, stored)));
+        let mut changed = Vec::new();
+        for (seen_count, ids, member) in remaining {
+            let is_available = |id: &String| {
+                stored.get(id).is_none_or(|old| old.record.get_container_id() == Some(&self.change.id))
+            };
+            let Some(id) = ids.into_iter().find(is_available) else {
+                let reason = format!("of the member {:?} belongs to another document", member.key);
+                return Err(Error::from_input("the ID", reason));
+            };
+            // A warning may end with another extraction, as after the installation of OCR.
+            let is_unchanged = stored.get(&id).is_some_and(|old| {
+                old.content_hash == Some(member.content_hash) && old.warning.is_none()
+            });
+            changed.extend((!is_unchanged).then_some((seen_count, id, member)));
+        }
+        Ok(changed)
+    }
+
+    /// Commits `batch`, and records that the first `stored_count` members of the file are stored.
+    async fn commit_members(&self, batch: MemberBatch, stored_count: u64) -> Result<()> {
+        let MemberBatch { records, streamed, .. } = batch;
+        let (hashes, id) = (Vec::from_iter(records.keys().copied()), self.change.id.clone());
+        let replace_member = move |hash, old: Option<&Record>, holds: &HoldTable| {
+            let new = &records[&hash];
+            let Some(old) = old else { return Ok(Some(new.clone())) };
+            if old.get_container_id() != Some(&id) || old.get_role().is_deleted() {
+                return Err(Error::Superseded);
+            }
+            let labels = Vec::from_iter(old.list_labels().into_iter().map(str::to_owned));
+            let new = new.replace_labels(&labels)?.inherit_protection(old);
+            let is_allowed = holds.check_replacement(old, Some(&new)).is_ok();
+            Ok(Some(if is_allowed { new } else { old.clone() }))
+        };
+        let record_progress = move |record: &Record, mut relation: Relation| {
+            let pending = relation.pending.as_mut().expect("the batch belongs to this change");
+            pending.stored_count = pending.stored_count.max(Some(stored_count));
+            Some(record.replace_relation(Some(relation)))
+        };
+        self.change.commit_batch(hashes, &streamed, replace_member, record_progress).await
+    }
+}
+
+/// Returns the IDs that the member `key` may have, in the order of preference. The second is for
+/// a key that is too long, or whose first ID belongs to another document.
+fn list_member_ids(container_id: &str, key: &str) -> impl Iterator<Item = String> + use<> {
+    let ids = [key, &format!("{:032x}", hash_member_key(key))]
+        .map(|key| format!("{container_id}{MEMBER_SEPARATOR}{key}"));
+    ids.into_iter().filter(|id| id.len() <= MAX_ID_BYTES)
+}
+
+fn hash_member_key(key: &str) -> u128 {
+    u128::from_le_bytes(*blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
+}
+
+/// Returns the record of a new member, and the upload of its content if that was streamed.
+fn encode_member(
+    client: &Client,
+    template: &Record,
+    id: String,
+    role: Role,
+    body: Body,
+) -> Result<(Record, Option<Uploaded>)> {
+    let keywords = template.list_labels().into_iter().map(str::to_owned).collect();
+    let mut document = Document { id, keywords, body };
+    document.body.set_relation(Relation { role, ..Relation::default() });
+    let mut record = Record::encode_restored(&document)?;
+    // One member must not keep all others from being stored.
+    if let Err(error) = check_build_memory(&record, &client.0.cluster.memory) {
+        let warning = Some(format!("its text is not indexed: {error}"));
+        document.body.add_extraction(ExtractedText { warning, ..ExtractedText::default() }, None);
+        record = Record::encode_restored(&document)?;
+    }
+    Ok((record.inherit_protection(template), document.body.into_uploaded()))
+}

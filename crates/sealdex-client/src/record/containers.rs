@@ -1,0 +1,108 @@
+//! Reads and rewrites the [`Relation`] of a record.
+
+use bytes::Bytes;
+use sealdex_text::query::Query;
+use sealdex_text::term::HAS_MEMBERS;
+use sealdex_text::{ANALYZER_VERSION, ExtractedText};
+
+use super::encode::Parts;
+use super::layout::{ContentLocation, Details, HoldId, Record};
+use super::relation::{Relation, Role};
+use crate::document::{Body, Document};
+
+impl Record {
+    /// Returns the record that stands for the deleted document `id`, without labels and content.
+    pub fn encode_deleted(id: String, relation: Relation) -> Self {
+        let body = Body::from_extracted_file(String::new(), Bytes::new(), ExtractedText::default());
+        let record = Self::encode_restored(&Document { id, keywords: Vec::new(), body });
+        record.expect("an empty file is valid").replace_relation(Some(relation))
+    }
+
+    /// Returns `None` for an ordinary document.
+    pub fn get_relation(&self) -> Option<Relation> {
+        self.get_details()?.relation
+    }
+
+    pub fn get_role(&self) -> Role {
+        self.get_relation().unwrap_or_default().role
+    }
+
+    /// Returns `None` unless this is a member, or a deleted one.
+    pub fn get_container_id(&self) -> Option<&str> {
+        self.get_role().get_container_id(self.get_header().id)
+    }
+
+    /// Returns the SHA-256 of the content, if it is known.
+    pub fn get_content_hash(&self) -> Option<[u8; 32]> {
+        self.get_details()?.content_hash
+    }
+
+    pub fn list_kept_holds(&self) -> Vec<HoldId> {
+        self.get_details().and_then(|details| details.kept).unwrap_or_default().hold_ids
+    }
+
+    /// Whether this is a file with several members that nobody has tried to split.
+    pub fn awaits_expansion(&self) -> bool {
+        self.get_relation().is_none() && self.matches(&Query::from_term(HAS_MEMBERS))
+    }
+
+    /// Whether this version keeps searches from finding a content that `old` has, or lacks its bytes.
+    pub fn conceals_content(&self, old: &Self) -> bool {
+        let (new, old) = (self.get_relation().unwrap_or_default(), old.get_role());
+        let lacks_bytes = |role: Role| role.is_deleted() || role.get_deleted_content_hash().is_some();
+        lacks_bytes(new.role) && !lacks_bytes(old)
+            || new.role.is_hidden() && !old.is_hidden() && new.get_stored_count() != Some(0)
+    }
+
+    /// Returns this version with `relation`. A [`Role::Container`] loses the analysis of its
+    /// content, and the content itself if that is deleted.
+    pub fn replace_relation(&self, relation: Option<Relation>) -> Self {
+        let upgraded = self.upgrade();
+        let mut parts = Parts::decode(&upgraded);
+        let role = relation.as_ref().map(|relation| relation.role).unwrap_or_default();
+        if let Role::Container { .. } = role {
+            let Details { labels, content_hash, source, kept, .. } = parts.details;
+            parts.details = Details {
+                analyzer_version: ANALYZER_VERSION,
+                labels,
+                content_hash,
+                source,
+                kept,
+                ..Details::default()
+            };
+            parts.words.clear();
+        } else if role == Role::Single && matches!(self.get_role(), Role::Container { .. }) {
+            // The content has to be indexed.
+            parts.details.analyzer_version = 0;
+        }
+        parts.details.relation = relation;
+        let mut record = parts.encode();
+        if role.get_deleted_content_hash().is_some() {
+            record.set_content(&ContentLocation::Inline(Bytes::new()));
+        }
+        record
+    }
+
+    /// Returns this version with the inherited walls and holds of `other` besides its own.
+    pub fn inherit_protection(self, other: &Self) -> Self {
+        let walls = other.get_relation().unwrap_or_default().inherited_walls;
+        let record = self.keep_holds(other.list_kept_holds());
+        let Some(mut relation) = record.get_relation().filter(|_| !walls.is_empty()) else {
+            return record;
+        };
+        relation.inherited_walls.extend(walls);
+        relation.inherited_walls.sort_unstable();
+        relation.inherited_walls.dedup();
+        record.replace_relation(Some(relation))
+    }
+
+    /// Returns this version without its inherited walls, and without the kept holds `hold_ids`.
+    pub fn release_protection(&self, hold_ids: &[HoldId]) -> Self {
+        let mut parts = Parts::decode(self);
+        if let Some(kept) = &mut parts.details.kept {
+            kept.hold_ids.retain(|id| !hold_ids.contains(id));
+        }
+        parts.details.relation.iter_mut().for_each(|relation| relation.inherited_walls.clear());
+        parts.encode()
+    }
+}

@@ -1,0 +1,163 @@
+//! What a record stores about its container or its members, and the index terms derived from that.
+
+use sealdex_text::term::Term;
+use serde::{Deserialize, Serialize};
+
+/// Separates a container's ID from the key of a member.
+pub const MEMBER_SEPARATOR: &str = "!/";
+
+// The roles are one label field with one value for a document, which a resident index tests at once.
+pub(crate) const IS_CONTAINER: &str = "R:container";
+pub(crate) const IS_MEMBER: &str = "R:member";
+pub(crate) const IS_DELETED: &str = "R:deleted";
+pub(crate) const IS_SINGLE: &str = "R:single";
+pub(crate) const IS_UNEXPANDED: &str = "R:unexpanded";
+pub(crate) const ROLE_TERMS: [&str; 5] =
+    [IS_CONTAINER, IS_MEMBER, IS_DELETED, IS_SINGLE, IS_UNEXPANDED];
+/// The record has a [`PendingChange`].
+pub(crate) const HAS_PENDING_CHANGE: &str = "Q:pending";
+/// That change has to split the file.
+pub(crate) const HAS_PENDING_SPLIT: &str = "Q:split";
+/// Only the container has the bytes of this member.
+pub(crate) const IS_UNREAD: &str = "Q:unread";
+
+/// A hash of one denied keyword.
+pub(crate) type WallId = [u8; 16];
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Relation {
+    pub role: Role,
+    /// The ascending IDs of the denied keywords that covered the file while it was one document.
+    pub inherited_walls: Vec<WallId>,
+    pub pending: Option<PendingChange>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    /// An ordinary document: one that cannot be split, or that has replaced a container.
+    #[default]
+    Single,
+    /// A container of an earlier release, which stays searchable until all its members are stored.
+    Unexpanded,
+    Container {
+        /// The number of members when the last split ended.
+        member_count: u64,
+        /// Set once the bytes are deleted, to their SHA-256.
+        deleted_content_hash: Option<[u8; 32]>,
+    },
+    /// Exists only until its members are deleted.
+    DeletedContainer,
+    Member {
+        container_id_bytes: u32,
+        is_unread: bool,
+    },
+    /// Keeps a replacement of the container from storing the member again.
+    DeletedMember {
+        container_id_bytes: u32,
+    },
+}
+
+/// What remains to be done to the members. Unless the role is [`Role::Container`] or
+/// [`Role::Unexpanded`], that is their deletion.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PendingChange {
+    /// Random. A batch of members applies only while its change has this ID.
+    pub id: u64,
+    /// The number of batches that have applied, which shows whether anyone works on the change.
+    pub batch_count: u64,
+    pub added_labels: Vec<String>,
+    pub removed_labels: Vec<String>,
+    /// Whether the members lose their inherited walls and holds.
+    pub releases_inherited: bool,
+    /// Set if the file has to be split, to the number of its first members that are stored.
+    pub stored_count: Option<u64>,
+}
+
+impl PendingChange {
+    /// Whether the members that exist have to be rewritten.
+    pub fn modifies_members(&self) -> bool {
+        !self.added_labels.is_empty() || !self.removed_labels.is_empty() || self.releases_inherited
+    }
+}
+
+impl Role {
+    /// A container whose bytes exist, before its split.
+    pub const NEW_CONTAINER: Self = Self::Container { member_count: 0, deleted_content_hash: None };
+
+    pub fn is_deleted(self) -> bool {
+        matches!(self, Self::DeletedContainer | Self::DeletedMember { .. })
+    }
+
+    /// Whether no search returns the document.
+    pub fn is_hidden(self) -> bool {
+        self.is_deleted() || matches!(self, Self::Container { .. })
+    }
+
+    pub fn keeps_members(self) -> bool {
+        matches!(self, Self::Container { .. } | Self::Unexpanded)
+    }
+
+    pub fn get_deleted_content_hash(self) -> Option<[u8; 32]> {
+        let Self::Container { deleted_content_hash, .. } = self else { return None };
+        deleted_content_hash
+    }
+
+    /// Returns the start of a member's `id` that is its container's.
+    pub fn get_container_id(self, id: &[u8]) -> Option<&str> {
+        let (Self::Member { container_id_bytes, .. } | Self::DeletedMember { container_id_bytes }) =
+            self
+        else {
+            return None;
+        };
+        let (container_id, rest) = id.split_at_checked(container_id_bytes as usize)?;
+        str::from_utf8(container_id).ok().filter(|_| rest.starts_with(MEMBER_SEPARATOR.as_bytes()))
+    }
+}
+
+impl Relation {
+    /// Returns the relation of a file that is stored for the first time, and has to be split.
+    pub fn for_new_container() -> Self {
+        let pending = PendingChange { stored_count: Some(0), ..PendingChange::default() };
+        Self { role: Role::NEW_CONTAINER, inherited_walls: Vec::new(), pending: Some(pending) }
+    }
+
+    pub fn get_stored_count(&self) -> Option<u64> {
+        self.pending.as_ref()?.stored_count
+    }
+
+    /// Returns the distinct index terms of the document `id`.
+    pub(super) fn list_terms(&self, id: &[u8]) -> Vec<Term> {
+        let role_term = match self.role {
+            Role::Single => IS_SINGLE,
+            Role::Unexpanded => IS_UNEXPANDED,
+            Role::Container { .. } => IS_CONTAINER,
+            Role::Member { .. } => IS_MEMBER,
+            Role::DeletedContainer | Role::DeletedMember { .. } => IS_DELETED,
+        };
+        let markers = [
+            Some(role_term),
+            self.pending.as_ref().map(|_| HAS_PENDING_CHANGE),
+            self.get_stored_count().map(|_| HAS_PENDING_SPLIT),
+            matches!(self.role, Role::Member { is_unread: true, .. }).then_some(IS_UNREAD),
+        ];
+        let mut terms = Vec::from_iter(markers.into_iter().flatten().map(Term::new));
+        terms.extend(self.role.get_container_id(id).map(build_container_term));
+        terms.extend(self.inherited_walls.iter().map(build_inherited_wall_term));
+        terms.sort_unstable();
+        terms.dedup();
+        terms
+    }
+}
+
+/// Returns the term of the members of `container_id`, deleted ones included.
+pub(crate) fn build_container_term(container_id: &str) -> Term {
+    format!("P:{}", &blake3::hash(container_id.as_bytes()).to_hex()[..32]).into()
+}
+
+pub(crate) fn compute_wall_id(denied_keyword: &str) -> WallId {
+    *blake3::hash(denied_keyword.as_bytes()).as_bytes().first_chunk().expect("32 bytes")
+}
+
+pub(crate) fn build_inherited_wall_term(wall_id: &WallId) -> Term {
+    format!("W:{:032x}", u128::from_le_bytes(*wall_id)).into()
+}

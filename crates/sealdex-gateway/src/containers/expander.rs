@@ -1,0 +1,108 @@
+//! Finishes the containers that no request is working on: those of an earlier release, and those
+//! whose request was interrupted.
+//!
+//! Every gateway does so. The index lists what remains, and each container's record has its
+//! progress, so the work survives any crash. Two gateways that take one container only waste work.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use rand::seq::SliceRandom;
+use sealdex_client::Client;
+use tokio::time::{Instant, sleep};
+
+use super::splitting::Splitter;
+use crate::context::{GatewayState, RequestContext};
+use crate::error::ApiError;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A change without a new batch for this long is taken over.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A pass ends after this many containers, so that a stalled change need not wait for all others.
+const MAX_PASS_CONTAINERS: usize = 1024;
+const MAX_CONCURRENT_CONTAINERS: usize = 4;
+
+/// The progress of each changing container, and when that was first seen.
+type Observations = HashMap<(String, (u64, u64)), Instant>;
+
+pub(crate) async fn run_expander(state: Arc<GatewayState>) -> Infallible {
+    let mut observations = Observations::new();
+    let mut finished_index = None;
+    loop {
+        let index = state.client.get_log_index();
+        if finished_index != Some(index) {
+            match run_pass(&state, &mut observations).await {
+                Ok(is_finished) => finished_index = is_finished.then_some(index),
+                Err(error) => tracing::warn!(%error, "failed to expand containers"),
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns whether nothing can remain to be done until the log grows.
+async fn run_pass(state: &GatewayState, observations: &mut Observations) -> Result<bool, ApiError> {
+    let client = &state.client;
+    let mut ids = client.list_stored_containers().await?;
+    // Each gateway has its own order, so two seldom take the same container at once.
+    ids.shuffle(&mut rand::rng());
+    ids.truncate(MAX_PASS_CONTAINERS);
+    let earlier_observations = observations.clone();
+    observations.clear();
+    for id in client.list_changing_containers().await? {
+        let Some(progress) = client.load_change_progress(&id).await? else { continue };
+        let key = (id.clone(), progress);
+        let start_time = earlier_observations.get(&key).copied().unwrap_or_else(Instant::now);
+        observations.insert(key, start_time);
+        // The members that a restore has yet to publish may have labels that their container lacks.
+        if start_time.elapsed() > PROGRESS_TIMEOUT && !client.is_importing() {
+            ids.push(id);
+        }
+    }
+    let is_finished = ids.is_empty() && observations.is_empty();
+    ids.retain(|id| state.container_locks.get_lock(id).try_lock().is_ok());
+    ids.reverse();
+    let splitter = Splitter {
+        state,
+        // No caller has an empty name.
+        user: state.admission.get_user_share(""),
+        account: state.client.get_memory_budget().get_background_account(),
+    };
+    finish_containers(&splitter, ids).await.map(|()| is_finished)
+}
+
+/// One container's failure does not stop the others.
+async fn finish_containers(splitter: &Splitter<'_>, ids: Vec<String>) -> Result<(), ApiError> {
+    let tasks = Vec::from_iter(ids.iter().map(|id| splitter.finish_container(id, None)));
+    let results = futures::stream::iter(tasks).buffer_unordered(MAX_CONCURRENT_CONTAINERS);
+    results.collect::<Vec<_>>().await.into_iter().try_for_each(|result| result.map(drop))
+}
+
+/// The containers that were unfinished before an import or a restore, which need not wait for them.
+pub(crate) struct ContainerBacklog(Option<HashSet<String>>);
+
+impl ContainerBacklog {
+    /// Searches may fail while imports work, as after an upgrade. The expander then does everything.
+    pub async fn capture(client: &Client) -> Self {
+        Self(list_unfinished_containers(client).await.ok().map(HashSet::from_iter))
+    }
+
+    /// Finishes the containers that were stored since [`Self::capture`].
+    pub async fn finish_new_containers(self, context: &RequestContext) -> Result<(), ApiError> {
+        let Some(earlier_ids) = self.0 else { return Ok(()) };
+        let finish = async {
+            let mut ids = list_unfinished_containers(&context.state.client).await?;
+            ids.retain(|id| !earlier_ids.contains(id));
+            let splitter = Splitter::for_user(&context.state, context.get_user_share());
+            finish_containers(&splitter, ids).await
+        };
+        finish.await.map_err(|error| error.qualify(true))
+    }
+}
+
+async fn list_unfinished_containers(client: &Client) -> sealdex_client::Result<Vec<String>> {
+    Ok([client.list_stored_containers().await?, client.list_changing_containers().await?].concat())
+}

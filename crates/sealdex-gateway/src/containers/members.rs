@@ -1,0 +1,122 @@
+//! Reads the members of a spooled file, each into a temporary file of its own.
+
+use std::fs::File;
+use std::io::Read;
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use sealdex_extract::{ContainerMember, HEAD_BYTES, SplitSummary, may_be_container, split_container};
+use sha2::{Digest, Sha256};
+use tempfile::{NamedTempFile, TempPath};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use crate::admission::{RequestClass, UserShare};
+use crate::context::GatewayState;
+use crate::error::{ApiError, ErrorCode};
+
+/// A group of members ends at either limit.
+const MAX_GROUP_MEMBERS: usize = 1000;
+const MAX_GROUP_BYTES: u64 = 32 << 20;
+/// The key of the empty member that stands for those which a damaged file does not give.
+const UNREAD_REST_KEY: &str = "(unread members)";
+
+pub(crate) struct SpooledMember {
+    pub key: String,
+    pub file_name: String,
+    pub path: TempPath,
+    pub size_bytes: u64,
+    /// SHA-256.
+    pub content_hash: [u8; 32],
+    /// Why its bytes are missing or incomplete.
+    pub warning: Option<String>,
+}
+
+/// Splits a file on a thread of its own, which ends when this is dropped.
+pub(crate) struct MemberReader {
+    groups: mpsc::Receiver<Vec<SpooledMember>>,
+    task: JoinHandle<Result<Option<SplitSummary>, ApiError>>,
+}
+
+/// Returns the media type of the file `name` at `path` if it is a container.
+pub(crate) async fn detect_container(
+    state: &GatewayState,
+    user: &UserShare,
+    (path, name): (&Path, &str),
+) -> Result<Option<String>, ApiError> {
+    let mut head = Vec::new();
+    let read = File::open(path).and_then(|file| file.take(HEAD_BYTES as u64).read_to_end(&mut head));
+    read.map_err(ApiError::from_spool_error)?;
+    if !may_be_container(&head, name) {
+        return Ok(None);
+    }
+    let (path, name, options) = (path.to_owned(), name.to_owned(), state.extract_options.clone());
+    let test_file = move || sealdex_extract::is_container(&path, &name, &options);
+    let is_container = user.run_in_slot(RequestClass::Extraction, test_file).await?;
+    let media_type = match head[..] {
+        [b'P', b'K', ..] => "application/zip",
+        [0x1f, 0x8b, ..] => "application/gzip",
+        _ => "application/mbox",
+    };
+    Ok(is_container.map_err(convert_interruption)?.then(|| media_type.into()))
+}
+
+fn convert_interruption(interruption: impl std::fmt::Display) -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, format!("{interruption}; retry"))
+}
+
+impl MemberReader {
+    /// The split takes no slot of a parser, because it waits for the extraction of its members.
+    pub fn start(state: &GatewayState, path: &Path, name: &str) -> Self {
+        let (path, name, options) = (path.to_owned(), name.to_owned(), state.extract_options.clone());
+        let directory = state.prepare_spool_directory().to_owned();
+        let (sender, groups) = mpsc::channel(1);
+        let task = tokio::task::spawn_blocking(move || {
+            let (mut group, mut group_bytes, mut result) = (Vec::new(), 0, Ok(()));
+            let mut add_member = |member: ContainerMember| {
+                group_bytes += member.size_bytes;
+                result = spool_member(member).map(|member| group.push(member));
+                if group.len() >= MAX_GROUP_MEMBERS || group_bytes >= MAX_GROUP_BYTES {
+                    group_bytes = 0;
+                    _ = sender.blocking_send(std::mem::take(&mut group));
+                }
+                match result.is_err() || sender.is_closed() {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                }
+            };
+            let summary = split_container(&path, &name, &options, &directory, &mut add_member);
+            let summary = summary.map_err(convert_interruption)?;
+            result.map_err(ApiError::from_spool_error)?;
+            if let Some(SplitSummary { warning: Some(warning), .. }) = &summary {
+                let rest = NamedTempFile::new_in(&directory).and_then(|content| {
+                    let (key, file_name) = (UNREAD_REST_KEY.into(), name);
+                    let warning = Some(warning.clone());
+                    spool_member(ContainerMember { key, file_name, content, size_bytes: 0, warning })
+                });
+                group.push(rest.map_err(ApiError::from_spool_error)?);
+            }
+            _ = sender.blocking_send(group);
+            Ok(summary)
+        });
+        Self { groups, task }
+    }
+
+    pub async fn read_group(&mut self) -> Option<Vec<SpooledMember>> {
+        self.groups.recv().await
+    }
+
+    /// Call this after the last group. Returns `None` if the file is no container.
+    pub async fn finish(self) -> Result<Option<SplitSummary>, ApiError> {
+        self.task.await?
+    }
+}
+
+/// Hashes the content and closes it, because a group has more members than a process may open.
+fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
+    let ContainerMember { key, file_name, content, size_bytes, warning } = member;
+    let mut hasher = Sha256::new();
+    std::io::copy(&mut content.reopen()?, &mut hasher)?;
+    let (path, content_hash) = (content.into_temp_path(), hasher.finalize().into());
+    Ok(SpooledMember { key, file_name, path, size_bytes, content_hash, warning })
+}

@@ -1,0 +1,167 @@
+//! Finishes the pending change of one container: splits its file, and extracts each new member.
+
+use std::path::Path;
+
+use sealdex_client::{
+    Body, BodyKind, ContainerSplit, Error, MAX_CONCURRENT_MEMBERS, MAX_CONTAINER_ID_BYTES,
+    MemoryAccount, SplitMember,
+};
+use sealdex_protocol::limits::MAX_MATCH_BATCH_BYTES;
+use sealdex_text::ExtractedText;
+use sealdex_text::limits::MAX_TEXT_BYTES;
+use tokio_util::io::ReaderStream;
+
+use super::members::{MemberReader, SpooledMember};
+use crate::access::DirectoryEntry;
+use crate::admission::{RequestClass, UserShare};
+use crate::context::GatewayState;
+use crate::error::ApiError;
+use crate::extraction::parsing::{estimate_parser_memory, extract_spooled_file, spool_content};
+use crate::limits::{MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_TEXT_BYTE, TRANSFER_MEMORY_TIMEOUT};
+
+const READ_BUFFER_BYTES: usize = 1 << 20;
+
+/// Splits containers with the slots of `user` and the memory of `account`.
+pub(crate) struct Splitter<'a> {
+    pub state: &'a GatewayState,
+    pub user: UserShare,
+    pub account: MemoryAccount,
+}
+
+/// A local copy of a container's bytes, with their SHA-256.
+pub(crate) type LocalFile<'a> = (&'a Path, [u8; 32]);
+
+/// Tells a split that another has overtaken from one that has failed.
+enum SplitError {
+    Superseded,
+    Failed(ApiError),
+}
+
+impl From<Error> for SplitError {
+    fn from(error: Error) -> Self {
+        if let Error::Superseded = error { Self::Superseded } else { Self::Failed(error.into()) }
+    }
+}
+
+impl From<ApiError> for SplitError {
+    fn from(error: ApiError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl<'a> Splitter<'a> {
+    pub fn for_user(state: &'a GatewayState, user: UserShare) -> Self {
+        Self { state, account: user.get_memory_account().clone(), user }
+    }
+
+    /// Returns once the members of the container `id` are those of its file. The result is the number
+    /// of members of the file that stay deleted, if this call has split it.
+    pub async fn finish_container(
+        &self,
+        id: &str,
+        local_file: Option<LocalFile<'_>>,
+    ) -> Result<u64, ApiError> {
+        let lock = self.state.container_locks.get_lock(id);
+        let _guard = lock.lock().await;
+        loop {
+            match Box::pin(self.split_pending_file(id, local_file)).await {
+                Ok(deleted_count) => return Ok(deleted_count),
+                Err(SplitError::Superseded) => {}
+                Err(SplitError::Failed(error)) => return Err(error),
+            }
+        }
+    }
+
+    async fn split_pending_file(
+        &self,
+        id: &str,
+        local_file: Option<LocalFile<'_>>,
+    ) -> Result<u64, SplitError> {
+        let state = self.state;
+        state.client.synchronize().await?;
+        let Some(split) = state.client.open_split(id, list_denied_keywords(state)?).await? else {
+            return Ok(0);
+        };
+        let document = split.get_document().clone();
+        let (BodyKind::File { name, .. }, true) = (&document.kind, id.len() <= MAX_CONTAINER_ID_BYTES)
+        else {
+            return Ok(split.keep_single_document().await.map(|()| 0)?);
+        };
+        let spool;
+        let path = match local_file.filter(|&(_, hash)| Some(hash) == document.content_hash) {
+            Some((path, _)) => path,
+            None => {
+                let result = spool_content(state, &document, |_| {}).await;
+                spool = result.map_err(ApiError::from_spool_error)??;
+                spool.path()
+            }
+        };
+        self.store_members(split, MemberReader::start(state, path, name)).await
+    }
+
+    async fn store_members(
+        &self,
+        mut split: ContainerSplit,
+        mut reader: MemberReader,
+    ) -> Result<u64, SplitError> {
+        while let Some(group) = reader.read_group().await {
+            let memory_bytes = estimate_memory(&group).min(self.account.get_max_bytes() / 2);
+            let _reservation =
+                self.account.reserve_with_timeout(memory_bytes, TRANSFER_MEMORY_TIMEOUT).await?;
+            let members = Vec::from_iter(group.into_iter().map(|member| SplitMember {
+                key: member.key.clone(),
+                content_hash: member.content_hash,
+                is_unread: member.warning.is_some(),
+                body: self.load_body(member),
+            }));
+            split.store_members(members).await?;
+        }
+        Ok(match reader.finish().await? {
+            Some(summary) => split.finish(summary.is_complete).await?,
+            None => split.keep_single_document().await.map(|()| 0)?,
+        })
+    }
+
+    async fn load_body(&self, member: SpooledMember) -> Result<Body, SplitError> {
+        let SpooledMember { file_name: name, path, size_bytes, warning, .. } = member;
+        let file = tokio::fs::File::open(&path).await.map_err(ApiError::from_spool_error)?;
+        let buffer_bytes = READ_BUFFER_BYTES.min(size_bytes as usize + 1);
+        let content = self.state.client.upload_content(ReaderStream::with_capacity(file, buffer_bytes));
+        let mut body = Body::from_extracted_file(name.clone(), content.await?, Default::default());
+        let (mut extracted, mut media_type) = (ExtractedText::default(), None);
+        if size_bytes > 0 || warning.is_none() {
+            let (class, options) = (RequestClass::Extraction, self.state.extract_options.clone());
+            let mut extraction = extract_spooled_file(&self.user, class, &path, name, options).await?;
+            media_type = Some(std::mem::take(&mut extraction.media_type));
+            extracted = extraction.into();
+        }
+        let warnings = warning.into_iter().chain(extracted.warning.take());
+        extracted.warning = warnings.reduce(|first, second| format!("{first}; {second}"));
+        body.add_extraction(extracted, media_type);
+        Ok(body)
+    }
+}
+
+/// Returns the memory for one batch, and for the largest members of `group` at once.
+fn estimate_memory(group: &[SpooledMember]) -> usize {
+    let mut sizes = Vec::from_iter(group.iter().map(|member| member.size_bytes as usize));
+    sizes.sort_unstable();
+    let estimate_member = |&bytes: &usize| {
+        MAX_CONTENT_UPLOAD_MEMORY_BYTES.min(4 * bytes)
+            + bytes.min(MAX_TEXT_BYTES) * MEMORY_PER_TEXT_BYTE
+            + estimate_parser_memory(bytes)
+    };
+    let batch_bytes = 4 * sizes.iter().sum::<usize>().min(MAX_MATCH_BATCH_BYTES);
+    batch_bytes + sizes.iter().rev().take(MAX_CONCURRENT_MEMBERS).map(estimate_member).sum::<usize>()
+}
+
+/// Returns the keywords that a wall or an API key denies, as of the last read barrier.
+fn list_denied_keywords(state: &GatewayState) -> Result<Vec<String>, ApiError> {
+    let entries = state.access.directory.list_replica_entries()?;
+    let keywords = entries.into_iter().flat_map(|entry| match entry {
+        DirectoryEntry::Wall(wall) => wall.deny,
+        DirectoryEntry::ApiKey { description, .. } => description.deny,
+        _ => Vec::new(),
+    });
+    Ok(keywords.collect())
+}

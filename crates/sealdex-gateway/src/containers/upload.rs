@@ -1,0 +1,108 @@
+//! What an upload of a mailbox or an archive does before and after the put of its container.
+
+use sealdex_api::UpdateResponse;
+use sealdex_client::{Body, DocumentRole, SearchRequest, build_member_query};
+use sealdex_text::query::Query;
+use sealdex_text::term::HAS_WARNING;
+use tempfile::NamedTempFile;
+
+use super::members::MemberReader;
+use super::splitting::Splitter;
+use crate::admission::RequestPermit;
+use crate::context::RequestContext;
+use crate::error::ApiError;
+
+/// The number of members whose warnings a response quotes.
+const MAX_QUOTED_WARNINGS: usize = 3;
+
+/// A container that is being uploaded.
+pub(crate) struct ContainerUpload {
+    id: String,
+    name: String,
+    content_hash: [u8; 32],
+    spool: NamedTempFile,
+    /// Limits the number of concurrent splits.
+    _permit: RequestPermit,
+}
+
+impl ContainerUpload {
+    /// `spool` has the bytes of the file `body`.
+    pub fn new(id: &str, body: &Body, spool: NamedTempFile, _permit: RequestPermit) -> Self {
+        let Body::File { name, content, .. } = body else { panic!("`body` is not a file") };
+        Self { id: id.to_owned(), name: name.clone(), content_hash: content.get_hash(), spool, _permit }
+    }
+
+    /// Fails if the file lacks or changes a held member of the container that it replaces.
+    pub async fn check_replacement(&self, context: &RequestContext) -> Result<(), ApiError> {
+        let (state, restriction) = (&*context.state, &context.caller.restriction);
+        let client = &state.client;
+        let Some(stored) = client.get_document(&self.id).await? else { return Ok(()) };
+        // The put reports a forbidden replacement.
+        if !restriction.allows_document(&stored)? || context.get_attempt().is_applied().await? {
+            return Ok(());
+        }
+        // The members of an earlier release's container must first inherit its walls and holds.
+        if stored.get_role() == DocumentRole::Unexpanded {
+            let splitter = Splitter::for_user(state, context.get_user_share());
+            splitter.finish_container(&self.id, Some((self.spool.path(), self.content_hash))).await?;
+        }
+        if stored.content_hash == Some(self.content_hash) || client.list_holds().await?.is_empty() {
+            return Ok(());
+        }
+        let mut reader = MemberReader::start(state, self.spool.path(), &self.name);
+        let mut content_hashes = Vec::new();
+        while let Some(group) = reader.read_group().await {
+            content_hashes.extend(group.into_iter().map(|member| (member.key, member.content_hash)));
+        }
+        reader.finish().await?;
+        Ok(client.check_surviving_members(&self.id, content_hashes, restriction).await?)
+    }
+
+    /// Stores the members once the put has applied, and describes them in `response`.
+    pub async fn store_members(
+        &self,
+        context: &RequestContext,
+        response: &mut UpdateResponse,
+    ) -> Result<(), ApiError> {
+        let splitter = Splitter::for_user(&context.state, context.get_user_share());
+        let store_members = async {
+            let local_file = Some((self.spool.path(), self.content_hash));
+            let deleted_count = splitter.finish_container(&self.id, local_file).await?;
+            self.describe_members(context, deleted_count, response).await
+        };
+        store_members.await.map_err(|error| error.qualify(true))
+    }
+
+    async fn describe_members(
+        &self,
+        context: &RequestContext,
+        deleted_count: u64,
+        response: &mut UpdateResponse,
+    ) -> Result<(), ApiError> {
+        let client = &context.state.client;
+        let search_members = |condition| {
+            client.search(SearchRequest {
+                query: Some(Query::all([build_member_query(&self.id), condition])),
+                restriction: context.caller.restriction.clone(),
+                limit: Some(MAX_QUOTED_WARNINGS),
+                ..SearchRequest::default()
+            })
+        };
+        response.member_count = Some(search_members(Query::from_constant(true)).await?.count());
+        let mut results = search_members(Query::from_term(HAS_WARNING)).await?;
+        let mut warnings = Vec::new();
+        for id in results.collect_ids().await? {
+            let warning = client.get_document(&id).await?.and_then(|member| member.warning);
+            warnings.extend(warning.map(|warning| format!("member {id:?}: {warning}")));
+        }
+        let further_count = results.count().saturating_sub(MAX_QUOTED_WARNINGS as u64);
+        warnings.extend(
+            (further_count > 0).then(|| format!("further members with a warning: {further_count}")),
+        );
+        warnings.extend((deleted_count > 0).then(|| {
+            format!("members that stay deleted: {deleted_count}, so the file's bytes are not kept")
+        }));
+        response.warning = Some((!warnings.is_empty()).then(|| warnings.join("; ")));
+        Ok(())
+    }
+}
