@@ -1,0 +1,69 @@
+# One document for each member of a container
+
+## Problem
+
+A mailbox was one document. `rebate NOT privileged` missed a responsive message, and an export of 2 hits in a real mailbox produced
+1,950 messages. Members have to be documents, with up to a million in one container, so neither one record nor one batch can list them all.
+
+## Decision: one commit, then roll forward
+
+A request writes only the container's record, with a `PendingChange`: labels to add and remove, a file to split, or members to delete. That
+commit has the request's idempotency key, condition and access check. Batches then apply the change to the members. Each also writes the
+container's record, so the existing guard refuses it once the change was replaced, and a split records its progress in it.
+
+| Option | Why not |
+|---|---|
+| One atomic batch for a small container, and steps for a large one | Two mechanisms, of which tests would mostly run the one that cannot fail |
+| Write the members first and the container last | A crash leaves members that nothing names, and two uploads of one ID mix |
+| Members that point to a generation, which one commit makes visible | Every search would join members with their containers |
+| A durable job for each container | The replicated state would grow with the collection, and a backup would lose the progress |
+
+Uploads, imports, restores and the upgrade all leave the same record, so one code path finishes them. The cost is that members
+appear batch by batch before the request is acknowledged. Deletions and exports by query refuse meanwhile.
+
+## Finding the members
+
+Each member has the term `P:hash(container ID)`, and each related record one value of the field `R`. Resident indexes keep an array for a field, and
+know when a run lacks one, so `NOT R:container` costs nothing in a run without containers and sends nothing to servers.
+
+The first plan gave a container no searchable terms, so that searches needed no change. But walls, holds and the import's hold check all
+find candidates through those terms, and each would have needed a case.
+
+## Updates that read nothing
+
+A put or delete with an idempotency key did not look at the version that it replaced, so it could have removed a container and left its members.
+
+| Option | Result |
+|---|---|
+| Guard every update | Simplest, but every update of a cluster without containers would conflict on hot documents and wait for imports |
+| Check after the commit | A crash between the commit and the check leaves members behind |
+| A setting that says "has containers" | A command can require only one setting's version, and servers would learn the fact from its name |
+| **Write the table of holds once** | Chosen. Every update already names that version, so servers reject one that has not seen it. Version 0 means that no hold and no container has existed |
+
+A cluster with a hold or a wall took the guarded path before.
+
+## Deleted members
+
+A replacement must not revive a deleted member.
+
+| Option | Result |
+|---|---|
+| Compare with the old file | Its bytes are deleted with the member |
+| A list of deleted keys in the container | Rewritten by each batch: 500,000 deletions in batches of 2,000 write about 1 GB (calculated) |
+| **A record under the member's ID** | Chosen. Guards, backups and merges treat it like any other. It keeps the ID, which may be a file name |
+
+`sealdex export` omits these records, because a program that reads it would take them for documents.
+
+## Holds
+
+The first rule refused every replacement while any member was held. That would have kept the new mail of a custodian under a hold out of the
+cluster, so an upload now splits the file once more, without extraction, and is refused only if a held member changes.
+
+A member's label change does not write its container. So if a label puts a member on hold while a sibling's deletion is between its check and its
+commit, the container's bytes are still deleted. The held member is not: every batch checks the holds on the records that it replaces.
+
+## Inherited walls
+
+A wall on a word covered all messages of a mailbox. Copying the word to the members as a variant term would have covered only single words, not
+phrases or dates. Instead a member stores a hash of each denied keyword that covered the whole file, and each such keyword also denies that
+term. Holds use the term that already kept them through reindexing. What the labels alone cover is not inherited, so removing a label still works.
