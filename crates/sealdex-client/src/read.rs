@@ -151,7 +151,11 @@ impl Client {
     /// Returns the current version of the document `id`.
     pub async fn get_document(&self, id: &str) -> Result<Option<StoredDocument>> {
         validate_id(id)?;
-        Ok(self.get_documents(&[id]).await?.pop().filter(|stored| !stored.record.get_role().is_deleted()))
+        Ok(self
+            .get_documents(&[id])
+            .await?
+            .pop()
+            .filter(|stored| !stored.record.get_role().is_deleted()))
     }
 
     /// Returns the current versions of those of `ids` that exist, in any order.

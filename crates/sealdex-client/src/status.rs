@@ -18,9 +18,9 @@ use sealdex_transport::process;
 use serde::Serialize;
 use tokio::time::timeout;
 
+use crate::containers::count_documents;
 use crate::gateway_list::{GatewaySummary, list_gateways};
 use crate::snapshot::CatalogView;
-use crate::containers::count_documents;
 use crate::{Client, Result, StalledTask};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);

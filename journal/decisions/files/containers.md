@@ -24,7 +24,8 @@ appear batch by batch before the request is acknowledged. Deletions and exports 
 ## Finding the members
 
 Each member has the term `P:hash(container ID)`, and each related record one value of the field `R`. Resident indexes keep an array for a field, and
-know when a run lacks one, so `NOT R:container` costs nothing in a run without containers and sends nothing to servers.
+know when a run lacks one, so a built-in wall on `R:container` costs nothing in a run without containers and sends nothing to servers.
+It began as `AND NOT R:container` in the query. That changed the plan of a search for one label, which a test of traces showed.
 
 The first plan gave a container no searchable terms, so that searches needed no change. But walls, holds and the import's hold check all
 find candidates through those terms, and each would have needed a case.
@@ -58,6 +59,7 @@ A replacement must not revive a deleted member.
 
 The first rule refused every replacement while any member was held. That would have kept the new mail of a custodian under a hold out of the
 cluster, so an upload now splits the file once more, without extraction, and is refused only if a held member changes.
+A container that a hold covers itself, by its labels, keeps its bytes like any held document.
 
 A member's label change does not write its container. So if a label puts a member on hold while a sibling's deletion is between its check and its
 commit, the container's bytes are still deleted. The held member is not: every batch checks the holds on the records that it replaces.

@@ -61,7 +61,8 @@ impl Client {
         } else if restriction.is_empty() || !relation.role.keeps_members() {
             return Ok(());
         }
-        let (Role::Container { member_count, .. }, None) = (relation.role, &relation.pending) else {
+        let (Role::Container { member_count, .. }, None) = (relation.role, &relation.pending)
+        else {
             return Err(Error::from_busy_container(id));
         };
         let allowed_count = self.count_allowed_members(id, restriction).await;
@@ -156,11 +157,13 @@ impl Client {
         let cluster = &self.0.cluster;
         let (filter, query) = (RoleFilter::new(&cluster.keys, terms), select_any(terms));
         let read_records = || async {
-            let TailLookup { catalog, records, sealed, .. } = self.search_cached_tail(hashes).await?;
+            let TailLookup { catalog, records, sealed, .. } =
+                self.search_cached_tail(hashes).await?;
             let mut live = catalog.find_live_documents(cluster, sealed).await?;
             live.retain(|_, (run, ordinal)| filter.may_match(run, *ordinal));
-            let reads =
-                live.into_values().map(|(run, ordinal)| run.read_record(cluster, ordinal, Lane::Bulk));
+            let reads = live
+                .into_values()
+                .map(|(run, ordinal)| run.read_record(cluster, ordinal, Lane::Bulk));
             let mut all = run_concurrently(MAX_CONCURRENT_READS, reads.collect()).await?;
             all.extend(records.into_iter().map(|(_, record)| record));
             all.retain(|record| record.get_relation().is_some() && record.matches(&query));

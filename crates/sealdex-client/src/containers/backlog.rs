@@ -1,8 +1,5 @@
 //! Lists the containers whose members have to be stored or changed.
 
-use foldhash::HashMap;
-use parking_lot::Mutex;
-use sealdex_protocol::RunId;
 use sealdex_protocol::command::Task;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_text::query::Query;
@@ -11,10 +8,6 @@ use super::queries::select_stored_containers;
 use crate::formula::{convert_query, retain_possible};
 use crate::record::relation::HAS_PENDING_CHANGE;
 use crate::{Client, Result};
-
-/// The ordinals that may be unfinished containers in each run. A run never changes.
-#[derive(Default)]
-pub(crate) struct BacklogCache(Mutex<HashMap<RunId, OrdinalSet>>);
 
 impl Client {
     /// Returns the IDs of the containers of an earlier release whose expansion has not begun.
@@ -29,7 +22,10 @@ impl Client {
 
     /// Returns a value that differs after each batch of the pending change of `id`, if it has one.
     pub async fn load_change_progress(&self, id: &str) -> Result<Option<(u64, u64)>> {
-        Ok(self.load_change(id).await?.map(|change| (change.pending.id, change.pending.batch_count)))
+        Ok(self
+            .load_change(id)
+            .await?
+            .map(|change| (change.pending.id, change.pending.batch_count)))
     }
 
     /// Whether an import or a restore is in progress, as of the last read barrier.
@@ -46,7 +42,10 @@ impl Client {
 
     /// Tests the replica without a search, which servers could see. A run that waits for its
     /// upgrade, and that no search can read yet, counts only if `includes_outdated_runs`.
-    pub(super) async fn may_have_unfinished_containers(&self, includes_outdated_runs: bool) -> Result<bool> {
+    pub(super) async fn may_have_unfinished_containers(
+        &self,
+        includes_outdated_runs: bool,
+    ) -> Result<bool> {
         let query = Query::any([select_stored_containers(), Query::from_term(HAS_PENDING_CHANGE)]);
         let snapshot = self.0.snapshots.lock_snapshot().await?;
         let mut is_found = false;

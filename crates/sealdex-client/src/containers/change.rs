@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use sealdex_protocol::codec;
 use sealdex_protocol::limits::{
     CONTENTION_TIMEOUT, MAX_MATCH_BATCH_BYTES, MAX_MATCH_BATCH_DOCUMENTS,
 };
@@ -24,7 +25,7 @@ use crate::record::relation::{
 };
 use crate::snapshot::LoggedOperation;
 use crate::update::{Dependency, LabelChange, Records, UpdateRequest, Uploaded};
-use crate::{Client, Error, Restriction, Result};
+use crate::{Attempt, Client, Error, Restriction, Result};
 
 /// A container with the pending change that this client applies.
 pub(super) struct ContainerChange {
@@ -37,10 +38,21 @@ pub(super) struct ContainerChange {
 impl Client {
     /// Releases the members of the container `id` from the walls and holds that cover them only
     /// because they covered the whole file.
-    pub async fn release_container(&self, id: &str) -> Result<()> {
+    pub async fn release_container(&self, id: &str, attempt: &Attempt) -> Result<()> {
         validate_id(id)?;
-        let (hash, id) = (self.0.cluster.keys.hash_document_id(id.as_bytes()), id.to_owned());
-        let decide = move |records: &Records, _: &HoldTable| {
+        let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
+        let update = UpdateRequest {
+            hashes: &[hash],
+            attempt,
+            // No batch starts with an empty ID.
+            digest: attempt.hash_request(&codec::encode(&("", "release", id))),
+            restriction: &Restriction::default(),
+            streamed: &[],
+            dependency: Dependency::Analysis,
+            cache: &Default::default(),
+        };
+        let id = id.to_owned();
+        let decide = move |records: &Records| {
             let record = records.get(&hash).filter(|record| !record.get_role().is_deleted());
             let record = record.ok_or_else(|| Error::NotFound { id: id.clone() })?;
             let mut relation = record.get_relation().unwrap_or_default();
@@ -52,9 +64,12 @@ impl Client {
             let earlier = relation.pending.unwrap_or_default();
             let change = PendingChange { id: rand::random(), releases_inherited: true, ..earlier };
             relation.pending = Some(change);
-            Ok(vec![LoggedOperation::new(hash, Some(record.replace_relation(Some(relation))))])
+            Ok((
+                vec![LoggedOperation::new(hash, Some(record.replace_relation(Some(relation))))],
+                (),
+            ))
         };
-        self.commit_derived_records(&[hash], &[], decide).await?;
+        self.modify_records(update, decide).await?;
         self.apply_pending_changes(&[hash]).await
     }
 
@@ -192,7 +207,8 @@ impl ContainerChange {
             let mut sizes = Vec::from_iter(self.client.measure_records(ids).await?);
             while !sizes.is_empty() {
                 let (mut hashes, mut batch_bytes) = (Vec::new(), 0);
-                while let Some((hash, bytes)) = sizes.pop_if(|_| batch_bytes < MAX_MATCH_BATCH_BYTES)
+                while let Some((hash, bytes)) =
+                    sizes.pop_if(|_| batch_bytes < MAX_MATCH_BATCH_BYTES)
                 {
                     hashes.push(hash);
                     batch_bytes += bytes;
@@ -202,7 +218,8 @@ impl ContainerChange {
                     Some(old) if old.get_container_id() == Some(&id) => replace(old, holds),
                     other => Ok(other.cloned()),
                 };
-                let keep = |record: &Record, relation| Some(record.replace_relation(Some(relation)));
+                let keep =
+                    |record: &Record, relation| Some(record.replace_relation(Some(relation)));
                 self.commit_batch(hashes, &[], replace_member, keep).await?;
             }
         }
@@ -222,7 +239,8 @@ impl ContainerChange {
         self.commit_container(|record, relation| {
             let role = relation.role;
             let relation = Relation { pending: None, ..relation };
-            let is_needed = role != Role::Single || record.replace_relation(None).awaits_expansion();
+            let is_needed =
+                role != Role::Single || record.replace_relation(None).awaits_expansion();
             let relation = is_needed.then_some(relation);
             (!role.is_deleted()).then(|| record.replace_relation(relation))
         })
@@ -235,7 +253,8 @@ impl ContainerChange {
         let released_holds = self.pending.releases_inherited.then(|| self.record.list_kept_holds());
         let container_holds = released_holds.clone();
         let modify = move |old: &Record, holds: &HoldTable| {
-            let old = released_holds.as_ref().map_or(old.clone(), |ids| old.release_protection(ids));
+            let old =
+                released_holds.as_ref().map_or(old.clone(), |ids| old.release_protection(ids));
             let Some(change) = change.as_ref().filter(|_| !old.get_role().is_deleted()) else {
                 return Ok(Some(old));
             };
@@ -254,7 +273,11 @@ impl ContainerChange {
             let stored_count = relation.get_stored_count();
             let pending = stored_count.map(|_| PendingChange { stored_count, ..create_change() });
             let record = record.replace_relation(Some(Relation { pending, ..relation }));
-            Some(container_holds.as_ref().map_or(record.clone(), |ids| record.release_protection(ids)))
+            Some(
+                container_holds
+                    .as_ref()
+                    .map_or(record.clone(), |ids| record.release_protection(ids)),
+            )
         })
         .await
     }

@@ -32,17 +32,23 @@ impl Client {
         let cluster = &self.0.cluster;
         self.prepare_related_puts(Vec::from_iter(records.iter().map(|new| &new.record))).await?;
         let holds = self.0.holds.load_table(cluster)?;
-        for records in records.chunks_mut(MAX_BATCH_OPERATIONS).filter(|_| holds.requires_guards()) {
+        for records in records.chunks_mut(MAX_BATCH_OPERATIONS).filter(|_| holds.requires_guards())
+        {
             let hashes = Vec::from_iter(records.iter().map(|new| new.hash));
             let replaced = self.read_marked_records(&hashes, &ROLE_TERMS).await?;
-            let hash_record = |old: Record| (cluster.keys.hash_document_id(old.get_header().id), old);
+            let hash_record =
+                |old: Record| (cluster.keys.hash_document_id(old.get_header().id), old);
             let replaced = Records::from_iter(replaced.into_iter().map(hash_record));
             for new in records {
                 let old = replaced.get(&new.hash);
                 new.record = adapt_put(old, &new.record)?;
                 if old.is_some() {
-                    self.check_container_change(old, &new.record, (&Restriction::default(), &holds))
-                        .await?;
+                    self.check_container_change(
+                        old,
+                        &new.record,
+                        (&Restriction::default(), &holds),
+                    )
+                    .await?;
                 }
                 tokio::task::coop::consume_budget().await;
             }

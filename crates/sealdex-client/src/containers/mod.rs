@@ -14,8 +14,9 @@ mod replacement;
 mod split;
 
 pub use access::DocumentRole;
-pub(crate) use backlog::BacklogCache;
 pub use queries::build_member_query;
-pub(crate) use queries::{RoleFilter, count_documents, exclude_hidden_documents};
+pub(crate) use queries::{
+    BacklogCache, RoleFilter, count_documents, select_hidden_documents, selects_hidden_documents,
+};
 pub(crate) use replacement::RelatedRecords;
 pub use split::{ContainerSplit, MAX_CONCURRENT_MEMBERS, MAX_CONTAINER_ID_BYTES, SplitMember};

@@ -1,6 +1,9 @@
 //! Selects containers and members by their index terms.
 
 use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use sealdex_protocol::RunId;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::Formula;
@@ -37,27 +40,32 @@ pub(super) fn select_unexpanded_containers() -> Query {
     Query::any([select_stored_containers(), Query::from_term(HAS_PENDING_SPLIT)])
 }
 
-/// Excludes containers and deleted members from `query`, unless it names roles or pending changes,
-/// which no user can spell. The listing of a directory has the containers, which are its files.
-pub(crate) fn exclude_hidden_documents(query: Query) -> Query {
-    let has_prefix = |leaf: &Query, prefixes: &[&str]| {
-        matches!(leaf, Query::Term(term) if prefixes.iter().any(|prefix| term.starts_with(prefix)))
-    };
-    if has_prefix(&query, &["S:"]) || query.has_leaf(|leaf| has_prefix(leaf, &["R:", "Q:"])) {
-        return query;
-    }
-    Query::all([query, !select_any(&[IS_CONTAINER, IS_DELETED])])
+/// Returns the query for the containers and deleted members, which a search omits like walled documents.
+pub(crate) fn select_hidden_documents() -> Query {
+    select_any(&[IS_CONTAINER, IS_DELETED])
+}
+
+/// Whether `query` asks for those: it names roles or pending changes, which no user can spell, or
+/// only lists a directory, whose files the containers are.
+pub(crate) fn selects_hidden_documents(query: &Query) -> bool {
+    let has_prefix = |leaf: &Query, prefixes: &[&str]| matches!(leaf, Query::Term(term) if prefixes.iter().any(|prefix| term.starts_with(prefix)));
+    has_prefix(query, &["S:"]) || query.has_leaf(|leaf| has_prefix(leaf, &["R:", "Q:"]))
 }
 
 /// Returns the number of records in `snapshot`, without those that stand for deleted documents.
 pub(crate) fn count_documents(keys: &LookupKeys, snapshot: &Snapshot) -> usize {
     let deleted = RoleFilter::new(keys, &[IS_DELETED]);
     let runs = snapshot.catalog.runs.iter().zip(snapshot.hidden.iter());
-    let sealed = runs.map(|(run, hidden)| hidden.count_zeroes(..) - deleted.count_matches(run, hidden));
+    let sealed =
+        runs.map(|(run, hidden)| hidden.count_zeroes(..) - deleted.count_matches(run, hidden));
     let mut tail_count = snapshot.tail.versions.0.values().flat_map(|(_, record)| record).count();
     snapshot.tail.visit_matches(&Query::from_term(IS_DELETED), |_, _| tail_count -= 1);
     sealed.sum::<usize>() + tail_count
 }
+
+/// The ordinals that may be unfinished containers in each run. A run never changes.
+#[derive(Default)]
+pub(crate) struct BacklogCache(pub(super) Mutex<HashMap<RunId, OrdinalSet>>);
 
 /// Tests sealed documents for some terms without a message to the servers.
 pub(crate) struct RoleFilter(Formula<Condition>);

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use sealdex_protocol::limits::{MAX_ID_BYTES, MAX_MATCH_BATCH_BYTES};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::ExtractedText;
+use sealdex_text::query::Grammar;
 
 use super::change::ContainerChange;
 use super::queries::{build_member_query, select_members};
@@ -70,7 +71,7 @@ impl Client {
     pub async fn open_split(
         &self,
         id: &str,
-        denied_keywords: Vec<String>,
+        denied_keywords: Vec<(String, Grammar)>,
     ) -> Result<Option<ContainerSplit>> {
         if self.get_document(id).await?.is_some_and(|stored| stored.record.awaits_expansion()) {
             self.begin_expansion(id, denied_keywords).await?;
@@ -82,7 +83,8 @@ impl Client {
             return Err(Error::Superseded);
         }
         let relation = Relation { role: Role::NEW_CONTAINER, ..relation };
-        let list_ids = async |query| Ok::<_, Error>(HashSet::from_iter(self.list_matching_ids(query).await?));
+        let list_ids =
+            async |query| Ok::<_, Error>(HashSet::from_iter(self.list_matching_ids(query).await?));
         Ok(Some(ContainerSplit {
             template: Arc::new(document.record.replace_relation(Some(relation))),
             unseen_ids: list_ids(build_member_query(id)).await?,
@@ -102,9 +104,11 @@ impl Client {
         content_hashes: Vec<(String, [u8; 32])>,
         restriction: &Restriction,
     ) -> Result<()> {
-        let content_hashes = HashMap::from_iter(content_hashes.into_iter().flat_map(|(key, content_hash)| {
-            list_member_ids(id, &key).map(move |member_id| (hash_member_key(&member_id), content_hash))
-        }));
+        let content_hashes =
+            HashMap::from_iter(content_hashes.into_iter().flat_map(|(key, content_hash)| {
+                list_member_ids(id, &key)
+                    .map(move |member_id| (hash_member_key(&member_id), content_hash))
+            }));
         // The error of a hold must not depend on members that the caller may not see.
         self.count_allowed_members(id, restriction).await?;
         let holds = self.0.holds.load_table(&self.0.cluster)?;
@@ -115,7 +119,11 @@ impl Client {
         self.check_member_replacements(id, (restriction, &holds), keep_if_equal).await
     }
 
-    async fn begin_expansion(&self, id: &str, denied_keywords: Vec<String>) -> Result<()> {
+    async fn begin_expansion(
+        &self,
+        id: &str,
+        denied_keywords: Vec<(String, Grammar)>,
+    ) -> Result<()> {
         let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
         let decide = move |records: &Records, holds: &HoldTable| {
             let Some(whole) = records.get(&hash).filter(|record| record.awaits_expansion()) else {
@@ -130,10 +138,14 @@ impl Client {
                 };
                 is_covered && !labeled.is_covered_by(query)
             };
-            let walls = denied_keywords.iter().filter(|&keyword| {
-                KeywordSet::parse_denied(vec![keyword.clone()]).get_queries().iter().any(is_inherited)
+            let walls = denied_keywords.iter().filter(|&(keyword, grammar)| {
+                KeywordSet::parse_denied(vec![keyword.clone()], *grammar)
+                    .get_queries()
+                    .iter()
+                    .any(is_inherited)
             });
-            let mut inherited_walls = Vec::from_iter(walls.map(|keyword| compute_wall_id(keyword)));
+            let mut inherited_walls =
+                Vec::from_iter(walls.map(|(keyword, _)| compute_wall_id(keyword)));
             inherited_walls.sort_unstable();
             inherited_walls.dedup();
             let pending = Some(PendingChange { stored_count: Some(0), ..create_change() });
@@ -175,7 +187,9 @@ impl ContainerSplit {
             let (seen_count, (record, uploaded)) = result?;
             batch.byte_count += record.0.len();
             batch.streamed.extend(uploaded);
-            batch.records.insert(client.0.cluster.keys.hash_document_id(record.get_header().id), record);
+            batch
+                .records
+                .insert(client.0.cluster.keys.hash_document_id(record.get_header().id), record);
             if batch.byte_count >= max_bytes {
                 self.commit_members(std::mem::take(&mut batch), seen_count).await?;
             }
@@ -208,7 +222,8 @@ impl ContainerSplit {
     /// Makes the file an ordinary document, because it cannot be split.
     pub async fn keep_single_document(self) -> Result<()> {
         let replace_container = |record: &Record, relation| {
-            let relation = Relation { role: Role::Single, pending: Some(create_change()), ..relation };
+            let relation =
+                Relation { role: Role::Single, pending: Some(create_change()), ..relation };
             Some(record.replace_relation(Some(relation)))
         };
         self.change.commit_container(replace_container).await?;
@@ -242,7 +257,9 @@ impl ContainerSplit {
         let mut changed = Vec::new();
         for (seen_count, ids, member) in remaining {
             let is_available = |id: &String| {
-                stored.get(id).is_none_or(|old| old.record.get_container_id() == Some(&self.change.id))
+                stored
+                    .get(id)
+                    .is_none_or(|old| old.record.get_container_id() == Some(&self.change.id))
             };
             let Some(id) = ids.into_iter().find(is_available) else {
                 let reason = format!("of the member {:?} belongs to another document", member.key);

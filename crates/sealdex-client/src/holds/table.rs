@@ -113,7 +113,8 @@ impl HoldTable {
 
     /// Returns a query without patterns that every covered document matches.
     pub fn select_candidates(&self) -> Query {
-        let is_pattern = |leaf: &Query| matches!(leaf, Query::Check(_) | Query::Prefix(_) | Query::Date(_));
+        let is_pattern =
+            |leaf: &Query| matches!(leaf, Query::Check(_) | Query::Prefix(_) | Query::Date(_));
         self.union.include_outdated_documents().remove_leaves(is_pattern)
     }
 

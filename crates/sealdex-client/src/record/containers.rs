@@ -49,7 +49,8 @@ impl Record {
     /// Whether this version keeps searches from finding a content that `old` has, or lacks its bytes.
     pub fn conceals_content(&self, old: &Self) -> bool {
         let (new, old) = (self.get_relation().unwrap_or_default(), old.get_role());
-        let lacks_bytes = |role: Role| role.is_deleted() || role.get_deleted_content_hash().is_some();
+        let lacks_bytes =
+            |role: Role| role.is_deleted() || role.get_deleted_content_hash().is_some();
         lacks_bytes(new.role) && !lacks_bytes(old)
             || new.role.is_hidden() && !old.is_hidden() && new.get_stored_count() != Some(0)
     }

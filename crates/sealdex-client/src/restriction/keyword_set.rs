@@ -48,8 +48,8 @@ impl KeywordSet {
     pub fn parse_denied(keywords: Vec<String>, grammar: Grammar) -> Self {
         // Only an update that an older version logged has an invalid keyword, and took it literally.
         let queries = keywords.iter().flat_map(|keyword| {
-            let mut queries =
-                parse_denied_keyword(keyword, grammar).unwrap_or_else(|_| vec![Query::from_keyword(keyword)]);
+            let mut queries = parse_denied_keyword(keyword, grammar)
+                .unwrap_or_else(|_| vec![Query::from_keyword(keyword)]);
             // A member may lack the words and dates by which this keyword hid its whole container.
             if queries.iter().any(|query| query.has_leaf(Query::depends_on_analysis)) {
                 queries.push(Query::Term(build_inherited_wall_term(&compute_wall_id(keyword))));

@@ -175,7 +175,9 @@ impl Restriction {
     /// Returns a restriction that allows every document, and protects the same labels.
     pub(crate) fn keep_only_protected_labels(&self) -> Self {
         let mut restriction = Self::default();
-        self.get_protected_labels().into_iter().for_each(|labels| restriction.protect_labels(labels));
+        self.get_protected_labels()
+            .into_iter()
+            .for_each(|labels| restriction.protect_labels(labels));
         restriction
     }
 

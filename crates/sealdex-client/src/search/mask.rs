@@ -1,7 +1,7 @@
 //! Stage 4: evaluates the plan in each run, and removes the documents that are deleted, replaced
 //! or behind the caller's walls. No other stage applies walls to a run.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -14,6 +14,7 @@ use super::matches::{Matches, RunMatches};
 use super::request::PreparedSearch;
 use super::scope::Scope;
 use crate::Result;
+use crate::containers::select_hidden_documents;
 use crate::formula::Wall;
 use crate::snapshot::{CatalogView, RunView, get_hash_prefix, run_on_large_runtime};
 
@@ -23,7 +24,11 @@ const EXPECTED_ENTRIES: usize = 1 << 12;
 
 /// The documents behind each wall that a run's resident index cannot test, such as one on a rare
 /// word. A run never changes, so an entry is never out of date.
-pub(super) struct WallCache(Cache<(RunId, u128), Arc<OrdinalSet>, SetWeighter>);
+pub(super) struct WallCache {
+    sets: Cache<(RunId, u128), Arc<OrdinalSet>, SetWeighter>,
+    /// The wall around containers and deleted members.
+    hidden_wall: OnceLock<Wall>,
+}
 
 #[derive(Clone)]
 struct SetWeighter;
@@ -45,7 +50,8 @@ fn get_testable_terms<'a>(wall: &'a Wall, run: &RunView) -> Option<&'a Terms> {
 
 impl WallCache {
     pub fn new(max_bytes: usize) -> Self {
-        Self(Cache::with_weighter(EXPECTED_ENTRIES, max_bytes as u64, SetWeighter))
+        let sets = Cache::with_weighter(EXPECTED_ENTRIES, max_bytes as u64, SetWeighter);
+        Self { sets, hidden_wall: OnceLock::new() }
     }
 
     /// Returns the index of each run that cannot test `wall`, with the documents behind the wall.
@@ -60,7 +66,7 @@ impl WallCache {
         let mut missing_indexes = Vec::new();
         for (run_index, run) in catalog.runs.iter().enumerate() {
             if get_testable_terms(wall, run).is_none() {
-                match self.0.get(&(run.run.id, wall.key)) {
+                match self.sets.get(&(run.run.id, wall.key)) {
                     Some(set) => sets.push((run_index, set)),
                     None => missing_indexes.push(run_index),
                 }
@@ -78,7 +84,7 @@ impl WallCache {
                 .map(Arc::new)
                 .zip(&missing_indexes)
             {
-                self.0.insert((catalog.runs[run_index].run.id, wall.key), set.clone());
+                self.sets.insert((catalog.runs[run_index].run.id, wall.key), set.clone());
                 sets.push((run_index, set));
             }
         }
@@ -97,13 +103,18 @@ pub(super) async fn mask_matches(
 ) -> Result<(Matches, Vec<RunMatches>)> {
     let ExecutedSearch { plan, snapshot, trace } = executed;
     let SnapshotView { catalog, hidden, tail, fetched, .. } = snapshot;
-    let walls = search.restriction.get_walls(&context.snapshots.cluster.keys);
+    let keys = &context.snapshots.cluster.keys;
+    let caller_walls = search.restriction.get_walls(keys);
+    let hidden_wall = cache.hidden_wall.get_or_init(|| Wall::new(keys, &select_hidden_documents()));
+    let walls = caller_walls.iter().chain((!search.includes_hidden).then_some(hidden_wall));
     let mut denied_sets = Vec::new();
-    for wall in walls.iter() {
+    for wall in walls.clone() {
         denied_sets.append(&mut cache.load_sets(context, catalog, wall).await?);
     }
-    let other_labels = smallvec::SmallVec::<[_; 8]>::from_iter(walls.iter().map(|wall| matches!(&wall.formula, Formula::Terms(terms) if plan.formula.requires_other_label(terms))));
+    let other_labels = smallvec::SmallVec::<[_; 8]>::from_iter(walls.clone().map(|wall| matches!(&wall.formula, Formula::Terms(terms) if plan.formula.requires_other_label(terms))));
     let tail = tail.iter().filter(|hashed| scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
+    let tail =
+        tail.filter(|hashed| search.includes_hidden || !hashed.record.get_role().is_hidden());
     let tail = tail.cloned().collect();
     let mut runs = smallvec::SmallVec::new();
     let mut undecided = Vec::new();
@@ -126,7 +137,7 @@ pub(super) async fn mask_matches(
             possible
                 .retain_ordinals(|ordinal| scope.ends_after_prefix(table.get_hash_prefix(ordinal)));
         }
-        for (wall, &requires_other_label) in walls.iter().zip(&other_labels) {
+        for (wall, &requires_other_label) in walls.clone().zip(&other_labels) {
             match get_testable_terms(wall, run) {
                 Some(terms) if requires_other_label => {
                     terms.remove_further_labels(&run.get_index().resident, &mut possible)

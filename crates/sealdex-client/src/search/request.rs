@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 
 use super::cursor::{Position, SortOrder};
 use crate::Restriction;
-use crate::containers::exclude_hidden_documents;
+use crate::containers::selects_hidden_documents;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
 
@@ -52,6 +52,8 @@ pub(super) struct PreparedSearch {
     /// Includes the required keywords of the caller's restriction.
     pub query: Query,
     pub restriction: Restriction,
+    /// Whether containers and the records of deleted members can match.
+    pub includes_hidden: bool,
     /// `None` for all IDs, in any order.
     pub page: Option<Page>,
     pub allows_outdated: bool,
@@ -98,7 +100,7 @@ impl PreparedSearch {
                 "must contain at least one keyword to match",
             ));
         }
-        query = exclude_hidden_documents(query);
+        let includes_hidden = selects_hidden_documents(&query);
         if restriction.get_required_set().is_some() || !restriction.get_granted_sets().is_empty() {
             query = Query::all(restriction.iter_required().chain([query]));
         }
@@ -109,6 +111,7 @@ impl PreparedSearch {
         let limit = limit.unwrap_or(usize::MAX);
         Ok(Self {
             restriction,
+            includes_hidden,
             page: is_paged.then_some(Page {
                 limit,
                 order: sort,

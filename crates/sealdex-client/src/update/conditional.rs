@@ -52,10 +52,12 @@ impl Client {
         };
         let size_seconds = byte_count / MIN_UPDATE_BYTES_PER_SECOND;
         let limit = UPDATE_TIMEOUT + Duration::from_secs(size_seconds as u64);
-        let (hashes, is_analysis) = (update.hashes, matches!(update.dependency, Dependency::Analysis));
-        let output = timeout(limit, self.repeat_rounds(update, decide)).await.unwrap_or_else(|_| {
-            Err(Error::OutcomeUnknown { reason: format!("it did not finish within {limit:?}") })
-        })?;
+        let (hashes, is_analysis) =
+            (update.hashes, matches!(update.dependency, Dependency::Analysis));
+        let output =
+            timeout(limit, self.repeat_rounds(update, decide)).await.unwrap_or_else(|_| {
+                Err(Error::OutcomeUnknown { reason: format!("it did not finish within {limit:?}") })
+            })?;
         if !is_analysis {
             self.apply_pending_changes(hashes).await?;
         }

@@ -162,7 +162,10 @@ impl Client {
         condition: Option<(String, Condition)>,
         row_writer: Option<&RowWriter>,
     ) -> Result<()> {
-        self.prepare_related_puts(Vec::from_iter(batch.operations.iter().flat_map(|put| &put.record))).await?;
+        self.prepare_related_puts(Vec::from_iter(
+            batch.operations.iter().flat_map(|put| &put.record),
+        ))
+        .await?;
         let check =
             condition.map(|(id, condition)| create_check(id, condition, restriction.clone()));
         let dependency = if let Some(writer) = row_writer {

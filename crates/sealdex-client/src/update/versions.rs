@@ -91,14 +91,15 @@ impl Client {
         {
             content = find_content_candidates(self, catalog, &content).await.unwrap_or_default();
         }
-        let related = holds.requires_guards().then(|| RoleFilter::new(&self.0.cluster.keys, &ROLE_TERMS));
+        let related =
+            holds.requires_guards().then(|| RoleFilter::new(&self.0.cluster.keys, &ROLE_TERMS));
         for operation in operations {
             let Some(&(run, ordinal)) = versions.get(&operation.get_hash()) else { continue };
             let keys = &self.0.cluster.keys;
             let mut ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
             let new = operation.record.as_ref();
             if (new.is_some() || !needs_deleted_versions)
-                && !related.as_ref().is_some_and(|related| related.may_match(run, ordinal))
+                && related.as_ref().is_none_or(|related| !related.may_match(run, ordinal))
                 && !(restriction.may_erase_protected_content(new)
                     && may_have_content(&content, run, ordinal))
                 && restriction.certainly_allows(keys, run.get_resident_index(), &ordinals, new)

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use sealdex_api::access::{ApiKeyDescription, Group, Scope, SignOnSettings, Wall};
 use sealdex_client::{KeywordSet, Tombstone};
+use sealdex_text::query::Grammar;
 use serde::{Deserialize, Serialize};
 
 use super::api_key::{Salt, SecretHash, derive_api_key, generate_api_key, hash_secret};
@@ -198,6 +199,16 @@ impl DirectoryEntry {
 
     pub fn as_wall(&self) -> Option<&Wall> {
         self.as_stored_wall().map(|wall| &wall.settings)
+    }
+
+    /// Returns each keyword that a wall or an API key denies, with its grammar.
+    pub fn list_denied_keywords(&self) -> Vec<(String, Grammar)> {
+        let (keywords, &grammar) = match self {
+            Self::Wall(wall) => (&wall.settings.deny, &wall.grammar),
+            Self::ApiKey { description, grammar, .. } => (&description.deny, grammar),
+            _ => return Vec::new(),
+        };
+        keywords.iter().map(|keyword| (keyword.clone(), grammar.into())).collect()
     }
 
     pub fn as_stored_wall(&self) -> Option<&StoredWall> {

@@ -5,7 +5,9 @@ use std::io::Read;
 use std::ops::ControlFlow;
 use std::path::Path;
 
-use sealdex_extract::{ContainerMember, HEAD_BYTES, SplitSummary, may_be_container, split_container};
+use sealdex_extract::{
+    ContainerMember, HEAD_BYTES, SplitSummary, may_be_container, split_container,
+};
 use sha2::{Digest, Sha256};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::mpsc;
@@ -45,7 +47,8 @@ pub(crate) async fn detect_container(
     (path, name): (&Path, &str),
 ) -> Result<Option<String>, ApiError> {
     let mut head = Vec::new();
-    let read = File::open(path).and_then(|file| file.take(HEAD_BYTES as u64).read_to_end(&mut head));
+    let read =
+        File::open(path).and_then(|file| file.take(HEAD_BYTES as u64).read_to_end(&mut head));
     read.map_err(ApiError::from_spool_error)?;
     if !may_be_container(&head, name) {
         return Ok(None);
@@ -68,7 +71,8 @@ fn convert_interruption(interruption: impl std::fmt::Display) -> ApiError {
 impl MemberReader {
     /// The split takes no slot of a parser, because it waits for the extraction of its members.
     pub fn start(state: &GatewayState, path: &Path, name: &str) -> Self {
-        let (path, name, options) = (path.to_owned(), name.to_owned(), state.extract_options.clone());
+        let (path, name, options) =
+            (path.to_owned(), name.to_owned(), state.extract_options.clone());
         let directory = state.prepare_spool_directory().to_owned();
         let (sender, groups) = mpsc::channel(1);
         let task = tokio::task::spawn_blocking(move || {
@@ -92,7 +96,13 @@ impl MemberReader {
                 let rest = NamedTempFile::new_in(&directory).and_then(|content| {
                     let (key, file_name) = (UNREAD_REST_KEY.into(), name);
                     let warning = Some(warning.clone());
-                    spool_member(ContainerMember { key, file_name, content, size_bytes: 0, warning })
+                    spool_member(ContainerMember {
+                        key,
+                        file_name,
+                        content,
+                        size_bytes: 0,
+                        warning,
+                    })
                 });
                 group.push(rest.map_err(ApiError::from_spool_error)?);
             }

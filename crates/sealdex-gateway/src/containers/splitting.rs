@@ -12,12 +12,13 @@ use sealdex_text::limits::MAX_TEXT_BYTES;
 use tokio_util::io::ReaderStream;
 
 use super::members::{MemberReader, SpooledMember};
-use crate::access::DirectoryEntry;
 use crate::admission::{RequestClass, UserShare};
 use crate::context::GatewayState;
 use crate::error::ApiError;
 use crate::extraction::parsing::{estimate_parser_memory, extract_spooled_file, spool_content};
-use crate::limits::{MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_TEXT_BYTE, TRANSFER_MEMORY_TIMEOUT};
+use crate::limits::{
+    MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_TEXT_BYTE, TRANSFER_MEMORY_TIMEOUT,
+};
 
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
@@ -79,11 +80,14 @@ impl<'a> Splitter<'a> {
     ) -> Result<u64, SplitError> {
         let state = self.state;
         state.client.synchronize().await?;
-        let Some(split) = state.client.open_split(id, list_denied_keywords(state)?).await? else {
+        let entries = state.access.directory.list_replica_entries()?;
+        let denied = Vec::from_iter(entries.iter().flat_map(|entry| entry.list_denied_keywords()));
+        let Some(split) = state.client.open_split(id, denied).await? else {
             return Ok(0);
         };
         let document = split.get_document().clone();
-        let (BodyKind::File { name, .. }, true) = (&document.kind, id.len() <= MAX_CONTAINER_ID_BYTES)
+        let (BodyKind::File { name, .. }, true) =
+            (&document.kind, id.len() <= MAX_CONTAINER_ID_BYTES)
         else {
             return Ok(split.keep_single_document().await.map(|()| 0)?);
         };
@@ -126,12 +130,14 @@ impl<'a> Splitter<'a> {
         let SpooledMember { file_name: name, path, size_bytes, warning, .. } = member;
         let file = tokio::fs::File::open(&path).await.map_err(ApiError::from_spool_error)?;
         let buffer_bytes = READ_BUFFER_BYTES.min(size_bytes as usize + 1);
-        let content = self.state.client.upload_content(ReaderStream::with_capacity(file, buffer_bytes));
+        let content =
+            self.state.client.upload_content(ReaderStream::with_capacity(file, buffer_bytes));
         let mut body = Body::from_extracted_file(name.clone(), content.await?, Default::default());
         let (mut extracted, mut media_type) = (ExtractedText::default(), None);
         if size_bytes > 0 || warning.is_none() {
             let (class, options) = (RequestClass::Extraction, self.state.extract_options.clone());
-            let mut extraction = extract_spooled_file(&self.user, class, &path, name, options).await?;
+            let mut extraction =
+                extract_spooled_file(&self.user, class, &path, name, options).await?;
             media_type = Some(std::mem::take(&mut extraction.media_type));
             extracted = extraction.into();
         }
@@ -152,16 +158,6 @@ fn estimate_memory(group: &[SpooledMember]) -> usize {
             + estimate_parser_memory(bytes)
     };
     let batch_bytes = 4 * sizes.iter().sum::<usize>().min(MAX_MATCH_BATCH_BYTES);
-    batch_bytes + sizes.iter().rev().take(MAX_CONCURRENT_MEMBERS).map(estimate_member).sum::<usize>()
-}
-
-/// Returns the keywords that a wall or an API key denies, as of the last read barrier.
-fn list_denied_keywords(state: &GatewayState) -> Result<Vec<String>, ApiError> {
-    let entries = state.access.directory.list_replica_entries()?;
-    let keywords = entries.into_iter().flat_map(|entry| match entry {
-        DirectoryEntry::Wall(wall) => wall.deny,
-        DirectoryEntry::ApiKey { description, .. } => description.deny,
-        _ => Vec::new(),
-    });
-    Ok(keywords.collect())
+    batch_bytes
+        + sizes.iter().rev().take(MAX_CONCURRENT_MEMBERS).map(estimate_member).sum::<usize>()
 }

@@ -29,7 +29,13 @@ impl ContainerUpload {
     /// `spool` has the bytes of the file `body`.
     pub fn new(id: &str, body: &Body, spool: NamedTempFile, _permit: RequestPermit) -> Self {
         let Body::File { name, content, .. } = body else { panic!("`body` is not a file") };
-        Self { id: id.to_owned(), name: name.clone(), content_hash: content.get_hash(), spool, _permit }
+        Self {
+            id: id.to_owned(),
+            name: name.clone(),
+            content_hash: content.get_hash(),
+            spool,
+            _permit,
+        }
     }
 
     /// Fails if the file lacks or changes a held member of the container that it replaces.
@@ -44,7 +50,9 @@ impl ContainerUpload {
         // The members of an earlier release's container must first inherit its walls and holds.
         if stored.get_role() == DocumentRole::Unexpanded {
             let splitter = Splitter::for_user(state, context.get_user_share());
-            splitter.finish_container(&self.id, Some((self.spool.path(), self.content_hash))).await?;
+            splitter
+                .finish_container(&self.id, Some((self.spool.path(), self.content_hash)))
+                .await?;
         }
         if stored.content_hash == Some(self.content_hash) || client.list_holds().await?.is_empty() {
             return Ok(());
@@ -52,7 +60,8 @@ impl ContainerUpload {
         let mut reader = MemberReader::start(state, self.spool.path(), &self.name);
         let mut content_hashes = Vec::new();
         while let Some(group) = reader.read_group().await {
-            content_hashes.extend(group.into_iter().map(|member| (member.key, member.content_hash)));
+            content_hashes
+                .extend(group.into_iter().map(|member| (member.key, member.content_hash)));
         }
         reader.finish().await?;
         Ok(client.check_surviving_members(&self.id, content_hashes, restriction).await?)

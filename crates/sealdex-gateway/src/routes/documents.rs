@@ -41,7 +41,9 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
         DocumentRole::Member { container_id } => (Some(container_id), None),
         DocumentRole::Unexpanded => (None, Some(ContainerState::Expanding)),
         DocumentRole::Container { has_content: true } => (None, Some(ContainerState::Complete)),
-        DocumentRole::Container { has_content: false } => (None, Some(ContainerState::ContentDeleted)),
+        DocumentRole::Container { has_content: false } => {
+            (None, Some(ContainerState::ContentDeleted))
+        }
         DocumentRole::Single | DocumentRole::Deleted => (None, None),
     };
     let (kind, file_name, media_type) = match document.kind {

@@ -106,7 +106,8 @@ pub(crate) async fn delete_document(
 }
 
 /// Release a container's members from the walls and holds that they inherited in its expansion
-#[utoipa::path(post, path = "/v1/documents/{id}/release", params(("id" = String, Path)),
+#[utoipa::path(post, path = "/v1/documents/{id}/release",
+    params(("id" = String, Path), ("Idempotency-Key" = Option<String>, Header)),
     responses((status = 200, description = "The release is durable", body = UpdateResponse)))]
 pub(crate) async fn release_container(
     context: &mut RequestContext,
@@ -116,7 +117,7 @@ pub(crate) async fn release_container(
     context.set_audit_target(&id);
     context.synchronize_caller().await?;
     context.caller.check_unrestricted("a release")?;
-    context.state.client.release_container(&id).await?;
+    context.state.client.release_container(&id, context.get_attempt()).await?;
     Ok(respond_with_json(&UpdateResponse { id, ..UpdateResponse::default() }))
 }
 

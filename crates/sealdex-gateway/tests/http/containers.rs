@@ -93,7 +93,10 @@ async fn query_matches_within_one_member() {
         assert_eq!(api.search_ids("client:beta").await, ["b.zip!/b.txt", "b.zip!/dir/a.txt"]);
         assert!(api.search_ids("(lease rent) OR (first second)").await.is_empty());
         let member = api.request_document("GET", &id, "").expect_json().await;
-        assert_eq!((&member["container_id"], &member["date"]), (&json!("a.mbox"), &json!("2031-03-04")));
+        assert_eq!(
+            (&member["container_id"], &member["date"]),
+            (&json!("a.mbox"), &json!("2031-03-04"))
+        );
         let search = json!({"container_id": "b.zip", "query": "NOT rent"});
         let members = api.request("POST /v1/search").json(&search).expect_json().await;
         assert_eq!(members["ids"], json!(["b.zip!/dir/a.txt"]));
@@ -111,7 +114,9 @@ async fn query_matches_within_one_member() {
 async fn only_a_caller_who_may_read_every_member_can_use_the_container() {
     let (_system, api) = start_single_server().await;
     api.upload_mailbox(&["first", "second omega", "third"]).expect_json().await;
-    api.change_labels(&api.find_only_id("third").await, &["status:secret"], &[]).expect_json().await;
+    api.change_labels(&api.find_only_id("third").await, &["status:secret"], &[])
+        .expect_json()
+        .await;
     api.seal_documents().await;
     for (denied, is_allowed) in [("omega", false), ("status:secret", false), ("other", true)] {
         let name = denied.replace(':', "-");
@@ -200,7 +205,8 @@ async fn held_member_protects_its_container_and_the_other_members() {
     let other_id = api.find_only_id("second").await;
     let refused = [
         api.request_document("DELETE", &other_id, ""),
-        api.request("POST /v1/delete-by-query").json(&json!({"query": "second", "expected_count": 1})),
+        api.request("POST /v1/delete-by-query")
+            .json(&json!({"query": "second", "expected_count": 1})),
         api.request_document("DELETE", "a.mbox", ""),
         api.change_labels("a.mbox", &[], &["client:acme"]),
         api.upload_mailbox(&["second"]),
@@ -235,8 +241,13 @@ async fn unreadable_member_is_reported_and_keeps_the_bytes_of_its_container() {
 #[tokio::test(flavor = "multi_thread")]
 async fn member_does_not_replace_another_document_with_its_id() {
     let (_system, api) = start_single_server().await;
-    api.request_document("PUT", "b.zip!/a.txt", "").json(&json!({"text": "memo"})).expect_json().await;
-    api.upload_file("b.zip", &build_archive(&[("a.txt", "lease")]), "client:acme").expect_json().await;
+    api.request_document("PUT", "b.zip!/a.txt", "")
+        .json(&json!({"text": "memo"}))
+        .expect_json()
+        .await;
+    api.upload_file("b.zip", &build_archive(&[("a.txt", "lease")]), "client:acme")
+        .expect_json()
+        .await;
     assert!(api.find_only_id("lease").await.starts_with("b.zip!/"));
     api.request_document("DELETE", "b.zip", "").expect_json().await;
     assert_eq!(api.search_ids("memo OR lease").await, ["b.zip!/a.txt"]);
@@ -247,10 +258,13 @@ async fn backup_and_export_keep_members_with_their_labels_and_deletions() {
     let (_system, api) = start_single_server().await;
     let bodies = ["kept", "deleted"];
     api.upload_mailbox(&bodies).expect_json().await;
-    api.upload_file("b.zip", &build_archive(&[("a.txt", "lease")]), "client:beta").expect_json().await;
+    api.upload_file("b.zip", &build_archive(&[("a.txt", "lease")]), "client:beta")
+        .expect_json()
+        .await;
     api.change_labels("b.zip!/a.txt", &["status:secret"], &[]).expect_json().await;
     api.request_document("DELETE", &api.find_only_id("deleted").await, "").expect_json().await;
-    let (lines, backup) = (api.export_documents().await, api.request("GET /v1/backup").expect_bytes().await);
+    let (lines, backup) =
+        (api.export_documents().await, api.request("GET /v1/backup").expect_bytes().await);
     let etag = api.request_document("GET", "a.mbox", "").expect_json().await["etag"].take();
     for is_backup in [true, false] {
         let (_system, copy) = start_single_server().await;
@@ -265,7 +279,10 @@ async fn backup_and_export_keep_members_with_their_labels_and_deletions() {
         let key = json!({"name": "r", "scope": "read", "deny": ["status:secret"]});
         let request = copy.create_key(key).await.request_document("GET", "b.zip", "/content");
         request.expect_error(403, "has content outside").await;
-        copy.request("DELETE /v1/documents/b.zip").header("Idempotency-Key", "1").expect_json().await;
+        copy.request("DELETE /v1/documents/b.zip")
+            .header("Idempotency-Key", "1")
+            .expect_json()
+            .await;
         assert!(copy.search_ids("lease").await.is_empty());
         if is_backup {
             copy.upload_mailbox(&bodies).expect_json().await;
@@ -298,18 +315,19 @@ async fn walls_and_holds_of_a_stored_container_cover_all_its_members() {
     let bodies = ["first omega", "second signed rebate", "third"];
     api.import_lines([build_stored_mailbox_line("a.mbox", &bodies)]).expect_json().await;
     wait_until(async || api.search_ids("third NOT omega").await.len() == 1).await;
-    api.upload_mailbox(&[&bodies[..], &["fourth"]].concat()).expect_json().await;
+    api.upload_mailbox(&bodies).expect_json().await;
     let member_id = api.find_only_id("third").await;
     for _ in ["in the tail", "sealed"] {
         assert!(reader.search_ids("client:acme").await.is_empty());
         reader.request_document("GET", &member_id, "").expect_error(404, "no document").await;
         reader.request_document("GET", "a.mbox", "").expect_error(404, "no document").await;
-        api.upload_mailbox(&bodies[..2]).expect_error(409, "hold \"suit\"").await;
+        let error = format!("{member_id:?} is on the hold");
+        api.request_document("DELETE", &member_id, "").expect_error(409, &error).await;
         api.seal_documents().await;
     }
     reader.request("POST /v1/documents/a.mbox/release").expect_error(403, "admin").await;
     api.request("POST /v1/documents/a.mbox/release").expect_json().await;
-    assert_eq!(reader.search_ids("client:acme").await.len(), 3);
+    assert_eq!(reader.search_ids("client:acme").await.len(), 2);
     api.upload_mailbox(&bodies[..2]).expect_json().await;
     api.upload_mailbox(&bodies[..1]).expect_error(409, "hold \"suit\"").await;
 }

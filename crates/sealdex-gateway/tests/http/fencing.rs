@@ -116,7 +116,13 @@ fn list_document_scenarios() -> Vec<Scenario> {
         create_call("POST /v1/update-by-query", json!({"query": "all", "add_keywords": ["new"]}));
     let delete_matches =
         create_call("POST /v1/delete-by-query", json!({"query": "all", "expected_count": 2001}));
+    let mailbox = b"From ann@a.example Tue Mar  4 10:00:00 2031\nFrom: ann@a.example\nTo: bob@a.example\n\nNote\n";
+    let content = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, mailbox);
+    let file = json!({"name": "a.mbox", "media_type": "", "words": [], "content_base64": content});
+    let put_mailbox = create_call("POST /v1/import?atomic=true", json!({"id": "a", "file": file}));
+    let release = create_call("POST /v1/documents/a/release", Value::Null);
     vec![
+        create_scenario("release_container", &release, &[&put_mailbox]),
         create_scenario("put_document", &put, &[&delete]),
         create_scenario("delete_document", &delete, &[&put]),
         create_scenario("patch_document", &patch, &[&put]),
