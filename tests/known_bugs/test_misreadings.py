@@ -11,7 +11,6 @@ def is_match_or_has_warning(cluster, name, content, word):
     return name in cluster.search_ids(f"{word} OR has:warning")
 
 
-@known_bug("undeclared-encoding-misread")
 def test_word_of_a_short_text_in_code_page_850_is_found(cluster):
     text = "Lieferung an die Straße 5 in Berlin\n"
     assert is_match_or_has_warning(cluster, "control.txt", text.encode("cp1252"), "Straße")
@@ -49,7 +48,6 @@ def test_short_struck_word_of_a_scan_is_found(cluster):
     check_behavior(is_found, "no match and no warning")
 
 
-@known_bug("titled-cover-sheet-hides-date")
 def test_message_directly_below_a_dated_cover_sheet_has_its_date(cluster):
     sheet = b"COVER SHEET\nDate: 2 Feb 2023\nBox 7\n"
     message = (

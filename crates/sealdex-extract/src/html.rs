@@ -11,11 +11,11 @@ use super::appearance::{Appearance, hash_color};
 use super::charset::{Charset, parse_charset};
 use super::error::Result;
 use super::output::Output;
-use super::plain_text::{decode_alternative, decode_labeled};
+use super::plain_text::{decode_alternative, decode_labeled, is_guessed};
 use super::readings::{Readings, RunStyle, TextBuilder};
 
 /// Elements that can begin or end inside a word. Every other tag separates words.
-const INLINE_ELEMENTS: [&str; 21] = [
+pub(super) const INLINE_ELEMENTS: [&str; 21] = [
     "a", "abbr", "b", "big", "cite", "code", "em", "font", "i", "mark", "nobr", "rb", "ruby",
     "small", "span", "strong", "time", "tspan", "tt", "u", "wbr",
 ];
@@ -47,7 +47,13 @@ fn find_declared_charset(bytes: &[u8]) -> Option<&str> {
 /// Reads a page. `charset` overrides the one that it declares.
 pub(super) fn extract_page(bytes: &[u8], charset: Option<&str>, output: &mut Output) -> Result {
     let page = match charset {
-        Some(_) => output.decode_text(bytes, charset)?,
+        Some(_) => {
+            let is_declared = !is_guessed(bytes, find_declared_charset(bytes));
+            let was_declared = std::mem::replace(&mut output.has_declared_charset, is_declared);
+            let page = output.decode_text(bytes, charset);
+            output.has_declared_charset = was_declared;
+            page?
+        }
         None => decode_page(bytes, output)?,
     };
     extract_text(&page, output);

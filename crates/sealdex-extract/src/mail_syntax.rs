@@ -26,7 +26,7 @@ const MAX_EXAMINED_HEADER_LINES: usize = 500;
 
 /// `From sender Thu Aug  1 22:00:00 2002`, which no person types.
 static ENVELOPE: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?i-u)^>*From \S* +(?:mon|tue|wed|thu|fri|sat|sun) [a-z]{3} +\d+ [\d:+ -]+(?:[a-z]{3,4}[\d+ -]*)?\s*$";
+    let pattern = r"(?i-u)^>*From \S*(?: at \S+)? +(?:mon|tue|wed|thu|fri|sat|sun) [a-z]{3} +\d+ [\d:+ -]+(?:[a-z]{3,4}[\d+ -]*)?\s*$";
     Regex::new(pattern).expect("the pattern is valid")
 });
 

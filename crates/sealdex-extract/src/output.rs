@@ -13,12 +13,15 @@ use super::limits::{
     MAX_DECOMPRESSED_BYTES, MAX_EVENT_TEXT_BYTES, MAX_MEMBER_BYTES, MAX_NESTING_DEPTH,
     MIN_PICTURE_PIXELS,
 };
-use super::plain_text::{decode_alternative, decode_labeled, is_misdecoded};
+use super::plain_text::{decode_alternative, decode_labeled, is_guessed, is_misdecoded};
 use super::readings::{Readings, find_new_passages};
 use super::scan;
 use super::timestamp::{WrittenDate, parse_timestamp};
 use sealdex_text::limits::MAX_TEXT_BYTES;
 use sealdex_text::{FileDate, PART_SEPARATOR, STRUCK_TEXT_WARNING};
+
+pub(super) const GUESSED_ENCODING_WARNING: &str = "the encoding of the text was guessed, so letters outside ASCII may be misread; \
+     UTF-8 needs no guess";
 
 /// Dispatches to the parser of a format. It is passed in, so that parsers do not import each other.
 type ParseFunction = fn(&[u8], Format, &mut Output) -> Result;
@@ -45,6 +48,8 @@ pub(super) struct Output<'a> {
     pub is_quotation: bool,
     /// While set, the content is a message that was found after other lines of a text.
     pub is_guessed_message: bool,
+    /// While set, the content is also read in a declared character set, so a guess gives no warning.
+    pub has_declared_charset: bool,
     /// The alternative text of the innermost [`Self::read_guessed`].
     guessed_text: Option<String>,
     /// The text that the innermost [`Self::record_text`] has seen.
@@ -68,6 +73,7 @@ impl<'a> Output<'a> {
             is_attachment: false,
             is_quotation: false,
             is_guessed_message: false,
+            has_declared_charset: false,
             guessed_text: None,
             recorded_text: None,
             has_ocr,
@@ -160,6 +166,8 @@ impl<'a> Output<'a> {
         if is_misdecoded(bytes, charset, text) {
             let label = charset.unwrap_or_default();
             self.add_warning(format!("text in the character set {label:?} may be misread"));
+        } else if !self.has_declared_charset && is_guessed(bytes, charset) {
+            self.add_syntax_warning(GUESSED_ENCODING_WARNING);
         }
     }
 
@@ -185,6 +193,20 @@ impl<'a> Output<'a> {
         if let Some(create_field) = create_field.filter(|_| !self.is_quotation) {
             (self.sink)(Event::Field(create_field(mailbox)));
         }
+        if let Some(converted) = convert_domain(address) {
+            self.add_other_mailbox(&converted, create_field);
+        }
+    }
+
+    /// Like [`Self::add_mailbox`], for a further spelling or role, which is not displayed.
+    pub(super) fn add_other_mailbox(
+        &mut self,
+        mailbox: &str,
+        create_field: Option<fn(String) -> Field>,
+    ) {
+        let was_alternative = std::mem::replace(&mut self.is_alternative, true);
+        self.add_mailbox(mailbox, "", create_field);
+        self.is_alternative = was_alternative;
     }
 
     /// Adds the subject of a message as text and as a field.
@@ -402,7 +424,7 @@ impl<'a> Output<'a> {
         self.labels.push(label.to_owned());
         let was_alternative = self.is_alternative;
         let was_attachment = self.is_attachment;
-        let message_flags = (self.is_quotation, self.is_guessed_message);
+        let message_flags = (self.is_quotation, self.is_guessed_message, self.has_declared_charset);
         let result = catch_unwind(AssertUnwindSafe(|| read(self)))
             .unwrap_or_else(|_| Err(ExtractError::ParserFailed { reason: "panic".into() }));
         if let Err(error) = result {
@@ -410,7 +432,7 @@ impl<'a> Output<'a> {
         }
         self.is_alternative = was_alternative;
         self.is_attachment = was_attachment;
-        (self.is_quotation, self.is_guessed_message) = message_flags;
+        (self.is_quotation, self.is_guessed_message, self.has_declared_charset) = message_flags;
         self.labels.pop();
     }
 
@@ -447,6 +469,17 @@ fn split_text(mut text: &str) -> impl Iterator<Item = &str> {
         (chunk, text) = text.split_at(end);
         (!chunk.is_empty()).then_some(chunk)
     })
+}
+
+/// Returns `address` with an international domain in its other form: Unicode or Punycode.
+fn convert_domain(address: &str) -> Option<String> {
+    let (local_part, domain) = address.rsplit_once('@')?;
+    let converted = match domain.is_ascii() {
+        true if domain.to_ascii_lowercase().contains("xn--") => idna::domain_to_unicode(domain).0,
+        true => return None,
+        false => idna::domain_to_ascii(domain).ok()?,
+    };
+    Some(format!("{local_part}@{converted}"))
 }
 
 pub(super) fn format_label(kind: &str, name: &str) -> String {

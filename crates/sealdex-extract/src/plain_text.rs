@@ -86,6 +86,16 @@ pub(super) fn is_misdecoded(bytes: &[u8], charset: Option<&str>, text: &str) -> 
     }
 }
 
+/// Whether [`decode_labeled`] has to guess the encoding of `bytes`.
+pub(super) fn is_guessed(bytes: &[u8], charset: Option<&str>) -> bool {
+    let mut transcoded = Vec::new();
+    str::from_utf8(bytes).is_err()
+        && matches!(parse_charset(charset), Charset::Detected)
+        && transcode_utf16(bytes).and_then(|mut input| input.read_to_end(&mut transcoded)).is_ok()
+        && str::from_utf8(&transcoded).is_err()
+        && !is_truncated_utf8(&transcoded)
+}
+
 pub(super) fn decode_utf16(bytes: &[u8]) -> String {
     UTF_16LE.decode_without_bom_handling(bytes).0.into_owned()
 }

@@ -8,7 +8,7 @@ use regex::{Captures, Regex, bytes};
 
 use super::delimited::separate_fields;
 use super::error::Result;
-use super::escapes::decode_entities;
+use super::escapes::{decode_entities, remove_html_tags};
 use super::line_numbers::list_unnumbered_readings;
 use super::load_file::remove_qualifiers;
 use super::output::Output;
@@ -43,6 +43,7 @@ pub(super) fn extract_text(input: impl Read, output: &mut Output) -> Result {
     decode_stream(input, |written, bytes| {
         is_truncated = is_truncated_utf8(bytes);
         is_undecodable |= has_many_replacements(written);
+        output.check_charset(bytes, None, written);
         let displayed = remove_terminal_codes(written);
         let decodings = decode_alternative(bytes, written).unwrap_or_default();
         let [(text, ambiguous_lines), (decodings, _)] =
@@ -110,6 +111,9 @@ fn list_readings(text: &str) -> Vec<String> {
     let decoded = decode_entities(&unescaped);
     if decoded != text {
         readings.push(decoded.to_string());
+    }
+    if decoded.contains("</") {
+        readings.push(remove_html_tags(&decoded).into_owned());
     }
     readings.extend(remove_qualifiers(&decoded));
     let unnumbered = list_unnumbered_readings(&decoded);

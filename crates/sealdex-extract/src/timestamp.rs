@@ -45,7 +45,8 @@ pub(super) struct WrittenDate {
 /// Returns `None` if `text` is not a date, or is ambiguous like `3/4/2031`.
 pub(super) fn parse_timestamp(text: &str) -> Option<WrittenDate> {
     let text = text.to_lowercase();
-    let mut date = parse_day(&TIME_OF_DAY.replace(&text, " "))?;
+    let mut date =
+        parse_day(&TIME_OF_DAY.replace(&text, " ")).or_else(|| parse_leading_day(&text))?;
     let as_local_time = |time| Some(WrittenDate { time, zone: StatedZone::LocalTime });
     let Some(time) = TIME_OF_DAY.captures(&text) else { return as_local_time(date) };
     let get_text = |name| time.name(name).map_or("", |group| group.as_str());
@@ -74,6 +75,16 @@ pub(super) fn parse_timestamp(text: &str) -> Option<WrittenDate> {
         _ => StatedZone::Offset,
     };
     Some(WrittenDate { time: date, zone })
+}
+
+/// Reads the first date of `text`, which a program has repeated or annotated. It ends with its time,
+/// or with a year directly after that.
+fn parse_leading_day(text: &str) -> Option<DateTime> {
+    let time = TIME_OF_DAY.find(text)?;
+    let (leading, remainder) = (&text[..time.start()], text[time.end()..].trim_start());
+    let year =
+        remainder.split(|next: char| !next.is_ascii_digit()).next().filter(|year| year.len() == 4);
+    parse_day(leading).or_else(|| parse_day(&format!("{leading} {}", year?)))
 }
 
 fn parse_day(text: &str) -> Option<DateTime> {

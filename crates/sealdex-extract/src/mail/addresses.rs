@@ -11,6 +11,17 @@ static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
         .expect("the pattern is valid")
 });
 
+/// Returns the addresses that a list archive has written as `ida at firm.example` in `value`.
+pub(super) fn list_obscured_addresses(value: &str) -> Vec<String> {
+    static OBSCURED_ADDRESS: LazyLock<Regex> = LazyLock::new(|| {
+        let pattern =
+            r"(?i-u)([\w.+'-]+)(?:\s+at\s+|\s*[(\[]at[)\]]\s*)((?:[\w-]+\.)+[a-z]{2,})\b(@?)";
+        Regex::new(pattern).expect("the pattern is valid")
+    });
+    let matches = OBSCURED_ADDRESS.captures_iter(value).filter(|address| address[3].is_empty());
+    matches.map(|address| format!("{}@{}", &address[1], &address[2])).collect()
+}
+
 /// Returns each mailbox of the header `value` as it is written, and the number of addresses.
 pub(super) fn split_mailboxes(value: &str) -> (Vec<&str>, usize) {
     let mut segments = Vec::new();

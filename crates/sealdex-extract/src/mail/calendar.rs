@@ -86,8 +86,13 @@ fn unfold_lines(bytes: &[u8], keeps_space: bool) -> Vec<u8> {
 pub(crate) fn extract_calendar(bytes: &[u8], charset: Option<&str>, output: &mut Output) -> Result {
     let folded = normalize_lines(bytes)?;
     let bytes = unfold_lines(&folded, false);
-    let text = output.decode_text(&bytes, charset)?;
+    let text = decode_labeled(&bytes, charset)?;
     let legacy_lines = select_legacy_lines(&bytes);
+    let has_charset =
+        |line: &[u8]| memchr::memmem::find(&line.to_ascii_uppercase(), b";CHARSET=").is_some();
+    if legacy_lines.is_empty() || !split_lines(&legacy_lines).all(has_charset) {
+        output.check_charset(&bytes, charset, &text);
+    }
     output.add_other_decodings(&legacy_lines, &decode_labeled(&legacy_lines, charset)?);
     // vCard 2.1 folds a line at an existing space, but many programs insert one regardless.
     let spaced_text = match text.contains("VERSION:2.1") {

@@ -4,10 +4,10 @@ use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use mail_parser::decoders::base64::base64_decode;
-use mail_parser::{Address, HeaderName, HeaderValue, Message, MessageParser};
+use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MessageParser, MimeHeaders};
 use regex::Regex;
 
-use super::addresses::split_mailboxes;
+use super::addresses::{list_obscured_addresses, split_mailboxes};
 use super::body::decode_quoted_printable;
 use crate::error::Result;
 use crate::event::Field;
@@ -37,6 +37,23 @@ const TECHNICAL_HEADERS: [&str; 14] = [
     "status",
     "xref",
 ];
+
+/// Recipients that a relay records, who may be in no other header.
+const DELIVERY_HEADERS: [&str; 8] = [
+    "Apparently-To",
+    "Delivered-To",
+    "Envelope-To",
+    "X-Apparently-To",
+    "X-Delivered-To",
+    "X-Envelope-To",
+    "X-Original-To",
+    "X-Rcpt-To",
+];
+/// Where archives and Exchange keep the recipients of blind copies.
+const BLIND_COPY_HEADERS: [&str; 2] = ["X-Bcc", "X-MS-Exchange-Organization-BCC"];
+/// The labels that a person gave the message, with commas between them.
+const LABEL_HEADERS: [&str; 5] =
+    ["Keywords", "X-Gmail-Labels", "X-Keywords", "X-Label", "X-Mozilla-Keys"];
 
 static ENCODED_WORD: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"=\?([!->@-~]+)\?([bBqQ])\?([^?\r\n]*)\?=").expect("the pattern is valid")
@@ -102,14 +119,25 @@ pub(super) fn decode_headers(
             _ => runs.push((literal, charset, decoded)),
         }
     }
-    let mut merged = String::new();
-    for (literal, charset, bytes) in runs {
+    // The library would put a space between an encoded word and the letters around it.
+    let is_letter = |next: char| next.is_alphanumeric() || "'-".contains(next);
+    let next_literals = Vec::from_iter(runs.iter().skip(1).map(|run| run.0).chain([&text[end..]]));
+    let (mut merged, mut word, mut suffix_bytes) = (String::new(), String::new(), 0);
+    let run_count = runs.len();
+    for (index, (literal, charset, bytes)) in runs.into_iter().enumerate() {
         let charset = charset.split('*').next();
         let decoded = decode_labeled(&bytes, charset)?;
         check_run(&bytes, charset, &decoded);
-        merged += &format!("{literal}=?utf-8?b?{}?=", BASE64_STANDARD.encode(decoded));
+        let (literal, next_literal) = (&literal[suffix_bytes..], next_literals[index]);
+        let (outside, prefix) = literal.split_at(literal.trim_end_matches(is_letter).len());
+        suffix_bytes = next_literal.len() - next_literal.trim_start_matches(is_letter).len();
+        merged += outside;
+        word.extend([prefix, &decoded, &next_literal[..suffix_bytes]]);
+        if suffix_bytes < next_literal.len() || index + 1 == run_count {
+            merged += &format!("=?utf-8?b?{}?=", BASE64_STANDARD.encode(std::mem::take(&mut word)));
+        }
     }
-    Ok(merged + text[end..].trim_end() + "\n\n")
+    Ok(merged + text[end + suffix_bytes..].trim_end() + "\n\n")
 }
 
 /// Leaves dates unparsed: the library's date parser can consume the next header.
@@ -119,6 +147,9 @@ pub(super) fn parse_headers(text: &str) -> Option<Message<'_>> {
         let list_headers = ["Archive", "Help", "Id", "Owner", "Post", "Subscribe", "Unsubscribe"];
         let parser = (list_headers.iter())
             .fold(parser, |parser, name| parser.header_address(format!("List-{name}")));
+        let parser = (DELIVERY_HEADERS.iter().chain(&BLIND_COPY_HEADERS))
+            .fold(parser, |parser, &name| parser.header_address(name));
+        let parser = LABEL_HEADERS.iter().fold(parser, |parser, &name| parser.header_text(name));
         parser
             .header_text(HeaderName::Subject)
             .header_text(HeaderName::Comments)
@@ -151,6 +182,30 @@ pub(super) fn extract_date(message: &Message, output: &mut Output) {
         (None, Some(text)) => output.add_written_date(text),
         (date, _) => output.add_date(date),
     }
+    if output.is_attachment || output.is_quotation {
+        return;
+    }
+    let mut dates = Vec::from_iter(list_values(message, "Date").filter_map(parse_timestamp));
+    dates.dedup_by_key(|date| (date.time.year, date.time.month, date.time.day));
+    if dates.len() > 1 && output.is_guessed_message {
+        // The first date is that of a cover sheet directly above the message.
+        for date in dates {
+            output.begin_member();
+            output.add_date(Some(date));
+        }
+    } else if dates.len() > 1 {
+        output.add_warning("the headers state several dates, of which only the first is indexed");
+    }
+}
+
+/// Whether a MIME part only stands for content that a mail program keeps elsewhere or has deleted.
+pub(super) fn is_content_removed(part: &Message, media_type: &str, body: &[u8]) -> bool {
+    let stated_size = list_values(part, "X-Apple-Content-Length").next();
+    let stated_size = stated_size.or_else(|| part.content_disposition()?.attribute("size"));
+    ["message/external-body", "text/x-moz-deleted"].contains(&media_type)
+        || list_values(part, "X-Mozilla-Altered").next().is_some()
+        || body.trim_ascii().is_empty()
+            && stated_size.is_some_and(|size| size.trim().parse().is_ok_and(|size: u64| size > 2))
 }
 
 fn list_values<'a>(
@@ -167,6 +222,15 @@ pub(super) fn extract_headers(message: &Message, output: &mut Output) {
         match (&header.name, header.value()) {
             (HeaderName::Subject, HeaderValue::Text(text)) => output.add_subject(text),
             (HeaderName::Comments, HeaderValue::Text(text)) => output.add_part(text),
+            (name, HeaderValue::Text(labels)) if is_among(name, &LABEL_HEADERS) => {
+                labels.split(',').for_each(|label| output.add_alternative(label))
+            }
+            (name, HeaderValue::Address(address)) if is_among(name, &DELIVERY_HEADERS) => {
+                let addresses = address.iter().filter_map(Addr::address);
+                for address in addresses.filter(|address| !is_recipient(message, address)) {
+                    output.add_other_mailbox(address, Some(Field::To));
+                }
+            }
             (name, HeaderValue::Address(address)) => {
                 let range = header.offset_start as usize..header.offset_end as usize;
                 let value = message.raw_message.get(range).unwrap_or_default();
@@ -175,6 +239,27 @@ pub(super) fn extract_headers(message: &Message, output: &mut Output) {
             _ => {}
         }
     }
+    if message.from().is_none() {
+        let senders =
+            list_values(message, ENVELOPE_HEADER).filter_map(|line| line.split(' ').nth(1));
+        // Other envelopes have a placeholder, such as `MAILER-DAEMON` or `1794@xxx`.
+        for sender in senders
+            .filter(|sender| sender.split_once('@').is_some_and(|(_, domain)| domain.contains('.')))
+        {
+            output.add_other_mailbox(sender, Some(Field::From));
+        }
+    }
+}
+
+fn is_among(name: &HeaderName, names: &[&str]) -> bool {
+    names.iter().any(|other| name.as_str().eq_ignore_ascii_case(other))
+}
+
+fn is_recipient(message: &Message, address: &str) -> bool {
+    [message.to(), message.cc(), message.bcc()]
+        .into_iter()
+        .flatten()
+        .any(|list| list.contains(address))
 }
 
 /// Returns the lines among `headers` that a person may have typed, and that are not indexed
@@ -189,7 +274,7 @@ pub(super) fn select_typed_lines(headers: &str) -> String {
             let is_among = |names: &[&str]| names.iter().any(|other| other.as_bytes() == name);
             let is_technical = name.contains(&b'-') || is_among(&TECHNICAL_HEADERS);
             is_selected = !(is_among(&INDEXED_HEADERS)
-                || is_among(&["content-disposition", "content-id"])
+                || is_among(&["content-disposition", "content-id", "x-from-line"])
                 || is_stored && is_technical
                 || is_envelope(line.as_bytes()));
         }
@@ -207,6 +292,7 @@ fn extract_addresses(header: &HeaderName, address: &Address, value: &str, output
         HeaderName::To | HeaderName::ResentTo => Some(Field::To),
         HeaderName::Cc | HeaderName::ResentCc => Some(Field::Cc),
         HeaderName::Bcc | HeaderName::ResentBcc => Some(Field::Bcc),
+        _ if is_among(header, &BLIND_COPY_HEADERS) => Some(Field::Bcc),
         _ => None,
     };
     for group in address.as_group().unwrap_or_default() {
@@ -220,16 +306,17 @@ fn extract_addresses(header: &HeaderName, address: &Address, value: &str, output
         address_count += usize::from(!address.is_empty());
         output.add_mailbox(mailbox.name().unwrap_or_default(), address, create_field);
     }
+    for address in list_obscured_addresses(value) {
+        output.add_other_mailbox(&address, create_field);
+    }
     // Without a comma the library merges two mailboxes, and at an unquoted one it splits a name.
     let (segments, written_count) = split_mailboxes(value);
     if create_field.is_some() && (has_bare_name || written_count != address_count) {
-        let was_alternative = std::mem::replace(&mut output.is_alternative, true);
         for segment in segments {
             let header = format!("Subject: {segment}\n\n");
             let message = parse_headers(&header);
             let mailbox = message.as_ref().and_then(Message::subject).unwrap_or_default();
-            output.add_mailbox(mailbox, "", create_field);
+            output.add_other_mailbox(mailbox, create_field);
         }
-        output.is_alternative = was_alternative;
     }
 }

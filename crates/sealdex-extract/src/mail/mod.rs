@@ -6,6 +6,7 @@
 mod addresses;
 pub(super) mod body;
 pub(super) mod calendar;
+pub(super) mod envelope;
 pub(super) mod headers;
 pub(super) mod outlook;
 pub(super) mod series;
@@ -15,13 +16,14 @@ use std::borrow::Cow;
 use mail_parser::decoders::base64::base64_decode;
 use mail_parser::{Message, MimeHeaders};
 
+use self::envelope::{attach_envelope, unescape_sender};
 use self::series::{classify_successor, end_typed_headers, find_second_message, split_messages};
 use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::mail_syntax::{
     Introduction, classify_leading_lines, find_headers, find_separators, has_content,
-    has_mail_headers, is_envelope, is_quoting_text, split_lines,
+    has_mail_headers, is_envelope, is_quoting_text, split_lines, strip_envelope,
 };
 use super::output::{Output, format_label};
 use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
@@ -81,7 +83,7 @@ pub(super) fn extract_mail_file(bytes: &[u8], output: &mut Output) -> Result {
 
 fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
     let bytes = normalize_lines(bytes)?;
-    let bytes = strip_emlx_framing(bytes.trim_ascii_start());
+    let bytes = &*unescape_sender(strip_emlx_framing(bytes.trim_ascii_start()));
     let header_offset = if has_mail_headers(bytes, 1) { None } else { find_headers(bytes, 1) };
     let (leading, message) = bytes.split_at(header_offset.unwrap_or(0));
     let leading = Vec::from_iter(split_lines(leading).filter(|line| !is_envelope(line))).concat();
@@ -98,7 +100,7 @@ fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
             "the message has no headers, so its sender, date and encoding are unknown",
         );
     }
-    extract_entity(message, "text/plain", output)
+    extract_entity(&attach_envelope(strip_envelope(bytes).0, message), "text/plain", output)
 }
 
 /// Reads text that may be a message, and also indexes every word of its headers.
@@ -210,7 +212,7 @@ fn strip_emlx_framing(bytes: &[u8]) -> &[u8] {
 }
 
 fn extract_undeclared_text(bytes: &[u8], output: &mut Output) -> Result {
-    let text = decode_file(bytes)?;
+    let text = output.decode_text(bytes, None)?;
     output.add_other_decodings(bytes, &text);
     body::extract_plain_text(&text, output)
 }
@@ -232,7 +234,8 @@ fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Resu
     headers::extract_headers(&message, output);
     headers::extract_date(&message, output);
     let legacy_headers = select_legacy_lines(header_bytes);
-    output.add_other_decodings(&legacy_headers, &decode_file(&legacy_headers)?);
+    let legacy_text = output.decode_text(&legacy_headers, None)?;
+    output.add_other_decodings(&legacy_headers, &legacy_text);
     output.is_attachment = true;
     let media_type = match message.content_type() {
         Some(value) => format!("{}/{}", value.ctype(), value.subtype().unwrap_or_default()),
@@ -261,6 +264,11 @@ fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Resu
     };
     output.read_nested(&label, |output| {
         output.is_alternative &= name.is_empty();
+        if headers::is_content_removed(&message, &media_type, body) {
+            output.add_warning(
+                "the message does not contain it, because it is stored elsewhere or was removed",
+            );
+        }
         let content = decode_transfer_encoding(&message, body, output);
         extract_content(&message, &media_type, &content, output)
     });
@@ -403,6 +411,7 @@ fn extract_detected_format(
         Format::Calendar => return calendar::extract_calendar(content, charset, output),
         Format::Xml | Format::Json | Format::TextWithHeaders if charset.is_some() => {
             let text = output.decode_text(content, charset)?;
+            output.has_declared_charset = true;
             if text != decode_file(content)? {
                 output.read_nested("", |output| output.parse_bytes(text.as_bytes(), format));
                 // The file's own declaration may be the right one.

@@ -13,8 +13,8 @@ use crate::error::{ExtractError, Result};
 use crate::event::{Field, StatedZone};
 use crate::format::Format;
 use crate::html;
-use crate::output::{Output, format_label};
-use crate::plain_text::{decode_labeled, decode_utf16};
+use crate::output::{GUESSED_ENCODING_WARNING, Output, format_label};
+use crate::plain_text::{decode_labeled, decode_utf16, is_guessed};
 use crate::storage::Storages;
 use crate::timestamp::WrittenDate;
 
@@ -62,11 +62,19 @@ struct Item<'a, 'file> {
     fixed_properties: Vec<u8>,
     /// The strings in each other code page that they may have.
     other_decodings: IndexSet<String>,
+    /// Whether a string outside ASCII has no code page, and nothing hints at one.
+    has_guessed_strings: bool,
 }
 
 pub(crate) fn extract_message(storages: &mut Storages, path: &Path, output: &mut Output) -> Result {
     let fixed_properties = storages.read_stream(path, PROPERTIES_STREAM)?.unwrap_or_default();
-    let mut item = Item { storages, path, fixed_properties, other_decodings: IndexSet::new() };
+    let mut item = Item {
+        storages,
+        path,
+        fixed_properties,
+        other_decodings: IndexSet::new(),
+        has_guessed_strings: false,
+    };
     output.read_nested("", |output| item.extract_headers(output));
     output.is_attachment = true;
     output.read_nested("", |output| item.extract_bodies(output));
@@ -76,6 +84,9 @@ pub(crate) fn extract_message(storages: &mut Storages, path: &Path, output: &mut
         output.read_nested(&format_label("attachment", &name), |output| {
             item.extract_attachment(&attachment, &name, output)
         });
+    }
+    if item.has_guessed_strings {
+        output.add_warning(GUESSED_ENCODING_WARNING);
     }
     item.other_decodings.iter().for_each(|text| output.add_alternative(text));
     Ok(())
@@ -201,6 +212,7 @@ impl Item<'_, '_> {
         });
         let code_pages = [internet.and_then(get_windows_code_page), locale, internet];
         let charsets = code_pages.into_iter().flatten().filter_map(get_charset).map(Some);
+        self.has_guessed_strings |= is_guessed(bytes, charsets.clone().next().flatten());
         let mut decodings = IndexSet::new();
         for charset in charsets.chain([None]) {
             decodings.insert(decode_labeled(bytes, charset)?);

@@ -4,10 +4,10 @@ use std::io::Read;
 
 use crate::error::{ExtractError, Result};
 use crate::limits::MAX_FILE_BYTES;
+use crate::mail::envelope::{attach_envelope, unescape_sender};
 use crate::mail::headers::{find_header_date, split_headers};
 use crate::mail_syntax::{
-    ENVELOPE_HEADER, find_headers, get_header_name, has_content, has_sender, split_lines,
-    starts_with_separator, strip_envelope,
+    find_headers, get_header_name, has_content, split_lines, starts_with_separator, strip_envelope,
 };
 use crate::plain_text::transcode_utf16;
 use crate::timestamp::WrittenDate;
@@ -79,14 +79,12 @@ pub(super) fn convert_message(section: &[u8]) -> (String, Vec<u8>) {
         .into_iter()
         .find_map(|line_end| message.strip_suffix(line_end).filter(|rest| rest.ends_with(b"\n")))
         .unwrap_or(message);
+    let message = &*unescape_sender(message);
     let (leading, entity) = message.split_at(find_headers(message, 1).unwrap_or(0));
     let (header_bytes, body) = split_headers(entity);
     let date = find_header_date(header_bytes);
-    let mut bytes = leading.to_vec();
-    if !envelope.is_empty() && !header_bytes.is_empty() && (date.is_none() || !has_sender(entity)) {
-        bytes.extend([ENVELOPE_HEADER.as_bytes(), b": ", envelope].concat());
-    }
-    bytes.extend(&entity[..entity.len() - body.len()]);
+    let mut bytes =
+        [leading, &attach_envelope(envelope, &entity[..entity.len() - body.len()])].concat();
     for line in split_lines(body) {
         let is_escaped = line[0] == b'>' && strip_quoting(line).starts_with(b"From ");
         bytes.extend(&line[usize::from(is_escaped)..]);

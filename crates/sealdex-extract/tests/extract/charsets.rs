@@ -2,7 +2,9 @@
 
 use sealdex_extract::Extraction;
 
-use crate::helpers::{assert_phrases, assert_warns, build_compound_file, extract_bytes};
+use crate::helpers::{
+    assert_guessed_phrases, assert_phrases, assert_warns, build_compound_file, extract_bytes,
+};
 
 fn extract_body(charset: &str, body: &[u8]) -> Extraction {
     let heading = format!("Content-Type: text/plain; charset={charset}\n\n");
@@ -43,7 +45,7 @@ fn a_stray_byte_leaves_the_rest_of_its_line_in_utf8() {
     let card =
         "BEGIN:VCARD\nNOTE;CHARSET=UTF-8;ENCODING=QUOTED-PRINTABLE:d=C3=A9lai =AE\nEND:VCARD";
     for extraction in [subject, extract_bytes("a.vcf", card)] {
-        assert_phrases(&extraction, &["délai"], &[]);
+        assert_guessed_phrases(&extraction, &["délai"]);
     }
     let long = "исковое заявление ".repeat(3);
     for text in ["délai", "иск", &long] {
@@ -56,7 +58,7 @@ fn a_stray_byte_leaves_the_rest_of_its_line_in_utf8() {
             ("a.eml", "Content-Type: text/plain; charset=utf-8\n\n"),
         ] {
             let extraction = extract_bytes(name, [prefix.as_bytes(), &line].concat());
-            assert_phrases(&extraction, &[text, "renée"], &[]);
+            assert_guessed_phrases(&extraction, &[text, "renée"]);
         }
     }
 }

@@ -8,8 +8,8 @@ use sealdex_extract::{ExtractOptions, Extraction};
 use sealdex_text::extract_words;
 
 use crate::helpers::{
-    LEASE_DOCX, LEASE_PDF, assert_phrases, assert_warns, build_zip, contains_phrase, extract_bytes,
-    extract_with_options,
+    GUESSED_ENCODING_WARNING, LEASE_DOCX, LEASE_PDF, assert_guessed_phrases, assert_phrases,
+    assert_warns, build_zip, contains_phrase, extract_bytes, extract_with_options,
 };
 
 const LEASE_WORDS: &str =
@@ -47,7 +47,8 @@ fn every_encoding_gives_the_same_words() {
     let text = "The naïve “œuvre” of O’Brien.\r\nSecond line";
     let marked = format!("\u{feff}{text}");
     let mut files = vec![text.into(), marked.clone().into_bytes()];
-    files.push(encoding_rs::WINDOWS_1252.encode(text).0.into_owned());
+    let legacy = encoding_rs::WINDOWS_1252.encode(text).0.into_owned();
+    files.push(legacy.clone());
     for text in [text, &marked] {
         files.push(text.encode_utf16().flat_map(u16::to_le_bytes).collect());
         files.push(text.encode_utf16().flat_map(u16::to_be_bytes).collect());
@@ -56,7 +57,7 @@ fn every_encoding_gives_the_same_words() {
         let extraction = extract_bytes("MEMO.TXT", &bytes);
         assert_eq!(
             (extract_words(&extraction.text[..extraction.readable_bytes]), extraction.warning),
-            (extract_words(text), None)
+            (extract_words(text), (bytes == legacy).then(|| GUESSED_ENCODING_WARNING.to_owned()))
         );
     }
 }
@@ -290,7 +291,7 @@ fn undeclared_central_european_text_is_found() {
         for (name, template) in templates {
             let file = template.replace("{}", text);
             let bytes = encoding_rs::WINDOWS_1250.encode(&file).0;
-            assert_phrases(&extract_bytes(name, bytes), &[text], &[]);
+            assert_guessed_phrases(&extract_bytes(name, bytes), &[text]);
         }
     }
 }

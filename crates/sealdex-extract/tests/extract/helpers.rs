@@ -3,6 +3,8 @@ use std::io::{Cursor, Read, Write};
 use sealdex_extract::{ExtractOptions, Extraction, extract_file};
 use sealdex_text::PART_SEPARATOR;
 
+pub const GUESSED_ENCODING_WARNING: &str = "the encoding of the text was guessed, so letters \
+    outside ASCII may be misread; UTF-8 needs no guess";
 pub const LEASE_DOCX: &[u8] = include_bytes!("../fixtures/lease.docx");
 pub const LEASE_PDF: &[u8] = include_bytes!("../fixtures/lease.pdf");
 
@@ -43,6 +45,13 @@ pub fn assert_phrases(extraction: &Extraction, expected: &[&str], absent: &[&str
         assert!(!contains_phrase(extraction, phrase), "{phrase:?} is present: {extraction:?}");
     }
     assert_eq!(extraction.warning, None);
+}
+
+/// Asserts that each `expected` phrase occurs, and that the only warning is of a guessed encoding.
+#[track_caller]
+pub fn assert_guessed_phrases(extraction: &Extraction, expected: &[&str]) {
+    assert_eq!(extraction.warning.as_deref(), Some(GUESSED_ENCODING_WARNING));
+    assert_phrases(&Extraction { warning: None, ..extraction.clone() }, expected, &[]);
 }
 
 #[track_caller]

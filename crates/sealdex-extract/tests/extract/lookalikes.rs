@@ -4,8 +4,8 @@ use sealdex_extract::ExtractOptions;
 use sealdex_text::DocumentDate;
 
 use crate::helpers::{
-    assert_phrases, assert_warns, build_compound_file, build_zip, contains_phrase, extract_bytes,
-    extract_with_options,
+    assert_guessed_phrases, assert_phrases, assert_warns, build_compound_file, build_zip,
+    contains_phrase, extract_bytes, extract_with_options,
 };
 use crate::pdf::extract_pages;
 
@@ -133,7 +133,7 @@ fn json_with_comments_has_no_false_words() {
 
 #[test]
 fn a_final_capital_with_an_accent_is_no_truncation() {
-    assert_phrases(&extract_bytes("a.txt", b"Signed by JOS\xc9"), &["josé"], &[]);
+    assert_guessed_phrases(&extract_bytes("a.txt", b"Signed by JOS\xc9"), &["josé"]);
 }
 
 #[test]
@@ -141,15 +141,15 @@ fn an_unclosed_title_in_mixed_case_adds_no_markup() {
     assert_phrases(&extract_bytes("a.html", "<Title>Ada<div>lien</div>"), &["lien"], &["div"]);
 }
 
-/// An open bug: journal/bugs/open/sent-msg-is-dated-in-utc.md.
 #[test]
-#[should_panic(expected = "the day is that of UTC")]
-fn a_sent_outlook_message_has_the_day_of_its_writer() {
+fn a_sent_outlook_message_has_its_day_in_the_time_zone_of_the_cluster() {
     // 1970-01-02 01:00 UTC, which was 1 January in New York.
     let ticks = 116_444_736_000_000_000_u64 + 25 * 3600 * 10_000_000;
     let properties = [&[0; 32][..], &[0x40, 0, 0x39, 0, 0, 0, 0, 0], &ticks.to_le_bytes()].concat();
     let file = build_compound_file(&[("__properties_version1.0", properties)]);
-    let date = extract_bytes("a.msg", file).fields.dates[0];
+    let mut extracted = sealdex_text::ExtractedText::from(extract_bytes("a.msg", file));
+    extracted.apply_time_zone(&"America/New_York".parse().unwrap());
+    let date = extracted.fields.dates[0];
     let day = DocumentDate::new(date.unix_seconds, date.utc_offset_seconds).to_string();
-    assert_eq!(day, "1970-01-01", "the day is that of UTC");
+    assert_eq!(day, "1970-01-01");
 }

@@ -5,7 +5,8 @@ use sealdex_extract::Extraction;
 use sealdex_text::{DocumentDate, FileDate, PART_SEPARATOR};
 
 use crate::helpers::{
-    LEASE_PDF, assert_phrases, assert_warns, build_compound_file, build_zip, extract_bytes,
+    LEASE_PDF, assert_guessed_phrases, assert_phrases, assert_warns, build_compound_file,
+    build_zip, extract_bytes,
 };
 
 const MESSAGE: &str = "From: Ada <ada@firm.example>\nBcc: eli@firm.example\nSubject: Offer\n\
@@ -106,7 +107,7 @@ fn content_overrides_a_wrong_label() {
     for charset in ["", "; charset=us-ascii", "; charset=utf-8", "; charset=unknown-8bit"] {
         let extraction =
             extract_part(&format!("Content-Type: text/plain{charset}"), b"Le d\xe9lai expire");
-        assert_phrases(&extraction, &["le délai expire"], &[]);
+        assert_guessed_phrases(&extraction, &["le délai expire"]);
     }
     assert_phrases(
         &extract_part("Content-Type: text/plain; charset=iso-8859-1", "délai".as_bytes()),
@@ -129,7 +130,7 @@ fn content_overrides_a_wrong_label() {
 fn headers_are_decoded_across_encoded_words() {
     let message =
         b"Subject: =?UTF-8?Q?cr=C3?=\n =?utf-8?B?qWFuY2U=?= due\nTo: Ren\xe9e <r@firm.example>\n\n";
-    assert_phrases(&extract_bytes("a.eml", message), &["créance due", "renée"], &[]);
+    assert_guessed_phrases(&extract_bytes("a.eml", message), &["créance due", "renée"]);
 }
 
 #[test]

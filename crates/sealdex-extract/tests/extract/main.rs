@@ -3,6 +3,7 @@
 
 mod archives;
 mod charsets;
+mod chat_exports;
 mod clause_numbers;
 mod displayed_text;
 mod exported_mail;
@@ -13,6 +14,7 @@ mod helpers;
 mod interruptions;
 mod lookalikes;
 mod mail;
+mod mail_fields;
 mod mail_syntax;
 mod markup_readings;
 mod members;

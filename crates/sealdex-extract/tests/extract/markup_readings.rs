@@ -1,6 +1,6 @@
 //! Pages, cards and legacy text that resemble another format.
 
-use crate::helpers::{assert_phrases, extract_bytes};
+use crate::helpers::{assert_guessed_phrases, assert_phrases, extract_bytes};
 
 const MARKUP: &str = "<p class='sealed'>Zo&euml; may <b>n</b>ot sublet</p>";
 
@@ -50,5 +50,5 @@ fn legacy_text_is_not_also_indexed_as_utf8() {
     }
     let mixed =
         [&b"Ren\xe9e a pay\xe9\n".repeat(100)[..], b"le d\xc3\xa9lai de Ren\xe9e\n"].concat();
-    assert_phrases(&extract_bytes("a.txt", mixed), &["le délai de renée"], &[]);
+    assert_guessed_phrases(&extract_bytes("a.txt", mixed), &["le délai de renée"]);
 }

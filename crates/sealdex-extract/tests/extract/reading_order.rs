@@ -1,6 +1,6 @@
 //! Phrases in transcripts, in table rows that span two pages, and in load files.
 
-use crate::helpers::{assert_phrases, extract_bytes};
+use crate::helpers::{assert_guessed_phrases, assert_phrases, extract_bytes};
 use crate::pdf::{draw_lines, extract_pages};
 
 /// The speaker and the text of each line. The last continues in the first.
@@ -132,9 +132,10 @@ fn qualifiers_of_a_load_file_are_no_part_of_its_words() {
     let records = "þBEGDOCþ\x14þCUSTODIANþ\x14þTITLEþ\r\nþOST000017þ\x14þþ\x14þþorn lease®renewalþ";
     let windows_1252 = Vec::from_iter(records.chars().map(|character| character as u8));
     let utf16 = format!("\u{feff}{records}").encode_utf16().flat_map(u16::to_le_bytes).collect();
-    let encodings = [format!("\u{feff}{records}").into_bytes(), windows_1252, utf16];
+    let encodings = [format!("\u{feff}{records}").into_bytes(), utf16];
+    let expected = ["BEGDOC CUSTODIAN", "OST000017", "þorn lease renewal"];
+    assert_guessed_phrases(&extract_bytes("a.dat", windows_1252), &expected);
     for bytes in encodings.into_iter().chain([records.replace('\x14', "¶").into_bytes()]) {
-        let expected = ["BEGDOC CUSTODIAN", "OST000017", "þorn lease renewal"];
         assert_phrases(&extract_bytes("a.dat", bytes), &expected, &[]);
     }
 }

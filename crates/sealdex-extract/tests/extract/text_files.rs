@@ -10,7 +10,8 @@ use rand::{RngCore, SeedableRng};
 use sealdex_extract::ExtractOptions;
 
 use crate::helpers::{
-    assert_phrases, assert_warns, build_zip, contains_phrase, extract_bytes, extract_with_options,
+    assert_guessed_phrases, assert_phrases, assert_warns, build_zip, contains_phrase,
+    extract_bytes, extract_with_options,
 };
 
 #[test]
@@ -32,7 +33,7 @@ fn escapes_and_control_codes_are_decoded() {
 fn appended_utf16_is_read() {
     let mut bytes = "An earlier line of the log.\n".repeat(400).into_bytes();
     bytes.extend("Zoë подписала договор\r\n".encode_utf16().flat_map(u16::to_le_bytes));
-    assert_phrases(&extract_bytes("a.log", bytes), &["zoë подписала договор"], &[]);
+    assert_guessed_phrases(&extract_bytes("a.log", bytes), &["zoë подписала договор"]);
 }
 
 #[test]
@@ -83,7 +84,7 @@ fn text_that_ends_inside_a_character_is_reported() {
     assert_warns(&extraction, "may be truncated");
     assert_eq!(extraction.text, "her fianc");
     assert_warns(&extract_bytes("a.txt", b"Zo\xc3\xab paid \xe2\x82"), "may be truncated");
-    assert_phrases(&extract_bytes("a.txt", b"her fianc\xe9"), &["fiancé"], &[]);
+    assert_guessed_phrases(&extract_bytes("a.txt", b"her fianc\xe9"), &["fiancé"]);
 }
 
 #[test]
@@ -107,9 +108,9 @@ fn short_legacy_text_is_indexed_in_each_plausible_encoding() {
         (WINDOWS_1251, "re иск"),
         (MACINTOSH, "herr müller"),
     ] {
-        assert_phrases(&extract_bytes("a.txt", encoding.encode(text).0), &[text], &[]);
+        assert_guessed_phrases(&extract_bytes("a.txt", encoding.encode(text).0), &[text]);
     }
-    assert_phrases(&extract_bytes("a.csv", b"name\nM\x81ller,K\x94ln"), &["müller köln"], &[]);
+    assert_guessed_phrases(&extract_bytes("a.csv", b"name\nM\x81ller,K\x94ln"), &["müller köln"]);
 }
 
 #[test]

@@ -204,7 +204,9 @@ fn a_note_keeps_its_date_and_gains_no_fields_from_its_quotation() {
     let text = note.to_owned() + &format_message("bob", 9, "Agreed.");
     for (name, file) in [("a.mbox", format!("{ENVELOPE}{text}")), ("a.txt", text)] {
         let fields = extract_bytes(name, file).fields;
-        assert_eq!((&fields.dates, fields.from.len()), (&expected.dates, 0), "{name}");
+        let envelope_sender = ENVELOPE.split(' ').nth(1).filter(|_| name == "a.mbox");
+        assert_eq!(fields.from, Vec::from_iter(envelope_sender), "{name}");
+        assert_eq!(fields.dates, expected.dates, "{name}");
     }
 }
 
