@@ -54,11 +54,12 @@ impl Client {
         Ok(version)
     }
 
-    /// Applies `operations` simultaneously, all or nothing. The caller must have checked that the
-    /// entries to remove have no documents, and that its user may change those to record.
+    /// Applies `operations` simultaneously, all or nothing. `is_ignored` must hold for the removal of an
+    /// entry that has a document, and for a change of one that the caller may not see.
     pub async fn commit_entries(
         &self,
-        operations: Vec<EntryOperation>,
+        mut operations: Vec<EntryOperation>,
+        is_ignored: impl Fn(&EntryOperation) -> bool,
         attempt: &Attempt,
         restriction: &Restriction,
     ) -> Result<()> {
@@ -67,6 +68,7 @@ impl Client {
         // No batch starts with an empty ID.
         let digest =
             attempt.hash_request(&codec::encode(&("", "entries", format!("{operations:?}"))));
+        operations.retain(|operation| !is_ignored(operation));
         let operations = Arc::new(operations);
         let (writer_keys, writer_operations) = (keys.clone(), operations.clone());
         let writer: RowWriter = Arc::new(move |view, records, written| {

@@ -1,9 +1,15 @@
-//! The labels that a file gets from, and needs in, the directory that it comes from.
+//! The entries of files, and the labels that a file gets from, and needs in, its directory.
 
+mod entry_reader;
+mod entry_writer;
+mod evidence;
 mod fingerprints;
+mod protected_hashes;
 mod protection;
 mod rules;
 
+pub(crate) use entry_reader::EntryReader;
+pub(crate) use entry_writer::{commit_operations, put_file};
 pub(crate) use fingerprints::restrict_fingerprints;
-pub(crate) use protection::{LabelFinder, ProtectedLabels};
-pub(crate) use rules::{RuleSet, normalize_directory, normalize_rule};
+pub(crate) use protection::ProtectedLabels;
+pub(crate) use rules::{normalize_directory, normalize_rule, select_rules};

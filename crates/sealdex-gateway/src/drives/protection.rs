@@ -17,6 +17,7 @@ use sealdex_text::{
     LabelSelection, list_covering_terms, list_deniable_labels, remove_label_quotes,
 };
 
+use super::evidence::SharedEvidence;
 use super::rules::RuleSet;
 use crate::access::DirectoryEntry;
 use crate::error::ApiError;
@@ -86,6 +87,7 @@ pub(crate) struct StoredDirectory {
 /// Answers the directories of one request.
 pub(crate) struct LabelFinder<'a> {
     pub client: &'a Client,
+    pub evidence: SharedEvidence,
     pub restriction: Restriction,
     pub rules: RuleSet,
     pub protected: &'a ProtectedLabels,
@@ -113,6 +115,17 @@ impl LabelFinder<'_> {
         };
         self.memory_bytes += estimate_label_memory(labels.iter().chain(required.iter().flatten()));
         Ok(required.map(|required| DirectoryLabels { labels, required }))
+    }
+
+    /// Whether a file with `labels` in `directory` lacks no label that [`Self::find_labels`] would hide.
+    pub async fn allows_file(
+        &mut self,
+        directory: &str,
+        labels: &[String],
+    ) -> Result<bool, ApiError> {
+        let rule_labels = self.rules.list_labels(directory)?;
+        Ok((rule_labels.is_empty() || self.allows_labels(&rule_labels))
+            && self.find_required_labels(directory, labels).await?.is_some())
     }
 
     fn allows_labels(&self, labels: &[String]) -> bool {
@@ -164,7 +177,7 @@ impl LabelFinder<'_> {
         // A repeat means that the match was deleted or replaced after the search.
         let (labels, source) = loop {
             let Some(id) = self.find_match(files.clone(), unrestricted).await? else {
-                return Ok(None);
+                return self.inspect_former_files(directory).await;
             };
             if let Some(document) = self.client.get_document(&id).await?
                 && let Some(source) = document.source.filter(|path| path.starts_with(directory))
@@ -211,6 +224,21 @@ impl LabelFinder<'_> {
         }
         stored.is_hidden = self.find_match(files, &self.restriction).await?.is_none();
         Ok(Some(stored))
+    }
+
+    /// Describes a `directory` without documents by its entries.
+    async fn inspect_former_files(
+        &self,
+        directory: &str,
+    ) -> Result<Option<StoredDirectory>, ApiError> {
+        let directory = directory.to_owned();
+        let common =
+            self.evidence.inspect_evidence(move |evidence| evidence.find_common_labels(&directory));
+        Ok(common.await?.map(|(common_labels, has_one_subdirectory)| StoredDirectory {
+            common_labels,
+            subdirectory_labels: has_one_subdirectory.then(Vec::new),
+            is_hidden: !self.restriction.is_empty(),
+        }))
     }
 
     async fn find_match(

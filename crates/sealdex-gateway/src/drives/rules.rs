@@ -6,8 +6,17 @@ use sealdex_api::{DirectoryRule, iter_source_directories};
 use sealdex_protocol::limits::{MAX_FILE_NAME_BYTES, MAX_KEYWORD_BYTES};
 use sealdex_text::normalize_keyword;
 
+use crate::access::DirectoryEntry;
 use crate::error::ApiError;
 use crate::limits::MAX_DIRECTORY_LABEL_BYTES;
+
+pub(crate) fn select_rules(entries: Vec<DirectoryEntry>) -> Vec<DirectoryRule> {
+    let rules = entries.into_iter().filter_map(|entry| match entry {
+        DirectoryEntry::Rule(rule) => Some(rule.settings),
+        _ => None,
+    });
+    rules.collect()
+}
 
 /// Checks `rule`, and returns it in its stored form, with its ID.
 pub(crate) fn normalize_rule(rule: DirectoryRule) -> Result<DirectoryRule, ApiError> {

@@ -15,8 +15,8 @@ use super::directory::remove_entry;
 use crate::access::{DirectoryEntry, DirectoryEntryId};
 use crate::context::RequestContext;
 use crate::drives::{
-    LabelFinder, ProtectedLabels, RuleSet, normalize_directory, normalize_rule,
-    restrict_fingerprints,
+    EntryReader, ProtectedLabels, normalize_directory, normalize_rule, restrict_fingerprints,
+    select_rules,
 };
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
@@ -37,7 +37,8 @@ pub(crate) async fn list_directory_rules(
     Ok(respond_with_json(&DirectoryRuleList { rules }))
 }
 
-/// Store labels that `sealdex add` gives to every file under a directory, besides earlier ones
+/// Store labels that `sealdex add` gives to every file under a directory, besides earlier ones. A rule
+/// without labels states that those files need none
 #[utoipa::path(post, path = "/v1/directory-rules", request_body = DirectoryRule,
     responses((status = 200, description = "The stored rule", body = DirectoryRule)))]
 pub(crate) async fn create_directory_rule(
@@ -46,9 +47,6 @@ pub(crate) async fn create_directory_rule(
 ) -> HandlerResult {
     let rule = normalize_rule(read_json(context, request.into_body()).await?)?;
     context.set_audit_target(&rule);
-    if rule.keywords.is_empty() && rule.path_labels.is_none() {
-        return Err(ApiError::invalid_input("a rule needs keywords or path_labels"));
-    }
     if context.caller.restriction.iter_required().next().is_some() {
         let message = "a caller with a grant or require cannot store a directory rule, which \
                        could give it access to the files that others add";
@@ -85,18 +83,10 @@ pub(crate) async fn find_directory_labels(
     }
     context.set_audit_target(&body.directories);
     let given_rules = body.rules.into_iter().map(normalize_rule).collect::<Result<Vec<_>, _>>()?;
-    let client = &context.state.client.clone();
-    let entries = context.state.access.directory.list_entries().await?;
-    let protected = &ProtectedLabels::new(&entries, &client.get_hold_query()?);
-    let mut finder = LabelFinder {
-        client,
-        restriction: context.caller.restriction.clone(),
-        roots: given_rules.iter().map(|rule| rule.directory.clone()).collect(),
-        rules: RuleSet::new(given_rules.into_iter().chain(select_rules(entries))),
-        protected,
-        cache: Default::default(),
-        memory_bytes: context.get_permit().get_reserved_bytes(),
-    };
+    let reader = EntryReader::open(context).await?;
+    let (client, protected) = (&reader.client, &reader.protected);
+    let mut finder = reader.create_label_finder(given_rules);
+    finder.memory_bytes = context.get_permit().get_reserved_bytes();
     let mut directories = Vec::new();
     for query in body.directories {
         let directory = normalize_directory(&query.directory)?;
@@ -125,14 +115,6 @@ pub(crate) async fn find_directory_labels(
         has_protected_labels: !protected.is_empty(),
         may_share_keys: context.caller.may_share_keys(),
     }))
-}
-
-fn select_rules(entries: Vec<DirectoryEntry>) -> Vec<DirectoryRule> {
-    let rules = entries.into_iter().filter_map(|entry| match entry {
-        DirectoryEntry::Rule(rule) => Some(rule.settings),
-        _ => None,
-    });
-    rules.collect()
 }
 
 /// Tell which of these files were added before

@@ -8,6 +8,7 @@ pub(crate) mod directory;
 pub(crate) mod documents;
 pub(crate) mod drives;
 pub(crate) mod export;
+pub(crate) mod file_entries;
 pub(crate) mod holds;
 pub(crate) mod import;
 pub(crate) mod labels;

@@ -8,8 +8,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, Required, ResponseBuilder};
 
 use super::{
-    archive, backup, by_query, cluster, directory, documents, drives, export, holds, import,
-    labels, membership, multi_search, restore, search, sign_in, sign_on, text, updates,
+    archive, backup, by_query, cluster, directory, documents, drives, export, file_entries, holds,
+    import, labels, membership, multi_search, restore, search, sign_in, sign_on, text, updates,
 };
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
@@ -41,6 +41,12 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         drives::create_directory_rule,
         drives::remove_directory_rule,
         drives::find_directory_labels,
+        file_entries::list_drives,
+        file_entries::put_drive,
+        file_entries::find_drives,
+        file_entries::list_file_entries,
+        file_entries::find_file_entries,
+        file_entries::commit_file_entries,
         drives::find_added_files,
         drives::find_applied_keys,
         drives::insert_added_files,

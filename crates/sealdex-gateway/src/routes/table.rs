@@ -4,8 +4,8 @@ use axum::routing::MethodFilter;
 use sealdex_api::access::Permission;
 
 use super::{
-    archive, backup, by_query, cluster, directory, documents, drives, export, holds, import,
-    labels, membership, multi_search, restore, search, sign_on, text, updates,
+    archive, backup, by_query, cluster, directory, documents, drives, export, file_entries, holds,
+    import, labels, membership, multi_search, restore, search, sign_on, text, updates,
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
@@ -49,6 +49,12 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/directory-rules", Write, Administration, drives::create_directory_rule),
     endpoint!(DELETE "/v1/directory-rules/{id}", Admin, Administration, drives::remove_directory_rule),
     endpoint!(POST "/v1/directory-labels", Write, Administration, drives::find_directory_labels),
+    endpoint!(GET "/v1/drives", Write, Administration, file_entries::list_drives),
+    endpoint!(POST "/v1/drives", Write, Administration, file_entries::put_drive),
+    endpoint!(POST "/v1/drives/find", Write, Administration, file_entries::find_drives),
+    endpoint!(POST "/v1/file-entries/list", Write, Administration, file_entries::list_file_entries),
+    endpoint!(POST "/v1/file-entries/find", Write, Administration, file_entries::find_file_entries),
+    endpoint!(POST "/v1/file-entries/commit", Write, Administration, file_entries::commit_file_entries),
     endpoint!(POST "/v1/added-files/find", Write, Administration, drives::find_added_files),
     endpoint!(POST "/v1/added-files/applied", Write, Administration, drives::find_applied_keys),
     endpoint!(POST "/v1/added-files/insert", Write, Administration, drives::insert_added_files),

@@ -12,6 +12,7 @@ use serde_json::json;
 use crate::conditions::{attach_etag, read_condition};
 use crate::context::RequestContext;
 use crate::document::build_document;
+use crate::drives::put_file;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::limits::MAX_DOCUMENT_JSON_BYTES;
@@ -34,9 +35,10 @@ pub(crate) async fn put_document(
     let (head, body) = request.into_parts();
     let condition = read_condition(&head.headers)?;
     let mut response = UpdateResponse { id: id.clone(), ..UpdateResponse::default() };
-    let mut container = None;
+    let (mut container, mut entry) = (None, None);
     let (document, reservation) = if let Some(boundary) = find_multipart_boundary(&head.headers)? {
         let upload = Box::pin(receive_upload(context, &id, body, boundary)).await?;
+        entry = upload.entry;
         response.word_count = Some(upload.word_count);
         response.warning = Some(upload.warning);
         container = upload.container;
@@ -52,7 +54,10 @@ pub(crate) async fn put_document(
     if let Some(container) = &container {
         Box::pin(container.check_replacement(context)).await?;
     }
-    let version = apply_conditionally(context, Operation::Put(document), condition).await?;
+    let version = match entry {
+        Some(entry) => Some(Box::pin(put_file(context, document, entry, condition)).await?),
+        None => apply_conditionally(context, Operation::Put(document), condition).await?,
+    };
     drop(reservation);
     if let Some(container) = &container {
         Box::pin(container.store_members(context, &mut response)).await?;

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use axum::body::HttpBody;
 use axum::http::{HeaderMap, header};
 use multer::{Field, Multipart};
+use sealdex_api::PutEntry;
 use sealdex_client::{Body, MAX_CONTAINER_ID_BYTES, MemoryReservation};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use sealdex_text::ExtractedText;
@@ -42,6 +43,8 @@ pub(crate) struct UploadForm {
     source: Option<String>,
     /// The exact name, in place of that of `file`, where `%22` can stand for a quotation mark.
     file_name: Option<String>,
+    /// As JSON: what `sealdex add` records about the file, in the same command.
+    entry: Option<PutEntry>,
 }
 
 struct SpooledFile {
@@ -54,6 +57,7 @@ struct SpooledFile {
 /// A file whose bytes are stored, but which no document names yet.
 pub(crate) struct Upload {
     pub keywords: Vec<String>,
+    pub entry: Option<PutEntry>,
     pub body: Body,
     pub word_count: usize,
     pub warning: Option<String>,
@@ -88,7 +92,7 @@ pub(crate) async fn receive_upload(
     context.synchronize_caller().await?;
     let state = &context.state;
     let account = permit.get_memory_account();
-    let UploadForm { file, keywords, source, file_name } =
+    let UploadForm { file, keywords, source, file_name, entry } =
         read_form(state, id, account.try_reserve(0)?, body, boundary).await?;
     let name = file_name.map_or(file.name, Ok)?;
     let keyword_bytes: usize = keywords.iter().map(|keyword| keyword.len() + 8).sum();
@@ -130,7 +134,15 @@ pub(crate) async fn receive_upload(
         let mut body = build_body(name, content.await?);
         body.mark_as_container(container_type);
         let container = Some(ContainerUpload::new(id, &body, file.spool, permit));
-        return Ok(Upload { keywords, body, word_count: 0, warning: None, reservation, container });
+        return Ok(Upload {
+            keywords,
+            entry,
+            body,
+            word_count: 0,
+            warning: None,
+            reservation,
+            container,
+        });
     }
     let options = state.extract_options.clone();
     let (extraction, content) = tokio::join!(
@@ -162,7 +174,7 @@ pub(crate) async fn receive_upload(
     let mut body = build_body(name, content?);
     body.add_extraction(extracted, Some(media_type));
     body.mark_as_single_document();
-    Ok(Upload { keywords, body, word_count, warning, reservation, container: None })
+    Ok(Upload { keywords, entry, body, word_count, warning, reservation, container: None })
 }
 
 async fn read_form(
@@ -197,6 +209,7 @@ async fn read_form(
     let mut multipart = Multipart::new(chunks, boundary);
 
     let (mut file, mut keywords, mut source, mut file_name) = (None, Vec::new(), None, None);
+    let mut entry = None;
     while let Some(field) = multipart.next_field().await? {
         // One chunk can hold thousands of fields, and searches share this thread.
         tokio::task::coop::consume_budget().await;
@@ -209,16 +222,22 @@ async fn read_form(
             "file_name" if file_name.is_none() => {
                 file_name = Some(read_text_field(field, "file_name").await?);
             }
+            "entry" if entry.is_none() => {
+                let parsed = serde_json::from_str(&read_text_field(field, "entry").await?);
+                entry = Some(parsed.map_err(|error| {
+                    ApiError::invalid_input(format!("entry is invalid: {error}"))
+                })?);
+            }
             name => {
                 return Err(ApiError::invalid_input(format!(
                     "unexpected form field {name:?}; expected one `file`, any `keyword` fields \
-                     and at most one `source` and one `file_name`"
+                     and at most one `source`, one `file_name` and one `entry`"
                 )));
             }
         }
     }
     let file = file.ok_or_else(|| ApiError::invalid_input("the form has no field `file`"))?;
-    Ok(UploadForm { file, keywords, source, file_name })
+    Ok(UploadForm { file, keywords, source, file_name, entry })
 }
 
 async fn read_text_field(field: Field<'_>, name: &str) -> Result<String, ApiError> {

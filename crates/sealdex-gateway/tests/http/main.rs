@@ -14,6 +14,7 @@ mod documents;
 mod expansions;
 mod fairness;
 mod fencing;
+mod file_entries;
 mod footnotes;
 mod grammars;
 mod harness;

@@ -1,0 +1,170 @@
+//! Selects the entries that bear on a file, among them what earlier releases recorded about it.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use sealdex_api::{
+    ContentDigest, EntryKey, FileEntry, FileFingerprint, FileQuery, FileState, FileStatus,
+    digest_path, hash_label_identity, hash_text,
+};
+use sealdex_client::{EntryAttribute, FileEntries, RecordedFile};
+
+use super::protected_hashes::ProtectedHashes;
+use crate::admission::UserShare;
+use crate::error::ApiError;
+
+/// The entries with one attribute that are all listed, even if they are alike.
+const MAX_SIMILAR_ENTRIES: usize = 64;
+/// Unrelated files have these bytes, so they say nothing about a file.
+const EMPTY_FILE_SHA256: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+
+/// Runs the inspections of one request on threads that may block.
+#[derive(Clone)]
+pub(crate) struct SharedEvidence {
+    pub evidence: Arc<Evidence>,
+    pub user: UserShare,
+}
+
+impl SharedEvidence {
+    pub async fn inspect_evidence<T: Send + 'static>(
+        &self,
+        inspect: impl FnOnce(&Evidence) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let evidence = self.evidence.clone();
+        self.user.run_blocking(move || inspect(&evidence)).await
+    }
+}
+
+/// Its methods may block.
+pub(crate) struct Evidence {
+    pub entries: FileEntries,
+    pub protected: ProtectedHashes,
+}
+
+impl Evidence {
+    /// Returns what [`sealdex_api::FindEntriesResponse::entries`] describes.
+    pub fn find_related(&self, files: &[FileQuery], keys: &[EntryKey]) -> Vec<RecordedFile> {
+        let mut found = Vec::from_iter(keys.iter().filter_map(|key| self.entries.get_file(key)));
+        let (mut contents, mut attributes) = (HashSet::new(), HashSet::new());
+        for file in files {
+            found.extend(self.list_by_path(file));
+            let same_id = self.entries.iter_matches(EntryAttribute::Id(hash_text(&file.id)));
+            found.extend(same_id.filter(|other| other.entry.has_document));
+            if contents.insert(&file.sha256) {
+                found.extend(self.list_by_content(&file.sha256));
+            }
+            attributes.extend(digest_path(&file.source).pop().map(EntryAttribute::Name));
+            attributes.insert(EntryAttribute::BirthTime(file.birth_time));
+        }
+        found.extend(attributes.into_iter().flat_map(|attribute| self.list_by_hint(attribute)));
+        found.sort_by(|left, right| left.entry.key.cmp(&right.entry.key));
+        found.dedup_by(|left, right| left.entry.key == right.entry.key);
+        found
+    }
+
+    pub fn list_by_path(&self, file: &FileQuery) -> Vec<RecordedFile> {
+        let (path, content) = (digest_path(&file.source), ContentDigest::from_sha256(&file.sha256));
+        let id_hash = hash_text(&file.source);
+        let versions = self.entries.list_fingerprint_values(id_hash).into_iter().map(|prefix| {
+            let known = ContentDigest((u128::from(prefix) << 64).to_be_bytes());
+            let content = if prefix == content.get_prefix() { content } else { known };
+            EntryKey { path: path.clone(), content, id_hash }
+        });
+        let label_key =
+            EntryKey { path: path.clone(), content: ContentDigest::default(), id_hash: 0 };
+        let released = self.describe_fingerprints(versions.collect(), &file.source, label_key);
+        self.entries.iter_path(&path).chain(released).collect()
+    }
+
+    pub fn list_by_content(&self, sha256: &str) -> Vec<RecordedFile> {
+        if sha256 == EMPTY_FILE_SHA256 {
+            return Vec::new();
+        }
+        let content = ContentDigest::from_sha256(sha256);
+        let build_key = |id_hash| EntryKey { path: Vec::new(), content, id_hash };
+        let versions = self.entries.iter_fingerprint_keys(content.get_prefix()).map(build_key);
+        let released = self.describe_fingerprints(versions.collect(), sha256, build_key(0));
+        let matches = self.entries.iter_matches(EntryAttribute::Content(content.get_prefix()));
+        self.select_distinct(
+            matches.filter(|file| file.entry.key.content == content).chain(released),
+        )
+    }
+
+    /// An equal name or birth time matters only if it points to a deletion or a protected label.
+    pub fn list_by_hint(&self, attribute: EntryAttribute) -> Vec<RecordedFile> {
+        self.select_distinct(self.entries.iter_matches(attribute).filter(
+            |RecordedFile { entry, .. }| {
+                !entry.has_document || !self.protected.select_hashes(&entry.label_hashes).is_empty()
+            },
+        ))
+    }
+
+    /// Returns the protected labels that all recorded files under `directory` had, and whether those
+    /// are all under one subdirectory. Returns `None` if it has no recorded file.
+    pub fn find_common_labels(&self, directory: &str) -> Option<(Vec<String>, bool)> {
+        let path = digest_path(directory);
+        let entries = self.entries.iter_subtree(&path, None).map(|file| file.entry);
+        // The labels of a file that was never stored are unknown.
+        let mut entries = entries.filter(|entry| {
+            entry.key.path.len() > path.len()
+                && (entry.key.id_hash != 0 || !entry.label_hashes.is_empty())
+        });
+        let list_names = |hashes: Vec<u64>| {
+            Vec::from_iter(
+                hashes.into_iter().filter_map(|hash| self.protected.find_label(hash).cloned()),
+            )
+        };
+        let Some(first) = entries.next() else {
+            let released = self
+                .entries
+                .list_fingerprint_values(hash_text(&format!("common labels of {directory}")));
+            return (!released.is_empty()).then(|| (list_names(released), false));
+        };
+        let get_subdirectory =
+            |entry: &FileEntry| entry.key.path[path.len()..].split_last()?.1.first().copied();
+        let (mut common, mut subdirectory) =
+            (self.protected.select_hashes(&first.label_hashes), get_subdirectory(&first));
+        while !common.is_empty()
+            && let Some(entry) = entries.next()
+        {
+            common.retain(|hash| entry.label_hashes.contains(hash));
+            subdirectory.take_if(|digest| Some(*digest) != get_subdirectory(&entry));
+        }
+        Some((list_names(common), subdirectory.is_some()))
+    }
+
+    /// Returns the deleted `versions` with the labels that were recorded for `identity`. Without any
+    /// version, those labels get a retired entry like `label_key`.
+    fn describe_fingerprints(
+        &self,
+        versions: Vec<EntryKey>,
+        identity: &str,
+        label_key: EntryKey,
+    ) -> Vec<RecordedFile> {
+        let id_hash = hash_label_identity(identity);
+        let mut label_hashes = self.entries.list_fingerprint_values(id_hash);
+        label_hashes.retain(|&hash| hash != FileFingerprint::LABEL_MARKER);
+        let (keys, status) = match versions.is_empty() && !label_hashes.is_empty() {
+            true => (vec![EntryKey { id_hash, ..label_key }], FileStatus::Retired),
+            false => (versions, FileStatus::Present),
+        };
+        let state = FileState { status, ..FileState::default() };
+        let describe =
+            |key| FileEntry { key, state, has_document: false, label_hashes: label_hashes.clone() };
+        keys.into_iter()
+            .map(|key| RecordedFile { entry: describe(key), document_id: None })
+            .collect()
+    }
+
+    /// Omits the later ones of many `files` that lead to the same decision.
+    fn select_distinct(&self, files: impl Iterator<Item = RecordedFile>) -> Vec<RecordedFile> {
+        let mut kinds = HashSet::new();
+        let selected = files.enumerate().filter(|(index, RecordedFile { entry, .. })| {
+            let FileState { status, allows_copies, .. } = entry.state;
+            let labels = self.protected.select_hashes(&entry.label_hashes);
+            kinds.insert((entry.has_document, status, allows_copies, labels))
+                || *index < MAX_SIMILAR_ENTRIES
+        });
+        selected.map(|(_, file)| file).collect()
+    }
+}

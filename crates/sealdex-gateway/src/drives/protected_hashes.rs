@@ -1,0 +1,41 @@
+//! Tells which label hashes of an entry a wall denies or a hold selects.
+
+use std::collections::HashMap;
+
+use sealdex_api::{ProtectedLabel, decode_day_hash, hash_label, hash_labels};
+use sealdex_text::LabelSelection;
+use sealdex_text::term::is_internal;
+
+pub(crate) struct ProtectedHashes {
+    selection: LabelSelection,
+    terms: HashMap<u64, String>,
+}
+
+impl ProtectedHashes {
+    pub fn new(selection: LabelSelection) -> Self {
+        let terms = selection.terms.iter().map(|term| (hash_label(term), term.clone())).collect();
+        Self { selection, terms }
+    }
+
+    pub fn select_hashes(&self, hashes: &[u64]) -> Vec<u64> {
+        let is_protected = |hash: &u64| {
+            self.terms.contains_key(hash)
+                || decode_day_hash(*hash).is_some_and(|day| self.selection.contains_day(day))
+        };
+        hashes.iter().copied().filter(is_protected).collect()
+    }
+
+    /// Returns the label of a wall or a hold that has `hash`. A period or a range has none.
+    pub fn find_label(&self, hash: u64) -> Option<&String> {
+        self.terms.get(&hash).filter(|term| !is_internal(term.as_bytes()))
+    }
+
+    /// Describes the protected ones of `hashes`, in the spelling of `keywords` if possible.
+    pub fn describe_labels(&self, hashes: &[u64], keywords: &[String]) -> Vec<ProtectedLabel> {
+        let describe = |hash| {
+            let own = keywords.iter().find(|keyword| hash_labels([keyword]).contains(&hash));
+            ProtectedLabel { hash, name: own.or_else(|| self.find_label(hash)).cloned() }
+        };
+        self.select_hashes(hashes).into_iter().map(describe).collect()
+    }
+}
