@@ -32,6 +32,7 @@ pub enum ErrorCode {
     IdempotencyKeyReused,
     OnHold,
     CountMismatch,
+    JobEnded,
     PreconditionFailed,
     StaleLogIndex,
     TooLarge,

@@ -14,8 +14,9 @@ pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
 pub(crate) const MIN_PAUSE: Duration = Duration::from_millis(50);
 /// After a pause of this length, a caller may have given up and sent any other request instead.
 pub(crate) const MIN_STALL: Duration = Duration::from_secs(1);
-/// The index advances in such steps, because each change wakes every idle connection.
-const INDEX_STEP: u64 = DEDUPLICATION_WINDOW / 16;
+/// The index advances in such fractions of the deduplication window, because each change wakes every
+/// idle connection.
+const STEPS_PER_WINDOW: u64 = 32;
 const MAX_RECORDED_PAUSES: usize = 256;
 const MAX_RECORDED_INDEXES: usize = 8192;
 
@@ -24,6 +25,10 @@ const MAX_RECORDED_INDEXES: usize = 8192;
 pub struct Arrival {
     /// An index that the log had reached. No retry of the request applied at or before it.
     pub(crate) index: u64,
+    /// Set if the caller has named an index that is too old for `index`.
+    stale_index: Option<u64>,
+    /// The length of the deduplication window.
+    window_length: u64,
     pause_count: u64,
     /// Pauses that lasted for at least [`MIN_STALL`].
     pub(crate) stall_count: u32,
@@ -41,8 +46,18 @@ impl Arrival {
     /// Records that the request was sent after the log had reached `index`. Returns `None` if that is
     /// so long ago that the log may have forgotten a retry, or may do so while the request runs.
     pub fn with_sending_index(self, index: u64) -> Option<Self> {
-        (self.index.saturating_sub(index) <= DEDUPLICATION_WINDOW / 2)
+        (self.index.saturating_sub(index) <= self.window_length / 2)
             .then_some(Self { index: self.index.min(index), ..self })
+    }
+
+    /// Like [`Self::with_sending_index`], for a request that changes nothing outside a
+    /// [`Job`](crate::Job). The cluster remembers those for longer.
+    pub fn with_job_sending_index(self, index: u64) -> Self {
+        self.with_sending_index(index).unwrap_or(Self { stale_index: Some(index), ..self })
+    }
+
+    pub(crate) fn get_sending_index(&self) -> u64 {
+        self.stale_index.unwrap_or(self.index)
     }
 }
 
@@ -71,8 +86,18 @@ impl ArrivalClock {
             indexes_before_pauses: VecDeque::new(),
             recent_indexes: [(Instant::now(), index)].into(),
         };
-        let current = watch::Sender::new(Arrival { index, ..Arrival::default() });
+        let current = watch::Sender::new(Arrival {
+            index,
+            window_length: DEDUPLICATION_WINDOW,
+            ..Arrival::default()
+        });
         Self { samples: samples.into(), current }
+    }
+
+    pub fn set_window_length(&self, length: u64) {
+        self.current.send_if_modified(|arrival| {
+            std::mem::replace(&mut arrival.window_length, length) != length
+        });
     }
 
     /// Returns the present moment, at which the log has reached `index`.
@@ -97,7 +122,8 @@ impl ArrivalClock {
         samples.last_system_time = system_time;
         samples.last_index = index;
         self.current.send_if_modified(|arrival| {
-            let is_modified = gap >= MIN_PAUSE || index >= arrival.index + INDEX_STEP;
+            let is_modified = gap >= MIN_PAUSE
+                || index > arrival.index + arrival.window_length / STEPS_PER_WINDOW;
             if is_modified {
                 arrival.index = arrival.index.max(index);
                 arrival.pause_count += u64::from(gap >= MIN_PAUSE);

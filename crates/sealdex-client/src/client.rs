@@ -199,6 +199,9 @@ fn start_clock(cluster: &Arc<Cluster>) -> Arc<ArrivalClock> {
     let sampled_cluster = cluster.clone();
     cluster.spawn_task(async move {
         loop {
+            sampled_clock.set_window_length(
+                sampled_cluster.read_state(|state| state.get_deduplication_window()),
+            );
             sampled_clock.take_sample(sampled_cluster.get_known_index());
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }

@@ -40,6 +40,12 @@ pub struct IndexerConfig {
     /// search of them. Fewer need less memory, and make searches move more bytes and reveal more.
     /// A segment of long documents has twice as many.
     pub resident_keyword_count: usize,
+    /// An interrupted job expires once this client has seen no attempt of it for this long.
+    pub job_expiry_seconds: u64,
+    /// For tests: makes the whole cluster remember only this many commands, until a client sets
+    /// another number. Under load, a small one refuses many updates.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deduplication_window: Option<u64>,
 }
 
 impl Default for IndexerConfig {
@@ -50,6 +56,8 @@ impl Default for IndexerConfig {
             import_chunk_bytes: 64 << 30,
             min_segment_pairs: 1_000_000,
             resident_keyword_count: BuildOptions::default().resident_keyword_count,
+            job_expiry_seconds: 24 * 3600,
+            deduplication_window: None,
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -15,12 +15,12 @@ use sealdex_transport::Lane;
 use tokio::sync::Mutex;
 
 use crate::cluster::run_concurrently;
-use crate::indexer::{DoneLines, get_bucket};
+use crate::indexer::{DoneLines, LineState, get_bucket};
 use crate::read::TailLookup;
 use crate::record::Record;
 use crate::search::SearchContext;
 use crate::snapshot::{CatalogView, OrdinalSet, RunView};
-use crate::{Client, Error, Restriction, Result};
+use crate::{Attempt, Client, Error, Restriction, Result};
 
 const MAX_CONCURRENT_READS: usize = 64;
 /// After this long, reading the replaced records takes the place of the search.
@@ -35,14 +35,21 @@ pub struct ContentCheck {
     skipped: parking_lot::Mutex<HashSet<DocumentHash>>,
     /// For each document, from its last skipped line up to the next one with content.
     skipped_lines: parking_lot::Mutex<HashMap<DocumentHash, Range<u64>>>,
-    /// What other attempts have stored without skipping a line.
-    pub(crate) stored_lines: parking_lot::Mutex<DoneLines>,
+    /// Set when the import adopts the check.
+    pub(crate) earlier_attempts: OnceLock<EarlierAttempts>,
+}
+
+/// What the earlier attempts of an import have done.
+pub(crate) struct EarlierAttempts {
+    /// Belongs to the import's job.
+    pub attempt: Attempt,
+    pub lines: DoneLines,
 }
 
 impl ContentCheck {
     /// Creates a check that ignores the documents outside `restriction`.
     pub fn new(client: Client, restriction: Restriction) -> Self {
-        let (candidates, has_search_failed, skipped, skipped_lines, stored_lines) =
+        let (candidates, has_search_failed, skipped, skipped_lines, earlier_attempts) =
             Default::default();
         Self {
             client,
@@ -51,7 +58,7 @@ impl ContentCheck {
             has_search_failed,
             skipped,
             skipped_lines,
-            stored_lines,
+            earlier_attempts,
         }
     }
 
@@ -78,19 +85,14 @@ impl ContentCheck {
             .and_modify(|lines| lines.end = line_count);
     }
 
-    pub(crate) fn is_skipped(&self, hash: DocumentHash) -> bool {
-        self.skipped.lock().contains(&hash)
-    }
-
-    /// Whether a line of `buckets` was skipped that no other attempt has stored, and that none of the
-    /// first `line_count` replaces.
-    pub(crate) fn has_unstored_line(&self, buckets: RangeInclusive<u8>, line_count: u64) -> bool {
-        let stored = self.stored_lines.lock();
-        self.skipped_lines.lock().iter().any(|(&hash, lines)| {
-            buckets.contains(&get_bucket(hash))
-                && line_count < lines.end
-                && !stored.contains_line(lines.start, hash)
-        })
+    /// Returns the line counts from the last skipped line of each document in `buckets` up to the
+    /// next one with content, unless another attempt has stored that skipped line.
+    pub(crate) fn list_skips(&self, buckets: RangeInclusive<u8>) -> Vec<Range<u64>> {
+        let skipped_lines = self.skipped_lines.lock();
+        let skips = skipped_lines.iter().filter(|&(&hash, lines)| {
+            buckets.contains(&get_bucket(hash)) && !self.is_stored(lines.start, hash)
+        });
+        skips.map(|(_, lines)| lines.clone()).collect()
     }
 
     fn hash_id(&self, id: &str) -> DocumentHash {
@@ -99,7 +101,28 @@ impl ContentCheck {
 
     /// Whether another attempt has stored the document `id` that ends the first `line_count` of the input.
     pub fn is_line_stored(&self, line_count: u64, id: &str) -> bool {
-        self.stored_lines.lock().contains_line(line_count, self.hash_id(id))
+        self.is_stored(line_count, self.hash_id(id))
+    }
+
+    fn is_stored(&self, line_count: u64, hash: DocumentHash) -> bool {
+        let earlier = self.earlier_attempts.get();
+        earlier.is_some_and(|earlier| {
+            earlier.lines.get_line_state(line_count, hash) == LineState::Stored
+        })
+    }
+
+    /// Whether another attempt has skipped the line that ends the first `line_count` of the input.
+    /// It then stays skipped, even if its document has lost its content.
+    pub fn was_line_skipped(&self, line_count: u64) -> bool {
+        self.earlier_attempts.get().is_some_and(|earlier| earlier.lines.is_skipped(line_count))
+    }
+
+    /// Whether another attempt has finished the import.
+    pub async fn is_import_finished(&self) -> Result<bool> {
+        match self.earlier_attempts.get() {
+            Some(earlier) => earlier.attempt.is_applied().await,
+            None => Ok(false),
+        }
     }
 
     /// Removes the skipped ones from `documents`, in which those of one ID are in input order.

@@ -74,6 +74,19 @@ pub enum Error {
     /// The idempotency key was used before, for different operations.
     #[error("the idempotency key was already used for different operations")]
     IdempotencyKeyReused,
+    /// The request's job has ended without finishing, so no attempt will apply the rest of it.
+    #[error(
+        "job {id} {}; what it had applied stays, and the rest will never apply. Send the request \
+         with a new idempotency key to apply all of it again",
+        if *is_canceled { "was canceled" } else { "has expired" }
+    )]
+    JobEnded { id: u64, is_canceled: bool },
+    /// The cluster may have forgotten a job that an earlier attempt of the request created.
+    #[error(
+        "the request was first sent at log index {index}, which is too old to show that no attempt \
+         of it has applied"
+    )]
+    StaleRequest { index: u64 },
     /// A retry of the request, or a request that may be one, has come first.
     #[error(
         "another request may have written the same data while this one waited; send it again if \
@@ -126,9 +139,17 @@ impl Error {
         }
     }
 
-    /// Whether this is the conversion of [`Rejection::Conflict`].
-    pub(crate) fn is_conflict(&self) -> bool {
-        matches!(self, Self::Unavailable { reason } if *reason == Rejection::Conflict.to_string())
+    /// For the error of a command that changes no document, however late it applies.
+    pub(crate) fn into_unapplied(self) -> Self {
+        match self {
+            Self::OutcomeUnknown { reason } => Self::Unavailable { reason },
+            error => error,
+        }
+    }
+
+    pub(crate) fn from_expired_session() -> Self {
+        let reason = "the request's session expired while the gateway was paused or cut off";
+        Self::Unavailable { reason: reason.into() }
     }
 
     pub(crate) fn from_input(field: &str, reason: impl Into<String>) -> Self {
@@ -180,7 +201,7 @@ impl From<Rejection> for Error {
             Rejection::TailFull | Rejection::TooManySessions | Rejection::TooManyScans => {
                 Self::Overloaded { reason: rejection.to_string() }
             }
-            Rejection::Superseded => Self::Superseded,
+            Rejection::Superseded | Rejection::JobChanged => Self::Superseded,
             Rejection::RequestIdReused => Self::IdempotencyKeyReused,
             Rejection::Invalid { .. } | Rejection::Membership(_) => {
                 Self::from_input("request", format!("is invalid: {rejection}"))

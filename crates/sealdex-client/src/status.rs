@@ -353,6 +353,7 @@ fn name_task(task: &Task) -> &'static str {
         Task::Merge(_) => "merge",
         Task::Rebuild(_) => "rebuild",
         Task::Import | Task::PublishImport => "import",
+        Task::Job => "job",
         Task::Upload | Task::ConditionalUpdate => "upload",
         Task::Scan | Task::LegacyScan => "scan",
         Task::Repair => "repair",

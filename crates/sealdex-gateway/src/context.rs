@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::extract::Request;
 use bytes::Bytes;
 use sealdex_api::{LOG_INDEX_HEADER, SHARED_KEY_PREFIX};
-use sealdex_client::{Arrival, Attempt, Client, Importer, SearchRequest};
+use sealdex_client::{Arrival, Attempt, Client, Importer, JobKind, SearchRequest};
 use sealdex_extract::ExtractOptions;
 use sealdex_text::query::Query;
 use sealdex_transport::priority::get_core_count;
@@ -76,12 +76,15 @@ impl GatewayState {
 }
 
 /// Moves the `arrival` of a change back to its [`LOG_INDEX_HEADER`], because a proxy may have held it.
-fn check_log_index(request: &Request, arrival: Arrival) -> Result<Arrival, ApiError> {
+fn check_log_index(request: &Request, arrival: Arrival, is_job: bool) -> Result<Arrival, ApiError> {
     let value = request.headers().get(LOG_INDEX_HEADER).filter(|_| !request.method().is_safe());
     let Some(value) = value else { return Ok(arrival) };
     let index = value.to_str().ok().and_then(|text| text.parse().ok());
     let index = index
         .ok_or_else(|| ApiError::invalid_input("Sealdex-Log-Index must be a decimal number"))?;
+    if is_job {
+        return Ok(arrival.with_job_sending_index(index));
+    }
     arrival.with_sending_index(index).ok_or_else(|| {
         let message = format!(
             "Sealdex-Log-Index {index} is too old to show that no retry of this request has \
@@ -129,17 +132,18 @@ impl RequestContext {
 
     /// Begins the attempt under the request's `Idempotency-Key`, before it waits in a queue.
     #[expect(clippy::disallowed_methods, reason = "this is the request's only attempt")]
-    pub fn begin_attempt(&mut self, request: &Request) -> Result<(), ApiError> {
+    pub fn begin_attempt(&mut self, request: &Request, is_job: bool) -> Result<(), ApiError> {
         let key = self.read_idempotency_key(request)?;
         let arrival = request
             .extensions()
             .get()
-            .map(|&arrival| check_log_index(request, arrival))
+            .map(|&arrival| check_log_index(request, arrival, is_job && key.is_some()))
             .transpose()?;
         let attempt = self.state.client.begin_attempt(key.as_deref(), arrival);
         if let Some(ConnectionMonitor(is_disconnected)) = request.extensions().get().cloned() {
             attempt.monitor_connection(move || is_disconnected());
         }
+        attempt.set_user(&self.caller.name, self.caller.get_job_owner());
         self.attempt = Some(attempt);
         Ok(())
     }
@@ -174,11 +178,11 @@ impl RequestContext {
     }
 
     /// Begins an import whose buffer is charged to the request.
-    pub async fn begin_import(&mut self) -> Result<Importer, ApiError> {
+    pub async fn begin_import(&mut self, kind: JobKind) -> Result<Importer, ApiError> {
         let spool_directory = self.state.prepare_spool_directory().to_owned();
         let client = &self.state.client;
         let importer =
-            client.begin_import_attempt(self.get_attempt().clone(), spool_directory).await?;
+            client.begin_importer(self.get_attempt().clone(), kind, spool_directory).await?;
         self.get_permit().reserve_memory(importer.get_buffer_bytes())?;
         Ok(importer)
     }

@@ -31,4 +31,12 @@ impl Endpoint {
     pub fn get_path_parameter(&self) -> Option<&'static str> {
         Some(self.path.split_once('{')?.1.split_once('}')?.0)
     }
+
+    /// Whether the handler changes nothing outside a [`Job`](sealdex_client::Job).
+    pub fn is_job(&self) -> bool {
+        matches!(
+            self.path,
+            "/v1/import" | "/v1/restore" | "/v1/update-by-query" | "/v1/delete-by-query"
+        )
+    }
 }

@@ -25,6 +25,7 @@ impl ApiError {
             | ErrorCode::IdempotencyKeyReused
             | ErrorCode::OnHold
             | ErrorCode::CountMismatch => StatusCode::CONFLICT,
+            ErrorCode::JobEnded => StatusCode::GONE,
             ErrorCode::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             ErrorCode::StaleLogIndex => StatusCode::PRECONDITION_REQUIRED,
             ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
@@ -98,6 +99,8 @@ impl From<sealdex_client::Error> for ApiError {
             | Error::ProtectedLabel { .. }
             | Error::ProtectedMatch { .. } => ErrorCode::Forbidden,
             Error::IdempotencyKeyReused => ErrorCode::IdempotencyKeyReused,
+            Error::JobEnded { .. } => ErrorCode::JobEnded,
+            Error::StaleRequest { .. } => ErrorCode::StaleLogIndex,
             Error::NotFound { .. } | Error::ContentDeleted { .. } => ErrorCode::NotFound,
             Error::PreconditionFailed { .. } => ErrorCode::PreconditionFailed,
             Error::OnHold { .. } | Error::HeldMember { .. } => ErrorCode::OnHold,

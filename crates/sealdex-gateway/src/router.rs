@@ -183,8 +183,7 @@ async fn run_handler(
         }
     }
     if !endpoint.class.is_read() {
-        context.begin_attempt(&request)?;
-        context.get_attempt().set_user(&context.caller.name);
+        context.begin_attempt(&request, endpoint.is_job())?;
     }
     context.permit =
         Some(context.state.admission.admit_request(&context.caller.name, endpoint.class).await?);
@@ -202,7 +201,11 @@ async fn run_handler(
     if endpoint.path != "/v1/documents/{id}" || request.method() == Method::PATCH {
         context.synchronize_caller().await?;
     }
-    (endpoint.handler)(context, request).await
+    let result = (endpoint.handler)(context, request).await;
+    if result.as_ref().is_err_and(|error| error.code != ErrorCode::OutcomeUnknown) {
+        context.get_attempt().discard_unstarted_job().await;
+    }
+    result
 }
 
 /// Runs a read, and repeats it if its barrier reveals that the caller's walls or grants had changed.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::SessionId;
 use crate::{ObjectId, RunId, SegmentId, ServerId, Shard};
 
 /// The sealed part of the index. A document is live in at most one run.
@@ -55,6 +56,17 @@ impl Run {
     pub fn has_segment(&self) -> bool {
         self.segment.id != SegmentLayout::ABSENT.id
     }
+}
+
+/// An object that a command adds to the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upload {
+    /// The session under which the fragments were stored. It must still be open.
+    pub session: SessionId,
+    /// Several commands may add the same object.
+    pub object: ObjectId,
+    /// Must be durable for the membership at the time of the command.
+    pub layout: Arc<ObjectLayout>,
 }
 
 /// A message that only gateways can decrypt, with the objects that must exist as long as it does.

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use crate::catalog::Upload;
 use crate::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
 use crate::chain::{ChainHead, Digest};
 use crate::ids::Role;
+use crate::job::JobCommand;
 pub use crate::membership::MembershipCommand;
 use crate::membership::MembershipError;
 use crate::version::Version;
@@ -57,6 +59,10 @@ pub enum Command {
     ReserveUpdate(Update),
     /// Raises the cluster version. Processes that do not support it can then no longer connect.
     SetClusterVersion(Version),
+    /// Creates, joins or ends a job. Its steps travel in [`Proposal::job`](crate::proposal::Proposal::job).
+    Job(JobCommand),
+    /// For tests: replaces [`DEDUPLICATION_WINDOW`](crate::limits::DEDUPLICATION_WINDOW) with a smaller number.
+    SetDeduplicationWindow(u64),
 }
 
 /// A gateway's statement that it has checked or written every fragment of `layout`.
@@ -106,6 +112,7 @@ impl Command {
     /// Returns the first version that has this command.
     pub fn get_min_version(&self) -> Version {
         match self {
+            Self::OpenSession(Task::Job) => Version::V10,
             Self::Update(_)
             | Self::Publish(_)
             | Self::ReplaceSegment { .. }
@@ -125,6 +132,7 @@ impl Command {
             | Self::FinishKeyRotation(_)
             | Self::Noop
             | Self::ReserveUpdate(_) => Version::V9,
+            Self::Job(_) | Self::SetDeduplicationWindow(_) => Version::V10,
             Self::SetClusterVersion(version) => Version::V10.max(*version),
         }
     }
@@ -146,6 +154,8 @@ impl Command {
             | Self::PutLargeSetting { .. }
             | Self::RotateKey(_)
             | Self::SetClusterVersion(_)
+            | Self::Job(_)
+            | Self::SetDeduplicationWindow(_)
             | Self::FinishKeyRotation(_)
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
@@ -197,6 +207,8 @@ pub enum Task {
     ConditionalUpdate,
     /// Keeps every object that an envelope references at any time while the session is open.
     Scan,
+    /// An attempt or a worker of a job that is no import.
+    Job,
 }
 
 impl Task {
@@ -208,17 +220,6 @@ impl Task {
             _ => &[],
         }
     }
-}
-
-/// An object that a command adds to the catalog.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Upload {
-    /// The session under which the fragments were stored. It must still be open.
-    pub session: SessionId,
-    /// Several commands may add the same object.
-    pub object: ObjectId,
-    /// Must be durable for the membership at the time of the command.
-    pub layout: Arc<ObjectLayout>,
 }
 
 /// An encrypted batch of puts and deletes.
@@ -289,4 +290,6 @@ pub enum Rejection {
     TooManyScans,
     #[error("the command needs cluster version {required}, and the cluster has {active}")]
     VersionNotActive { required: Version, active: Version },
+    #[error("the job has ended, or has had another step")]
+    JobChanged,
 }

@@ -8,6 +8,7 @@ pub mod chain;
 pub mod codec;
 pub mod command;
 pub mod ids;
+pub mod job;
 pub mod limits;
 pub mod membership;
 pub mod message;

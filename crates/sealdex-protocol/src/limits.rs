@@ -61,6 +61,16 @@ pub const MAX_SESSIONS: usize = 4096;
 pub const MAX_SCAN_OBJECTS: usize = 1 << 22;
 /// Number of commands for which a request ID is remembered.
 pub const DEDUPLICATION_WINDOW: u64 = 1 << 18;
+/// The smallest window that tests may set instead.
+pub const MIN_DEDUPLICATION_WINDOW: u64 = 16;
+/// Jobs that are open at once. A further one expires the one that has been interrupted the longest.
+pub const MAX_OPEN_JOBS: usize = 4096;
+/// Ended jobs that the state remembers.
+pub const MAX_ENDED_JOBS: usize = 4096;
+/// Seals whose writes the state keeps for open jobs. A job that needs more cannot be resumed.
+pub const MAX_RECORDED_SEALS: usize = 16_384;
+/// Documents in the writes of those seals. A retry needs 33 bytes of memory for each.
+pub const MAX_RECORDED_WRITES: u64 = 1 << 23;
 /// Number of commands by which the head in an authenticator may precede its command.
 pub const DIGEST_WINDOW: usize = 1 << 16;
 /// Gateways and other clients whose last commands the state remembers.

@@ -126,6 +126,8 @@ pub enum Purpose {
     RequestRoot = 50,
     /// Encrypts the [`LookupKeys`] for a later epoch.
     LookupKeys = 51,
+    /// Encrypts the descriptions, progress and results of jobs, and the writes that seals record for them.
+    Job = 60,
 }
 
 /// The keyed hash of a document ID. Only the trusted side sees it.

@@ -2,7 +2,7 @@
 
 use sealdex_protocol::ids::RequestId;
 
-/// A keyed hash of what a request asks for. It is equal in all attempts, and never leaves the client.
+/// A keyed hash of what a request asks for. It is equal in all attempts, and servers never see it.
 #[derive(Clone, Copy)]
 pub struct RequestDigest(pub(super) [u8; 32]);
 
@@ -17,6 +17,11 @@ pub(crate) enum Guard {
 }
 
 impl RequestDigest {
+    /// Returns the hash, which may be stored only encrypted.
+    pub(crate) fn into_bytes(self) -> [u8; 32] {
+        self.0
+    }
+
     /// Returns the fingerprint of each [`Guard`]. They depend on `request_id`, so servers cannot
     /// tell that two requests are equal.
     pub(super) fn compute_fingerprints(&self, request_id: RequestId) -> [u64; 2] {

@@ -9,6 +9,7 @@ use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::command::{
     Checkpoint, Command, KeyEpoch, LayoutVerification, MembershipCommand, Publication, Task, Upload,
 };
+use sealdex_protocol::job::JobCommand;
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{KeyFingerprint, SegmentId, SessionId};
@@ -66,6 +67,9 @@ pub(crate) enum Maintenance {
         url: String,
     },
     PinServerKeys(Vec<(u16, KeyFingerprint)>),
+    /// Neither finishes nor cancels a job.
+    Job(JobCommand),
+    SetDeduplicationWindow(u64),
     #[cfg(test)]
     Unfenced(Command),
 }
@@ -115,6 +119,8 @@ impl FencedProposal {
             }
             Maintenance::RotateKey(epoch) => Command::RotateKey(epoch),
             Maintenance::FinishKeyRotation(number) => Command::FinishKeyRotation(number),
+            Maintenance::Job(command) => Command::Job(command),
+            Maintenance::SetDeduplicationWindow(length) => Command::SetDeduplicationWindow(length),
             Maintenance::Noop => Command::Noop,
             Maintenance::RequestPurge => Command::RequestPurge,
             Maintenance::VerifyLayout(verification) => Command::VerifyLayout(verification),

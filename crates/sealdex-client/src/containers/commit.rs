@@ -165,6 +165,6 @@ impl Client {
 
 fn replace_delete(delete: &mut LoggedOperation, record: Option<Record>) {
     if record.is_some() {
-        *delete = LoggedOperation::new(delete.get_hash(), record);
+        delete.record = record;
     }
 }

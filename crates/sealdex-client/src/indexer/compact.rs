@@ -163,7 +163,11 @@ impl Indexer {
         self.cluster.read_state(|state| {
             let settings = state.iter_encrypted_settings().map(|(_, setting)| &setting.value);
             let runs = purged_runs.chain(&catalog.row_runs).map(|view| &view.run.descriptor);
-            for envelope in settings.chain(&state.catalog.deletions).chain(runs) {
+            for envelope in settings
+                .chain(&state.catalog.deletions)
+                .chain(runs)
+                .chain(state.added.jobs.iter_envelopes())
+            {
                 envelope.objects.iter().for_each(|object| _ = objects.remove(object));
             }
             objects.retain(|&object| state.objects.get_layout(object).is_some());

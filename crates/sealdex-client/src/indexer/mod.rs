@@ -29,7 +29,7 @@ use std::time::Duration;
 pub(crate) use contents::Repacking;
 use footprint::InputSize;
 pub(crate) use import::get_bucket;
-pub(crate) use import::progress::DoneLines;
+pub(crate) use import::lines::{DoneLines, LineState};
 pub use import::{BatchImporter, EncodedDocuments, Importer};
 use parking_lot::Mutex;
 pub(crate) use policy::MergePlan;
@@ -43,6 +43,7 @@ pub use watchdog::StalledTask;
 
 use crate::cluster::{Cluster, retry_operation};
 use crate::holds::CoverageCache;
+use crate::jobs::maintain_jobs;
 use crate::snapshot::{CatalogView, PurgePoint, RunView, Snapshots};
 use crate::{Error, IndexerConfig, MemoryReservation, Result};
 
@@ -79,6 +80,7 @@ impl Indexer {
             watchdog: watchdog::Watchdog::default(),
             merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),
         });
+        indexer.cluster.spawn_task(maintain_jobs(indexer.cluster.clone(), indexer.config.clone()));
         if indexer.config.enabled {
             indexer.cluster.spawn_task(indexer.clone().schedule_tasks());
             indexer.cluster.spawn_task_on(get_bulk_runtime(), indexer.clone().run_reencryption());

@@ -12,9 +12,9 @@ use sealdex_scheme::keys::{DocumentHash, Purpose};
 
 use super::Indexer;
 use super::build::BuiltRun;
-use super::import::fence::ImportFence;
+use super::import::job::ImportJob;
 use super::import::label_keeper::LabelKeeper;
-use super::import::progress::PendingPart;
+use super::import::lines::PendingPart;
 use crate::Result;
 use crate::attempt::proposal::{Maintenance, Reorganization};
 use crate::cluster::{
@@ -36,7 +36,7 @@ pub(crate) struct PendingPublication {
     /// Objects that the runs reference and that were uploaded under other sessions.
     pub other_uploads: Vec<Upload>,
     pub(super) replaces: Replaced,
-    pub(super) fence: Option<(Arc<ImportFence>, PendingPart)>,
+    pub(super) import: Option<(Arc<ImportJob>, PendingPart)>,
     pub(super) label_keeper: Option<LabelKeeper>,
     /// Whether [`Indexer::order_after_conditional_updates`] has run for `session`.
     pub(super) excludes_conditional_updates: bool,
@@ -56,7 +56,7 @@ impl PendingPublication {
             runs,
             other_uploads: Vec::new(),
             replaces,
-            fence: None,
+            import: None,
             label_keeper: None,
             excludes_conditional_updates: false,
         }
@@ -64,7 +64,7 @@ impl PendingPublication {
 
     /// Returns the records of an import in ascending order of hash, and none of a seal or merge.
     fn list_imported_records(&self) -> Vec<HashedRecord> {
-        let mut runs = Vec::from_iter(self.runs.iter().filter(|_| self.fence.is_some()));
+        let mut runs = Vec::from_iter(self.runs.iter().filter(|_| self.import.is_some()));
         runs.sort_by_key(|run| run.records[0].hash);
         runs.into_iter().flat_map(|run| run.records.iter().cloned()).collect()
     }
@@ -78,12 +78,13 @@ impl Indexer {
         let imported_records = &pending.list_imported_records();
         loop {
             let catalog = self.load_latest_catalog().await?;
-            let holds = pending.fence.as_ref().map(|(fence, _)| fence.load_holds()).transpose()?;
-            let import = pending.fence.as_ref().zip(holds.as_ref());
-            let mut omitted = Vec::new();
-            if let Some(((fence, part), holds)) = import {
+            let holds = pending.import.as_ref().map(|(job, _)| job.load_holds()).transpose()?;
+            let import = pending.import.as_ref().zip(holds.as_ref());
+            let (mut omitted, mut next_step) = (Vec::new(), None);
+            if let Some(((job, part), holds)) = import {
                 let records = imported_records.iter().map(|new| (new.hash, &new.record));
-                omitted = fence.list_omitted(part, records, holds).await?;
+                let plan = job.plan_part(part, records, holds).await?;
+                (omitted, next_step) = (plan.omitted, Some(plan.step));
             }
             let mut deletions = match &pending.replaces {
                 Replaced::Runs(inputs) => translate_deletions(&catalog, inputs, &pending.runs),
@@ -114,11 +115,11 @@ impl Indexer {
             }
             let has_replacements = deletions.iter().any(|(_, ordinals)| !ordinals.is_empty());
             let mut required_setting = None;
-            if let Some(((fence, _), holds)) = import {
+            if let Some(((job, _), holds)) = import {
                 if has_replacements {
-                    fence.check_content(imported_records, &omitted).await?;
+                    job.check_content(imported_records, &omitted).await?;
                 } else {
-                    fence.send_cover_search(&catalog, imported_records).await;
+                    job.send_cover_search(&catalog, imported_records).await;
                 }
                 let check = hold_check.check_replacements(
                     &self.snapshots,
@@ -126,12 +127,12 @@ impl Indexer {
                     &catalog,
                     &deletions,
                     imported_records,
-                    fence.list_hold_exemptions(),
+                    job.list_hold_exemptions(),
                 );
                 required_setting = Some(check.await?);
                 deletions.extend(find_built_ordinals(&pending.runs, &omitted));
             }
-            if pending.fence.is_some() {
+            if pending.import.is_some() {
                 // A seal or another import may have followed the build. If no document is replaced,
                 // each stamp must be `PUBLICATION`.
                 for run in &mut pending.runs {
@@ -143,14 +144,14 @@ impl Indexer {
                 }
             }
             let publication = self.create_publication(&pending, &catalog, deletions).await?;
-            if pending.fence.is_some()
+            if pending.import.is_some()
                 && !std::mem::replace(&mut pending.excludes_conditional_updates, true)
             {
                 self.order_after_conditional_updates(pending.session.id, imported_records).await?;
             }
-            let result = match &pending.fence {
-                Some((fence, part)) => {
-                    fence.commit_publication(publication, part, required_setting).await?
+            let result = match pending.import.as_ref().zip(next_step) {
+                Some(((job, _), step)) => {
+                    job.commit_publication(publication, step, required_setting).await?
                 }
                 None => {
                     let cluster = &self.cluster;

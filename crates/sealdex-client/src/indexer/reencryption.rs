@@ -22,6 +22,7 @@ use super::{FAILURE_BACKOFF, Indexer, MergePlan};
 use crate::Result;
 use crate::attempt::proposal::Maintenance;
 use crate::cluster::{POLL_INTERVAL, run_concurrently};
+use crate::jobs::reencrypt_jobs;
 
 const MAX_CONCURRENT_PROBES: usize = 16;
 
@@ -113,6 +114,7 @@ impl Indexer {
         for (name, setting) in settings {
             self.reencrypt_setting(name, setting).await?;
         }
+        reencrypt_jobs(cluster, |envelope| outdated.contains_envelope(envelope)).await?;
         if needs_seal {
             self.seal_acknowledged_updates().await?;
         }

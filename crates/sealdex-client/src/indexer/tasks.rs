@@ -21,6 +21,7 @@ use crate::attempt::proposal::Maintenance;
 use crate::cluster::{
     POLL_INTERVAL, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
+use crate::jobs::record_sealed_writes;
 use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, PurgePoint, RunView};
 use crate::snapshot::{
     UpdatedDates, clear_refused_updates, list_rows, load_updates, record_refusals,
@@ -46,6 +47,7 @@ impl Indexer {
         .await?;
         clear_refused_updates(&LatestVersions::default(), &mut updates);
         record_refusals(&self.cluster, &updates).await?;
+        record_sealed_writes(&self.cluster, session.id, &updates).await?;
         let (hashes, records, updated, rows) = run_blocking(usize::MAX, move || {
             let mut versions = LatestVersions::default();
             updates.iter().for_each(|(index, update)| versions.apply_update(*index, update));

@@ -27,10 +27,7 @@ impl Cluster {
     ) -> Result<Result<(), Rejection>> {
         if self.log.leader.is_refusing.load(Relaxed) {
             let probe = Box::pin(self.propose_command(Maintenance::Noop)).await;
-            _ = probe.map_err(|error| match error {
-                Error::OutcomeUnknown { reason } => Error::Unavailable { reason },
-                error => error,
-            })?;
+            _ = probe.map_err(Error::into_unapplied)?;
         }
         let check_tail = || {
             let replica = self.log.replica.read();

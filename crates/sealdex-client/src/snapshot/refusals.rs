@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use sealdex_protocol::codec;
 use sealdex_protocol::command::Rejection;
 use sealdex_protocol::limits::DEDUPLICATION_WINDOW;
+use sealdex_protocol::state::ClusterState;
 
 use super::{LatestVersions, LoggedUpdate};
 use crate::Result;
@@ -50,7 +51,7 @@ pub(crate) async fn record_refusals(
         if recorded.is_superset(&refused) {
             return Ok(());
         }
-        recorded.retain(|index| index + 2 * DEDUPLICATION_WINDOW > cluster.get_index());
+        cluster.read_state(|state| retain_needed_refusals(&mut recorded, state));
         recorded.extend(&refused);
         let value =
             encrypt_setting(cluster, REFUSALS_SETTING, version + 1, &codec::encode(&recorded));
@@ -60,6 +61,13 @@ pub(crate) async fn record_refusals(
             result => _ = result?,
         }
     }
+}
+
+/// Keeps those of the `refused` indexes that a retry may find in the log, or as a job's last step.
+fn retain_needed_refusals(refused: &mut BTreeSet<u64>, state: &ClusterState) {
+    let parts = state.added.jobs.iter_open_jobs().flat_map(|job| job.parts.values());
+    let steps = BTreeSet::from_iter(parts.map(|part| part.step_index));
+    refused.retain(|index| index + 2 * DEDUPLICATION_WINDOW > state.index || steps.contains(index));
 }
 
 pub(super) fn get_refusals(cluster: &Cluster) -> Result<(u64, BTreeSet<u64>)> {

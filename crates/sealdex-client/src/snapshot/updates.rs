@@ -52,8 +52,10 @@ pub(crate) struct LoggedOperation {
     superseded: (RunId, [u8; 4]),
     /// `None` for a delete.
     pub record: Option<Record>,
-    /// Set for a delete that depends on the stored version. All zeros if it read none.
-    pub deleted_version: Option<VersionId>,
+    /// Set if the operation depends on the stored version. All zeros if it read none.
+    pub replaced_version: Option<VersionId>,
+    /// Whether it is a put of an import in batches. Like a bulk import, that overrides no job's line.
+    pub is_imported: bool,
     /// Set for the write of a row. To documents it is the delete of a hash that none of them has, so
     /// guards cover it like any other write.
     pub row: Option<Box<Row>>,
@@ -69,24 +71,32 @@ enum EncodedChange {
     Put(Record),
     DeleteVersion(VersionId),
     PutRow(Box<Row>),
+    ReplaceVersion(Record, VersionId),
+    Import(Record),
 }
 
 impl From<EncodedOperation> for LoggedOperation {
     fn from(EncodedOperation(hash, superseded, change): EncodedOperation) -> Self {
-        let (record, deleted_version, row) = match change {
+        let is_imported = matches!(change, EncodedChange::Import(_));
+        let (record, replaced_version, row) = match change {
             EncodedChange::Delete => (None, None, None),
-            EncodedChange::Put(record) => (Some(record), None, None),
+            EncodedChange::Put(record) | EncodedChange::Import(record) => {
+                (Some(record), None, None)
+            }
+            EncodedChange::ReplaceVersion(record, version) => (Some(record), Some(version), None),
             EncodedChange::DeleteVersion(version) => (None, Some(version), None),
             EncodedChange::PutRow(row) => (None, None, Some(row)),
         };
-        Self { hash, superseded, record, deleted_version, row }
+        Self { hash, superseded, record, replaced_version, is_imported, row }
     }
 }
 
 impl From<LoggedOperation> for EncodedOperation {
     fn from(operation: LoggedOperation) -> Self {
-        let change = match (operation.record, operation.row, operation.deleted_version) {
-            (Some(record), ..) => EncodedChange::Put(record),
+        let change = match (operation.record, operation.row, operation.replaced_version) {
+            (Some(record), ..) if operation.is_imported => EncodedChange::Import(record),
+            (Some(record), _, Some(version)) => EncodedChange::ReplaceVersion(record, version),
+            (Some(record), _, None) => EncodedChange::Put(record),
             (None, Some(row), _) => EncodedChange::PutRow(row),
             (None, None, Some(version)) => EncodedChange::DeleteVersion(version),
             (None, None, None) => EncodedChange::Delete,
@@ -101,7 +111,8 @@ impl LoggedOperation {
             hash: hash.0.to_le_bytes(),
             superseded: (RunId([0; 16]), [0; 4]),
             record,
-            deleted_version: None,
+            replaced_version: None,
+            is_imported: false,
             row: None,
         }
     }

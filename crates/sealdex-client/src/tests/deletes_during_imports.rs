@@ -4,14 +4,14 @@ use super::*;
 
 /// A bulk import, or one in batches.
 enum RunningImport {
-    Bulk(Importer),
+    Bulk(Box<Importer>),
     Batches(BatchImporter),
 }
 
 impl RunningImport {
     async fn begin(client: &Client, is_bulk: bool) -> Self {
         if is_bulk {
-            return Self::Bulk(client.begin_import().await.unwrap());
+            return Self::Bulk(client.begin_import().await.unwrap().into());
         }
         let attempt = client.begin_attempt(Some("import"), None);
         Self::Batches(client.begin_batch_import(attempt, Restriction::default()).await.unwrap())
@@ -30,7 +30,7 @@ impl RunningImport {
 
     async fn finish(self, documents: Vec<Document>) {
         match self {
-            Self::Bulk(importer) => finish_import(importer, documents).await,
+            Self::Bulk(importer) => finish_import(*importer, documents).await,
             Self::Batches(mut importer) => _ = importer.finish(documents).await.unwrap(),
         }
     }

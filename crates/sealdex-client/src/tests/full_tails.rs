@@ -29,7 +29,7 @@ async fn put_as_user(client: &Client, user: &str, id: &str) -> Result<()> {
     let keywords = (0..12_000).map(|index| format!("k{index:x<249}")).chain(["all".into()]);
     let document = Document { id: id.into(), keywords: keywords.collect(), body: Body::Empty };
     let attempt = client.begin_attempt(Some(id), None);
-    attempt.set_user(user);
+    attempt.set_user(user, String::new());
     client.apply_attempt(vec![Operation::Put(document)], &attempt, &Restriction::default()).await
 }
 
@@ -100,7 +100,7 @@ async fn begin_change_that_fills_the_tail(client: &Client) -> QueryUpdate {
     let attempt = client.begin_attempt(None, None);
     attempt.synchronize().await.unwrap();
     let query = ("all", parse_query("all").unwrap());
-    client.begin_query_update(query, change, attempt, Restriction::default())
+    client.begin_query_update(query, change, attempt, Restriction::default()).await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -2,7 +2,9 @@
 
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Command, Task};
-use sealdex_text::ExtractedText;
+use sealdex_protocol::ids::RequestId;
+use sealdex_protocol::proposal::Proposal;
+use sealdex_scheme::keys::Purpose;
 
 use super::*;
 
@@ -27,47 +29,29 @@ async fn elections_do_not_prolong_the_publication_of_a_dead_gateway() {
     panic!("the publication still excludes conditional updates");
 }
 
-async fn begin_retry(client: &Client) -> BatchImporter {
+async fn begin_retry(client: &Client) -> Result<BatchImporter> {
     let attempt = client.begin_attempt(Some("key"), None);
-    client.begin_batch_import(attempt, Restriction::default()).await.unwrap()
+    client.begin_batch_import(attempt, Restriction::default()).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn retry_resumes_the_batches_that_an_earlier_release_logged() {
+async fn retry_of_the_batches_that_an_earlier_release_logged_is_refused() {
     let (_servers, client) = start_cluster(1).await;
-    let mut part = client.begin_attempt(Some("key"), None);
-    for id in ["a", "b"] {
-        let operations = vec![Operation::Put(create_document(id, "all"))];
-        client.apply_attempt(operations, &part, &Restriction::default()).await.unwrap();
-        client.delete_document(id).await.unwrap();
-        part = part.begin_next_part();
-    }
-    let mut retry = begin_retry(&client).await;
-    for id in ["a", "b"] {
-        retry.apply_batch(vec![create_document(id, "all")]).await.unwrap();
-    }
-    assert_eq!(retry.finish(vec![create_document("c", "all")]).await.unwrap(), 3);
-    let result = begin_retry(&client).await.finish(vec![create_document("other", "all")]).await;
-    assert!(matches!(result, Err(Error::IdempotencyKeyReused)), "{result:?}");
-    assert_eq!(search_ids(&client, "all").await, ["c"]);
+    let operations = vec![Operation::Put(create_document("a", "all"))];
+    client.apply_batch(operations, Some("key")).await.unwrap();
+    assert!(matches!(begin_retry(&client).await, Err(Error::IdempotencyKeyReused)));
 }
 
-/// An open bug: see `journal/bugs/open/upload-retry-across-upgrade-is-refused.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "IdempotencyKeyReused")]
-async fn retry_of_a_file_that_an_earlier_release_extracted_is_a_replay() {
+async fn retry_of_a_request_with_the_id_of_the_first_releases_is_refused() {
     let (_servers, client) = start_cluster(1).await;
-    let create_text = |text: &str| ExtractedText { text: text.into(), ..Default::default() };
-    let create_file = |extracted| {
-        let (name, media_type, content) =
-            ("a.txt".into(), "text/plain".into(), bytes::Bytes::from("lease").into());
-        let body =
-            Body::File { name, media_type, words: Vec::new(), content, source: None, extracted };
-        Document { body, ..create_document("a", "all") }
-    };
-    let logged = create_file(Some(create_text("as the earlier release read it")));
-    client.apply_batch(vec![Operation::Put(logged)], Some("key")).await.unwrap();
-    let mut retried = create_file(None);
-    retried.body.add_extraction(create_text("lease"), None);
-    begin_retry(&client).await.finish_atomically(vec![retried]).await.unwrap();
+    let cluster = &client.0.cluster;
+    let key = cluster.keys.installed[0].base_keys.derive_key(Purpose::RequestId, b"key");
+    let id = RequestId(*key.as_bytes().first_chunk().unwrap());
+    let logged = Proposal::with_request_id(Command::Noop, cluster.get_index(), id, 0);
+    cluster.submit_proposal(logged.into()).await.unwrap().unwrap();
+    let put = client.apply_batch(vec![Operation::Put(create_document("a", "all"))], Some("key"));
+    assert!(matches!(put.await, Err(Error::InvalidInput { .. })));
+    assert!(matches!(begin_retry(&client).await, Err(Error::InvalidInput { .. })));
+    assert!(search_ids(&client, "all").await.is_empty());
 }

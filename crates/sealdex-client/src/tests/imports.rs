@@ -212,9 +212,9 @@ async fn import_with_other_steps_is_superseded_only_by_the_same_request() {
     let (_servers, client) = start_cluster(1).await;
     for (later_request, is_superseded) in [(b"first", true), (b"other", false)] {
         let mut earlier = client.begin_import().await.unwrap();
-        earlier.begin_step(b"first").await.unwrap();
+        earlier.begin_steps(b"first").unwrap();
         let mut later = client.begin_import().await.unwrap();
-        later.begin_step(later_request).await.unwrap();
+        later.begin_steps(later_request).unwrap();
         finish_import(later, vec![create_document("a", "all")]).await;
         let mut encoded = EncodedDocuments::default();
         encoded.push(create_document("a", "all")).unwrap();

@@ -15,6 +15,7 @@ use sealdex_scheme::keys::Purpose;
 use sealdex_testkit::Interceptor;
 use sealdex_transport::Lane;
 
+use super::jobs::{RunningImport, change_documents, check_documents, store_labeled_documents};
 use super::*;
 use crate::attempt::proposal::Maintenance;
 use crate::log::verified_sync::{Refusal, VerifiedSync, Violation};
@@ -490,4 +491,24 @@ async fn gateway_that_misses_one_message_prevents_the_switch_only_if_it_lacks_th
         assert_eq!(error.as_deref(), (!peer_has_key).then_some(expected));
         assert_eq!(client.get_key_status().is_rotating, peer_has_key);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_job_is_resumed_after_a_rotation_with_only_the_new_key() {
+    let (servers, client) = start_with_both_keys(1).await;
+    let begin_import = async |client: &Client| {
+        RunningImport::begin(client, client.begin_attempt(Some("key"), None), false).await.unwrap()
+    };
+    store_labeled_documents(&client).await;
+    begin_import(&client).await.add_step(0).await.unwrap();
+    change_documents(&client).await;
+    // These make the recorded writes too large for the log.
+    let deletes = (0..100).map(|number| Operation::Delete(number.to_string()));
+    client.apply_batch(deletes.collect(), None).await.unwrap();
+    client.seal().await.unwrap();
+    client.start_key_rotation().await.unwrap();
+    finish_rotation(&client).await;
+    let client = connect_with_keys(&servers, &[2]).await.unwrap();
+    begin_import(&client).await.finish(0).await.unwrap();
+    check_documents(&client).await;
 }

@@ -17,6 +17,7 @@ mod heavy_documents;
 mod import_recovery;
 mod imported_words;
 mod imports;
+mod jobs;
 mod kept_holds;
 mod key_rotation;
 mod label_meanings;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use sealdex_protocol::command::Command;
+use sealdex_protocol::job::JobCommand;
 use sealdex_protocol::message::Request;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
@@ -17,7 +18,7 @@ pub(super) fn block_final_command(
     let session = client.0.cluster.read_state(|state| *state.sessions.keys().next().unwrap());
     block_command(
         servers,
-        move |command| matches!(*command, Command::CloseSession(id) if id == session),
+        move |command| matches!(*command, Command::Job(JobCommand::Finish { session: id, .. }) if id == session),
     )
 }
 

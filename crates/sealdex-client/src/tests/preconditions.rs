@@ -143,7 +143,8 @@ async fn change_by_query_finishes_while_some_of_its_matches_keep_changing() {
     let change = MatchChange::Relabel(LabelChange::new(&split_words("new"), &[]).unwrap());
     let attempt = client.begin_attempt(None, None);
     let query = ("all", parse_query("all").unwrap());
-    let mut update = client.begin_query_update(query, change, attempt, Restriction::default());
+    let mut update =
+        client.begin_query_update(query, change, attempt, Restriction::default()).await.unwrap();
     update.apply_to_matches::<Error>(search_ids(&client, "all").await, || Ok(())).await.unwrap();
     is_finished.store(true, Relaxed);
     join_all(writers).await.into_iter().for_each(Result::unwrap);

@@ -225,14 +225,23 @@ async fn batch_that_readers_refuse_is_neither_acknowledged_nor_taken_for_done() 
             }
         }
     };
-    let step = client.begin_attempt(Some("key"), None).begin_step(None);
-    let step = step.with_step_record(u128::MAX).with_precondition(write_once);
+    let attempt = client.begin_attempt(Some("key"), None);
+    let job = client.begin_job(&attempt, JobKind::Import, attempt.hash_request(&[])).await.unwrap();
+    // No import could decode this progress.
+    let next = job.load_progress::<u64>(0).await.unwrap().advance(2, &u64::MAX);
+    let step = job.get_attempt().begin_step(None).with_job_step(move || {
+        let (write, next) = (write_once(), next.clone());
+        async move { write.await.map(|()| next) }
+    });
     let operations = batch.iter().cloned().map(Operation::Put).collect();
     let result = client.apply_attempt(operations, &step, &Restriction::default()).await;
     assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
 
+    assert!(job.get_step_index(0) > 0);
+
     assert_eq!(begin_keyed_batches(&client, "key").await.finish(batch).await.unwrap(), 2);
-    assert_eq!(search_ids(&client, "imported").await, ["a", "b"]);
+    assert_eq!(search_ids(&client, "imported").await, ["b"]);
+    assert_eq!(search_ids(&client, "edited").await, ["a"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

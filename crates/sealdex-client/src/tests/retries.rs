@@ -319,10 +319,13 @@ async fn attempts_of_a_change_by_query_change_each_document_once() {
         let (_servers, client) = start_cluster(1).await;
         import_documents(&client, create_corpus(MATCH_COUNT)).await;
         let ids = search_ids(&client, "all").await;
-        let begin_update = || {
+        let begin_update = async || {
             let query = ("all", sealdex_text::query::Query::Term("all".into()));
             let attempt = client.begin_attempt(Some("key"), None);
-            client.begin_query_update(query, change.clone(), attempt, Restriction::default())
+            client
+                .begin_query_update(query, change.clone(), attempt, Restriction::default())
+                .await
+                .unwrap()
         };
         // The retry has searched, and is about to apply its first batch, when the first attempt
         // applies one batch and fails, and another client writes all documents again.
@@ -333,7 +336,11 @@ async fn attempts_of_a_change_by_query_change_each_document_once() {
                 true => Err(Error::WrongMasterKey),
                 false => Ok(()),
             };
-            begin_update().apply_to_matches(ids.clone(), fail_second_batch).await.unwrap_err();
+            begin_update()
+                .await
+                .apply_to_matches(ids.clone(), fail_second_batch)
+                .await
+                .unwrap_err();
             import_documents(&client, create_corpus(MATCH_COUNT)).await;
         };
         let check_access = || {
@@ -343,13 +350,13 @@ async fn attempts_of_a_change_by_query_change_each_document_once() {
             }
             Ok::<_, Error>(())
         };
-        let mut retry = begin_update();
+        let mut retry = begin_update().await;
         retry.apply_to_matches(ids.clone(), check_access).await.unwrap();
         let unchanged_count =
             search_ids(&client, "all").await.len() - search_ids(&client, "changed").await.len();
         assert_eq!(unchanged_count, MAX_MATCH_BATCH_DOCUMENTS);
         assert_eq!(
-            (retry.get_changed_count(), retry.count_all_changes().await),
+            (retry.get_changed_count(), retry.count_all_changes()),
             (10, MATCH_COUNT as u64)
         );
     }

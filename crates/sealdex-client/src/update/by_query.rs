@@ -1,31 +1,28 @@
 //! Relabels or deletes the matches of a search, in batches of bounded size and in the order of their
-//! hashes.
+//! hashes. The progress of its job is the last hash that is done.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use futures::future::join_all;
 use sealdex_protocol::codec;
 use sealdex_protocol::limits::{
     CONTENTION_TIMEOUT, MAX_MATCH_BATCH_BYTES, MAX_MATCH_BATCH_DOCUMENTS,
 };
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
-use serde::Serialize;
-use tokio::sync::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::conditional::check_operations;
 use super::labels::LabelChange;
-use super::query_progress::QueryProgress;
 use super::request::{Dependency, RecordCache, Records, UpdateRequest};
-use crate::attempt::step_record::{StepRecord, get_step_prefix};
 use crate::cluster::{POLL_INTERVAL, run_blocking};
 use crate::snapshot::LoggedOperation;
-use crate::{Attempt, Client, Error, RequestDigest, Restriction, Result};
+use crate::{Attempt, Client, Error, Job, JobKind, Progress, RequestDigest, Restriction, Result};
 
-/// A batch that readers refuse is divided into this many, which apply concurrently.
+/// A batch that readers refuse is divided into this many.
 const DIVISION_FACTOR: usize = 16;
-const MAX_CONCURRENT_BATCHES: usize = 64;
+const MATCHES_PART: u32 = 0;
 
 /// What happens to each match of a query.
 #[derive(Clone, Debug, Serialize)]
@@ -40,17 +37,26 @@ pub enum MatchChange {
     },
 }
 
+/// What the batches of all attempts have done. [`Progress::document_count`] counts their matches.
+#[derive(Default, Serialize, Deserialize)]
+struct DoneMatches {
+    /// Every match up to this hash is done.
+    last_hash: Option<[u8; 16]>,
+    changed_count: u64,
+}
+
 /// A change by query. It is atomic for each batch, not as a whole.
 pub struct QueryUpdate {
     client: Client,
-    attempt: Attempt,
-    /// A retry finds other matches, so its batches cannot share request IDs with these.
+    job: Arc<Job>,
     step: Attempt,
     digest: RequestDigest,
     selection: Arc<Selection>,
-    progress: Arc<Mutex<QueryProgress>>,
+    /// The ascending hashes of this attempt's search results.
+    matches: Arc<[DocumentHash]>,
     matched_count: u64,
     changed_count: u64,
+    all_changed_count: u64,
 }
 
 struct Selection {
@@ -60,30 +66,35 @@ struct Selection {
 }
 
 impl Client {
-    /// Prepares `change` for the matches of `query`, which the caller parsed from `query_text`.
-    pub fn begin_query_update(
+    /// Begins or resumes the job of `change` for the matches of `query`, which the caller parsed
+    /// from `query_text`.
+    pub async fn begin_query_update(
         &self,
         (query_text, query): (&str, Query),
         change: MatchChange,
         mut attempt: Attempt,
         restriction: Restriction,
-    ) -> QueryUpdate {
+    ) -> Result<QueryUpdate> {
         attempt.enable_repeat_detection();
         let digest = attempt.compute_digest(|hasher| {
             hasher.update(&codec::encode(&("", "query", query_text, &change)));
         });
-        let selection = Arc::new(Selection { query, restriction, change });
-        let step = attempt.begin_step(digest);
-        QueryUpdate {
+        let kind = match change {
+            MatchChange::Relabel(_) => JobKind::UpdateByQuery,
+            MatchChange::Delete { .. } => JobKind::DeleteByQuery,
+        };
+        let job = Arc::new(self.begin_job(&attempt, kind, digest).await?);
+        Ok(QueryUpdate {
             client: self.clone(),
-            progress: Arc::new(QueryProgress::new(self.clone(), step.clone()).into()),
-            step,
-            attempt,
+            step: job.get_attempt().begin_step(digest).allow_division(),
+            job,
             digest,
-            selection,
+            selection: Arc::new(Selection { query, restriction, change }),
+            matches: Arc::default(),
             matched_count: 0,
             changed_count: 0,
-        }
+            all_changed_count: 0,
+        })
     }
 }
 
@@ -99,8 +110,8 @@ impl QueryUpdate {
     }
 
     /// Returns the number of documents that all attempts with this idempotency key have changed.
-    pub async fn count_all_changes(&self) -> u64 {
-        self.changed_count + self.progress.lock().await.count_changes().end()
+    pub fn count_all_changes(&self) -> u64 {
+        self.all_changed_count
     }
 
     /// Changes those of the search results `ids` that still match when their batch applies.
@@ -110,7 +121,6 @@ impl QueryUpdate {
         ids: Vec<String>,
         check_access: impl Fn() -> Result<(), E>,
     ) -> Result<(), E> {
-        let is_finished = self.is_finished().await?;
         let cluster = self.client.0.cluster.clone();
         let (hashes, ids): (Vec<_>, Vec<_>) = run_blocking(256 * ids.len(), move || {
             let add_hash = |id: String| (cluster.keys.hash_document_id(id.as_bytes()), id);
@@ -119,54 +129,56 @@ impl QueryUpdate {
             matches.into_iter().unzip()
         })
         .await?;
-        let mut progress = self.progress.lock().await;
-        progress.read_new_steps().await?;
-        self.matched_count = progress.count_matches(&hashes);
-        let earlier_changes = progress.count_changes();
-        drop(progress);
-        if is_finished {
-            return Ok(());
+        self.matches = hashes.into();
+        let result = self.apply_batches(ids, check_access).await;
+        let counted = self.update_counts().await.map(drop);
+        if !self.job.is_finished().await.unwrap_or(false) {
+            result?;
+            counted.map_err(Error::qualify_after_change)?;
         }
+        self.job.finish(self.digest, self.matched_count, &self.all_changed_count).await?;
+        Ok(self.update_counts().await.map(drop)?)
+    }
+
+    async fn apply_batches<E: From<Error>>(
+        &mut self,
+        ids: Vec<String>,
+        check_access: impl Fn() -> Result<(), E>,
+    ) -> Result<(), E> {
+        let Some(progress) = self.update_counts().await? else { return Ok(()) };
         let actual = ids.len() as u64;
         if let MatchChange::Delete { expected_count: expected } = self.selection.change
             && actual != expected
-            && !earlier_changes.contains(&expected.wrapping_sub(actual))
+            && actual + progress.value.changed_count != expected
         {
+            // The search may or may not reflect the steps that followed the request's arrival.
+            if progress.step_index > self.step.load_max_arrival_index().await? {
+                return Err(Error::Superseded.into());
+            }
             return Err(Error::CountMismatch { expected, actual }.into());
         }
         let batches = self.plan_batches(ids).await?;
         self.check_holds(&batches).await?;
         for hashes in &batches {
             check_access()?;
-            match self.apply_and_divide(hashes).await {
-                Err(_) if self.is_finished().await? => break,
-                result => result?,
-            }
+            self.apply_and_divide(hashes).await?;
         }
-        if !self.is_finished().await? {
-            self.record_completion().await?;
-        }
-        let result = self.progress.lock().await.read_new_steps().await;
-        result.map_err(|error| Error::OutcomeUnknown { reason: error.to_string() })?;
         Ok(())
     }
 
-    /// Waits while the tail is full, which the request's own batches may have caused.
-    async fn record_completion(&self) -> Result<()> {
-        let deadline = Instant::now() + CONTENTION_TIMEOUT;
-        loop {
-            match self.client.record_completion(&self.attempt, self.digest).await {
-                Err(Error::Overloaded { .. }) if Instant::now() < deadline => {
-                    sleep(5 * POLL_INTERVAL).await
-                }
-                result => return result,
-            }
+    /// Takes the counts from the job. Returns its progress, unless it is finished.
+    async fn update_counts(&mut self) -> Result<Option<Progress<DoneMatches>>> {
+        let progress = self.job.load_progress::<DoneMatches>(MATCHES_PART).await?;
+        if let Some(counts) = self.job.load_output()? {
+            (self.matched_count, self.all_changed_count) = counts;
+            return Ok(None);
         }
-    }
-
-    /// Whether another attempt of the request has finished.
-    async fn is_finished(&self) -> Result<bool> {
-        Ok(self.attempt.find_applied_index(self.digest).await?.is_some())
+        // A job that was canceled has no progress.
+        self.job.get_attempt().check_job()?;
+        let remaining_count = progress.value.skip_done(&self.matches).len() as u64;
+        self.matched_count = progress.document_count + remaining_count;
+        self.all_changed_count = progress.value.changed_count;
+        Ok(Some(progress))
     }
 
     /// `ids` must be in the order of their hashes.
@@ -199,7 +211,7 @@ impl QueryUpdate {
         for hashes in batches.iter().skip(1) {
             // The holds allow any change of a document that may be deleted, so it is not read.
             let create_operation = |&hash| LoggedOperation::new(hash, None);
-            let hashes = &self.progress.lock().await.list_remaining(hashes);
+            let hashes = &list_remaining(&self.job, hashes).await?.1;
             let deletes = Vec::from_iter(hashes.iter().map(create_operation));
             let cache = RecordCache::default();
             let mut update = self.create_request(hashes, &self.step, &cache);
@@ -225,78 +237,78 @@ impl QueryUpdate {
 
     /// A concurrent write to one document makes readers refuse its whole batch, so that is divided
     /// until only the contended documents have to be repeated.
-    async fn apply_and_divide<'a>(&mut self, hashes: &'a [DocumentHash]) -> Result<()> {
+    async fn apply_and_divide(&mut self, hashes: &[DocumentHash]) -> Result<()> {
         let cache = RecordCache::default();
         let mut pending = vec![hashes];
-        while !pending.is_empty() {
-            let batches = pending.split_off(pending.len().saturating_sub(MAX_CONCURRENT_BATCHES));
-            let apply_batch =
-                |batch: &&'a [_]| self.apply_batch(batch, batch.len() == hashes.len(), &cache);
-            let updates = Vec::from_iter(batches.iter().map(apply_batch));
-            let mut outcome = Ok(());
-            for (batch, result) in batches.iter().zip(join_all(updates).await) {
-                match result {
-                    Ok(Some(count)) => self.changed_count += count,
-                    Ok(None) => pending.extend(batch.chunks(batch.len().div_ceil(DIVISION_FACTOR))),
-                    Err(error @ Error::OutcomeUnknown { .. }) => outcome = Err(error),
-                    Err(error) => outcome = outcome.and(Err(error)),
+        while let Some(batch) = pending.pop() {
+            match self.apply_batch(batch, &cache).await? {
+                Some(count) => {
+                    self.changed_count += count;
+                    self.all_changed_count += count;
                 }
+                None => pending.extend(batch.chunks(batch.len().div_ceil(DIVISION_FACTOR)).rev()),
             }
-            outcome?;
         }
         Ok(())
     }
 
     /// Waits while the tail is full. Returns the number of changes, or `None` if readers refused them.
-    /// A batch that `is_undivided` is the only one in progress.
     async fn apply_batch(
         &self,
         batch: &[DocumentHash],
-        is_undivided: bool,
         cache: &RecordCache,
     ) -> Result<Option<u64>> {
         let deadline = Instant::now() + CONTENTION_TIMEOUT;
-        let list_remaining = async || self.progress.lock().await.list_remaining(batch);
-        loop {
-            let hashes = list_remaining().await;
-            let Some(step) = self.create_step(&hashes, is_undivided) else { return Ok(Some(0)) };
+        let (mut progress, mut hashes) = list_remaining(&self.job, batch).await?;
+        while !hashes.is_empty() {
+            let change_count = Arc::new(AtomicU64::new(0));
+            let step = self.create_step(hashes.clone(), change_count.clone());
             let selection = self.selection.clone();
             let decide = move |records: &Records| {
                 let operations = selection.list_operations(records)?;
                 let count = operations.len() as u64;
+                change_count.store(count, Relaxed);
                 Ok((operations, count))
             };
             let update = self.create_request(&hashes, &step, cache);
             match self.client.modify_records(update, decide).await {
-                Err(Error::Superseded) if list_remaining().await.len() < hashes.len() => {}
+                Err(Error::Superseded) => {
+                    let previous = (progress.step_index, hashes.len());
+                    (progress, hashes) = list_remaining(&self.job, batch).await?;
+                    if previous == (progress.step_index, hashes.len()) {
+                        return Err(Error::Superseded);
+                    }
+                }
                 Err(Error::Overloaded { .. }) if Instant::now() < deadline => {
                     sleep(5 * POLL_INTERVAL).await
                 }
                 result => return result,
             }
         }
+        Ok(Some(0))
     }
 
-    /// Returns the step for the ascending `hashes`, unless they are empty. It fails with
-    /// [`Error::Superseded`] if another attempt has dealt with one of them.
-    fn create_step(&self, hashes: &[DocumentHash], is_undivided: bool) -> Option<Attempt> {
-        let step = self.step.with_step_record(StepRecord {
-            first_prefix: get_step_prefix(*hashes.first()?),
-            last_prefix: get_step_prefix(*hashes.last()?),
-            match_count: hashes.len() as u16,
-            change_count: 0,
-            follows_earlier_matches: is_undivided,
-        });
-        let (progress, hashes) = (self.progress.clone(), Arc::<[_]>::from(hashes));
-        Some(step.with_precondition(move || {
-            let (progress, hashes) = (progress.clone(), hashes.clone());
+    /// Returns the step for the ascending `hashes`, of which `change_count` will have changed. It
+    /// fails with [`Error::Superseded`] if one of them must not be changed any more.
+    fn create_step(&self, hashes: Vec<DocumentHash>, change_count: Arc<AtomicU64>) -> Attempt {
+        let shared = Arc::new((self.job.clone(), self.matches.clone(), hashes, change_count));
+        self.step.with_job_step(move || {
+            let shared = shared.clone();
             async move {
-                let mut progress = progress.lock().await;
-                progress.read_new_steps().await?;
-                let is_remaining = progress.list_remaining(&hashes).len() == hashes.len();
-                if is_remaining { Ok(()) } else { Err(Error::Superseded) }
+                let (job, matches, hashes, change_count) = &*shared;
+                job.check_running()?;
+                let (progress, remaining) = list_remaining(job, hashes).await?;
+                let last_hash =
+                    *remaining.last().filter(|_| remaining == *hashes).ok_or(Error::Superseded)?;
+                let match_count =
+                    progress.value.skip_done(matches).partition_point(|&hash| hash <= last_hash);
+                let done = DoneMatches {
+                    last_hash: Some(last_hash.0.to_be_bytes()),
+                    changed_count: progress.value.changed_count + change_count.load(Relaxed),
+                };
+                Ok(progress.advance(progress.document_count + match_count as u64, &done))
             }
-        }))
+        })
     }
 
     fn create_request<'a>(
@@ -315,6 +327,27 @@ impl QueryUpdate {
             cache,
         }
     }
+}
+
+impl DoneMatches {
+    /// Returns those of the ascending `hashes` that are not done.
+    fn skip_done<'a>(&self, hashes: &'a [DocumentHash]) -> &'a [DocumentHash] {
+        &hashes[hashes.partition_point(|hash| Some(hash.0.to_be_bytes()) <= self.last_hash)..]
+    }
+}
+
+/// Returns the progress of `job`, and those of the ascending `hashes` that it leaves. A retry also
+/// leaves out the documents that were put since the job began, as if their batch had preceded that.
+async fn list_remaining(
+    job: &Job,
+    hashes: &[DocumentHash],
+) -> Result<(Progress<DoneMatches>, Vec<DocumentHash>)> {
+    let progress = job.load_progress::<DoneMatches>(MATCHES_PART).await?;
+    let mut remaining = progress.value.skip_done(hashes).to_vec();
+    if let Some(writes) = &job.writes {
+        writes.retain_unwritten(&mut remaining).await?;
+    }
+    Ok((progress, remaining))
 }
 
 impl Selection {

@@ -53,9 +53,9 @@ impl Client {
             return Ok(());
         }
         // The log refuses an envelope that precedes a key rotation.
-        let commit = retry_operation(|| {
+        let commit = retry_operation(|| async {
             let operations = vec![LoggedOperation::new(DocumentHash(rand::random()), None)];
-            self.commit_update(Commit {
+            let commit = self.commit_update(Commit {
                 operations,
                 streamed: &[],
                 attempt,
@@ -63,18 +63,17 @@ impl Client {
                 holds: None,
                 read: None,
                 is_input: true,
-            })
+            });
+            Ok(commit.await??)
         });
         commit.await.map(drop)
     }
 
     /// Returns the index of the update, or of an earlier attempt's.
-    pub(super) async fn commit_update(&self, commit: Commit<'_>) -> Result<u64> {
+    pub(super) async fn commit_update(&self, commit: Commit<'_>) -> Result<Result<u64, Rejection>> {
         let Commit { mut operations, streamed, attempt, digest, holds, read, is_input } = commit;
         let cluster = &self.0.cluster;
         let hashes: Vec<_> = operations.iter().map(LoggedOperation::get_hash).collect();
-        let change_count = operations.iter().filter(|operation| operation.row.is_none()).count();
-        let attempt = attempt.with_change_count(change_count.try_into().unwrap_or(u16::MAX));
         let (read_index, known_resolution) = read.unzip();
         let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.count_scaling_servers() as usize;
         let resolve_documents = async {
@@ -137,7 +136,7 @@ impl Client {
         {
             result = commit_command(Command::ReserveUpdate(update)).await?;
         }
-        Ok(result?)
+        Ok(result)
     }
 
     /// Looks up `hashes` in the runs. After a failure, version 0 leaves that to the readers.

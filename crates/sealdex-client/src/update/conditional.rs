@@ -6,6 +6,7 @@
 //! retry of the request follows the same rounds.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use sealdex_protocol::command::{Rejection, Task};
@@ -74,7 +75,9 @@ impl Client {
         let mut round = update.attempt.clone();
         let mut turn = None;
         loop {
-            let run_round = || Box::pin(self.run_round(&update, &round, decide.clone()));
+            let has_conflict = AtomicBool::new(false);
+            let run_round =
+                || Box::pin(self.run_round(&update, &round, decide.clone(), &has_conflict));
             let get_min_read_index = || self.0.cluster.read_state(|state| state.min_read_index);
             let min_read_index = get_min_read_index();
             let result = match round.is_optimistic() {
@@ -84,8 +87,8 @@ impl Client {
             let Round { guarded_index, output } = match result {
                 Ok(round) => round,
                 // A seal has outdated the read of a round that was too slow to be retried.
-                Err(error)
-                    if error.is_conflict()
+                Err(_)
+                    if has_conflict.load(Relaxed)
                         && !round.is_optimistic()
                         && get_min_read_index() > min_read_index
                         && start_time.elapsed() < CONTENTION_TIMEOUT =>
@@ -155,24 +158,30 @@ impl Client {
         result
     }
 
+    /// Sets `has_conflict` to whether the error is the conversion of [`Rejection::Conflict`].
     async fn run_round<T: Send + 'static>(
         &self,
         update: &UpdateRequest<'_>,
         round: &Attempt,
         decide: Arc<impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static>,
+        has_conflict: &AtomicBool,
     ) -> Result<Round<T>> {
+        has_conflict.store(false, Relaxed);
         let &UpdateRequest { digest, streamed, dependency, .. } = update;
         let commit = |operations, holds: Arc<HoldTable>, read, is_input| async move {
-            self.commit_update(Commit {
-                operations,
-                streamed,
-                attempt: round,
-                digest,
-                holds: Some(&holds),
-                read,
-                is_input,
-            })
-            .await
+            let result = self
+                .commit_update(Commit {
+                    operations,
+                    streamed,
+                    attempt: round,
+                    digest,
+                    holds: Some(&holds),
+                    read,
+                    is_input,
+                })
+                .await?;
+            has_conflict.store(result == Err(Rejection::Conflict), Relaxed);
+            result.map_err(Error::from)
         };
         let holds = self.0.holds.load_table(&self.0.cluster)?;
         if matches!(dependency, Dependency::Request(_))
@@ -219,7 +228,7 @@ impl Client {
                     let (mut operations, output) = decide(&records)?;
                     related.iter().try_for_each(|related| related.adapt_puts(&mut operations))?;
                     if depends_on_versions {
-                        set_deleted_versions(&mut operations, &records);
+                        set_replaced_versions(&mut operations, &records);
                     }
                     check_operations(&operations, &records, &restriction, holds.as_deref())?;
                     Ok::<_, Error>((operations, output, records, related))
@@ -328,11 +337,11 @@ impl Client {
     }
 }
 
-/// Tells a concurrent import which version each delete in `operations` was decided on.
-fn set_deleted_versions(operations: &mut [LoggedOperation], records: &Records) {
-    for delete in operations.iter_mut().filter(|operation| operation.record.is_none()) {
-        let old = records.get(&delete.get_hash());
-        delete.deleted_version = Some(old.map(Record::compute_version_id).unwrap_or_default());
+/// Tells a concurrent job which version each of `operations` was decided on.
+fn set_replaced_versions(operations: &mut [LoggedOperation], records: &Records) {
+    for operation in operations.iter_mut().filter(|operation| !operation.is_imported) {
+        let old = records.get(&operation.get_hash());
+        operation.replaced_version = Some(old.map(Record::compute_version_id).unwrap_or_default());
     }
 }
 

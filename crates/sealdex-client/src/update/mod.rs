@@ -9,7 +9,6 @@ mod contention;
 mod entries;
 mod labels;
 mod prepare;
-mod query_progress;
 mod request;
 mod row_updates;
 mod tail_reserve;

@@ -82,7 +82,10 @@ impl Client {
         let mut undecided = HashSet::default();
         // An import compares its documents with the versions that a restricted caller deletes.
         let needs_deleted_versions = !restriction.is_empty()
-            && self.0.cluster.read_state(|state| state.has_task(&Task::Import));
+            && self.0.cluster.read_state(|state| {
+                state.has_task(&Task::Import)
+                    || state.added.jobs.find_first_tracking_job().is_some()
+            });
         // The search does not depend on `versions`, so servers do not learn whether there are any.
         let mut content = ContentCandidates::default();
         if operations

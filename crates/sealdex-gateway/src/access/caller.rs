@@ -176,6 +176,11 @@ impl Caller {
         blake3::keyed_hash(&hash_secret(owner), idempotency_key).to_string()
     }
 
+    /// Identifies the owner of the caller's jobs: whoever can resume them.
+    pub fn get_job_owner(&self) -> String {
+        self.scope_idempotency_key(b"")
+    }
+
     /// Returns the input from which a retry computes the secret of a new API key. Unlike
     /// `idempotency_key`, it needs the caller's bearer token, and does not follow from its stored hash.
     pub fn derive_secret_seed(&self, idempotency_key: &str) -> String {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 
-use sealdex_client::{Attempt, Hold, HoldExemption, RESTORED_SUFFIX, SetChange, Tombstone};
+use sealdex_client::{
+    Attempt, Hold, HoldExemption, RESTORED_SUFFIX, SetChange, SingleSteps, Tombstone,
+};
 use tempfile::SpooledTempFile;
 
 use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore, RestoreOutcome, StoredWall};
@@ -16,6 +18,8 @@ use crate::error::ApiError;
 pub(crate) struct RestoredSettings {
     state: Arc<GatewayState>,
     step: Attempt,
+    /// One for each wall.
+    wall_steps: SingleSteps,
     /// `None` for a backup of a release without tombstones.
     tombstones: Option<BTreeSet<Tombstone>>,
     holds: Vec<Hold>,
@@ -24,8 +28,6 @@ pub(crate) struct RestoredSettings {
     fingerprints: SpooledTempFile,
     bucket_lengths: BTreeMap<u8, usize>,
     has_pending_protections: bool,
-    /// Whether an earlier attempt has stored a document that follows the entries so far.
-    is_resumed: bool,
     /// See [`sealdex_client::RestoredHolds::exemptions`].
     pub hold_exemptions: Vec<HoldExemption>,
     /// Whether anything may have been stored.
@@ -35,17 +37,17 @@ pub(crate) struct RestoredSettings {
 }
 
 impl RestoredSettings {
-    pub fn new(state: Arc<GatewayState>, step: Attempt, is_resumed: bool) -> Self {
+    pub fn new(state: Arc<GatewayState>, steps: SingleSteps) -> Self {
         Self {
             fingerprints: SpooledTempFile::new_in(FRAME_BYTES, state.prepare_spool_directory()),
             bucket_lengths: BTreeMap::new(),
             state,
-            step,
+            step: steps.get_repeatable_step().clone(),
+            wall_steps: steps,
             tombstones: None,
             holds: Vec::new(),
             directory_entries: Vec::new(),
             has_pending_protections: false,
-            is_resumed,
             hold_exemptions: Vec::new(),
             has_changes: false,
             added_key_names: Vec::new(),
@@ -81,7 +83,6 @@ impl RestoredSettings {
                     let result = self.install_protections().await;
                     self.ignore_error_after_retry(result).await?;
                 }
-                self.is_resumed &= !matches!(entry, Entry::Document { .. });
                 return Ok(Some(entry));
             }
         }
@@ -235,7 +236,8 @@ impl RestoredSettings {
 
     /// `entries` are sorted by ID, so the provider precedes the keys.
     async fn install_entries(&mut self, entries: Vec<DirectoryEntry>) -> Result<(), ApiError> {
-        let directory = &self.state.access.directory;
+        let state = self.state.clone();
+        let directory = &state.access.directory;
         let people = Vec::from_iter(entries.iter().filter_map(DirectoryEntry::as_person));
         self.warnings.extend(directory.restore_people(&people, &self.step).await?);
         let mut lacks_provider = false;
@@ -243,8 +245,6 @@ impl RestoredSettings {
             let id = entry.get_id();
             let reason = match entry {
                 DirectoryEntry::Person(_) => continue,
-                // The log forgets the steps of the walls before those of the documents.
-                DirectoryEntry::Wall(_) if self.is_resumed => continue,
                 DirectoryEntry::Wall(wall) => {
                     self.install_wall(wall).await?;
                     continue;
@@ -278,17 +278,17 @@ impl RestoredSettings {
     }
 
     /// Another wall of the same name does not protect the restored documents.
-    async fn install_wall(&self, mut wall: StoredWall) -> Result<(), ApiError> {
+    async fn install_wall(&mut self, mut wall: StoredWall) -> Result<(), ApiError> {
         let directory = &self.state.access.directory;
         // An admin may have removed the wall since an earlier attempt installed or found it.
-        let Some(step) = self.step.begin_single_step(wall.settings.name.as_bytes()).await? else {
+        let Some(step) = self.wall_steps.begin_next_step().await? else {
             return Ok(());
         };
         loop {
             let entry = DirectoryEntry::Wall(wall.clone());
             match directory.restore_entry(&entry, self.get_tombstones(), &step).await? {
                 RestoreOutcome::Conflicting => wall.settings.name += RESTORED_SUFFIX,
-                RestoreOutcome::Present => return Ok(step.commit_step_record().await?),
+                RestoreOutcome::Present => return Ok(step.commit_noop().await?),
                 RestoreOutcome::Added | RestoreOutcome::Removed => return Ok(()),
             }
         }

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use sealdex_client::{Attempt, ContentCheck, Document, Error, MemoryReservation};
+use sealdex_client::{ContentCheck, Document, Error, MemoryReservation};
 
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -53,7 +53,6 @@ impl GuardedLines {
 
 pub(crate) struct ImportGuard {
     pub check: Arc<ContentCheck>,
-    attempt: Attempt,
     /// The number of the skipped line of each ID for which no line with content has followed, and
     /// the `line_count` at the last such line.
     erasing_lines: HashMap<String, (u64, u64)>,
@@ -68,7 +67,6 @@ impl ImportGuard {
             ContentCheck::new(context.state.client.clone(), context.caller.restriction.clone());
         Ok(Self {
             check: check.into(),
-            attempt: context.get_attempt().clone(),
             erasing_lines: HashMap::new(),
             line_count: 0,
             reservation: context.get_user_share().get_memory_account().try_reserve(0)?,
@@ -80,6 +78,8 @@ impl ImportGuard {
         let mut memory_bytes = self.reservation.get_bytes();
         for Line { number, id, effect } in lines.0 {
             self.line_count += 1;
+            let effect =
+                if self.check.was_line_skipped(self.line_count) { Effect::Erase } else { effect };
             match effect {
                 Effect::Store if self.erasing_lines.contains_key(&id) => {
                     self.erasing_lines.remove(&id);
@@ -112,7 +112,7 @@ impl ImportGuard {
     pub async fn check_skipped_lines(&self) -> Result<(), ApiError> {
         let Some((number, id)) = self.find_first_erasing_line() else { return Ok(()) };
         // The retry of an applied import replaces nothing.
-        if self.attempt.is_applied().await? {
+        if self.check.is_import_finished().await? {
             return Ok(());
         }
         let error = ApiError::from(Error::from_erased_content(id));

@@ -71,10 +71,13 @@ async fn change_matches(
     let (query, DryRunResponse { count, ids, .. }) =
         select_documents(context, query_text, is_deletion).await?;
     let restriction = context.caller.restriction.clone();
-    let mut update =
-        context.state.client.begin_query_update((query_text, query), change, attempt, restriction);
+    let mut update = context
+        .state
+        .client
+        .begin_query_update((query_text, query), change, attempt, restriction)
+        .await?;
     let result = update.apply_to_matches(ids, || context.check_not_revoked()).await;
-    let (matched, updated) = (update.get_matched_count(), update.count_all_changes().await);
+    let (matched, updated) = (update.get_matched_count(), update.count_all_changes());
     let mut target = json!(body);
     target["matched"] = count.into();
     target["changed"] = update.get_changed_count().into();

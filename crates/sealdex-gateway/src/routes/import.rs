@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, ImportResponse};
-use sealdex_client::{BatchImporter, ContentCheck, EncodedDocuments};
+use sealdex_client::{BatchImporter, ContentCheck, EncodedDocuments, JobKind};
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 
 use crate::containers::expander::ContainerBacklog;
@@ -81,7 +81,7 @@ async fn import_as_segments(
     reader: LineBlockReader,
     guard: Option<ImportGuard>,
 ) -> Result<u64, ApiError> {
-    let mut importer = context.begin_import().await?;
+    let mut importer = context.begin_import(JobKind::Import).await?;
     if let Some(guard) = &guard {
         importer.protect_content(guard.check.clone());
     }

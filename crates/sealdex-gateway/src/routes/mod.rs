@@ -11,6 +11,7 @@ pub(crate) mod export;
 pub(crate) mod file_entries;
 pub(crate) mod holds;
 pub(crate) mod import;
+pub(crate) mod jobs;
 pub(crate) mod labels;
 pub(crate) mod membership;
 pub(crate) mod multi_search;

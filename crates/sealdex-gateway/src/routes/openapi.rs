@@ -9,7 +9,8 @@ use utoipa::openapi::{Content, Ref, Required, ResponseBuilder};
 
 use super::{
     archive, backup, by_query, cluster, directory, documents, drives, export, file_entries, holds,
-    import, labels, membership, multi_search, restore, search, sign_in, sign_on, text, updates,
+    import, jobs, labels, membership, multi_search, restore, search, sign_in, sign_on, text,
+    updates,
 };
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
@@ -37,6 +38,8 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         holds::release_hold,
         import::import_documents,
         import::get_import_buckets,
+        jobs::list_jobs,
+        jobs::cancel_job,
         drives::list_directory_rules,
         drives::create_directory_rule,
         drives::remove_directory_rule,

@@ -8,7 +8,7 @@ use axum::extract::Request;
 use bytes::Bytes;
 use sealdex_api::RestoreResponse;
 use sealdex_client::{
-    Attempt, Body, BodyKind, Content, Document, EncodedDocuments, Importer, KeywordSet,
+    Attempt, Body, BodyKind, Content, Document, EncodedDocuments, Importer, JobKind, KeywordSet,
     MemoryAccount, MemoryReservation,
 };
 use sealdex_text::query::Query;
@@ -82,14 +82,14 @@ pub(crate) async fn restore_backup(
     context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
     context.get_attempt().synchronize().await?;
     // Deletes are tracked from here, which must precede the `100 Continue` of the first read.
-    let mut importer = context.begin_import().await?;
+    let mut importer = context.begin_import(JobKind::Restore).await?;
     let reader =
         BackupReader::open(state.client.list_master_keys(), request.into_body(), &account).await?;
     let label_state = state.clone();
     importer.keep_labels(move || list_protected_labels(&label_state));
-    let step = importer.begin_step(&reader.get_backup_id()).await?;
+    let steps = importer.begin_steps(&reader.get_backup_id())?;
     let mut restore = Restore {
-        settings: RestoredSettings::new(state.clone(), step, importer.is_resumed()),
+        settings: RestoredSettings::new(state.clone(), steps),
         user: context.get_user_share(),
         reader,
         importer,

@@ -5,7 +5,7 @@ use sealdex_api::access::Permission;
 
 use super::{
     archive, backup, by_query, cluster, directory, documents, drives, export, file_entries, holds,
-    import, labels, membership, multi_search, restore, search, sign_on, text, updates,
+    import, jobs, labels, membership, multi_search, restore, search, sign_on, text, updates,
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
@@ -45,6 +45,8 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/batch", Write, Update, updates::apply_batch),
     endpoint!(POST "/v1/import", Write, Transfer, import::import_documents, reads_query_string),
     endpoint!(POST "/v1/import/buckets", Write, Read, import::get_import_buckets),
+    endpoint!(GET "/v1/jobs", Write, Administration, jobs::list_jobs),
+    endpoint!(POST "/v1/jobs/{id}/cancel", Write, Administration, jobs::cancel_job),
     endpoint!(GET "/v1/directory-rules", Write, Administration, drives::list_directory_rules),
     endpoint!(POST "/v1/directory-rules", Write, Administration, drives::create_directory_rule),
     endpoint!(DELETE "/v1/directory-rules/{id}", Admin, Administration, drives::remove_directory_rule),

@@ -21,6 +21,7 @@ mod harness;
 mod holds;
 mod interruptions;
 mod invalid_input;
+mod jobs;
 mod key_rotation;
 mod labels;
 mod large_replies;

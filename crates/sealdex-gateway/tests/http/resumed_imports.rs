@@ -137,7 +137,7 @@ async fn retry_of_a_long_restore_does_not_install_a_wall_that_the_log_has_forgot
     };
     let fill_half_window = async || {
         let step = client.begin_attempt(Some("other"), None).begin_step(None);
-        let commit = |_| async { step.commit_step_record().await.unwrap() };
+        let commit = |_| async { step.commit_noop().await.unwrap() };
         futures::stream::iter(0..DEDUPLICATION_WINDOW / 2).for_each_concurrent(2048, commit).await;
     };
     let count_walls = async || {
@@ -155,9 +155,7 @@ async fn retry_of_a_long_restore_does_not_install_a_wall_that_the_log_has_forgot
     assert_eq!((count_walls().await, api.search_ids("all").await.len()), (0, 300));
 }
 
-/// An open bug: see `journal/bugs/open/valid-import-retry-is-refused.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "with a new key")]
 async fn retry_succeeds_if_a_line_with_content_follows_the_skipped_one() {
     let (_system, api) = start_single_server().await;
     let writer = api.create_key(json!({"name": "w", "scope": "write", "deny": ["a:b"]})).await;

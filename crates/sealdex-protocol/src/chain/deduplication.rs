@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::Rejection;
 use crate::ids::RequestId;
-use crate::limits::DEDUPLICATION_WINDOW;
 use crate::proposal::{Origin, Proposal};
 
 /// A request ID, and whether it is a gateway's. A server's command cannot pass for a gateway's by
@@ -23,7 +22,7 @@ pub struct AppliedRequest {
     pub index: u64,
 }
 
-/// The requests of the last [`DEDUPLICATION_WINDOW`] commands.
+/// The requests of the last [`DEDUPLICATION_WINDOW`](crate::limits::DEDUPLICATION_WINDOW) commands.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct DeduplicationWindow {
     /// The keys and fingerprints of the last accepted commands, oldest first.
@@ -112,17 +111,18 @@ impl DeduplicationWindow {
         Ok(Some(AppliedRequest { id: key.0, fingerprint, index }))
     }
 
-    /// Records `proposal` at the next index.
-    pub fn record_proposal(&mut self, proposal: &Proposal) {
+    /// Records `proposal` at the next index, and keeps the last `window_length` requests.
+    pub fn record_proposal(&mut self, proposal: &Proposal, window_length: u64) {
         let key = get_key(proposal);
-        let is_full = self.requests.len() as u64 >= DEDUPLICATION_WINDOW;
-        let evicted = if is_full { self.requests.pop_front() } else { None };
-        self.evicted_index += u64::from(is_full);
+        let evicted_count = (self.requests.len() + 1).saturating_sub(window_length as usize);
+        for (evicted, _) in self.requests.drain(..evicted_count) {
+            if let Some(indexes) = self.indexes.get_mut() {
+                indexes.remove(&evicted);
+            }
+        }
+        self.evicted_index += evicted_count as u64;
         self.requests.push_back((key, proposal.fingerprint));
         if let Some(indexes) = self.indexes.get_mut() {
-            if let Some((oldest, _)) = evicted {
-                indexes.remove(&oldest);
-            }
             indexes.insert(key, self.evicted_index + self.requests.len() as u64);
         }
     }
@@ -137,6 +137,7 @@ mod tests {
     use super::*;
     use crate::codec;
     use crate::command::{Command, Task};
+    use crate::limits::DEDUPLICATION_WINDOW;
 
     fn create_proposal(first_index: u64) -> Proposal {
         let request_id = RequestId(u128::from(first_index).to_le_bytes());
@@ -148,10 +149,12 @@ mod tests {
     fn late_retry_returns_its_first_index_until_it_expires() {
         let mut window = DeduplicationWindow::default();
         assert_eq!(window.find_index(&create_proposal(0)), Ok(None));
-        (0..DEDUPLICATION_WINDOW).for_each(|index| window.record_proposal(&create_proposal(index)));
+        (0..DEDUPLICATION_WINDOW).for_each(|index| {
+            window.record_proposal(&create_proposal(index), DEDUPLICATION_WINDOW)
+        });
         assert_eq!(window.find_index(&create_proposal(0)), Ok(Some(1)));
 
-        window.record_proposal(&create_proposal(DEDUPLICATION_WINDOW));
+        window.record_proposal(&create_proposal(DEDUPLICATION_WINDOW), DEDUPLICATION_WINDOW);
         let restored = codec::decode(&codec::encode(&window)).unwrap();
         for window in [window, restored] {
             assert_eq!(window.find_index(&create_proposal(0)), Err(Rejection::Expired));

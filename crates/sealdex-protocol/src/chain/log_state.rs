@@ -179,7 +179,7 @@ impl LogState {
         }
         let head = hashed.extend_chain(self.get_head());
         let removed = self.cluster.apply_proposal(proposal)?;
-        self.requests.record_proposal(proposal);
+        self.requests.record_proposal(proposal, self.cluster.get_deduplication_window());
         if proposal.origin == Origin::Format5
             && self.checkpoint.is_none()
             && self.earlier_digests.is_empty()

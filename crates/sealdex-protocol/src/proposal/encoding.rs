@@ -19,6 +19,7 @@ use crate::chain::{ChainHead, Digest};
 use crate::codec::{self, VERSION_MARKER, read_field, read_version};
 use crate::command::Command;
 use crate::ids::RequestId;
+use crate::job::JobCondition;
 use crate::version::Version;
 
 /// Is encoded where log format 5 has `first_index`, which never has this value.
@@ -38,6 +39,7 @@ struct Body {
     required_setting: Option<SettingVersion>,
     fence: Option<RequestId>,
     cancellation_id: Option<RequestId>,
+    job: Option<Arc<JobCondition>>,
     command: Arc<Command>,
 }
 
@@ -62,10 +64,18 @@ impl From<Proposal> for EncodedProposal {
                 required_setting,
                 fence,
                 cancellation_id,
+                job,
             } = proposal.clone();
             let gateway = proposal.get_authenticator().map(|found| (found.author, found.seen));
-            let body =
-                Body { gateway, first_index, required_setting, fence, cancellation_id, command };
+            let body = Body {
+                gateway,
+                first_index,
+                required_setting,
+                fence,
+                cancellation_id,
+                job,
+                command,
+            };
             codec::encode(&body).into()
         });
         Self { proposal, body }
@@ -182,7 +192,7 @@ fn read_versioned_fields<'de, A: SeqAccess<'de>>(
 ) -> Result<EncodedProposal, A::Error> {
     let version = read_version(fields)?;
     let (body, tag): (Bytes, Option<Digest>) = read_field(fields)?;
-    let Body { gateway, first_index, required_setting, fence, cancellation_id, command } =
+    let Body { gateway, first_index, required_setting, fence, cancellation_id, job, command } =
         codec::decode(&body).map_err(de::Error::custom)?;
     let origin = match (gateway, tag) {
         (Some((author, seen)), Some(tag)) => Origin::Gateway(Authenticator { author, seen, tag }),
@@ -198,6 +208,7 @@ fn read_versioned_fields<'de, A: SeqAccess<'de>>(
         required_setting,
         fence,
         cancellation_id,
+        job,
         origin,
     };
     Ok(EncodedProposal { proposal, body: Some(body) })

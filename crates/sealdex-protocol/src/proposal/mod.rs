@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::{ChainHead, Digest};
 use crate::command::Command;
 use crate::ids::RequestId;
+use crate::job::JobCondition;
 use crate::version::Version;
 
 /// A command with what the servers need to apply it at most once.
@@ -36,6 +37,8 @@ pub struct Proposal {
     pub fence: Option<RequestId>,
     /// Like `fence`, but no other proposal has this ID. Its author can so make a refusal final.
     pub cancellation_id: Option<RequestId>,
+    /// The command is rejected with `JobChanged` unless this holds.
+    pub job: Option<Arc<JobCondition>>,
     /// Who created the proposal.
     pub origin: Origin,
 }
@@ -99,6 +102,7 @@ impl Proposal {
             required_setting: None,
             fence: None,
             cancellation_id: None,
+            job: None,
             origin,
         }
     }

@@ -56,7 +56,10 @@ impl ClusterState {
         let runs = self.catalog.runs.iter().map(|run| &run.descriptor);
         let updates = self.tail.iter().map(|entry| &entry.records);
         let settings = self.iter_encrypted_settings().map(|(_, setting)| &setting.value);
-        runs.chain(updates).chain(settings).chain(&self.catalog.deletions)
+        runs.chain(updates)
+            .chain(settings)
+            .chain(&self.catalog.deletions)
+            .chain(self.added.jobs.iter_envelopes())
     }
 
     /// Whether a gateway's session that opened before `index` can still add files.
@@ -76,6 +79,9 @@ impl ClusterState {
             }
             Command::PutSetting { value, .. } | Command::PutLargeSetting { value, .. } => {
                 rotation.is_outdated(value)
+            }
+            Command::Job(command) => {
+                command.list_envelopes().into_iter().any(|next| rotation.is_outdated(next))
             }
             _ => false,
         })

@@ -4,6 +4,8 @@
 
 mod encoding;
 mod format5;
+mod job_table;
+mod jobs;
 mod key_rotation;
 mod members;
 mod object_table;
@@ -18,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 pub use format5::Format5State;
+pub use job_table::JobTable;
 pub use key_rotation::KeyRotation;
 pub use object_table::ObjectTable;
 use serde::{Deserialize, Serialize};
@@ -25,7 +28,8 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Catalog, Envelope, FileId, ObjectLayout};
 use crate::command::{Command, Rejection, Task, Update, Upload};
 use crate::limits::{
-    MAX_BATCH_RECORD_BYTES, MAX_INLINE_TAIL_BYTES, MAX_TAIL_BYTES, MAX_TAIL_WITH_RESERVE_BYTES,
+    DEDUPLICATION_WINDOW, MAX_BATCH_RECORD_BYTES, MAX_INLINE_TAIL_BYTES, MAX_TAIL_BYTES,
+    MAX_TAIL_WITH_RESERVE_BYTES, MIN_DEDUPLICATION_WINDOW,
 };
 use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal, SettingVersion};
@@ -77,7 +81,12 @@ pub struct ClusterState {
 
 /// The part of a [`ClusterState`] that keeps its default until the cluster version is 10.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Version10Fields {}
+pub struct Version10Fields {
+    /// The durable jobs.
+    pub jobs: JobTable,
+    /// See [`Command::SetDeduplicationWindow`].
+    deduplication_window: Option<u64>,
+}
 
 /// The sum of [`TailEntry::count_inline_bytes`] over the tail, from its first use until a seal.
 #[derive(Clone, Default)]
@@ -147,7 +156,10 @@ impl ClusterState {
         {
             return Err(Rejection::Conflict);
         }
-        let removed = self.apply(&proposal.command)?;
+        let removed = match &proposal.job {
+            Some(condition) => self.apply_in_job(&proposal.command, condition)?,
+            None => self.apply(&proposal.command)?,
+        };
         self.version = self.version.max(proposal.version);
         if proposal.origin == Origin::Format5 {
             self.initialize_format6_fields();
@@ -155,11 +167,13 @@ impl ClusterState {
         Ok(removed)
     }
 
-    /// Whether this state and every later one rejects `proposal` with [`Rejection::Conflict`].
+    /// Whether this state and every later one rejects `proposal` with [`Rejection::Conflict`] or
+    /// [`Rejection::JobChanged`].
     pub fn is_outdated(&self, proposal: &Proposal) -> bool {
         let required = proposal.required_setting.as_ref();
         required.is_some_and(|required| required.version < self.get_current_version(required))
             || self.has_outdated_envelope(&proposal.command)
+            || self.has_outdated_job(proposal)
             || match &*proposal.command {
                 Command::Update(update) | Command::ReserveUpdate(update) => {
                     update.read_index.is_some_and(|index| index < self.min_read_index)
@@ -178,6 +192,11 @@ impl ClusterState {
             SettingVersion::ALL_SETTINGS => self.setting_write_count,
             name => self.get_setting_version(name),
         }
+    }
+
+    /// Returns the number of commands for which a request ID is remembered.
+    pub fn get_deduplication_window(&self) -> u64 {
+        self.added.deduplication_window.unwrap_or(DEDUPLICATION_WINDOW)
     }
 
     /// Returns the number of writes to the setting `name`.
@@ -217,6 +236,11 @@ impl ClusterState {
             Command::RotateKey(epoch) => self.rotate_key(index, epoch)?,
             Command::FinishKeyRotation(number) => self.finish_key_rotation(*number)?,
             Command::Noop | Command::SetClusterVersion(_) => {}
+            Command::Job(command) => self.change_jobs(command, &mut removed)?,
+            Command::SetDeduplicationWindow(length) => {
+                let length = (*length).clamp(MIN_DEDUPLICATION_WINDOW, DEDUPLICATION_WINDOW);
+                self.added.deduplication_window = Some(length);
+            }
             Command::RequestPurge => self.purge_index = index,
             Command::Checkpoint(_) => self.is_adopted = true,
             Command::VerifyLayout(verification) => {

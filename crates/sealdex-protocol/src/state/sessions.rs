@@ -32,7 +32,12 @@ impl ClusterState {
         // Maintenance is exempt from the limit, so that overload cannot block recovery.
         let is_for_user = matches!(
             task,
-            Task::Import | Task::Upload | Task::Scan | Task::LegacyScan | Task::ConditionalUpdate
+            Task::Import
+                | Task::Job
+                | Task::Upload
+                | Task::Scan
+                | Task::LegacyScan
+                | Task::ConditionalUpdate
         );
         if is_for_user && self.sessions.len() >= MAX_SESSIONS {
             return Err(Rejection::TooManySessions);
@@ -75,6 +80,7 @@ impl ClusterState {
     ) -> Result<(), Rejection> {
         let session = self.sessions.remove(&id).ok_or(Rejection::SessionClosed(id))?;
         self.objects.release_references(&session.pinned_objects, removed);
+        self.leave_jobs(id, removed);
         Ok(())
     }
 }

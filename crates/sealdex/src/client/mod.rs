@@ -15,6 +15,7 @@ mod import_batch;
 mod import_partition;
 mod import_spool;
 mod import_utf16;
+mod jobs;
 mod key_rotation;
 mod label_table;
 mod labels;
@@ -48,6 +49,8 @@ pub enum ClientCommand {
     Rule(rules::RuleArguments),
     /// Place, list and release legal holds
     Hold(holds::HoldArguments),
+    /// List and cancel imports, restores and changes by query
+    Job(jobs::JobArguments),
     /// Show the health of the cluster
     Status(status::StatusArguments),
     /// Check every object and segment
@@ -80,6 +83,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Delete(arguments) => documents::delete_documents(arguments).await,
         ClientCommand::Label(arguments) => labels::change_labels(arguments).await,
         ClientCommand::Rule(arguments) => rules::run_rule_command(arguments).await,
+        ClientCommand::Job(arguments) => jobs::run_job_command(arguments).await,
         ClientCommand::Hold(arguments) => holds::run_hold_command(arguments).await,
         ClientCommand::Status(arguments) => status::print_status(arguments).await,
         ClientCommand::Verify(arguments) => status::verify_cluster(arguments).await,

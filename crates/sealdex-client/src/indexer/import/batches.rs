@@ -1,25 +1,22 @@
-//! An import that logs its documents as atomic batches, under the same fence as a bulk import.
+//! An import that logs its documents as atomic batches, with the same job as a bulk import.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sealdex_scheme::keys::DocumentHash;
-
-use super::fence::{ImportFence, hash_input_document};
-use super::progress::{ImportProgress, LineState, PendingPart};
+use super::job::{ImportJob, PartPlan, hash_input_document};
+use super::lines::{LineState, PendingPart};
 use crate::cluster::run_blocking;
+use crate::record::Record;
 use crate::update::PreparedBatch;
-use crate::{Attempt, Client, ContentCheck, Document, Error, Operation, Restriction, Result};
+use crate::{
+    Attempt, Client, ContentCheck, Document, Error, JobKind, Operation, Restriction, Result,
+};
 
 /// An import that reads the versions that it replaces, which a [`Restriction`] needs.
 pub struct BatchImporter {
     client: Client,
-    fence: Arc<ImportFence>,
+    import: Arc<ImportJob>,
     restriction: Restriction,
-    attempt: Attempt,
-    /// The attempt of the last batch, if an earlier release has logged the first one.
-    earlier_release_part: Option<Attempt>,
-    progress: Box<ImportProgress>,
     document_count: u64,
     applied_count: u64,
 }
@@ -31,14 +28,10 @@ impl Client {
         attempt: Attempt,
         restriction: Restriction,
     ) -> Result<BatchImporter> {
-        let fence = Arc::new(ImportFence::open(self, attempt.clone()).await?);
         Ok(BatchImporter {
             client: self.clone(),
-            progress: fence.load_progress().await?,
-            fence,
+            import: ImportJob::begin(self, &attempt, JobKind::Import).await?,
             restriction,
-            attempt,
-            earlier_release_part: None,
             document_count: 0,
             applied_count: 0,
         })
@@ -50,7 +43,7 @@ impl BatchImporter {
     /// `check` has skipped it.
     pub fn protect_content(&mut self, check: Arc<ContentCheck>) {
         self.restriction = self.restriction.clone().with_protected_content();
-        self.fence.set_content_check(check, &self.progress);
+        self.import.set_content_check(check);
     }
 
     /// Returns the number of documents in the batches that have applied.
@@ -67,26 +60,27 @@ impl BatchImporter {
     /// Like [`Self::apply_batch`] for the last `documents`. Returns the number of all documents.
     pub async fn finish(&mut self, documents: Vec<Document>) -> Result<u64> {
         let (operations, done_flags) = self.add_input(documents).await?;
-        self.progress.check_end()?;
-        if self.fence.is_atomic.load(Relaxed)
+        self.import.position.lock().check_end()?;
+        if self.import.fence.is_atomic.load(Relaxed)
             && done_flags.contains(&true)
             && done_flags.contains(&false)
         {
             return Err(Error::IdempotencyKeyReused);
         }
-        let fingerprint =
-            *self.fence.fingerprint.get_or_init(|| self.fence.input.lock().end_input());
+        let fingerprint = *self
+            .import
+            .fence
+            .fingerprint
+            .get_or_init(|| self.import.fence.input.lock().end_input());
         self.apply_operations(operations, &done_flags).await?;
-        if self.earlier_release_part.is_none() {
-            self.fence.record_completion(fingerprint).await?;
-        }
+        self.import.fence.record_completion(fingerprint, self.document_count).await?;
         Ok(self.document_count)
     }
 
     /// Like [`Self::finish`] for the whole input, which then applies even if its caller has disconnected.
     pub async fn finish_atomically(&mut self, documents: Vec<Document>) -> Result<u64> {
         assert_eq!(self.document_count, 0, "an atomic import has one batch");
-        self.fence.is_atomic.store(true, Relaxed);
+        self.import.fence.is_atomic.store(true, Relaxed);
         self.finish(documents).await
     }
 
@@ -96,40 +90,18 @@ impl BatchImporter {
             (Vec::from_iter(documents.iter().flat_map(hash_input_document)), documents)
         })
         .await?;
-        self.fence.input.lock().add_hashes(&hashes);
-        let keys = &self.client.0.cluster.keys;
+        self.import.fence.input.lock().add_hashes(&hashes);
         let mut done_flags = Vec::new();
-        for (Document { id, body, .. }, input_hash) in documents.iter().zip(hashes.chunks(32)) {
-            let state =
-                self.progress.add_line(input_hash, || keys.hash_document_id(id.as_bytes()))?;
-            if let LineState::PossiblySkipped(hash) = state
-                && body.is_empty()
-            {
-                self.fence.check_possibly_skipped_line(id, hash).await?;
+        for (document, input_hash) in documents.iter().zip(hashes.chunks(32)) {
+            let state = self.import.add_line(input_hash, document.id.as_bytes())?;
+            if state != LineState::New {
+                self.import
+                    .skip_done_line(state, &document.id, || Record::encode(document))
+                    .await?;
             }
             done_flags.push(state != LineState::New);
         }
         Ok((documents.into_iter().map(Operation::Put).collect(), done_flags))
-    }
-
-    /// Applies or skips `operations` as the release that began this import would. Returns `false`
-    /// unless that was an earlier one.
-    async fn resume_earlier_release(&mut self, operations: &[Operation]) -> Result<bool> {
-        let part = match &self.earlier_release_part {
-            Some(previous) => previous.begin_next_part(),
-            None if self.document_count == 0 && self.attempt.is_applied().await? => {
-                self.attempt.clone()
-            }
-            None => return Ok(false),
-        };
-        match self.client.apply_attempt(operations.to_vec(), &part, &self.restriction).await {
-            Err(Error::IdempotencyKeyReused) if self.document_count == 0 => return Ok(false),
-            result => result?,
-        }
-        self.earlier_release_part = Some(part);
-        self.document_count += operations.len() as u64;
-        self.applied_count = self.document_count;
-        Ok(true)
     }
 
     async fn apply_operations(
@@ -137,22 +109,22 @@ impl BatchImporter {
         operations: Vec<Operation>,
         done_flags: &[bool],
     ) -> Result<()> {
-        if operations.is_empty() || self.resume_earlier_release(&operations).await? {
+        if operations.is_empty() {
             return Ok(());
         }
         if self.document_count == 0 {
-            self.fence.register_import().await?;
+            self.import.fence.register_import().await?;
         }
         let operation_count = operations.len() as u64;
         self.document_count += operation_count;
-        let lines = self.progress.end_lines();
-        if self.fence.is_superseded().await? {
+        let lines = self.import.position.lock().end_lines();
+        if self.import.fence.is_superseded().await? {
             return Ok(());
         }
-        let part = self.fence.create_part(0..=u8::MAX, lines);
+        let part = PendingPart { buckets: 0..=u8::MAX, lines };
         match self.commit_operations(operations, done_flags, part.into()).await {
             Ok(()) => self.applied_count += operation_count,
-            Err(Error::Superseded) if self.fence.is_superseded().await? => {}
+            Err(Error::Superseded) if self.import.fence.is_superseded().await? => {}
             Err(error) => return Err(error),
         }
         Ok(())
@@ -170,52 +142,63 @@ impl BatchImporter {
         if operations.is_empty() {
             return Ok(());
         }
-        let step = self.fence.begin_part(&part).without_repeat_detection();
+        let step = self.import.fence.get_step().without_repeat_detection();
         let mut all = PreparedBatch::encode(&self.client.0.cluster, operations, &step).await?;
-        if let Some(check) = self.fence.content_check.get() {
+        if let Some(check) = self.import.content_check.get() {
             check.retain_valid(&mut all.operations, |put| {
                 Some((put.get_hash(), put.record.as_ref()?))
             })?;
         }
+        let is_imported = !self.import.fence.is_atomic.load(Relaxed);
+        all.operations.iter_mut().for_each(|put| put.is_imported = is_imported);
         let all = Arc::new(all);
+        let mut plan = plan_batch(&self.import, &part, &all).await?;
         loop {
-            let omitted = list_omitted(&self.fence, &part, &all).await?;
             let mut batch = PreparedBatch::clone(&all);
-            batch.operations.retain(|put| omitted.binary_search(&put.get_hash()).is_err());
-            batch.import_holds = Some(self.fence.load_holds()?);
-            let checked = (self.fence.clone(), part.clone(), all.clone(), omitted.clone());
-            batch.attempt = step.with_precondition(move || {
-                let (fence, part, all, omitted) = checked.clone();
+            batch.operations.retain(|put| plan.omitted.binary_search(&put.get_hash()).is_err());
+            batch.import_holds = Some(self.import.load_holds()?);
+            let checked = (self.import.clone(), part.clone(), all.clone(), plan.omitted.clone());
+            batch.attempt = step.with_job_step(move || {
+                let (import, part, all, omitted) = checked.clone();
                 async move {
-                    let is_current = !fence.is_superseded().await?
-                        && list_omitted(&fence, &part, &all).await? == omitted;
-                    if is_current { Ok(()) } else { Err(Error::Superseded) }
+                    let current = plan_batch(&import, &part, &all).await?;
+                    let is_valid =
+                        !import.fence.is_superseded().await? && current.omitted == omitted;
+                    if is_valid { Ok(current.step) } else { Err(Error::Superseded) }
                 }
             });
             let result = match batch.operations.is_empty() {
-                true => batch.attempt.commit_step_record().await,
+                true => batch.attempt.commit_noop().await,
                 false => self.client.commit_batch(batch, &self.restriction, None).await,
             };
-            match result {
+            let error = match result {
                 Ok(()) | Err(Error::OutcomeUnknown { .. } | Error::Unavailable { .. }) => {
                     return result;
                 }
                 // A refusal may concern a change that followed another attempt's batch.
-                Err(_) if self.fence.is_superseded().await? => return Err(Error::Superseded),
-                Err(_) if list_omitted(&self.fence, &part, &all).await? != omitted => {}
-                Err(error) => return Err(error),
+                Err(_) if self.import.fence.is_superseded().await? => {
+                    return Err(Error::Superseded);
+                }
+                Err(error) => error,
+            };
+            let has_lost_step =
+                matches!(error, Error::Superseded) && self.import.is_outdated(&plan);
+            let previous =
+                std::mem::replace(&mut plan, plan_batch(&self.import, &part, &all).await?);
+            if !has_lost_step && plan.omitted == previous.omitted {
+                return Err(error);
             }
         }
     }
 }
 
-async fn list_omitted(
-    fence: &ImportFence,
+async fn plan_batch(
+    import: &ImportJob,
     part: &PendingPart,
     batch: &PreparedBatch,
-) -> Result<Vec<DocumentHash>> {
+) -> Result<PartPlan> {
     let puts = batch.operations.iter();
     let records =
         Vec::from_iter(puts.filter_map(|put| Some((put.get_hash(), put.record.as_ref()?))));
-    fence.list_omitted(part, records.into_iter(), &*fence.load_holds()?).await
+    import.plan_part(part, records.into_iter(), &*import.load_holds()?).await
 }

@@ -7,10 +7,10 @@ use futures::StreamExt;
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Task;
 
-use super::fence::ImportFence;
+use super::job::ImportJob;
 use super::label_keeper::LabelKeeper;
+use super::lines::{PendingLines, PendingPart};
 use super::plan::{Part, compute_max_shared_bytes, plan_parts};
-use super::progress::PendingLines;
 use super::spool::Spool;
 use crate::cluster::{ObjectWriter, run_blocking};
 use crate::indexer::Indexer;
@@ -25,7 +25,7 @@ const MAX_PART_ATTEMPTS: usize = 3;
 /// The records that fitted in the spool.
 pub(super) struct Chunk {
     pub indexer: Arc<Indexer>,
-    pub fence: Arc<ImportFence>,
+    pub import: Arc<ImportJob>,
     pub spool: Arc<Spool>,
     /// The contents that were uploaded before they were added.
     pub streamed: Vec<Uploaded>,
@@ -71,14 +71,14 @@ impl Chunk {
     async fn build_and_publish(&self, part: &Part, is_last_attempt: bool) -> Result<()> {
         let cluster = &self.indexer.cluster;
         cluster.run_barrier().await?;
-        if self.fence.is_superseded().await? {
+        if self.import.fence.is_superseded().await? {
             return Ok(());
         }
         let session = cluster.open_session(Task::Import).await?;
         let mut writer = ObjectWriter::new(cluster, session.id);
         let spills = self.read_spills(part, &mut writer).await?;
         let content_uploads = writer.finish_uploads().await?;
-        let content_check = self.fence.content_check.get().cloned();
+        let content_check = self.import.content_check.get().cloned();
         let (hashes, mut records) = run_blocking(part.size.record_bytes as usize, move || {
             let mut records = Vec::from_iter(spills.into_iter().flatten());
             if let Some(check) = content_check {
@@ -94,7 +94,7 @@ impl Chunk {
         if records.is_empty() {
             return Ok(());
         }
-        let source = self.fence.kept_labels.get().cloned();
+        let source = self.import.kept_labels.get().cloned();
         let mut label_keeper = source.map(|source| LabelKeeper::new(cluster.clone(), source));
         // Continuous changes of protected labels would otherwise invalidate every build.
         let excludes_conditional_updates = is_last_attempt && label_keeper.is_some();
@@ -105,8 +105,8 @@ impl Chunk {
         if let Some(keeper) = &mut label_keeper {
             keeper.add_labels(&catalog, &mut records).await?;
         }
-        self.fence.client.adapt_imported_records(&mut records).await?;
-        self.fence.load_holds()?.keep_held_analyses(cluster, &catalog, &mut records).await?;
+        self.import.client.adapt_imported_records(&mut records).await?;
+        self.import.load_holds()?.keep_held_analyses(cluster, &catalog, &mut records).await?;
         drop(catalog);
         let mut pending = self
             .indexer
@@ -126,7 +126,7 @@ impl Chunk {
         pending.label_keeper = label_keeper;
         pending.excludes_conditional_updates = excludes_conditional_updates;
         let buckets = part.buckets.start as u8..=(part.buckets.end - 1) as u8;
-        pending.fence = Some((self.fence.clone(), self.fence.create_part(buckets, self.lines)));
+        pending.import = Some((self.import.clone(), PendingPart { buckets, lines: self.lines }));
         self.indexer.publish_runs(pending).await
     }
 

@@ -2,34 +2,33 @@
 
 mod batches;
 mod chunk;
-mod concurrent_deletes;
-pub(super) mod fence;
 mod input_summary;
+pub(super) mod job;
 pub(super) mod label_keeper;
+pub(super) mod lines;
 mod plan;
-pub(super) mod progress;
 mod recent;
+mod repeats;
 mod spool;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::batches::BatchImporter;
 use self::chunk::Chunk;
-use self::fence::{ImportFence, hash_input_document};
 use self::input_summary::Fingerprint;
-use self::progress::{ImportProgress, LineState};
+use self::job::{ImportJob, hash_input_document};
+use self::lines::LineState;
 use self::spool::Spool;
 pub(crate) use self::spool::get_bucket;
 use super::{Indexer, check_build_memory};
 use crate::cluster::run_blocking;
 use crate::record::Record;
 use crate::update::Uploaded;
-use crate::{Attempt, Client, Document, Error, HoldExemption, Result};
+use crate::{Attempt, Client, Document, Error, HoldExemption, JobKind, Result, SingleSteps};
 
 /// Records go to the disk whenever they reach this size in memory.
 const SPILL_BYTES: u64 = 32 << 20;
@@ -68,17 +67,15 @@ impl EncodedDocuments {
 /// [`Client::begin_import`], and earlier documents of the import with the same ID. A document that
 /// is deleted meanwhile stays deleted.
 ///
-/// An import is atomic for each document, not as a whole. After a failure, run it again.
+/// An import is atomic for each document, not as a whole. After a failure, run it again: with
+/// the same idempotency key, that resumes its [`Job`](crate::Job).
 pub struct Importer {
-    /// Keeps the client's tasks running.
-    _client: Client,
     indexer: Arc<Indexer>,
-    fence: Arc<ImportFence>,
+    import: Arc<ImportJob>,
     spool_directory: PathBuf,
     /// `None` after a failed or cancelled call, so that `finish` cannot succeed then.
     spool: Option<Spool>,
     pending: EncodedDocuments,
-    progress: Box<ImportProgress>,
     document_count: u64,
     has_earlier_chunk: bool,
 }
@@ -96,18 +93,23 @@ impl Client {
         attempt: Attempt,
         spool_directory: PathBuf,
     ) -> Result<Importer> {
+        self.begin_importer(attempt, JobKind::Import, spool_directory).await
+    }
+
+    /// Like [`Self::begin_import_attempt`], for a job of another `kind`.
+    pub async fn begin_importer(
+        &self,
+        attempt: Attempt,
+        kind: JobKind,
+        spool_directory: PathBuf,
+    ) -> Result<Importer> {
         let cluster = &self.0.cluster;
-        let fence = Arc::new(ImportFence::open(self, attempt).await?);
+        let import = ImportJob::begin(self, &attempt, kind).await?;
         // The tail overrides every run, so updates that precede the import must leave it first.
-        self.seal().await.map_err(|error| match error {
-            Error::OutcomeUnknown { reason } => Error::Unavailable { reason },
-            error => error,
-        })?;
+        self.seal().await.map_err(Error::into_unapplied)?;
         Ok(Importer {
-            _client: self.clone(),
             indexer: self.0.indexer.clone(),
-            progress: fence.load_progress().await?,
-            fence,
+            import,
             spool: Some(Spool::new(
                 cluster.keys.get_data_keys().current.clone(),
                 spool_directory.clone(),
@@ -130,7 +132,7 @@ impl Importer {
     /// Makes a publication fail if a document without content would replace one that `check` finds,
     /// unless that has skipped it.
     pub fn protect_content(&self, check: Arc<crate::ContentCheck>) {
-        self.fence.set_content_check(check, &self.progress);
+        self.import.set_content_check(check);
     }
 
     /// Makes each document keep those labels of the version that it replaces which `list_labels`
@@ -139,17 +141,20 @@ impl Importer {
         &self,
         list_labels: impl Fn() -> Result<sealdex_text::LabelSelection> + Send + Sync + 'static,
     ) {
-        _ = self.fence.kept_labels.set(Arc::new(list_labels));
+        _ = self.import.kept_labels.set(Arc::new(list_labels));
     }
 
     /// Lets the documents of a restore replace the versions in `exemptions`.
     pub fn exempt_from_holds(&self, exemptions: &[HoldExemption]) {
-        self.fence.hold_exemptions.get_or_init(|| exemptions.to_vec());
+        self.import.hold_exemptions.get_or_init(|| exemptions.to_vec());
     }
 
     /// Adds `documents`. If the spool is full, this publishes all documents so far.
     pub async fn add_documents(&mut self, documents: EncodedDocuments) -> Result<()> {
-        assert!(self.fence.fingerprint.get().is_none(), "`publish_documents` ends the input");
+        assert!(
+            self.import.fence.fingerprint.get().is_none(),
+            "`publish_documents` ends the input"
+        );
         let cluster = self.indexer.cluster.clone();
         let documents = run_blocking(documents.byte_count / 16, move || {
             let mut records = documents.records.iter().filter(|_| !documents.is_restored);
@@ -158,24 +163,19 @@ impl Importer {
         })
         .await??;
         self.document_count += documents.records.len() as u64;
-        self.fence.input.lock().add_hashes(&documents.hashes);
+        self.import.fence.input.lock().add_hashes(&documents.hashes);
         let spool = self.spool.take();
-        let cluster = &self.indexer.cluster;
         for (record, input_hash) in documents.records.into_iter().zip(documents.hashes.chunks(32)) {
-            let hash_id = || cluster.keys.hash_document_id(record.get_header().id);
-            match self.progress.add_line(input_hash, hash_id)? {
+            match self.import.add_line(input_hash, record.get_header().id)? {
                 LineState::New => self.pending.records.push(record),
-                LineState::PossiblySkipped(hash) if !record.has_content() => {
-                    self.fence.check_possibly_skipped_line(&record.get_id(), hash).await?;
-                }
-                _ => {}
+                state => self.import.skip_done_line(state, &record.get_id(), || Ok(record)).await?,
             }
         }
         self.spool = spool;
         self.pending.streamed.extend(documents.streamed);
         self.pending.byte_count += documents.byte_count;
         if self.pending.byte_count >= self.get_buffer_bytes() || self.has_many_sessions() {
-            self.flush_records(false).await.map_err(|error| self.fence.qualify_error(error))?;
+            self.flush_records(false).await.map_err(|error| self.import.qualify_error(error))?;
         }
         Ok(())
     }
@@ -192,24 +192,19 @@ impl Importer {
         self.pending.streamed.len() >= MAX_STREAMED_CONTENTS
     }
 
-    /// For a request that changes more than documents, returns the attempt of those changes. They must
+    /// For a request that changes more than documents, returns the steps of those changes. They must
     /// precede [`Self::finish`]. `request` identifies the whole input. Call it before adding documents.
-    pub async fn begin_step(&mut self, request: &[u8]) -> Result<Attempt> {
-        // Another request with the same documents does not do these steps, so it is no retry.
-        self.fence.input.lock().add_request(request);
-        let step = self.fence.begin_step(request);
-        self.progress = self.fence.load_progress().await?;
-        Ok(step)
-    }
-
-    /// Whether an earlier attempt with the same key has stored some documents.
-    pub fn is_resumed(&self) -> bool {
-        self.fence.is_resumed.load(Relaxed)
+    pub fn begin_steps(&mut self, request: &[u8]) -> Result<SingleSteps> {
+        let ImportJob { job, fence, position, .. } = &*self.import;
+        position.lock().add_request(request);
+        let digest = fence.add_request(request);
+        job.get_attempt().check_no_earlier_release(digest)?;
+        Ok(SingleSteps::new(job.clone(), fence.get_step(), digest))
     }
 
     /// Whether some documents may be stored already.
     pub fn may_have_published(&self) -> bool {
-        self.fence.may_have_published()
+        self.import.may_have_published()
     }
 
     /// Ends the input and makes every document durable and searchable. Returns `false` if another
@@ -217,25 +212,25 @@ impl Importer {
     pub async fn publish_documents(&mut self) -> Result<bool> {
         let publish = async {
             self.end_input().await?;
-            Ok(!self.fence.is_superseded().await?)
+            Ok(!self.import.fence.is_superseded().await?)
         };
-        publish.await.map_err(|error| self.fence.qualify_error(error))
+        publish.await.map_err(|error| self.import.qualify_error(error))
     }
 
     /// Returns the number of added documents once all are durable and searchable.
     pub async fn finish(mut self) -> Result<u64> {
         let complete = async {
             let fingerprint = self.end_input().await?;
-            self.fence.record_completion(fingerprint).await
+            self.import.fence.record_completion(fingerprint, self.document_count).await
         };
-        complete.await.map_err(|error| self.fence.qualify_error(error))?;
+        complete.await.map_err(|error| self.import.qualify_error(error))?;
         Ok(self.document_count)
     }
 
     async fn end_input(&mut self) -> Result<Fingerprint> {
-        self.progress.check_end()?;
-        let fingerprint = self.fence.input.lock().end_input();
-        if self.fence.fingerprint.set(fingerprint).is_ok() || self.spool.is_none() {
+        self.import.position.lock().check_end()?;
+        let fingerprint = self.import.fence.input.lock().end_input();
+        if self.import.fence.fingerprint.set(fingerprint).is_ok() || self.spool.is_none() {
             self.flush_records(true).await?;
         }
         Ok(fingerprint)
@@ -245,7 +240,7 @@ impl Importer {
         let failure =
             || Error::Unavailable { reason: "an earlier step of the import failed".into() };
         let mut spool = self.spool.take().ok_or_else(failure)?;
-        self.fence.check_session()?;
+        self.import.job.check_running()?;
         let records = std::mem::take(&mut self.pending.records);
         self.pending.byte_count = 0;
         let max_bytes =
@@ -262,16 +257,17 @@ impl Importer {
         .await?;
         if !has_room {
             if !self.has_earlier_chunk {
-                self.fence.register_import().await?;
+                self.import.fence.register_import().await?;
             }
             let empty = Spool::new(
                 self.indexer.cluster.keys.get_data_keys().current.clone(),
                 self.spool_directory.clone(),
             );
+            let lines = self.import.position.lock().end_lines();
             let chunk = Chunk {
-                lines: self.progress.end_lines(),
+                lines,
                 indexer: self.indexer.clone(),
-                fence: self.fence.clone(),
+                import: self.import.clone(),
                 spool: Arc::new(std::mem::replace(&mut spool, empty)),
                 streamed: std::mem::take(&mut self.pending.streamed),
                 is_bulk: self.has_earlier_chunk || !is_last,

@@ -1,0 +1,178 @@
+//! Keeps a job from undoing the deletes that followed its start, and its retry also the puts.
+//!
+//! Omitting a document orders its import just before the write. That is linearizable only if the
+//! write would also have replaced the imported version: no hold covered that version then, and a
+//! write that depended on the stored version found an equal one.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use foldhash::{HashMap, HashSet};
+use sealdex_scheme::keys::DocumentHash;
+use sealdex_transport::Lane;
+use tokio::sync::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::sealed_writes::EarlierWrites;
+use crate::attempt::spawn_periodically;
+use crate::cluster::POLL_INTERVAL;
+use crate::holds::{HoldCache, HoldTable};
+use crate::log::Backlog;
+use crate::record::{Record, VersionId};
+use crate::snapshot::{OwnUpdates, Snapshots, load_updates};
+use crate::{Error, Result};
+
+/// What decides which versions of a document a write would have replaced.
+#[derive(Clone)]
+struct LoggedWrite {
+    /// See [`replaced_version`](crate::snapshot::LoggedOperation::replaced_version).
+    version: Option<VersionId>,
+    /// The holds at its index, if this attempt has seen them.
+    holds: Option<Arc<HoldTable>>,
+}
+
+impl LoggedWrite {
+    fn replaces_record(&self, record: &Record) -> bool {
+        self.version.is_none_or(|version| version == record.compute_version_id())
+            && self.holds.iter().all(|holds| holds.check_replacement(record, None).is_ok())
+    }
+}
+
+pub(crate) struct ConcurrentWrites {
+    snapshots: Arc<Snapshots>,
+    backlog: Arc<parking_lot::Mutex<Backlog>>,
+    /// The index at which this attempt began.
+    start_index: u64,
+    /// Set for a retry.
+    earlier: Option<EarlierWrites>,
+    /// For each document, the writes that no stored version of the job follows. An entry replaces
+    /// those of `earlier`.
+    writes: Mutex<HashMap<DocumentHash, Vec<LoggedWrite>>>,
+    holds: HoldCache,
+    _reader: OnceLock<Arc<AbortOnDropHandle<()>>>,
+}
+
+impl ConcurrentWrites {
+    /// `backlog` must have been subscribed before `start_index`.
+    pub(super) fn start(
+        snapshots: Arc<Snapshots>,
+        backlog: Arc<parking_lot::Mutex<Backlog>>,
+        start_index: u64,
+        earlier: Option<EarlierWrites>,
+    ) -> Arc<Self> {
+        let (writes, holds, _reader) = Default::default();
+        let tracker =
+            Arc::new(Self { snapshots, backlog, start_index, earlier, writes, holds, _reader });
+        let polled = Arc::downgrade(&tracker);
+        // Servers remove the object of a large update soon after its seal.
+        _ = tracker._reader.set(spawn_periodically(POLL_INTERVAL, move || {
+            let polled = polled.upgrade();
+            async move {
+                if let Some(tracker) = polled {
+                    _ = tracker.read_backlog().await;
+                }
+            }
+        }));
+        tracker
+    }
+
+    /// Reads the updates up to the replica's index.
+    async fn read_backlog(&self) -> Result<()> {
+        let mut writes = self.writes.lock().await;
+        let (mut entries, layouts, gap_index) = {
+            let backlog = self.backlog.lock();
+            (backlog.entries.clone(), backlog.layouts.clone(), backlog.gap_index)
+        };
+        if gap_index > self.start_index {
+            self.backlog.lock().remove_entries(entries.len());
+            return Err(Error::Unavailable {
+                reason: "the gateway missed updates that may change documents of the job".into(),
+            });
+        }
+        let entry_count = entries.len();
+        entries.retain(|(entry, _)| entry.index > self.start_index);
+        let (entries, hold_settings): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+        let cluster = &self.snapshots.cluster;
+        let updates =
+            load_updates(cluster, &entries, &OwnUpdates::default(), &layouts, Lane::Bulk).await?;
+        for ((index, mut update), hold_setting) in updates.into_iter().zip(hold_settings) {
+            // A batch that puts a document after its delete has only replaced it.
+            let mut hashes = HashSet::default();
+            update.operations.reverse();
+            update.operations.retain(|last| {
+                last.row.is_none()
+                    && hashes.insert(last.get_hash())
+                    && (last.record.as_ref().is_none_or(|record| record.get_role().is_deleted())
+                        || (self.earlier.is_some() && !last.is_imported))
+            });
+            if update.operations.is_empty()
+                || update.guard.is_some()
+                    && self.snapshots.lock_snapshot().await?.is_update_refused(cluster, index)?
+            {
+                continue;
+            }
+            let holds = hold_setting.map(|stored| self.holds.load_earlier_table(cluster, &stored));
+            let holds = holds.transpose()?;
+            for operation in update.operations {
+                let hash = operation.get_hash();
+                let listed = writes.entry(hash).or_insert_with(|| self.list_earlier_writes(hash));
+                listed.reserve_exact(usize::from(listed.is_empty()));
+                listed.push(LoggedWrite {
+                    version: operation.replaced_version,
+                    holds: holds.clone(),
+                });
+            }
+        }
+        self.backlog.lock().remove_entries(entry_count);
+        Ok(())
+    }
+
+    fn list_earlier_writes(&self, hash: DocumentHash) -> Vec<LoggedWrite> {
+        let versions = self.earlier.iter().flat_map(|earlier| earlier.iter_replaced_versions(hash));
+        versions.map(|version| LoggedWrite { version, holds: None }).collect()
+    }
+
+    /// Whether a write that preceded this attempt depended on a version of the document with `hash`.
+    pub fn has_earlier_conditional_write(&self, hash: DocumentHash) -> bool {
+        self.list_earlier_writes(hash).iter().any(|write| write.version.is_some())
+    }
+
+    /// Returns the ascending hashes of those documents whose last one of `records` a write in the
+    /// replica has replaced. The caller must store the others, unless another attempt has.
+    pub async fn list_replaced<'a>(
+        &self,
+        records: impl Iterator<Item = (DocumentHash, &'a Record)>,
+        holds: &HoldTable,
+    ) -> Result<Vec<DocumentHash>> {
+        self.snapshots.retry_read(|| self.read_backlog()).await?;
+        let mut writes = self.writes.lock().await;
+        let list_writes =
+            |hash| writes.get(&hash).cloned().unwrap_or_else(|| self.list_earlier_writes(hash));
+        let written = records.map(|(hash, record)| (hash, (record, list_writes(hash))));
+        let last_records =
+            BTreeMap::from_iter(written.filter(|(_, (_, listed))| !listed.is_empty()));
+        let mut replaced = Vec::new();
+        for (hash, (record, listed)) in last_records {
+            if listed.iter().any(|write| write.replaces_record(record))
+                && holds.check_replacement(record, None).is_ok()
+            {
+                replaced.push(hash);
+            } else {
+                // `record` is ordered after these writes, and so is each later version in the input.
+                writes.insert(hash, Vec::new());
+            }
+        }
+        Ok(replaced)
+    }
+
+    /// Removes from `hashes` the documents with a write that did not depend on their stored version.
+    pub async fn retain_unwritten(&self, hashes: &mut Vec<DocumentHash>) -> Result<()> {
+        self.snapshots.retry_read(|| self.read_backlog()).await?;
+        let writes = self.writes.lock().await;
+        hashes.retain(|hash| match writes.get(hash) {
+            Some(listed) => listed.iter().all(|write| write.version.is_some()),
+            None => !self.earlier.iter().any(|earlier| earlier.has_unconditional_write(*hash)),
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! The plaintexts that say what a job is, and how it has finished.
+
+use sealdex_protocol::job::Job as StoredJob;
+use sealdex_scheme::keys::Purpose;
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::cluster::Cluster;
+
+/// What a job does. The state stores it, so new kinds are appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobKind {
+    Import,
+    Restore,
+    UpdateByQuery,
+    DeleteByQuery,
+}
+
+impl JobKind {
+    /// Returns the name that users see.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Import => "import",
+            Self::Restore => "restore",
+            Self::UpdateByQuery => "update_by_query",
+            Self::DeleteByQuery => "delete_by_query",
+        }
+    }
+
+    /// Whether the job stores the documents of an input.
+    pub(super) fn is_import(self) -> bool {
+        matches!(self, Self::Import | Self::Restore)
+    }
+
+    /// Whether a retry must know the documents that were written since the job began.
+    pub(super) fn tracks_writes(self) -> bool {
+        matches!(self, Self::Import | Self::Restore | Self::UpdateByQuery | Self::DeleteByQuery)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct JobDescription {
+    pub kind: JobKind,
+    /// Of the part of the request that is known when it begins.
+    pub digest: [u8; 32],
+    pub user: String,
+    pub owner: String,
+    pub unix_seconds: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct JobResult {
+    /// Of the whole request.
+    pub digest: [u8; 32],
+    pub document_count: u64,
+    pub output: Vec<u8>,
+}
+
+impl JobDescription {
+    pub fn decrypt(cluster: &Cluster, job: &StoredJob) -> Result<Self> {
+        cluster.decrypt_envelope(Purpose::Job, &[], &job.definition.description)
+    }
+}
+
+impl JobResult {
+    /// Returns `None` unless `job` is finished.
+    pub fn decrypt(cluster: &Cluster, job: &StoredJob) -> Result<Option<Self>> {
+        let decrypt = |result| cluster.decrypt_envelope(Purpose::Job, &[], result);
+        job.result.as_ref().map(decrypt).transpose()
+    }
+}
