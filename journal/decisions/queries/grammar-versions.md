@@ -13,6 +13,8 @@ to keep its meaning. `client:a -subject:tax` would otherwise have released every
 | Store a syntax tree, and freeze a copy of the old grammars | The older grammars are defined by the fourth's refusals, and a stored rule by its heuristics for lists. So the frozen copy is nearly all of `query/`, 4,687 lines, and the lowering of an operand would still need a version. Not built |
 | **Freeze the parser, and add extensions (chosen)** | No copy. `grammar.rs` maps a stored version to a list of functions that each widen one operand. A refusal is a pass that only new queries get, so it needs no version |
 
+`frozen_grammars.rs` hashes the meanings of 9,030 queries as holds of three grammars and as rules. The fourth release computes the same hash.
+
 The limit of this design: an extension cannot change precedence or lexing. That would need the tree.
 
 A hold stores its grammar and its analyzer version. A wall or key stores its grammar only if that changes its meaning, so an ordinary wall
