@@ -11,7 +11,7 @@ fn directory_with_a_variant_of_a_walled_label_refuses_a_new_file_without_it() {
             "add d",
             "label d/a --add client:acme",
             "label d/b --add client:acmé",
-            "label d/c --add client:beta,acme",
+            r#"label d/c --add client:"beta,acme""#,
             "wall set w --deny client:acme --person ann",
         ],
     );
