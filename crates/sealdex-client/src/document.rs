@@ -12,6 +12,9 @@ use crate::error::{Error, Result, check_limit};
 use crate::record::relation::Relation;
 use crate::update::Uploaded;
 
+/// Marks a restored document that may lack a walled label, until an admin has reviewed it.
+pub const QUARANTINE_LABEL: &str = "restored:unreviewed";
+
 /// A document to store.
 #[derive(Clone, Debug)]
 pub struct Document {

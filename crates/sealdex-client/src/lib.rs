@@ -81,7 +81,9 @@ pub use containers::{
     build_member_query,
 };
 pub use content_check::ContentCheck;
-pub use document::{Body, BodyKind, Content, Document, Operation, StoredAnalysis};
+pub use document::{
+    Body, BodyKind, Content, Document, Operation, QUARANTINE_LABEL, StoredAnalysis,
+};
 pub use drives::{FileEntries, RecordedFile};
 pub use error::{Error, Result};
 pub use file_entry::EntryAttribute;

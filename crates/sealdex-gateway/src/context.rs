@@ -39,6 +39,8 @@ pub(crate) struct GatewayState {
     pub metrics: Metrics,
     pub health_barrier: SharedBarrier,
     pub key_files: KeyFiles,
+    /// Identifies this cluster in its backups.
+    pub backup_origin: sealdex_client::Tombstone,
     spool_directory: PathBuf,
     pub extract_options: ExtractOptions,
 }
@@ -63,6 +65,7 @@ impl GatewayState {
             container_locks: ContainerLocks::default(),
             metrics: Metrics::new(),
             key_files: config.key_files.clone(),
+            backup_origin: sealdex_client::Tombstone::new("origin", &config.client.cluster_id),
             spool_directory,
             extract_options: config.extract_options.clone(),
         })

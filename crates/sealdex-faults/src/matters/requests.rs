@@ -97,7 +97,10 @@ impl Matter {
             Action::RevokeKey => {
                 begin_request(Method::DELETE, &format!("api-keys/{name}-restored"))
             }
-            Action::Restore(_) => begin_request(Method::POST, "restore").body(self.backup.clone()),
+            // Whether a restore quarantines would depend on the walls of other matters.
+            Action::Restore(_) => {
+                begin_request(Method::POST, "restore?trust_labels=true").body(self.backup.clone())
+            }
             Action::Get { index, .. } => access_document(Method::GET, index),
             Action::Search { needs_label: true, .. } => {
                 post_json("search", json!({"keywords": [scope, label]}))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use sealdex_api::access::Wall;
-use sealdex_client::{KeywordSet, Restriction, SharedSets, WallLabels};
+use sealdex_client::{KeywordSet, QUARANTINE_LABEL, Restriction, SharedSets, WallLabels};
 
 use super::entry::StoredWall;
 
@@ -49,8 +49,18 @@ pub(super) struct WallSubject<'a> {
     pub groups: Vec<&'a str>,
 }
 
+/// Denies [`QUARANTINE_LABEL`].
+struct QuarantineSet(KeywordSet);
+
+impl Default for QuarantineSet {
+    fn default() -> Self {
+        Self(KeywordSet::parse_allowed(vec![QUARANTINE_LABEL.to_owned()]))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct WallIndex {
+    quarantine: QuarantineSet,
     pub labels: WallLabels,
     sets: BTreeMap<String, KeywordSet>,
     by_person: NameIndex,
@@ -65,6 +75,7 @@ pub(super) struct WallIndex {
 impl WallIndex {
     /// Replaces the wall `old` with `new`, which has the same name. `None` stands for no wall.
     pub fn replace_wall(&mut self, old: Option<&StoredWall>, new: Option<&StoredWall>) {
+        let had_walls = !self.sets.is_empty();
         let old_set = old.and_then(|StoredWall { settings: wall, .. }| {
             self.by_person.remove_entry(&wall.people, &wall.name);
             self.by_group.remove_entry(iter_wall_groups(wall), &wall.name);
@@ -87,6 +98,12 @@ impl WallIndex {
             set
         });
         self.labels.replace_wall(old_set.as_ref(), new_set.as_ref());
+        // Without a wall, writers stay exempt from reading the versions that they replace.
+        let (quarantine, has_walls) = (&self.quarantine.0, !self.sets.is_empty());
+        if had_walls != has_walls {
+            self.labels
+                .replace_wall(had_walls.then_some(quarantine), has_walls.then_some(quarantine));
+        }
         self.is_shared_outdated |= old.into_iter().chain(new).any(|wall| wall.settings.everyone);
     }
 
@@ -102,7 +119,7 @@ impl WallIndex {
         }
     }
 
-    /// Adds the walls of `subject` to `restriction`.
+    /// Adds the walls of `subject` to `restriction`, and the quarantine if that denies anything.
     pub fn apply_walls(&self, subject: &WallSubject, restriction: &mut Restriction) {
         let exceptions = self.by_exception.find_entries(&subject.exception_names);
         let mut names = self.by_person.find_entries(&subject.names);
@@ -114,6 +131,9 @@ impl WallIndex {
             |name: &str| self.shared_names.binary_search_by(|other| other.as_str().cmp(name)).ok();
         let exempt_indexes = exceptions.into_iter().filter_map(find_index).collect();
         restriction.set_shared_denied(&self.shared_sets, exempt_indexes);
+        if restriction.iter_denied_sets().next().is_some() {
+            restriction.add_denied(self.quarantine.0.clone());
+        }
     }
 }
 

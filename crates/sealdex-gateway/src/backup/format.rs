@@ -74,6 +74,9 @@ pub(crate) enum Entry {
     /// See [`ChainPosition::snapshot_time`]. Both sections have this.
     SnapshotTime(u64),
     Hold(sealdex_client::Hold),
+    /// Identifies the cluster that wrote the backup. A cluster that has restored one of its backups
+    /// stores this among its tombstones. Formats 1 to 4 lack it.
+    Origin(sealdex_client::Tombstone),
 }
 
 /// The relation of a backup to its bases.

@@ -3,5 +3,6 @@
 pub(crate) mod base;
 pub(crate) mod format;
 pub(crate) mod lineage;
+pub(crate) mod quarantine;
 pub(crate) mod restored_settings;
 pub(crate) mod version_set;

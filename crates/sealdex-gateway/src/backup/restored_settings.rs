@@ -17,7 +17,7 @@ use crate::error::ApiError;
 /// The entries that were read and are not installed yet.
 pub(crate) struct RestoredSettings {
     state: Arc<GatewayState>,
-    step: Attempt,
+    pub step: Attempt,
     /// One for each wall.
     wall_steps: SingleSteps,
     /// `None` for a backup of a release without tombstones.

@@ -76,6 +76,7 @@ async fn stream_backup(
         let mut backup = BackupWriter::start(&master_key, &mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
         backup.write_entry(&Entry::SnapshotTime(snapshot_time), &mut writer.buffer);
+        backup.write_entry(&Entry::Origin(state.backup_origin), &mut writer.buffer);
         let mut tombstones = settings.list_tombstones()?;
         if state.access.directory.is_upgraded()? {
             tombstones.push(DirectoryStore::get_unrecorded_tombstone());

@@ -8,30 +8,28 @@ use axum::extract::Request;
 use bytes::Bytes;
 use sealdex_api::RestoreResponse;
 use sealdex_client::{
-    Attempt, Body, BodyKind, Content, Document, EncodedDocuments, Importer, JobKind, KeywordSet,
-    MemoryAccount, MemoryReservation,
+    Attempt, Body, BodyKind, Content, Document, EncodedDocuments, Importer, JobKind, MemoryAccount,
+    MemoryReservation,
 };
-use sealdex_text::query::Query;
-use sealdex_text::{ExtractedText, LabelSelection};
+use sealdex_text::ExtractedText;
 use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::access::DirectoryEntry;
 use crate::admission::UserShare;
 use crate::backup::format::{
     BackupReader, ChainPosition, Entry, EntryKind, FRAME_BYTES, build_error,
 };
 use crate::backup::lineage::LineageCheck;
+use crate::backup::quarantine::Quarantine;
 use crate::backup::restored_settings::RestoredSettings;
 use crate::backup::version_set::VersionSet;
 use crate::containers::expander::ContainerBacklog;
 use crate::context::{GatewayState, RequestContext};
-use crate::drives::ProtectedLabels;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::limits::{MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_FILE_BYTE, MEMORY_PER_TEXT_BYTE};
-use crate::request::read_boolean_parameter;
+use crate::request::read_boolean_parameters;
 use crate::reservation::resize_reservation;
 use crate::response::respond_with_json;
 
@@ -51,6 +49,7 @@ struct Restore {
     reader: BackupReader,
     importer: Importer,
     settings: RestoredSettings,
+    quarantine: Quarantine,
     /// The content of the next document, which can span many frames.
     content: SpooledTempFile,
     /// The documents that end in the current frame.
@@ -66,6 +65,7 @@ struct Restore {
 /// Add the documents, holds and access rules of a backup that has one of this gateway's master keys
 #[utoipa::path(post, path = "/v1/restore",
     params(("assume_order" = Option<bool>, Query, description = "Accept backups of formats 2 and 3 that are not one chain, because the first is the newest"),
+        ("trust_labels" = Option<bool>, Query, description = "Bring deleted documents back without the label `restored:unreviewed`, because none gained a walled label after the backup"),
         ("Idempotency-Key" = Option<String>, Header)),
     request_body(description = "The backup file. An incremental one is followed by its bases. The manifests of all, in the same order, may precede them",
         content(("application/octet-stream"))),
@@ -75,7 +75,8 @@ pub(crate) async fn restore_backup(
     request: Request,
 ) -> HandlerResult {
     context.caller.check_unrestricted("restore")?;
-    let assumes_order = read_boolean_parameter(&request, "assume_order")?;
+    let [assumes_order, trusts_labels] =
+        read_boolean_parameters(&request, ["assume_order", "trust_labels"])?;
     let state = context.state.clone();
     let account = context.get_permit().get_memory_account().clone();
     // A user who runs the command again sends a new key.
@@ -85,11 +86,12 @@ pub(crate) async fn restore_backup(
     let mut importer = context.begin_import(JobKind::Restore).await?;
     let reader =
         BackupReader::open(state.client.list_master_keys(), request.into_body(), &account).await?;
-    let label_state = state.clone();
-    importer.keep_labels(move || list_protected_labels(&label_state));
+    let quarantine = Quarantine::new(state.clone(), trusts_labels)?;
+    importer.keep_labels(quarantine.build_label_source());
     let steps = importer.begin_steps(&reader.get_backup_id())?;
     let mut restore = Restore {
         settings: RestoredSettings::new(state.clone(), steps),
+        quarantine,
         user: context.get_user_share(),
         reader,
         importer,
@@ -111,25 +113,11 @@ pub(crate) async fn restore_backup(
     let restored = restore.importer.finish().await;
     let restored = restored.map_err(|error| ApiError::from(error).qualify(has_changes))?;
     backlog.finish_new_containers(context).await?;
-    let RestoredSettings { added_key_names: api_keys, warnings, .. } = restore.settings;
+    let RestoredSettings { added_key_names: api_keys, mut warnings, .. } = restore.settings;
+    warnings.extend(restore.quarantine.build_warning().await);
     let response = RestoreResponse { restored, api_keys, warnings };
     context.set_audit_target(&response);
     Ok(respond_with_json(&response))
-}
-
-/// Returns the labels that a wall or an API key denies or a hold selects, as of the last read barrier.
-fn list_protected_labels(state: &GatewayState) -> sealdex_client::Result<LabelSelection> {
-    let entries = state.access.directory.list_replica_entries();
-    let entries =
-        entries.map_err(|error| sealdex_client::Error::Corrupt { reason: error.message })?;
-    let mut queries = vec![state.client.get_hold_query()?];
-    for entry in &entries {
-        if let DirectoryEntry::ApiKey { description, grammar, .. } = entry {
-            let denied = KeywordSet::parse_denied(description.deny.clone(), (*grammar).into());
-            queries.extend_from_slice(denied.get_queries());
-        }
-    }
-    Ok(ProtectedLabels::new(&entries, &Query::any(queries)).0)
 }
 
 impl Restore {
@@ -159,6 +147,7 @@ impl Restore {
             )));
         }
         if self.importer.publish_documents().await? {
+            self.quarantine.record_origin(&self.settings.step).await?;
             self.settings.install_added_files().await?;
             self.settings.install_access().await?;
         }
@@ -174,6 +163,7 @@ impl Restore {
         let mut manifest = VersionSet::new(&self.account)?;
         while let Some(entries) = self.reader.read_entries().await? {
             for entry in entries {
+                self.quarantine.observe_entry(&entry, &self.settings.step)?;
                 let Some(entry) = self.settings.consume_entry(entry).await? else { continue };
                 position.apply_entry(&entry);
                 match entry {

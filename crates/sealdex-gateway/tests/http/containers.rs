@@ -364,3 +364,21 @@ async fn interrupted_split_is_refused_by_queries_and_then_finished() {
     wait_until(async || get_container().await["container"] == "complete").await;
     assert_eq!(api.search_ids("client:acme").await.len(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_quarantines_a_deleted_member_and_the_members_of_a_deleted_container() {
+    let (_system, admin) = start_single_server().await;
+    let ann = admin.create_key(json!({"name": "ann", "scope": "read", "deny": ["a:b"]})).await;
+    let archive = build_archive(&[("a.txt", "lease one"), ("b.txt", "lease two")]);
+    admin.upload_file("x.zip", &archive, "k:v").expect_json().await;
+    let backup = admin.request("GET /v1/backup").expect_bytes().await;
+    for (id, expected_ids) in [("x.zip!%2Fa.txt", &["x.zip!/b.txt"][..]), ("x.zip", &[])] {
+        admin.request(&format!("DELETE /v1/documents/{id}")).expect_json().await;
+        admin.request("POST /v1/restore").body(backup.clone()).expect_json().await;
+        assert_eq!(admin.search_ids("lease").await.len(), 2);
+        assert_eq!(ann.search_ids("lease").await, expected_ids);
+    }
+    let release = json!({"remove_keywords": ["restored:unreviewed"]});
+    admin.request("PATCH /v1/documents/x.zip").json(&release).expect_json().await;
+    assert_eq!(ann.search_ids("lease").await.len(), 2);
+}

@@ -246,17 +246,75 @@ async fn restore_keeps_a_label_that_only_an_api_key_denies() {
     assert!(key.search_ids("lease").await.is_empty());
 }
 
+const QUARANTINE_LABEL: &str = "restored:unreviewed";
+
+/// Returns a writer behind a wall on `a:b`.
+async fn create_walled_key(admin: &Api) -> Api {
+    send_json(admin, "PUT /v1/walls/w", &json!({"deny": ["a:b"], "people": ["ann"]})).await;
+    admin.create_key(json!({"name": "ann", "scope": "write"})).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the deleted document has lost its walled label")]
-async fn deleted_document_returns_with_a_walled_label_that_followed_the_backup() {
+async fn deleted_document_returns_quarantined_until_an_admin_releases_it() {
+    for is_purged in [false, true] {
+        let (_system, admin) = start_single_server().await;
+        let ann = create_walled_key(&admin).await;
+        let denied = admin.create_key(json!({"name": "k", "scope": "read", "deny": ["a:b"]})).await;
+        let writer = admin.create_key(json!({"name": "bob", "scope": "write"})).await;
+        admin.put_document("kept", json!({"text": "lease"})).await;
+        let backup = add_label_after_backup(&admin, "a:b").await;
+        delete_entry(&admin, "documents/brief").await;
+        if is_purged {
+            admin.request("POST /v1/compact").expect_json().await;
+        }
+        // The second restore finds the document, and must keep its quarantine.
+        for _ in 0..2 {
+            let warnings = restore_backup(&admin, &backup).await;
+            for caller in [&ann, &denied] {
+                assert_eq!(caller.search_ids("lease").await, ["kept"]);
+                caller.request("GET /v1/documents/brief").expect_error(404, "brief").await;
+            }
+            assert!(warnings.contains("restored:unreviewed (1 in all)"), "{warnings}");
+            assert_eq!(writer.search_ids("lease").await, ["brief", "kept"]);
+        }
+        let mut release = json!({"remove_keywords": [QUARANTINE_LABEL]});
+        let request = writer.request("PATCH /v1/documents/brief").json(&release);
+        request.expect_error(403, QUARANTINE_LABEL).await;
+        release["query"] = QUARANTINE_LABEL.into();
+        send_json(&admin, "POST /v1/update-by-query", &release).await;
+        assert_eq!(restore_backup(&admin, &backup).await, "null");
+        assert_eq!(ann.search_ids("lease").await, ["brief", "kept"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_cluster_that_has_had_the_documents_quarantines_them() {
+    let (_source_system, source) = start_single_server().await;
+    let ann = create_walled_key(&source).await;
+    let backup = add_label_after_backup(&source, "a:b").await;
+    let (_target_system, target) = start_single_server().await;
+    send_json(&target, "PUT /v1/walls/other", &json!({"deny": ["c:d"], "people": ["ann"]})).await;
+    restore_backup(&target, &backup).await;
+    let target_ann = target.with_key(&ann.key);
+    assert_eq!(target_ann.search_ids("lease").await, ["brief"]);
+
+    delete_entry(&source, "documents/brief").await;
+    restore_backup(&source, &create_backup(&target).await).await;
+    assert_eq!(source.search_ids(QUARANTINE_LABEL).await, ["brief"]);
+
+    for (trusts_labels, visible_count) in [(false, 0), (true, 1)] {
+        delete_entry(&target, "documents/brief").await;
+        let request = target.request(&format!("POST /v1/restore?trust_labels={trusts_labels}"));
+        request.body(backup.clone()).expect_json().await;
+        assert_eq!(target_ann.search_ids("lease").await.len(), visible_count);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_without_a_denial_quarantines_nothing() {
     let (_system, admin) = start_single_server().await;
-    let ann = admin.create_key(json!({"name": "ann", "scope": "read"})).await;
-    send_json(&admin, "PUT /v1/walls/w", &json!({"deny": ["a:b"], "people": ["ann"]})).await;
     let backup = add_label_after_backup(&admin, "a:b").await;
     delete_entry(&admin, "documents/brief").await;
-    restore_backup(&admin, &backup).await;
-    assert!(
-        ann.search_ids("lease").await.is_empty(),
-        "the deleted document has lost its walled label"
-    );
+    assert_eq!(restore_backup(&admin, &backup).await, "null");
+    assert_eq!(admin.export_documents().await["brief"]["keywords"], json!([]));
 }

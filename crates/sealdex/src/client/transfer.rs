@@ -60,6 +60,10 @@ pub struct RestoreArguments {
     /// Confirm that the last file is the newest, if the files are of a release that recorded no time
     #[arg(long)]
     assume_order: bool,
+    /// Confirm that no deleted document gained a walled label after the backup, so that none
+    /// returns with the label restored:unreviewed
+    #[arg(long)]
+    trust_labels: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -163,9 +167,9 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     // With the manifests first, the gateway checks the order before it installs anything.
     let manifests = paths.iter().map(|path| find_manifest(path.as_ref()?).ok());
     let manifests = manifests.collect::<Option<Vec<_>>>().filter(|all| all.len() > 1);
-    let mut route = "/v1/restore?assume_order=true";
-    if !arguments.assume_order {
-        route = "/v1/restore";
+    let RestoreArguments { assume_order, trust_labels, .. } = arguments;
+    let route = &format!("/v1/restore?assume_order={assume_order}&trust_labels={trust_labels}");
+    if !assume_order {
         check_modification_times(manifests.as_deref().unwrap_or_default())?;
     }
     let progress = start_progress(length);

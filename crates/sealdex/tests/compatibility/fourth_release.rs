@@ -84,3 +84,21 @@ fn second_released_gateway_opens_its_directory() {
     fixture.wait_for_gateway();
     assert_searches(&fixture, &[&url]);
 }
+
+#[test]
+fn backup_without_an_origin_quarantines_a_document_that_was_deleted_since() {
+    let mut fixture = Fixture::unpack(Release::Fourth);
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    for hold in read_answers(&fixture, "held_ids").keys() {
+        fixture.run_command(&["hold", "release", hold]);
+    }
+    let key = format!("--api-key={}", fixture.read_file("client.key").trim());
+    let (_, warnings) = fixture.capture_output(&["restore", "base.backup"]);
+    fixture.assert_failure(&["get", "case-100", &key], "case-100");
+    fixture.run_command(&["get", "case-101", &key]);
+    fixture.wait_for_reindexing();
+    let command = warnings.split('`').find_map(|part| part.strip_prefix("sealdex label")).unwrap();
+    fixture.run_command(&Vec::from_iter(["label"].into_iter().chain(command.split_whitespace())));
+    fixture.run_command(&["get", "case-100", &key]);
+}

@@ -9,13 +9,16 @@ use sealdex_text::{LabelSelection, remove_label_quotes};
 use sealdex_transport::Lane;
 
 use crate::cluster::{Cluster, run_concurrently};
+use crate::containers::RoleFilter;
 use crate::record::Record;
+use crate::record::relation::IS_DELETED;
 use crate::snapshot::{CatalogView, HashedRecord, find_replaced_versions};
-use crate::{Error, Result, WallLabels};
+use crate::{Error, QUARANTINE_LABEL, Result, WallLabels};
 
 const MAX_CONCURRENT_READS: usize = 64;
 
-/// Returns the protected labels and periods, as of the last read barrier.
+/// Returns the protected labels and periods, as of the last read barrier. If they include
+/// [`QUARANTINE_LABEL`], each record that replaces no version gets it.
 pub(super) type LabelSource = Arc<dyn Fn() -> Result<LabelSelection> + Send + Sync>;
 
 /// Serves one publication. Only runs matter, because the tail overrides every run.
@@ -100,6 +103,44 @@ impl LabelKeeper {
             let record = &mut records[index].record;
             *record = difference.apply_to_record(record)?;
             self.changes.insert(index, difference);
+        }
+        if self.labels.terms.contains(QUARANTINE_LABEL) {
+            self.quarantine_absent_documents(catalog, records).await?;
+        }
+        Ok(())
+    }
+
+    async fn quarantine_absent_documents(
+        &self,
+        catalog: &CatalogView,
+        records: &mut [HashedRecord],
+    ) -> Result<()> {
+        let runs = Vec::from_iter(&catalog.runs);
+        let hashes = Vec::from_iter(records.iter().map(|record| record.hash));
+        let versions = find_replaced_versions(&self.cluster, &runs, records, hashes).await?;
+        let mut stored_indexes = HashSet::from_iter(versions.iter().map(|&(index, ..)| index));
+        // A deleted member or container leaves a record without labels.
+        let deleted_filter = RoleFilter::new(&self.cluster.keys, &[IS_DELETED]);
+        let mut reads = Vec::new();
+        for (index, run, ordinal) in versions {
+            tokio::task::coop::consume_budget().await;
+            if deleted_filter.may_match(run, ordinal) {
+                reads.push(async move {
+                    let old = run.read_record(&self.cluster, ordinal, Lane::Bulk).await?;
+                    Ok(old.get_role().is_deleted().then_some(index))
+                });
+            }
+        }
+        for index in run_concurrently(MAX_CONCURRENT_READS, reads).await?.into_iter().flatten() {
+            stored_indexes.remove(&index);
+        }
+        let missing = vec![QUARANTINE_LABEL.to_owned()];
+        let difference = LabelDifference { missing, ..LabelDifference::default() };
+        for (index, HashedRecord { record, .. }) in records.iter_mut().enumerate() {
+            if !stored_indexes.contains(&index) && !record.get_role().is_deleted() {
+                *record = difference.apply_to_record(record)?;
+                tokio::task::coop::consume_budget().await;
+            }
         }
         Ok(())
     }

@@ -1,12 +1,32 @@
 # A restore loses a label that was added after the backup
 
-Found by a model review. One case is fixed, and the other is open and has no fix.
+Found by a model review. It has two cases.
 
 **A label that only an API key denies** was not kept, so the key read the restored document. A restore now keeps it like a wall's.
 Test: `restore_keeps_a_label_that_only_an_api_key_denies`.
 
-**A document that was labelled and then deleted** returns with the backup's labels, outside the wall. This is open, and
-`deleted_document_returns_with_a_walled_label_that_followed_the_backup` is expected to fail.
+**A document that was labelled and then deleted** returns with the backup's labels, outside the wall. It is fixed by a quarantine.
+
+## The quarantine
+
+A restored document that replaces no version gets the label `restored:unreviewed`, if the cluster has had the backup's documents and denies anything. Every
+caller with a denial is also denied that label, and an admin removes it like any walled label. The purge is untouched, and every backup restores.
+
+The earlier analysis below rejected this, because walled callers' searches miss the documents. That was the wrong guess: a wall makes searches miss documents too, the
+restore warns of it, and a disclosure cannot be undone.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Has the cluster had these documents? | The backup names its cluster, and a complete restore records that name among the tombstones | "The cluster has a wall": the rerun of a failed recovery would quarantine the rest of the collection. It remains the rule for formats 1 to 4. The name alone: it misses a second restore after a recovery |
+| Who is denied the label? | Every caller with a denial, always. A resident index decides an absent label field without a request | A wall that the restore installs: for everyone, it restricts the admins too; for today's walled people, it misses later ones |
+| Which documents? | Those without a live version when their part is built, or with only the record of a deleted member | A lookup by the gateway before the import, which a delete can follow |
+
+A document whose ID was used again after its deletion counts as replaced, not as deleted, and keeps only the walled labels of that later version.
+
+Tests: `deleted_document_returns_quarantined_until_an_admin_releases_it`, `only_a_cluster_that_has_had_the_documents_quarantines_them`,
+`restore_quarantines_a_deleted_member_and_the_members_of_a_deleted_container` and `backup_without_an_origin_quarantines_a_document_that_was_deleted_since`.
+
+# The earlier analysis
 
 ## Why every fix breaks another guarantee
 
@@ -57,5 +77,3 @@ For the third case, let the backup have `brief` and `memo`. One gains `a:b` and 
   Nothing that an admin can look up or change in the cluster resolves that, so the backup never restores again. An option to override it discloses the document as before.
 
 So even a record without a false positive only turns this disclosure into a backup that does not restore, in one case of three. **No fix keeps the purge and "every backup restores", and in a new cluster none exists at all.**
-
-A backup that is taken after the labelling has the label, so that is the remedy in the README.

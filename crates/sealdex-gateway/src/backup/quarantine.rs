@@ -1,0 +1,117 @@
+//! Decides which labels a restore keeps, and whether it quarantines the documents that it brings back.
+//!
+//! A purged document leaves no record of a walled label that it gained after the backup. So it returns
+//! with [`QUARANTINE_LABEL`], which is denied to every caller to whom anything is denied.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use sealdex_client::{Attempt, KeywordSet, QUARANTINE_LABEL, SearchRequest, Tombstone};
+use sealdex_text::LabelSelection;
+use sealdex_text::query::Query;
+
+use super::format::Entry;
+use crate::access::DirectoryEntry;
+use crate::context::GatewayState;
+use crate::drives::ProtectedLabels;
+use crate::error::ApiError;
+
+pub(crate) struct Quarantine {
+    state: Arc<GatewayState>,
+    trusts_labels: bool,
+    /// See [`Entry::Origin`].
+    origin: Option<Tombstone>,
+    /// Whether this cluster has had the backup's documents, so that an absent one was deleted here.
+    is_active: Arc<AtomicBool>,
+}
+
+impl Quarantine {
+    /// With `trusts_labels`, nothing is quarantined. Call this before the backup's walls are installed.
+    pub fn new(state: Arc<GatewayState>, trusts_labels: bool) -> Result<Self, ApiError> {
+        // This decides for a backup without an origin, because a new cluster denies nothing yet.
+        let has_denials = state.access.directory.list_replica_entries()?.iter().any(is_denial);
+        let is_active = Arc::new(AtomicBool::new(has_denials && !trusts_labels));
+        Ok(Self { state, trusts_labels, origin: None, is_active })
+    }
+
+    /// Takes each entry of the newest backup, before that entry is installed.
+    pub fn observe_entry(&mut self, entry: &Entry, step: &Attempt) -> Result<(), ApiError> {
+        let own_origin = self.state.backup_origin;
+        let is_known = match entry {
+            &Entry::Origin(origin) => {
+                self.origin = Some(origin);
+                origin == own_origin || step.has_tombstone(origin)?
+            }
+            // The backup's cluster was itself restored from this one.
+            Entry::Tombstones(tombstones) if tombstones.contains(&own_origin) => true,
+            _ => return Ok(()),
+        };
+        self.is_active.store(is_known && !self.trusts_labels, Relaxed);
+        Ok(())
+    }
+
+    /// Returns the argument of [`sealdex_client::Importer::keep_labels`].
+    pub fn build_label_source(
+        &self,
+    ) -> impl Fn() -> sealdex_client::Result<LabelSelection> + use<> {
+        let (state, is_active) = (self.state.clone(), self.is_active.clone());
+        move || list_protected_labels(&state, is_active.load(Relaxed))
+    }
+
+    /// Records that this cluster has all documents of the backup. A restore that failed before this
+    /// can be run again without a quarantine.
+    pub async fn record_origin(&self, step: &Attempt) -> Result<(), ApiError> {
+        let origin = self.origin.filter(|&origin| origin != self.state.backup_origin);
+        Ok(step.add_tombstones(origin.as_slice()).await?)
+    }
+
+    /// Returns a warning unless the restore has certainly quarantined nothing.
+    pub async fn build_warning(&self) -> Option<String> {
+        let entries = self.state.access.directory.list_replica_entries().unwrap_or_default();
+        if !self.is_active.load(Relaxed) || !entries.iter().any(is_denial) {
+            return None;
+        }
+        let query = Some(Query::from_label(QUARANTINE_LABEL));
+        let request = SearchRequest { query, limit: Some(0), ..SearchRequest::default() };
+        let count = match self.state.client.search(request).await.map(|results| results.count()) {
+            Ok(0) => return None,
+            Ok(count) => format!(" ({count} in all)"),
+            Err(_) => String::new(),
+        };
+        Some(format!(
+            "documents that had been deleted may lack walled labels that they gained after the \
+             backup, so they have the label {QUARANTINE_LABEL}{count}, which hides them from every \
+             caller with a wall; correct their labels, and then remove that one: `sealdex label \
+             --query {QUARANTINE_LABEL} --remove {QUARANTINE_LABEL}`"
+        ))
+    }
+}
+
+fn is_denial(entry: &DirectoryEntry) -> bool {
+    entry.as_wall().is_some()
+        || matches!(entry, DirectoryEntry::ApiKey { description, .. } if !description.deny.is_empty())
+}
+
+/// Returns the labels that a wall or an API key denies or a hold selects, as of the last read barrier.
+fn list_protected_labels(
+    state: &GatewayState,
+    quarantines: bool,
+) -> sealdex_client::Result<LabelSelection> {
+    let entries = state.access.directory.list_replica_entries();
+    let entries =
+        entries.map_err(|error| sealdex_client::Error::Corrupt { reason: error.message })?;
+    let mut queries = vec![state.client.get_hold_query()?];
+    for entry in &entries {
+        if let DirectoryEntry::ApiKey { description, grammar, .. } = entry {
+            let denied = KeywordSet::parse_denied(description.deny.clone(), (*grammar).into());
+            queries.extend_from_slice(denied.get_queries());
+        }
+    }
+    let mut labels = ProtectedLabels::new(&entries, &Query::any(queries)).0;
+    // A hold on the label must not start a quarantine.
+    labels.terms.remove(QUARANTINE_LABEL);
+    if quarantines && entries.iter().any(is_denial) {
+        labels.terms.insert(QUARANTINE_LABEL.to_owned());
+    }
+    Ok(labels)
+}
