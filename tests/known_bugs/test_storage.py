@@ -16,7 +16,6 @@ from harness import (
     SMALL_SEGMENTS,
     check_behavior,
     kill_processes,
-    known_bug,
     list_processes_of,
     repeat_in_background,
     run_binary,
@@ -40,13 +39,6 @@ def create_deployment(directory):
     return directory / "server-1"
 
 
-def check_memo_stays_deleted(cluster, duration):
-    def is_served():
-        return cluster.get_status_code("GET", "/v1/documents/memo") == 200
-
-    check_behavior(not wait_until(is_served, duration), "the deleted document is served")
-
-
 def test_number_of_a_removed_server_is_refused(cluster):
     server = cluster.servers[2]
     cluster.run_cli("node", "remove", "3")
@@ -58,7 +50,6 @@ def test_number_of_a_removed_server_is_refused(cluster):
     assert len(cluster.get_status()["servers"]) == 2
 
 
-@known_bug("rollback-without-witness")
 def test_delete_survives_old_disk_while_its_witnesses_are_down(cluster, directory):
     intact, restored, lagging = cluster.servers
     cluster.put_document("memo", "lease")
@@ -71,7 +62,14 @@ def test_delete_survives_old_disk_while_its_witnesses_are_down(cluster, director
     cluster.erase_disk(restored, directory / "old-disk")
     for process in [restored, lagging, cluster.gateway]:
         cluster.restart_process(process)
-    check_memo_stays_deleted(cluster, 90)
+
+    def get_status_text():
+        return str(cluster.try_cli("status").stderr)
+
+    assert wait_until(lambda: "waits for server 1" in get_status_text())
+    assert cluster.get_status_code("GET", "/v1/documents/memo") == 503
+    cluster.restart_process(intact)
+    assert wait_until(lambda: cluster.get_status_code("GET", "/v1/documents/memo") == 404)
 
 
 def test_server_is_added_while_another_has_a_full_disk(start_cluster):

@@ -12,6 +12,7 @@ use crate::cluster::{Cluster, HeadFile, HeadTransport, read_member_file};
 use crate::containers::BacklogCache;
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
+use crate::log::Recovery;
 use crate::memory::MemoryBudget;
 use crate::search::Searcher;
 use crate::settings::{Setting, get_setting};
@@ -49,6 +50,47 @@ pub(crate) struct Components {
     _shutdown: DropGuard,
 }
 
+/// A gateway that reports its head to the servers, and has no state yet.
+pub struct StartingGateway {
+    cluster: Arc<Cluster>,
+    options: GatewayOptions,
+    indexer: IndexerConfig,
+    shutdown: DropGuard,
+}
+
+impl StartingGateway {
+    /// Reads the gateway's files.
+    pub async fn open(config: ClientConfig, options: GatewayOptions) -> Result<Self> {
+        let members = read_member_file(&options.head_file.with_extension("members")).await;
+        let head_file = HeadFile::open(options.head_file.clone(), config.cluster_id)?;
+        let (cluster, shutdown) = Cluster::start_with_members(&config, head_file, members)?;
+        Ok(Self { cluster, options, indexer: config.indexer, shutdown })
+    }
+
+    /// See [`Client::get_recovery`].
+    pub fn get_recovery(&self) -> Recovery {
+        Recovery(self.cluster.clone())
+    }
+
+    /// Makes one attempt to read the log. It may be repeated after a failure.
+    pub async fn reach_cluster(&self) -> Result<()> {
+        let GatewayOptions { head_file, head_transport, .. } = &self.options;
+        self.cluster
+            .start_head_exchange(head_transport.clone(), head_file.with_extension("peers"))
+            .await
+    }
+
+    /// Requires that [`Self::reach_cluster`] has succeeded.
+    pub fn into_client(self) -> Result<Client> {
+        let Self { cluster, options: GatewayOptions { head_file, url, .. }, indexer, shutdown } =
+            self;
+        cluster.spawn_task(cluster.clone().store_members(head_file.with_extension("members")));
+        cluster.spawn_task(cluster.clone().run_registration(url));
+        cluster.spawn_task(cluster.clone().publish_heads());
+        Client::follow_cluster(cluster, Some(head_file.with_file_name(".")), indexer, shutdown)
+    }
+}
+
 impl Client {
     /// Connects to the cluster and checks the master key. A majority of the servers must answer.
     pub async fn connect(config: ClientConfig) -> Result<Self> {
@@ -59,16 +101,14 @@ impl Client {
 
     /// Like [`Self::connect`], for a gateway.
     pub async fn connect_gateway(config: ClientConfig, options: GatewayOptions) -> Result<Self> {
-        let table_directory = Some(options.head_file.with_file_name("."));
-        let urls_path = options.head_file.with_extension("peers");
-        let members_path = options.head_file.with_extension("members");
-        let members = read_member_file(&members_path).await;
-        let head_file = HeadFile::open(options.head_file, config.cluster_id)?;
-        let (cluster, shutdown) = Cluster::start_with_members(&config, head_file, members)?;
-        cluster.start_head_exchange(options.head_transport, urls_path).await?;
-        cluster.spawn_task(cluster.clone().store_members(members_path));
-        cluster.spawn_task(cluster.clone().run_registration(options.url));
-        Self::follow_cluster(cluster, table_directory, config.indexer, shutdown)
+        let starting = StartingGateway::open(config, options).await?;
+        starting.reach_cluster().await?;
+        starting.into_client()
+    }
+
+    /// Returns the operations that work while the servers have no leader.
+    pub fn get_recovery(&self) -> Recovery {
+        Recovery(self.0.cluster.clone())
     }
 
     fn follow_cluster(

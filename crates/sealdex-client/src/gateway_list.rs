@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use sealdex_protocol::limits::MAX_GATEWAYS;
-use sealdex_protocol::membership::Membership;
+use sealdex_protocol::membership::{GatewayMember, Membership};
 use sealdex_protocol::message::{GatewayContact, ServerStatus};
 use serde::Serialize;
 
@@ -18,8 +18,10 @@ const MAX_IDLE_SECONDS: u64 = 3;
 pub struct GatewaySummary {
     /// The fingerprint of its key.
     pub id: String,
-    /// `None` if its holder has never run as a gateway.
+    /// `None` until its holder has registered as a gateway.
     pub url: Option<String>,
+    /// Whether its registration is complete, so that its head can replace an absent server's answer.
+    pub witness: bool,
     /// Whether this status comes from it.
     pub current: bool,
     /// Whether the servers refuse it.
@@ -54,6 +56,7 @@ pub(crate) fn list_gateways(
         GatewaySummary {
             id: key.to_string(),
             url: member.map(|member| member.url.clone()).filter(|url| !url.is_empty()),
+            witness: member.is_some_and(GatewayMember::is_witness),
             current: key == cluster.fingerprint,
             reachable: cluster.log.peers.is_reachable(key),
             revoked: member.is_some_and(|member| member.is_revoked),

@@ -73,7 +73,7 @@ mod verify;
 pub use added_files::SetChange;
 pub use arrival::Arrival;
 pub use attempt::{Attempt, NextStep, RequestDigest};
-pub use client::{Client, GatewayOptions};
+pub use client::{Client, GatewayOptions, StartingGateway};
 pub use cluster::HeadTransport;
 pub use config::{ClientConfig, IndexerConfig};
 pub use containers::{
@@ -92,6 +92,7 @@ pub use holds::{Format1Hold, Format3Hold, Hold, HoldExemption, RESTORED_SUFFIX, 
 pub use indexer::{BatchImporter, EncodedDocuments, Importer, StalledTask};
 pub use jobs::{Job, JobKind, JobStatus, JobSummary, Progress, SingleSteps};
 pub use key_rotation::KeyStatus;
+pub use log::{AcceptedLoss, Recovery, WaitingServer};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};
 pub use read::StoredDocument;
 pub use record::build_source_query;

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::future::join_all;
-use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response, ServerStatus};
@@ -21,7 +20,7 @@ use tokio::time::timeout;
 use crate::containers::count_documents;
 use crate::gateway_list::{GatewaySummary, list_gateways};
 use crate::snapshot::CatalogView;
-use crate::{Client, Result, StalledTask};
+use crate::{Client, Result, StalledTask, WaitingServer};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -72,6 +71,8 @@ pub struct ClusterStatus {
     pub unreachable_gateway_count: usize,
     /// Whether the servers have shown another gateway a different log.
     pub log_forked: bool,
+    /// The servers that take no part in the log until they have evidence that no update is lost.
+    pub waiting_servers: Vec<WaitingServer>,
     /// What is waiting for repair.
     pub repairs: PendingRepairs,
     /// User and system time of this process.
@@ -158,13 +159,16 @@ impl Client {
         let membership = cluster.get_membership();
         let members = membership.members.iter();
         let statuses = join_all(members.clone().map(|member| self.fetch_status(member)));
-        let heads = join_all(members.clone().map(|member| self.has_applied(member, head)));
-        let (statuses, heads, outdated_document_count) = tokio::join!(statuses, heads, async {
-            if !may_be_outdated {
-                return Some(0);
-            }
-            Some(timeout(STATUS_TIMEOUT / 2, self.search_outdated(0)).await.ok()?.ok()?.count())
-        });
+        let heads = join_all(members.clone().map(|member| cluster.has_applied(member, head)));
+        let recovery = self.get_recovery();
+        let waits = recovery.list_waiting_servers();
+        let (statuses, heads, waiting_servers, outdated_document_count) =
+            tokio::join!(statuses, heads, waits, async {
+                if !may_be_outdated {
+                    return Some(0);
+                }
+                Some(timeout(STATUS_TIMEOUT / 2, self.search_outdated(0)).await.ok()?.ok()?.count())
+            });
         let gateways = list_gateways(&membership, &statuses, cluster);
         let unreachable_gateway_count = gateways
             .iter()
@@ -224,6 +228,7 @@ impl Client {
                     .count(),
                 unreachable_gateway_count,
                 log_forked,
+                waiting_servers,
                 repairs: PendingRepairs { segments, objects },
                 gateway_cpu_seconds: process::get_cpu_seconds(),
                 gateway_memory_bytes: process::get_memory_bytes(),
@@ -243,12 +248,6 @@ impl Client {
             Ok(Response::Status(status)) => status,
             _ => ServerStatus::default(),
         }
-    }
-
-    /// Whether the chain of `member` includes `head`, or reaches it within a short wait.
-    async fn has_applied(&self, member: &Member, head: ChainHead) -> bool {
-        let reply = self.0.cluster.request_digest(&member.address, head.index).await;
-        reply.is_some_and(|reply| reply.digest == Some(head.digest))
     }
 
     fn describe_server(

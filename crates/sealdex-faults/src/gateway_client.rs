@@ -47,7 +47,7 @@ impl From<reqwest::Error> for RequestError {
 #[derive(Clone)]
 pub struct GatewayClient {
     http: reqwest::Client,
-    url: String,
+    pub(crate) url: String,
     api_key: String,
 }
 

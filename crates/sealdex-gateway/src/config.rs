@@ -13,6 +13,7 @@ use crate::key_files::KeyFiles;
 use crate::limits::MIN_API_KEY_BYTES;
 
 /// Everything that a gateway needs to run.
+#[derive(Clone)]
 pub struct GatewayConfig {
     /// How to reach and decrypt the cluster.
     pub client: ClientConfig,

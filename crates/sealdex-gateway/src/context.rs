@@ -1,7 +1,5 @@
 //! What handlers work with: the state of the gateway and the context of one request.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,7 +17,7 @@ use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
 use crate::containers::locks::ContainerLocks;
-use crate::data_directory::recreate_directory;
+use crate::data_directory::{create_subdirectory, recreate_directory};
 use crate::error::{ApiError, ErrorCode};
 use crate::key_files::KeyFiles;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
@@ -47,14 +45,10 @@ pub(crate) struct GatewayState {
 
 impl GatewayState {
     pub async fn new(client: Client, config: &GatewayConfig) -> Result<Self, GatewayError> {
-        let spool_directory = config.data_directory.join("upload-spool");
-        let audit_directory = config.data_directory.join("audit");
         // Removes the plaintext of uploads that a crash interrupted.
-        let _ = std::fs::remove_dir_all(&spool_directory);
-        for directory in [&spool_directory, &audit_directory] {
-            let created = DirBuilder::new().recursive(true).mode(0o700).create(directory);
-            created.map_err(|error| GatewayError::DataDirectory(directory.clone(), error))?;
-        }
+        let _ = std::fs::remove_dir_all(config.data_directory.join("upload-spool"));
+        let spool_directory = create_subdirectory(config, "upload-spool")?;
+        let audit_directory = create_subdirectory(config, "audit")?;
         let built_in_key = BuiltInKey::register(&client, config).await?;
         Ok(Self {
             access: CallerAuthenticator::new(client.clone(), built_in_key),

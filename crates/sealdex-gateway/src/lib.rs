@@ -38,6 +38,7 @@ mod routes;
 mod search;
 mod server;
 mod shared_barrier;
+mod startup_listener;
 mod upload;
 
 pub use access::generate_api_key;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use sealdex_client::{Arrival, Client, ClientConfig, GatewayOptions};
+use sealdex_client::{Arrival, Client, GatewayOptions, StartingGateway};
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::time::{sleep, timeout};
@@ -15,15 +15,18 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
 use crate::containers::expander::run_expander;
 use crate::context::GatewayState;
+use crate::data_directory::create_subdirectory;
 use crate::extraction::reindexer::run_reindexer;
 use crate::head_exchange::HttpHeadTransport;
 use crate::limits::{INDEX_LOAD_TIMEOUT, MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::public_url::build_public_url;
 use crate::router::Dispatcher;
+use crate::startup_listener::StartupListener;
 
 const LISTEN_BACKLOG: u32 = 8192;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,8 +37,15 @@ pub async fn run_gateway(
     config: GatewayConfig,
     shutdown: CancellationToken,
 ) -> Result<(), GatewayError> {
-    if let Some(gateway) = shutdown.run_until_cancelled(Gateway::start(config)).await {
-        gateway?.serve(shutdown).await;
+    while let Some(gateway) = shutdown.run_until_cancelled(Gateway::start(config.clone())).await {
+        let gateway = gateway?;
+        let (recovery, stop) = (gateway.state.client.get_recovery(), shutdown.child_token());
+        // After an accepted loss of updates, everything that the gateway has in memory is void.
+        let stop_on_discard = stop.run_until_cancelled(async {
+            recovery.wait_for_discarded_head().await;
+            stop.cancel();
+        });
+        tokio::join!(gateway.serve(stop.clone()), stop_on_discard);
     }
     Ok(())
 }
@@ -52,7 +62,7 @@ pub struct Gateway {
 
 impl Gateway {
     /// Checks `config`, waits until the cluster answers and the index is loaded, and only then
-    /// accepts connections. Until then, a refused connection sends clients to another gateway.
+    /// serves. Until then, a refused connection or status 503 sends clients to another gateway.
     pub async fn start(config: GatewayConfig) -> Result<Self, GatewayError> {
         if config.admin_api_key.trim().len() < MIN_API_KEY_BYTES {
             return Err(GatewayError::AdminApiKeyTooShort);
@@ -65,18 +75,18 @@ impl Gateway {
             return Err(GatewayError::HttpsRequired(address));
         }
         let socket = bind_socket(address).map_err(listen_error)?;
-        let url = build_public_url(&config, socket.local_addr().map_err(listen_error)?).await;
+        let local_address = socket.local_addr().map_err(listen_error)?;
+        let url = build_public_url(&config, local_address).await;
         let options = GatewayOptions {
             head_transport: Arc::new(HttpHeadTransport::new()),
             head_file: config.data_directory.join("head"),
             url,
         };
-        let client = connect_client(&config.client, &options).await?;
+        let client = connect_client(&config, &options, local_address, &tls).await?;
         let state = Arc::new(GatewayState::new(client, &config).await?);
         wait_for_index(&state.client).await;
         let first_arrival = *state.client.subscribe_to_arrivals().borrow();
         let listener = socket.listen(LISTEN_BACKLOG).map_err(listen_error)?;
-        let local_address = listener.local_addr().map_err(listen_error)?;
         tracing::info!(%local_address, https = tls.is_some(), "gateway is listening");
         Ok(Self { listener, first_arrival, local_address, tls, state })
     }
@@ -141,26 +151,64 @@ fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
+/// Retries until the gateway can read the log. From the first failure on, a [`StartupListener`] has `address`.
 async fn connect_client(
-    config: &ClientConfig,
+    config: &GatewayConfig,
     options: &GatewayOptions,
-) -> Result<Client, sealdex_client::Error> {
+    address: SocketAddr,
+    tls: &Option<TlsAcceptor>,
+) -> Result<Client, GatewayError> {
+    loop {
+        let open = || StartingGateway::open(config.client.clone(), options.clone());
+        let starting = retry_while_unavailable(open, || ()).await?;
+        let recovery = starting.get_recovery();
+        let (has_failed, stop) = (CancellationToken::new(), CancellationToken::new());
+        let connect = async {
+            let _cancel_on_return = stop.drop_guard_ref();
+            tokio::select! {
+                biased;
+                () = recovery.wait_for_discarded_head() => None,
+                result = retry_while_unavailable(|| starting.reach_cluster(), || has_failed.cancel()) => Some(result),
+            }
+        };
+        let listen = async {
+            stop.run_until_cancelled(has_failed.cancelled()).await?;
+            let listener =
+                bind_socket(address).and_then(|socket| socket.listen(LISTEN_BACKLOG)).ok()?;
+            let audit_log = AuditLog::start(create_subdirectory(config, "audit").ok()?);
+            let (recovery, tls) = (recovery.clone(), tls.clone());
+            let admin_api_key = config.admin_api_key.trim().to_owned();
+            let startup = Arc::new(StartupListener { recovery, admin_api_key, audit_log, tls });
+            startup.serve(listener, stop.clone()).await;
+            Some(())
+        };
+        if let (Some(result), _) = tokio::join!(connect, listen) {
+            result?;
+            return Ok(starting.into_client()?);
+        }
+    }
+}
+
+async fn retry_while_unavailable<T, F: Future<Output = sealdex_client::Result<T>>>(
+    attempt: impl Fn() -> F,
+    record_failure: impl Fn(),
+) -> sealdex_client::Result<T> {
     use sealdex_client::Error::{LogDiverged, OutcomeUnknown, Overloaded, Unavailable};
     loop {
-        match Client::connect_gateway(config.clone(), options.clone()).await {
+        match attempt().await {
             Err(error @ (Unavailable { .. } | Overloaded { .. } | OutcomeUnknown { .. })) => {
                 tracing::warn!(%error, "waiting for the cluster");
-                sleep(RETRY_INTERVAL).await;
             }
             // Each attempt tells the other gateways, some of which may be down now.
             Err(error @ LogDiverged { .. }) => tracing::error!(
                 %error,
-                "refusing to serve. Start the servers that have the later log. To accept the loss of \
-                 updates instead, stop every process and delete the file `head` in each gateway's \
-                 data directory, and `heads` in each server's"
+                "refusing to serve. Start the servers that have the later log, or run `sealdex node \
+                 accept-loss`"
             ),
             result => return result,
         }
+        record_failure();
+        sleep(RETRY_INTERVAL).await;
     }
 }
 

@@ -14,6 +14,7 @@ pub mod membership;
 pub mod message;
 pub mod placement;
 pub mod proposal;
+pub mod recovery;
 pub mod removal;
 mod replica_groups;
 pub mod segment_trailer;

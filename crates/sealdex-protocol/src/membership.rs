@@ -23,9 +23,16 @@ pub struct Membership {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayMember {
     pub key: KeyFingerprint,
-    /// The base URL of its HTTP API. Empty if it was revoked before its first start.
+    /// The base URL of its HTTP API. Empty until its first registration is safe from an old disk.
     pub url: String,
     pub is_revoked: bool,
+}
+
+impl GatewayMember {
+    /// Whether every server that restarts without all its peers needs this gateway's head.
+    pub fn is_witness(&self) -> bool {
+        !self.url.is_empty() && !self.is_revoked
+    }
 }
 
 /// One server.

@@ -12,6 +12,7 @@ pub use crate::ids::Role;
 use crate::limits::MAX_SYNC_BYTES;
 use crate::membership::Membership;
 use crate::proposal::Origin;
+use crate::recovery::{Challenge, HeadReport, RecoveryWait};
 use crate::removal::{ObjectRanges, Removal};
 use crate::storage_message::{StorageRequest, StorageResponse, StoredHead};
 use crate::version::Version;
@@ -37,9 +38,8 @@ pub enum Request {
     Storage(StorageRequest),
     /// A message between the log modules of two servers.
     Consensus(Bytes),
-    /// States the last committed entry that the gateway has seen. The server then supports no
-    /// leader whose log lacks it. It also learns those `members` that its own log lacks.
-    ReportHead { entry: EntryId, members: Vec<ServerAddress> },
+    /// States the last committed entry that the client has seen.
+    ReportHead(HeadReport),
     /// Asks for the digest at `index`, for which the server waits up to
     /// [`DIGEST_WAIT`](crate::limits::DIGEST_WAIT).
     GetDigest { index: u64 },
@@ -51,9 +51,13 @@ pub enum Request {
     /// Like `Sync`, without its limit on the reply's size. A gateway sends one at a time.
     DownloadBacklog { after_index: u64 },
     /// Asks for a [`StateDescription`], which a server gives before its log is verified too.
-    DescribeState,
+    DescribeState { includes_deposits: bool },
     /// Tells the leader that the objects in `checked` are safe without the servers that `removal` takes.
     ReportCheckedObjects { removal: Removal, checked: ObjectRanges },
+    /// Leaves the encrypted head that a witness has stored, or with `None` asks for all of those.
+    ExchangePublishedHeads(Option<(KeyFingerprint, Bytes)>),
+    /// Ends the server's [`RecoveryWait`] if a majority answers, which can lose updates.
+    AcceptLoss,
 }
 
 impl Request {
@@ -65,8 +69,10 @@ impl Request {
             | Self::GetCommands { .. }
             | Self::DownloadBacklog { .. }
             | Self::Purge { .. }
-            | Self::ReportHead { .. }
-            | Self::DescribeState
+            | Self::ReportHead(_)
+            | Self::ExchangePublishedHeads(_)
+            | Self::AcceptLoss
+            | Self::DescribeState { .. }
             | Self::ReportCheckedObjects { .. }
             | Self::GetDigest { .. }
             | Self::DeposeLeader(_)
@@ -121,7 +127,7 @@ pub enum Response {
     Consensus(Bytes),
     /// Answers [`Request::ReportHead`]. `peers` lets a starting gateway reach the servers that are
     /// not among its seeds.
-    HeadRecorded { last_entry: EntryId, peers: Vec<ServerAddress> },
+    HeadRecorded { challenges: Vec<Challenge>, peers: Vec<ServerAddress> },
     /// Answers [`Request::GetDigest`].
     Digest(DigestReply),
     /// Answers [`Request::DeposeLeader`].
@@ -130,6 +136,10 @@ pub enum Response {
     StateDescribed(StateDescription),
     /// Answers [`Request::ReportCheckedObjects`], with the ranges that any gateway has reported.
     CheckedObjects(ObjectRanges),
+    /// Answers [`Request::ExchangePublishedHeads`].
+    PublishedHeads(Vec<Bytes>),
+    /// Answers [`Request::AcceptLoss`].
+    LossAccepted,
 }
 
 /// What a server knows that can contradict the state of a leader.
@@ -143,6 +153,8 @@ pub struct StateDescription {
     pub addresses: Vec<ServerAddress>,
     /// The heads that gateways have deposited with it.
     pub deposits: Vec<StoredHead>,
+    /// Why it follows no leader, if it lacks evidence.
+    pub wait: Option<RecoveryWait>,
 }
 
 /// The state of a server when it received a request.

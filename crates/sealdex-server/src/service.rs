@@ -202,10 +202,18 @@ impl Handler for Service {
             Request::Propose(proposal) => {
                 self.log.get_handle()?.commit_proposal(peer, proposal).await?
             }
-            Request::ReportHead { entry, members } => {
-                self.log.record_gateway_head(entry, members)?
+            Request::ReportHead(report) => self.log.record_gateway_head(report)?,
+            Request::ExchangePublishedHeads(head) => {
+                Response::PublishedHeads(self.log.exchange_published_heads(head))
             }
-            Request::DescribeState => Response::StateDescribed(self.describe_state().await),
+            Request::AcceptLoss => {
+                self.log.accept_loss();
+                Response::LossAccepted
+            }
+            Request::DescribeState { includes_deposits: false } => {
+                Response::StateDescribed(self.log.describe_state())
+            }
+            Request::DescribeState { .. } => Response::StateDescribed(self.describe_state().await),
             Request::ReportCheckedObjects { removal, checked } => {
                 let log = self.log.get_handle()?;
                 Response::CheckedObjects(log.record_checked_objects(removal, checked)?)

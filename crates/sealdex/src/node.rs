@@ -52,6 +52,12 @@ pub enum NodeCommand {
         #[command(flatten)]
         connection: ConnectionArguments,
     },
+    /// Continue without the servers and gateways that `sealdex status` waits for. Acknowledged
+    /// updates that only they know of are lost, and deleted documents can return
+    AcceptLoss {
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
     /// Make the servers refuse a retired or stolen gateway for good
     RevokeGateway {
         /// The gateway's ID in `sealdex status`
@@ -136,6 +142,7 @@ pub async fn run_node_command(command: NodeCommand) -> Result<()> {
             println!("Server {number} is in zone {zone}.");
             Ok(())
         }
+        NodeCommand::AcceptLoss { connection } => accept_loss(&connection).await,
         NodeCommand::RevokeGateway { id, unlisted, connection } => {
             let path = format!("/v1/gateways/{id}?unlisted={unlisted}");
             connection.connect()?.request_json(Method::DELETE, &path, None).await?;
@@ -145,6 +152,29 @@ pub async fn run_node_command(command: NodeCommand) -> Result<()> {
             Ok(())
         }
     }
+}
+
+async fn accept_loss(connection: &ConnectionArguments) -> Result<()> {
+    let accepted =
+        connection.connect()?.request_json(Method::POST, "/v1/accept-loss", None).await?;
+    let waits = accepted["servers"].as_array().context("the reply has no `servers`")?;
+    let messages = waits.iter().flat_map(|wait| wait["message"].as_str());
+    let mut lines = Vec::from_iter(messages.map(|message| format!("Accepted: {message}.")));
+    if accepted["heads_discarded"] == true {
+        lines.push("Acknowledged updates are lost. The gateways forget them, and restart.".into());
+    }
+    if accepted["gateway_registered"] == true {
+        lines.push("This gateway registers without the others.".into());
+    }
+    match lines.is_empty() {
+        true => println!("Nothing waits, so nothing has changed."),
+        false => println!(
+            "{}\nRemove lost servers with `sealdex node remove`, and lost gateways with `sealdex node \
+             revoke-gateway`.",
+            lines.join("\n")
+        ),
+    }
+    Ok(())
 }
 
 async fn add_server(

@@ -9,8 +9,8 @@ of the last updates has vanished, and that gateway collects their files as garba
 `servers/garbage.rs`). Only a deposit proves that the log is longer.
 
 **Why.** A server deletes only what is garbage in its own state, so it must follow a fork that a majority has confirmed. One that has applied the
-update [now refuses that fork](rollback-without-witness.md). What remains is a holder that was cut off between its upload and the commit, beside a
-liar or an old disk. It [cannot tell](stale-read-without-head-exchange.md) that run from one in which the writer crashed before its commit, and the
+update [now refuses that fork](../fixed/log/rollback-without-witness.md). What remains is a holder that was cut off between its upload and the commit, beside a
+liar. It [cannot tell](stale-read-without-head-exchange.md) that run from one in which the writer crashed before its commit, and the
 file is garbage. A deposit before each acknowledgment would have to reach every holder, so one failed server would stop updates.
 
 **Wrong guess.** That the loss needs a lying majority, which could destroy the files anyway. One liar and one lagging holder of three suffice.

@@ -279,6 +279,10 @@ class Client:
         """Return the state of the cluster and of each server."""
         return dict(self._transport.send_request("GET", "/v1/status"))
 
+    def accept_loss(self) -> dict[str, Any]:
+        """Continue without those whom `waiting_servers` in the status names, which can lose updates."""
+        return dict(self._transport.send_request("POST", "/v1/accept-loss"))
+
     def start_key_rotation(self) -> dict[str, Any]:
         """Switch the cluster to the next master key, and return `master_key` of the status."""
         return dict(self._transport.send_request("POST", "/v1/key-rotation"))

@@ -16,7 +16,14 @@ import httpx
 from sealdex._types import SealdexError
 
 RETRYABLE_STATUSES = {None, 408, 428, 429, 502, 503, 504}
-READING_POST_SUFFIXES = ("/search", "/multi-search", "/text", "/export-by-query", "/backup")
+READING_POST_SUFFIXES = (
+    "/search",
+    "/multi-search",
+    "/text",
+    "/export-by-query",
+    "/backup",
+    "/v1/accept-loss",
+)
 # Lets a gateway refuse an attempt if it may have forgotten an earlier one that applied.
 LOG_INDEX_HEADER = "Sealdex-Log-Index"
 # An update first fetches an index that is older, so that its retries do not expire at once.

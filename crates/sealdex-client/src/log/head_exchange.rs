@@ -63,6 +63,7 @@ impl Cluster {
                 .wait_for(|progress| progress.is_reachable.is_some())
                 .await;
         }
+        self.run_barrier().await?;
         let cluster = self.clone();
         self.spawn_task(async move {
             loop {
@@ -74,7 +75,7 @@ impl Cluster {
                 cluster.open_links();
             }
         });
-        self.run_barrier().await
+        Ok(())
     }
 
     /// Returns the URLs of the other gateways in `membership`, one on each line.
@@ -96,8 +97,13 @@ impl Cluster {
     pub fn find_missing_deposit(&self, deposits: &[StoredHead]) -> Option<MissingDeposit> {
         let keys = self.keys.get_data_keys();
         let epoch = keys.current.get_epoch();
-        let missing = decrypt_deposits(&keys, deposits.iter())
-            .chain(decrypt_later_deposits(&self.keys, epoch, deposits.iter()))
+        let heads = decrypt_deposits(&keys, deposits.iter()).chain(decrypt_later_deposits(
+            &self.keys,
+            epoch,
+            deposits.iter(),
+        ));
+        let missing = self
+            .select_current_heads(heads.collect())
             .find(|head| head.is_missing_from(&self.log.replica.read()));
         if let Some(head) = missing {
             return Some(MissingDeposit::Authentic { seen_index: head.seen.index });
@@ -107,6 +113,20 @@ impl Cluster {
         versions
             .any(|version| !known_versions.contains(version))
             .then_some(MissingDeposit::UnknownEpoch)
+    }
+
+    /// Returns those `heads` that no accepted loss has voided, and adopts their generation.
+    pub(super) fn select_current_heads(
+        &self,
+        heads: Vec<(GatewayHead, u64)>,
+    ) -> impl Iterator<Item = GatewayHead> + use<> {
+        let generations = heads.iter().map(|(_, generation)| *generation);
+        let latest = generations.fold(self.log.head_file.get_generation(), u64::max);
+        // Only a gateway connects again after its head is discarded.
+        if self.log.peers.transport.get().is_some() || !self.has_state() {
+            self.log.head_file.adopt_generation(latest);
+        }
+        heads.into_iter().filter(move |(_, generation)| *generation == latest).map(|(head, _)| head)
     }
 
     /// Waits until a received head that the replica lacks is durable, for less than a writer waits.
@@ -208,12 +228,13 @@ impl Cluster {
     }
 
     fn encrypt_head(&self, keys: &Keys, context: &[u8]) -> Vec<u8> {
-        let plaintext = codec::encode(&(self.fingerprint, self.log.head_file.get_head()));
+        let plaintext = codec::encode(&(self.fingerprint, self.log.head_file.get_current_head()));
         encrypt_message(keys, Purpose::HeadExchange, context, &plaintext)
     }
 
     fn receive_head(&self, keys: &Keys, request: &[u8], message: &[u8]) -> Result<KeyFingerprint> {
         let (sender, head) = decrypt_head(keys, request, message)?;
+        let Some(head) = self.select_current_heads(vec![head]).next() else { return Ok(sender) };
         let peers = &self.log.peers;
         if let Some(link) = peers.links.lock().get(&sender) {
             *link.reported_head.lock() = head.seen;
@@ -227,11 +248,11 @@ impl Cluster {
     }
 }
 
-/// Returns the heads in those `deposits` that are authentic under `keys`.
+/// Returns the heads, with their generations, in those `deposits` that are authentic under `keys`.
 pub(super) fn decrypt_deposits<'a>(
     keys: &DataKeys,
     deposits: impl Iterator<Item = &'a StoredHead>,
-) -> impl Iterator<Item = GatewayHead> {
+) -> impl Iterator<Item = (GatewayHead, u64)> {
     deposits.flat_map(move |deposit| {
         let mut keys = keys.iter_keys();
         keys.find_map(|keys| Some(decrypt_head(keys, DEPOSIT_CONTEXT, &deposit.ciphertext).ok()?.1))
@@ -244,7 +265,7 @@ pub(super) fn decrypt_later_deposits<'a>(
     keys: &Keyring,
     epoch: u32,
     deposits: impl Iterator<Item = &'a StoredHead>,
-) -> impl Iterator<Item = GatewayHead> {
+) -> impl Iterator<Item = (GatewayHead, u64)> {
     deposits.flat_map(move |StoredHead { ciphertext, .. }| {
         let has_version = |&later: &u32| ciphertext.first() == Some(&get_message_version(later));
         let later_epoch = (epoch + 1..).take(u8::MAX.into()).find(has_version)?;
@@ -259,6 +280,11 @@ fn decrypt_head(
     keys: &Keys,
     context: &[u8],
     message: &[u8],
-) -> Result<(KeyFingerprint, GatewayHead)> {
-    Ok(codec::decode(&decrypt_message(keys, Purpose::HeadExchange, context, message)?)?)
+) -> Result<(KeyFingerprint, (GatewayHead, u64))> {
+    let plaintext = decrypt_message(keys, Purpose::HeadExchange, context, message)?;
+    let mut rest = &plaintext[..];
+    let (sender, head) = codec::decode_next(&mut rest)?;
+    // The deposits of earlier releases have no generation.
+    let generation = if rest.is_empty() { 0 } else { codec::decode(rest)? };
+    Ok((sender, (head, generation)))
 }

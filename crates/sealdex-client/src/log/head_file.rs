@@ -13,16 +13,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use sealdex_protocol::{ClusterId, EntryId, KeyFingerprint, codec};
+use sealdex_protocol::recovery::HeadReport;
+use sealdex_protocol::{ClusterId, KeyFingerprint, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use super::heads::GatewayHead;
 use crate::{Error, Result};
 
-const VERSION: u8 = 2;
-/// Its slots end before `received`.
-const PREVIOUS_VERSION: u8 = 1;
+/// The slots of version 1 end before `received`, and those of version 2 after it.
+const VERSION: u8 = 3;
 /// An acknowledgment waits for this many failed writes. Later ones are [`WRITE_DELAY`] apart.
 const WRITE_ATTEMPT_COUNT: usize = 3;
 /// One block of the file system, so that a write to one slot cannot damage the other.
@@ -34,8 +35,10 @@ const WRITE_DELAY: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct HeadFile {
     shared: Arc<Shared>,
-    /// The last `change_count` whose write has ended.
-    written_count: Option<watch::Receiver<u64>>,
+    /// The last `change_count` whose write has ended, and whether that write succeeded.
+    written_count: Option<watch::Receiver<(u64, bool)>>,
+    /// Cancelled when a later generation has voided the head. The file then stays empty.
+    discarded: CancellationToken,
 }
 
 #[derive(Default)]
@@ -48,7 +51,11 @@ struct Shared {
 struct State {
     head: GatewayHead,
     received: Option<(KeyFingerprint, GatewayHead)>,
-    /// Increases with each change of those two, across restarts.
+    /// Whether `head` covers every update that the holder of the certificate has acknowledged.
+    is_witness: bool,
+    /// See [`HeadReport::generation`].
+    generation: u64,
+    /// Increases with each change of the fields above, across restarts.
     change_count: u64,
     /// The highest `change_count` that a caller waits for.
     required_count: u64,
@@ -63,6 +70,8 @@ struct Slot {
     change_count: u64,
     head: GatewayHead,
     received: Option<(KeyFingerprint, GatewayHead)>,
+    is_witness: bool,
+    generation: u64,
 }
 
 impl HeadFile {
@@ -88,18 +97,19 @@ impl HeadFile {
         let shared = Arc::new(Shared::default());
         let mut next_index = 0;
         if let Some((index, slot)) = slots.max_by_key(|(_, slot)| slot.change_count) {
-            let Slot { head, received, change_count, .. } = slot;
-            *shared.state.lock() = State { head, received, change_count, ..State::default() };
+            let Slot { head, received, is_witness, generation, change_count, .. } = slot;
+            *shared.state.lock() =
+                State { head, received, is_witness, generation, change_count, ..State::default() };
             next_index = 1 - index;
         } else if !bytes.is_empty() {
             tracing::warn!(path = %path.display(), "the head file is damaged or of another cluster");
         }
         // Starting at 0 makes the first flush write: the loaded slot may be in the page cache only.
-        let (sender, receiver) = watch::channel(0);
+        let (sender, receiver) = watch::channel((0, false));
         let writer = Writer { path, cluster_id, next_index, written_count: sender };
         let thread_shared = shared.clone();
         std::thread::spawn(move || writer.write_changes(&thread_shared));
-        Ok(Self { shared, written_count: Some(receiver) })
+        Ok(Self { shared, written_count: Some(receiver), discarded: CancellationToken::new() })
     }
 
     pub fn get_head(&self) -> GatewayHead {
@@ -111,17 +121,74 @@ impl HeadFile {
         self.shared.state.lock().received
     }
 
-    /// Returns the highest entry that this gateway knows to be committed.
-    pub fn get_highest_entry(&self) -> EntryId {
-        let State { head, received, .. } = *self.shared.state.lock();
-        received.map_or(head.entry, |(_, received)| received.entry.max(head.entry))
+    /// Returns the head with its generation.
+    pub fn get_current_head(&self) -> (GatewayHead, u64) {
+        let state = self.shared.state.lock();
+        (state.head, state.generation)
+    }
+
+    /// Returns a report of the highest entry that the holder of `key` knows to be committed.
+    pub fn create_report(&self, key: KeyFingerprint) -> HeadReport {
+        let State { head, received, is_witness, generation, .. } = *self.shared.state.lock();
+        let entry = received.map_or(head.entry, |(_, received)| received.entry.max(head.entry));
+        HeadReport {
+            entry,
+            generation,
+            witness: is_witness.then_some(key),
+            ..HeadReport::default()
+        }
+    }
+
+    pub fn is_witness(&self) -> bool {
+        self.shared.state.lock().is_witness
+    }
+
+    /// Requires that a barrier has finished, and that the replica lists this gateway as a witness.
+    pub fn mark_as_witness(&self) {
+        let mut state = self.shared.state.lock();
+        if !state.is_witness && self.written_count.is_some() && !self.discarded.is_cancelled() {
+            state.is_witness = true;
+            self.record_change(&mut state);
+        }
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.shared.state.lock().generation
+    }
+
+    /// Discards the heads if `generation` is later than theirs.
+    pub fn adopt_generation(&self, generation: u64) {
+        let mut state = self.shared.state.lock();
+        if generation > state.generation {
+            if state.head.adoption.is_some() || state.received.is_some() {
+                tracing::warn!("an admin has accepted a loss of updates; discarding the head");
+                self.discarded.cancel();
+                (state.head, state.received) = (GatewayHead::default(), None);
+            }
+            (state.generation, state.is_witness) = (generation, false);
+            self.record_change(&mut state);
+        }
+    }
+
+    /// Returns once the head is discarded and that is written. The file is then closed.
+    pub async fn wait_for_discard(&self) {
+        self.discarded.cancelled().await;
+        self.flush().await;
+        self.close();
+    }
+
+    fn close(&self) {
+        self.shared.state.lock().is_closed = true;
+        self.shared.has_work.notify_one();
     }
 
     /// Keeps the `head` of gateway `sender`, unless a later one was received.
     pub fn record_received_head(&self, sender: KeyFingerprint, head: GatewayHead) {
         let get_order = |head: GatewayHead| (head.entry, head.seen.index);
         let mut state = self.shared.state.lock();
-        if state.received.is_none_or(|(_, known)| get_order(known) < get_order(head)) {
+        if !self.discarded.is_cancelled()
+            && state.received.is_none_or(|(_, known)| get_order(known) < get_order(head))
+        {
             state.received = Some((sender, head));
             self.record_change(&mut state);
         }
@@ -131,7 +198,9 @@ impl HeadFile {
     pub fn update_head(&self, update: impl FnOnce(&mut GatewayHead)) {
         let mut state = self.shared.state.lock();
         let previous = state.head;
-        update(&mut state.head);
+        if !self.discarded.is_cancelled() {
+            update(&mut state.head);
+        }
         if state.head != previous {
             self.record_change(&mut state);
         }
@@ -144,23 +213,23 @@ impl HeadFile {
         }
     }
 
-    /// Waits until the head is durable or its write has failed. Concurrent callers share an fsync.
-    pub async fn flush(&self) {
-        let Some(mut written_count) = self.written_count.clone() else { return };
+    /// Returns whether the head is durable, once its write has ended. Concurrent callers share an fsync.
+    pub async fn flush(&self) -> bool {
+        let Some(mut written_count) = self.written_count.clone() else { return false };
         let required_count = {
             let mut state = self.shared.state.lock();
             state.required_count = state.change_count;
             state.required_count
         };
         self.shared.has_work.notify_one();
-        _ = written_count.wait_for(|&count| count >= required_count).await;
+        let written = written_count.wait_for(|&(count, _)| count >= required_count).await;
+        written.is_ok_and(|written| written.1)
     }
 }
 
 impl Drop for HeadFile {
     fn drop(&mut self) {
-        self.shared.state.lock().is_closed = true;
-        self.shared.has_work.notify_one();
+        self.close();
     }
 }
 
@@ -169,7 +238,7 @@ struct Writer {
     cluster_id: ClusterId,
     /// The slot that does not hold the latest durable head.
     next_index: usize,
-    written_count: watch::Sender<u64>,
+    written_count: watch::Sender<(u64, bool)>,
 }
 
 impl Writer {
@@ -184,40 +253,52 @@ impl Writer {
                 Err(_) if has_failed => {}
                 Err(error) => tracing::error!(
                     path = %self.path.display(), %error,
-                    "cannot write the head file; after a restart this gateway may miss a rollback"
+                    "cannot write the head file; updates now wait for all servers or another gateway"
                 ),
             }
             has_failed = result.is_err();
             shared.state.lock().is_dirty |= has_failed;
-            self.written_count.send_replace(slot.change_count);
+            self.written_count.send_replace((slot.change_count, !has_failed));
         }
     }
 
     /// Returns the next slot to write, or `None` once the file is closed.
     fn wait_for_change(&self, Shared { state, has_work }: &Shared) -> Option<Slot> {
-        let written_count = *self.written_count.borrow();
+        let (written_count, _) = *self.written_count.borrow();
         let may_wait =
             |state: &mut State| !state.is_closed && state.required_count <= written_count;
         let mut state = state.lock();
         has_work.wait_while(&mut state, |state| !state.is_dirty && may_wait(state));
         has_work.wait_while_for(&mut state, may_wait, WRITE_DELAY);
         state.is_dirty = false;
-        let State { head, received, change_count, is_closed, .. } = *state;
+        let State { head, received, is_witness, generation, change_count, is_closed, .. } = *state;
         let cluster_id = self.cluster_id;
-        (!is_closed).then_some(Slot { version: VERSION, cluster_id, change_count, head, received })
+        (!is_closed).then_some(Slot {
+            version: VERSION,
+            cluster_id,
+            change_count,
+            head,
+            received,
+            is_witness,
+            generation,
+        })
     }
 }
 
 fn decode_slot(bytes: &[u8]) -> Option<Slot> {
     let (checksum, payload): ([u8; blake3::OUT_LEN], &[u8]) = codec::decode(bytes).ok()?;
     let mut rest = Some(payload).filter(|payload| blake3::hash(payload) == checksum)?;
-    let (version, cluster_id, change_count, head) = codec::decode_next(&mut rest).ok()?;
-    let received = match version {
+    let (version, cluster_id, change_count, head): (_, _, _, GatewayHead) =
+        codec::decode_next(&mut rest).ok()?;
+    // Earlier releases stored the head before each acknowledgment too.
+    let has_state = head.adoption.is_some();
+    let (received, is_witness, generation) = match version {
         VERSION => codec::decode(rest).ok()?,
-        PREVIOUS_VERSION => None,
+        2 => (codec::decode(rest).ok()?, has_state, 0),
+        1 => (None, has_state, 0),
         _ => return None,
     };
-    Some(Slot { version, cluster_id, change_count, head, received })
+    Some(Slot { version, cluster_id, change_count, head, received, is_witness, generation })
 }
 
 /// Opens `path` each time, so that a file that was deleted is created again.
@@ -295,7 +376,7 @@ mod tests {
     #[test]
     fn slot_of_the_previous_version_keeps_its_head() {
         let head = GatewayHead::default();
-        let payload = codec::encode(&(PREVIOUS_VERSION, CLUSTER_ID, 9u64, head));
+        let payload = codec::encode(&(1u8, CLUSTER_ID, 9u64, head));
         let slot = decode_slot(&codec::encode(&(blake3::hash(&payload).as_bytes(), &payload)));
         assert!(slot.is_some_and(|slot| slot.head == head && slot.change_count == 9));
     }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::limits::{DEPOSITION_PERIOD, DIGEST_WAIT};
-use sealdex_protocol::membership::Membership;
+use sealdex_protocol::membership::{Member, Membership};
 use sealdex_protocol::message::{DigestReply, Request, Response, Witness};
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
@@ -215,6 +215,12 @@ impl Cluster {
         let addresses: HashSet<_> = members.chain(self.list_addresses()).collect();
         let calls = addresses.iter().map(|address| self.request_digest(address, index));
         join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// Whether the chain of `member` includes `head`, or reaches it within a short wait.
+    pub async fn has_applied(&self, member: &Member, head: ChainHead) -> bool {
+        let reply = self.request_digest(&member.address, head.index).await;
+        reply.is_some_and(|reply| reply.digest == Some(head.digest))
     }
 
     pub async fn request_digest(&self, address: &ServerAddress, index: u64) -> Option<DigestReply> {

@@ -6,6 +6,7 @@ mod barrier_calls;
 mod barrier_queue;
 mod barrier_state;
 mod cancellation;
+mod challenges;
 mod checkpoints;
 mod head_exchange;
 mod head_file;
@@ -21,12 +22,14 @@ mod model_tests;
 mod peers;
 mod proposals;
 mod quorum;
+mod recovery;
 mod registration;
 mod server_states;
 mod sessions;
 mod sync;
 mod update_feed;
 pub(crate) mod verified_sync;
+mod witnesses;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -36,6 +39,7 @@ pub(crate) use heads::MissingDeposit;
 pub(crate) use member_file::read_member_file;
 use parking_lot::{Mutex, RwLock};
 pub use peers::HeadTransport;
+pub use recovery::{AcceptedLoss, Recovery, WaitingServer};
 use sealdex_protocol::chain::LogState;
 use sealdex_protocol::{ServerAddress, ServerId};
 pub(crate) use sessions::SessionGuard;
@@ -60,6 +64,9 @@ pub(crate) struct Log {
     /// The voters that confirmed the last barrier.
     voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
     head_file: HeadFile,
+    challenges: challenges::Challenges,
+    /// Whether an admin lets this gateway become a witness although its registration is not safe.
+    is_registration_accepted: AtomicBool,
     /// The members that the gateway knew before its start.
     stored_members: Vec<ServerAddress>,
     /// Identifies the head deposits of this process.
@@ -94,6 +101,8 @@ impl Log {
             peers,
             voter_sets: Mutex::default(),
             head_file,
+            challenges: challenges::Challenges::new(),
+            is_registration_accepted: AtomicBool::new(false),
             report_requested: Notify::new(),
             download_requested: Notify::new(),
             leader: Default::default(),

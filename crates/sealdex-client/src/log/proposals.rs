@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use sealdex_protocol::chain::DeduplicationWindow;
-use sealdex_protocol::command::Rejection;
+use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::CallError;
@@ -19,6 +19,10 @@ use crate::{Error, Result};
 pub(crate) struct CommitClaim {
     pub server_number: u16,
     pub index: u64,
+}
+
+fn is_key_rotation(proposal: &Proposal) -> bool {
+    matches!(*proposal.command, Command::RotateKey(_) | Command::FinishKeyRotation(_))
 }
 
 impl Cluster {
@@ -67,16 +71,22 @@ impl Cluster {
                 }
                 Err(error) => return Err(error),
             };
-            let proposal = proposal.get_proposal();
-            let Ok(found) =
-                timeout(OPERATION_TIMEOUT, self.find_proposal(proposal, claim.index)).await
+            let Ok(found) = timeout(
+                OPERATION_TIMEOUT,
+                self.find_proposal(proposal.get_proposal(), claim.index),
+            )
+            .await
             else {
                 return Err(Error::OutcomeUnknown {
                     reason: "no majority confirmed the commit".into(),
                 });
             };
             if let Some(index) = found {
-                self.record_acknowledgment(index).await?;
+                // Other commands may be lost until a request or a deletion of files depends on them.
+                match proposal.is_request() || is_key_rotation(proposal.get_proposal()) {
+                    true => self.record_acknowledgment(index).await?,
+                    false => self.record_head(index).await?,
+                }
                 return Ok(Ok(index));
             }
             let violation = Violation::FalseCommit { index: claim.index };
@@ -179,7 +189,11 @@ impl Cluster {
     }
 
     /// Returns the index of `proposal` in the verified chain, which should have it at `claimed_index`.
-    async fn find_proposal(&self, proposal: &Proposal, claimed_index: u64) -> Option<u64> {
+    pub(super) async fn find_proposal(
+        &self,
+        proposal: &Proposal,
+        claimed_index: u64,
+    ) -> Option<u64> {
         while self.wait_for_index(claimed_index).await.is_err() {}
         self.log.replica.read().find_gateway_index(proposal).ok()?
     }
@@ -228,15 +242,21 @@ impl Cluster {
         self.record_acknowledgment(self.get_index()).await
     }
 
-    /// Makes a head at or after `index` outlive this process, and known to the other gateways.
+    /// Returns once the commands up to `index` may be acknowledged.
     pub async fn record_acknowledgment(&self, index: u64) -> Result<()> {
+        let (recorded, secured) = tokio::join!(self.record_head(index), self.secure_index(index));
+        recorded.and(secured)
+    }
+
+    /// Makes a head at or after `index` outlive this process, and known to the other gateways.
+    async fn record_head(&self, index: u64) -> Result<()> {
         let flush = timeout(OPERATION_TIMEOUT, self.log.head_file.flush());
         let reason = match tokio::join!(flush, self.share_head(index)).0 {
             Err(_) => "the gateway's disk is stalled",
-            Ok(()) if self.log.peers.has_fork() => {
+            Ok(_) if self.log.peers.has_fork() => {
                 "the servers have shown another gateway a different log"
             }
-            Ok(()) => return Ok(()),
+            Ok(_) => return Ok(()),
         };
         Err(Error::OutcomeUnknown { reason: reason.into() })
     }

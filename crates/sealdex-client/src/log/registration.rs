@@ -4,6 +4,7 @@
 //! sees is that server's. The same step covers founders, added servers and upgraded clusters.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -14,14 +15,36 @@ use crate::cluster::Cluster;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Cluster {
+    /// Requires that a barrier has finished.
     pub async fn run_registration(self: Arc<Self>, url: String) {
-        let key = self.fingerprint;
         loop {
-            if self.get_membership().get_gateway(key).is_none_or(|gateway| gateway.url != url) {
-                self.try_command(Maintenance::RegisterGateway { key, url: url.clone() }).await;
-            }
+            self.register_gateway(&url).await;
             self.pin_server_keys().await;
             tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// A new gateway registers without its URL first, and becomes a witness once that command is
+    /// safe. Otherwise an old disk could forget the gateway along with the updates that it witnesses.
+    async fn register_gateway(&self, url: &str) {
+        let key = self.fingerprint;
+        let get_url = || self.get_membership().get_gateway(key).map(|gateway| gateway.url.clone());
+        if get_url().is_none() {
+            self.try_command(Maintenance::RegisterGateway { key, url: String::new() }).await;
+        }
+        let Some(listed_url) = get_url() else { return };
+        if listed_url.is_empty()
+            && !self.log.is_registration_accepted.load(Ordering::Relaxed)
+            && let Err(error) = self.secure_index(self.get_index()).await
+        {
+            return tracing::warn!(%error, "this gateway is not registered yet");
+        }
+        if listed_url != url {
+            let command = Maintenance::RegisterGateway { key, url: url.into() };
+            self.log.challenges.confirm_with(self.try_command(command)).await;
+        }
+        if self.is_listed_witness(key) {
+            self.log.head_file.mark_as_witness();
         }
     }
 
@@ -37,10 +60,12 @@ impl Cluster {
         }
     }
 
-    async fn try_command(&self, command: Maintenance) {
+    /// Returns whether `command` has applied.
+    async fn try_command(&self, command: Maintenance) -> bool {
         let result = self.propose_command(command).await;
-        if let Err(error) = result.and_then(|outcome| Ok(outcome?)) {
-            tracing::debug!(%error, "cannot record a key in the membership");
-        }
+        let result = result.and_then(|outcome| Ok(outcome?));
+        result
+            .inspect_err(|error| tracing::debug!(%error, "cannot record a key in the membership"))
+            .is_ok()
     }
 }

@@ -41,7 +41,7 @@ impl Cluster {
                 _ => Request::Sync { after_index },
             };
             let survey = match after_index.is_none() && self.get_leader_number().is_some() {
-                true => Some(self.survey_servers().await),
+                true => Some(self.survey_servers(true).await),
                 false => None,
             };
             let cause = match self.call_leader(&request, deadline).await {
@@ -100,7 +100,7 @@ impl Cluster {
         else {
             return Ok(sync);
         };
-        let Some(seen_index) = survey.find_missing_head(&state, &self.keys) else {
+        let Some(seen_index) = survey.find_missing_head(&state, self) else {
             return Ok(sync);
         };
         *self.log.peers.first_membership.lock() = state.membership.clone();

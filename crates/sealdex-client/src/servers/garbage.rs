@@ -70,6 +70,8 @@ impl Cluster {
             if files.is_empty() {
                 return Ok(());
             }
+            // The files would be live again in a log that an old disk has rolled back.
+            self.secure_index(self.get_index()).await.map_err(|error| describe_failure(&error))?;
             call_server(StorageRequest::DeleteFiles(files)).await?;
         }
         Err(describe_failure(&format_args!("it lists more after {COLLECTION_TIMEOUT:?}")))
@@ -89,8 +91,8 @@ impl Cluster {
                 if is_new {
                     tracing::error!(
                         "deleting no files on server {number}: the log lacks index {seen_index} as \
-                         a gateway saw it. To accept the loss of updates, stop the servers and \
-                         delete the file `heads` in their data directories"
+                         a gateway saw it. Start the servers that have it, or run \
+                         `sealdex node accept-loss`"
                     );
                 }
                 Err(Error::LogDiverged { seen_index, server_index: self.get_index() })

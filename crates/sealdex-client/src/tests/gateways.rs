@@ -45,8 +45,7 @@ impl Gateways {
             GatewayOptions { head_file, url: name.into(), head_transport: self.network.clone() };
         let client = Client::connect_gateway(config, options).await?;
         let cluster = &client.0.cluster;
-        wait_until(async || cluster.get_membership().get_gateway(cluster.fingerprint).is_some())
-            .await;
+        wait_until(async || cluster.is_witness()).await;
         Ok(client)
     }
 

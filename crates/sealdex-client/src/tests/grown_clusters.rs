@@ -160,7 +160,8 @@ async fn new_client_ignores_a_removed_server_that_leads_with_an_old_disk() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn majority_restarts_although_one_of_its_servers_missed_the_growth() {
-    let (mut servers, writer) = start_cluster(3).await;
+    let (mut servers, gateways) = (InProcessCluster::start(3).await, Gateways::new());
+    let writer = gateways.start_gateway(&servers, "gateway").await.unwrap();
     let founders = servers.seeds();
     servers.stop_server(2).await;
     for _ in 0..2 {

@@ -54,6 +54,7 @@ mod spellings;
 mod stored_holds;
 mod transitions;
 mod walls;
+mod witnesses;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -16,6 +16,7 @@ use super::Campaign;
 use super::scenarios::{EVIDENCE_DURATION, STALL_DURATION};
 use crate::cluster::{Node, NodeId, Setting};
 use crate::faults::{Fault, FaultKind};
+use crate::retry::retry_until_success;
 
 /// Servers with this election timeout campaign long after all others.
 const LONG_ELECTION_TIMEOUT: Duration = Duration::from_secs(6);
@@ -78,6 +79,49 @@ impl Campaign<'_> {
         self.update_nodes(&[&lagging[..], &[witness]].concat(), Node::start_process)?;
         sleep(STALL_DURATION).await;
         self.update_nodes(&self.cluster.list_nodes(), Node::start_process)
+    }
+
+    /// A bare majority acknowledges updates while one gateway is down. One of its servers returns with
+    /// an old disk, and reaches only that gateway and the lagging servers. Nothing there shows the loss.
+    pub(super) async fn roll_back_beside_lagging_gateway(&mut self) -> Result<()> {
+        let (mut majority, mut lagging) = self.split_servers().await?;
+        let target = majority.swap_remove(self.generator.random_range(0..majority.len()));
+        let mut writers = self.list_gateways();
+        lagging.push(writers.swap_remove(self.generator.random_range(0..writers.len())));
+        self.count_fault("RollBackBesideLaggingGateway", &format!("{target}, with {lagging:?}"));
+        self.update_nodes(&lagging, Node::kill_running_process)?;
+        self.workload.wait_for_update().await?;
+        let fault = Fault::inject(self.cluster, FaultKind::OldDisk, target, &mut self.generator)?;
+        self.workload.wait_for_update().await?;
+        let paused = [writers, majority].concat();
+        self.update_nodes(&paused, Node::pause_process)?;
+        self.cluster.network.reset_connections();
+        fault.heal(self.cluster)?;
+        self.update_nodes(&lagging, Node::start_process)?;
+        sleep(2 * STALL_DURATION).await;
+        self.update_nodes(&paused, Node::resume_process)
+    }
+
+    /// No disk is old, so the admin's command must lose nothing.
+    pub(super) async fn accept_loss_of_minority(&mut self) -> Result<()> {
+        let (mut servers, minority) = self.split_servers().await?;
+        servers.extend(&minority);
+        servers.shuffle(&mut self.generator);
+        self.count_fault("AcceptLoss", &format!("{:?}", &servers[..minority.len()]));
+        let nodes = self.cluster.list_nodes();
+        self.update_nodes(&nodes, Node::kill_running_process)?;
+        self.cluster.network.reset_connections();
+        self.update_nodes(
+            &[&servers[minority.len()..], &[NodeId::Gateway(1)]].concat(),
+            Node::start_process,
+        )?;
+        let cluster = &*self.cluster;
+        retry_until_success("`node accept-loss`", || async {
+            tokio::task::block_in_place(|| cluster.accept_loss(1))
+        })
+        .await?;
+        self.workload.wait_for_update().await.context("the loss is accepted")?;
+        self.update_nodes(&nodes, Node::start_process)
     }
 
     /// Every server runs on an old disk for a while, with one gateway that must not serve, although

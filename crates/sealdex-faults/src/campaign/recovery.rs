@@ -11,11 +11,12 @@ const SCENARIO_GROUPS: [&[Scenario]; 2] = [
     &[
         Scenario::LostLastWrite,
         Scenario::ReceivedHead,
+        Scenario::LaggingGateway,
         Scenario::UnreadableHead,
         Scenario::UnwritableHead,
         Scenario::DestroyedHolders,
     ],
-    &[Scenario::OldFounder, Scenario::MissedGrowth],
+    &[Scenario::AcceptedLoss, Scenario::OldFounder, Scenario::MissedGrowth],
 ];
 
 impl Campaign<'_> {
@@ -37,9 +38,11 @@ impl Campaign<'_> {
                 }
                 _ if self.cluster.members.len() < 3 => continue,
                 Scenario::LostLastWrite => self.lose_last_write().await?,
-                Scenario::ReceivedHead if self.cluster.gateways.len() < 2 => continue,
-                Scenario::ReceivedHead => self.roll_back_received_heads().await?,
                 Scenario::DestroyedHolders => self.destroy_holders().await?,
+                _ if self.cluster.gateways.len() < 2 => continue,
+                Scenario::ReceivedHead => self.roll_back_received_heads().await?,
+                Scenario::LaggingGateway => self.roll_back_beside_lagging_gateway().await?,
+                Scenario::AcceptedLoss => self.accept_loss_of_minority().await?,
             }
             self.cluster.wait_until_healthy().await?;
         }

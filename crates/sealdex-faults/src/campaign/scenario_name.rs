@@ -11,6 +11,10 @@ pub enum Scenario {
     LostLastWrite,
     /// Only a gateway that was cut off from the servers knows of the lost updates
     ReceivedHead,
+    /// An old disk and a lagging minority reach only a gateway that has missed the lost updates
+    LaggingGateway,
+    /// A minority and a gateway stay down after a power loss, and an admin accepts that
+    AcceptedLoss,
     /// Every server is rolled back, and a gateway cannot read its head file
     UnreadableHead,
     /// Every server is rolled back after a gateway's last writes of its head file have failed

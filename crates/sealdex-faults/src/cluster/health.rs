@@ -83,11 +83,14 @@ impl Cluster {
             let servers = status["servers"].as_array().context("the status has no `servers`")?;
             let is_serving =
                 |server: &Value| server["reachable"] == true && server["state"] == "active";
-            let is_healthy = servers.len() == self.members.len()
-                && servers.iter().all(is_serving)
-                && status["membership_change_pending"] == false
-                && status["repairs"] == json!({"segments": 0, "objects": 0})
-                && status["tolerated_server_losses"] == (servers.len() - 1) / 2;
+            let gateways = status["gateways"].as_array().into_iter().flatten();
+            let is_healthy =
+                gateways.filter(|own| own["current"] == true).all(|own| own["witness"] == true)
+                    && servers.len() == self.members.len()
+                    && servers.iter().all(is_serving)
+                    && status["membership_change_pending"] == false
+                    && status["repairs"] == json!({"segments": 0, "objects": 0})
+                    && status["tolerated_server_losses"] == (servers.len() - 1) / 2;
             ensure!(is_healthy, "the status is {status}");
         }
         let report = self.gateways[0].post_json("/v1/verify", &json!({})).await?;

@@ -168,6 +168,16 @@ impl Cluster {
         .await
     }
 
+    /// Runs `sealdex node accept-loss` against gateway `number`, and returns its output.
+    pub fn accept_loss(&self, number: u16) -> Result<String> {
+        run_command(
+            Command::new(&self.options.binary)
+                .args(["node", "accept-loss", "--retry-seconds", "0"])
+                .env("SEALDEX_URL", &self.gateways[usize::from(number) - 1].url)
+                .env("SEALDEX_API_KEY", self.api_key.trim()),
+        )
+    }
+
     fn write_bundle(&self, kind: &str, address: SocketAddr) -> Result<String> {
         run_command(
             Command::new(&self.options.binary)

@@ -147,6 +147,11 @@ impl CallerAuthenticator {
     }
 }
 
+/// Whether the header `authorization` has the key `secret`.
+pub(crate) fn is_bearer_of(authorization: &[u8], secret: &str) -> bool {
+    parse_bearer_token(authorization).map(hash_secret) == Some(hash_secret(secret.as_bytes()))
+}
+
 fn parse_bearer_token(authorization: &[u8]) -> Option<&[u8]> {
     let (scheme, token) = authorization.split_at_checked("Bearer ".len())?;
     scheme.eq_ignore_ascii_case(b"Bearer ").then(|| token.trim_ascii())

@@ -17,7 +17,7 @@ mod token;
 mod walls;
 
 pub use api_key::generate_api_key;
-pub(crate) use authenticator::CallerAuthenticator;
+pub(crate) use authenticator::{CallerAuthenticator, is_bearer_of};
 pub(crate) use built_in_key::BuiltInKey;
 pub(crate) use caller::{BUILT_IN_KEY_NAME, Caller, CallerKind};
 pub(crate) use directory::{DirectoryStore, list_snapshot_entries};

@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::time::timeout;
 
+use crate::access::CallerKind;
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
@@ -93,6 +94,20 @@ pub(crate) async fn start_key_rotation(context: &mut RequestContext, _: Request)
     let status = get_key_status(&context.state.client);
     context.set_audit_target(&status);
     Ok(respond_with_json(&status))
+}
+
+/// Continue without the servers and gateways that the status waits for, and lose what only they know
+#[utoipa::path(post, path = "/v1/accept-loss",
+    responses((status = 200, description = "The waits that have ended", body = Object)))]
+pub(crate) async fn accept_loss(context: &mut RequestContext, _: Request) -> HandlerResult {
+    // Without a leader, the gateway cannot tell whether any other key has been revoked.
+    if context.caller.kind != CallerKind::BuiltInKey {
+        let message = "only the admin key in the gateway's bundle can accept a loss";
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
+    let accepted = context.state.client.get_recovery().accept_loss().await?;
+    context.set_audit_target(&accepted);
+    Ok(respond_with_json(&accepted))
 }
 
 /// Check every object and segment

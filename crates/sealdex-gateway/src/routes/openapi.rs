@@ -82,6 +82,7 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         cluster::get_metrics,
         cluster::compact_cluster,
         cluster::verify_cluster,
+        cluster::accept_loss,
         cluster::start_key_rotation,
         membership::add_node,
         membership::remove_node,

@@ -70,6 +70,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/compact", Admin, Administration, cluster::compact_cluster),
     endpoint!(POST "/v1/verify", Admin, Administration, cluster::verify_cluster),
     endpoint!(POST "/v1/key-rotation", Admin, Administration, cluster::start_key_rotation),
+    endpoint!(POST "/v1/accept-loss", Admin, Monitoring, cluster::accept_loss),
     endpoint!(POST "/v1/nodes", Admin, Administration, membership::add_node),
     endpoint!(DELETE "/v1/nodes/{number}", Admin, Administration, membership::remove_node),
     endpoint!(PUT "/v1/nodes/{number}/zone", Admin, Administration, membership::set_node_zone),

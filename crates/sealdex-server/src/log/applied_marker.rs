@@ -1,19 +1,20 @@
 //! Keeps a server from giving up commands that it has applied.
 //!
 //! Raft takes the entries of a restarted server for uncommitted, and lets a leader replace them. If an
-//! old disk has helped to elect that leader while every witness was down, they can be the last copy
+//! admin has let an old disk help to elect that leader, they can be the last copy
 //! of acknowledged updates.
 
+use std::cmp::Ordering;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Once;
 
+use parking_lot::Mutex;
 use sealdex_protocol::codec;
 use sealdex_protocol::message::ServerError;
 
-use super::disk::compute_checksum;
+use super::disk::{LogStore, compute_checksum};
 use super::machine::{Position, StateMachine, decode_state};
 use super::types::{LogId, SnapshotMeta};
 
@@ -25,7 +26,8 @@ pub(super) struct AppliedMarker {
     path: PathBuf,
     /// What the file held at the start.
     pub stored: Position,
-    log_refusal: Once,
+    /// The applied index, if the last leader was refused.
+    refused_index: Mutex<Option<u64>>,
 }
 
 impl AppliedMarker {
@@ -35,7 +37,7 @@ impl AppliedMarker {
         let stored = bytes.split_last_chunk().and_then(|(payload, checksum)| {
             codec::decode(payload).ok().filter(|_| *checksum == compute_checksum(&[], payload))
         });
-        Self { path, stored: stored.unwrap_or_default(), log_refusal: Once::new() }
+        Self { path, stored: stored.unwrap_or_default(), refused_index: Mutex::default() }
     }
 
     /// Blocks.
@@ -51,10 +53,20 @@ impl AppliedMarker {
     pub fn check_entries(
         &self,
         machine: &StateMachine,
+        store: &LogStore,
         mut log_ids: impl Iterator<Item = LogId>,
     ) -> Result<(), ServerError> {
         let Some(applied) = self.get_position(machine).log_id else { return Ok(()) };
-        match log_ids.any(|log_id| log_id.index <= applied.index && log_id > applied) {
+        let is_conflicting = |log_id: LogId| match log_id.index.cmp(&applied.index) {
+            Ordering::Greater => log_id.leader_id < applied.leader_id,
+            Ordering::Equal => log_id != applied,
+            Ordering::Less => {
+                log_id > applied
+                    || (store.find_log_id(applied.index) == Some(applied)
+                        && store.find_log_id(log_id.index).is_some_and(|own| own != log_id))
+            }
+        };
+        match log_ids.any(is_conflicting) {
             true => Err(self.describe_loss(machine)),
             false => Ok(()),
         }
@@ -64,10 +76,11 @@ impl AppliedMarker {
     pub fn check_snapshot(
         &self,
         machine: &StateMachine,
+        store: &LogStore,
         meta: &SnapshotMeta,
         snapshot: &[u8],
     ) -> Result<(), ServerError> {
-        self.check_entries(machine, meta.last_log_id.into_iter())?;
+        self.check_entries(machine, store, meta.last_log_id.into_iter())?;
         let Position { log_id, head } = self.get_position(machine);
         let get_term = |log_id: Option<LogId>| log_id.map(|log_id| log_id.leader_id.term);
         if head.index > 0
@@ -85,14 +98,26 @@ impl AppliedMarker {
     }
 
     fn describe_loss(&self, machine: &StateMachine) -> ServerError {
+        let index = self.get_position(machine).head.index;
         let reason = format!(
-            "this server has applied commands up to index {} that the leader lacks, so the cluster has \
-         lost updates. To accept the loss, stop this server, delete {} and start it. If this message \
-         returns, empty its data directory",
-            self.get_position(machine).head.index,
-            self.path.display(),
+            "this server has applied commands up to index {index} that the leader lacks, so the \
+             cluster has lost updates. `sealdex node accept-loss` discards this server's log"
         );
-        self.log_refusal.call_once(|| tracing::error!("{reason}"));
+        if self.refused_index.lock().replace(index).is_none() {
+            tracing::error!("{reason}");
+        }
         ServerError::NotReady { reason }
+    }
+
+    /// Returns the applied index if a leader was refused, and none has been followed since.
+    pub fn get_refused_index(&self) -> Option<u64> {
+        *self.refused_index.lock()
+    }
+
+    /// Records that the log matches the current leader's up to `log_id`.
+    pub fn record_match(&self, machine: &StateMachine, log_id: Option<LogId>) {
+        if self.get_refused_index().is_some() && log_id >= self.get_position(machine).log_id {
+            *self.refused_index.lock() = None;
+        }
     }
 }

@@ -6,8 +6,6 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::types::LogId;
-
 pub(super) const STEPS_PER_TIMEOUT: u32 = 10;
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 
@@ -31,15 +29,7 @@ struct TimerState {
     /// The leader has failed a ping, and no campaign or vote has followed yet.
     is_leader_suspected: bool,
     /// Set from the start until a leader is heard.
-    longest_logs: Option<LongestLogs>,
-}
-
-/// The longest log among the peers that answered.
-#[derive(Clone, Copy)]
-struct LongestLogs {
-    since_start: Option<LogId>,
-    /// In the last two rounds of reports, so that one lost reply does not end the requirement.
-    recent: [Option<LogId>; 2],
+    is_before_first_leader: bool,
 }
 
 impl ElectionTimer {
@@ -98,33 +88,14 @@ impl ElectionTimer {
         }
     }
 
-    /// Requires of every candidate that its log reaches `log_id`, until a leader is heard.
-    ///
-    /// If all servers stop at once, evidence of the last writes is lost with their memory, and a
-    /// rollback of just those writes cannot be proved. The longest log still has their entries.
-    pub fn require_log(&self, log_id: Option<LogId>) {
-        let logs = LongestLogs { since_start: log_id, recent: [log_id; 2] };
-        self.state.lock().longest_logs = Some(logs);
+    /// Starts the first timeout, when the replica becomes active.
+    pub fn record_start(&self) {
+        *self.state.lock() = TimerState { is_before_first_leader: true, ..TimerState::new() };
     }
 
-    /// Updates the requirement of [`Self::require_log`] with the longest log in new reports.
-    pub fn record_longest_log(&self, log_id: Option<LogId>) {
-        if let Some(LongestLogs { since_start, recent }) = &mut self.state.lock().longest_logs {
-            *since_start = log_id.max(*since_start);
-            *recent = [log_id, recent[0]];
-        }
-    }
-
-    /// Whether no leader has been heard since [`Self::require_log`].
+    /// Whether no leader has been heard since [`Self::record_start`].
     pub fn is_before_first_leader(&self) -> bool {
-        self.state.lock().longest_logs.is_some()
-    }
-
-    /// Returns the log that a candidate needs. The last entries of a log may be uncommitted and on a
-    /// failed server only, so the gateways' heads replace the log of one that cannot campaign.
-    pub fn get_required_log(&self, has_gateway_heads: impl Fn() -> bool) -> Option<LogId> {
-        let LongestLogs { since_start, recent } = self.state.lock().longest_logs?;
-        if has_gateway_heads() { recent[0].max(recent[1]) } else { since_start }
+        self.state.lock().is_before_first_leader
     }
 
     pub fn get_deadline(&self, timeout: Duration, rank: u32) -> Instant {
@@ -160,7 +131,7 @@ impl TimerState {
             jitter: 0.0,
             has_granted_pre_vote: false,
             is_leader_suspected: false,
-            longest_logs: None,
+            is_before_first_leader: false,
         }
     }
 }

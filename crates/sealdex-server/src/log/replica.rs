@@ -11,6 +11,7 @@ use openraft::{EntryPayload, SnapshotPolicy};
 use parking_lot::Mutex;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::ServerError;
+use sealdex_protocol::recovery::RecoveryWait;
 use sealdex_protocol::{EntryId, KeyFingerprint, ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
 use serde::Serialize;
@@ -20,10 +21,11 @@ use tokio_util::task::TaskTracker;
 use super::applied_marker::AppliedMarker;
 use super::disk::{LogDirectory, LogStore, create_corruption_error};
 use super::election_timer::ElectionTimer;
-use super::gateway_heads::GatewayHeads;
 use super::machine::StateMachine;
 use super::network::Network;
 use super::proposal_queue::ProposalQueue;
+use super::recovery::gateway_heads::GatewayHeads;
+use super::recovery::required_log::RequiredLog;
 use super::removal_check::RemovalCheck;
 use super::rpc::{AppendRefusal, NodeWriteCount, RaftCall};
 use super::types::{
@@ -89,6 +91,9 @@ pub(super) struct Replica {
     pub removal_check: RemovalCheck,
     pub timer: ElectionTimer,
     pub gateway_heads: Arc<GatewayHeads>,
+    pub required_log: RequiredLog,
+    /// The finding of the last verification.
+    pub recovery_wait: Mutex<Option<RecoveryWait>>,
     /// The number of a server whose calls are refused, and until when.
     pub deposed_leader: parking_lot::Mutex<Option<(u16, std::time::Instant)>>,
     /// When a leader last announced a transfer of its leadership.
@@ -102,7 +107,7 @@ pub(super) struct Replica {
     /// The newest configuration that a peer has reported.
     pub reported_configuration: Mutex<Arc<Configuration>>,
     /// The longest log in the cluster at the start, or a later entry that a leader has committed.
-    expected_entry: Mutex<Option<LogId>>,
+    expected_entry: Mutex<EntryId>,
     /// The last vote that this process has granted. The disk's vote may have been rolled back since.
     granted_vote: Mutex<Option<Vote>>,
     is_verified: AtomicBool,
@@ -152,6 +157,8 @@ impl Replica {
             removal_check: RemovalCheck::default(),
             timer: ElectionTimer::new(),
             gateway_heads,
+            required_log: RequiredLog::default(),
+            recovery_wait: Mutex::default(),
             deposed_leader: Default::default(),
             transfer_time: Mutex::default(),
             is_quorum_full: AtomicBool::new(false),
@@ -167,27 +174,28 @@ impl Replica {
     }
 
     /// Lets the replica vote, acknowledge and witness. Its disk must have been verified.
-    pub fn activate(&self, longest_log: Option<LogId>) {
+    pub fn activate(&self, longest_log: EntryId) {
         self.store.count_start();
-        self.timer.record_leader_contact();
-        self.timer.require_log(longest_log);
-        self.raise_expected_entry(longest_log.max(self.store.get_last_log_id()));
+        self.timer.record_start();
+        self.required_log.require_entry(longest_log);
+        self.raise_expected_entry(longest_log.max(to_entry_id(self.store.get_last_log_id())));
         self.is_verified.store(true, Ordering::SeqCst);
     }
 
     /// Returns the entry from which on this server's witness is caught up.
     pub fn get_expected_entry(&self) -> EntryId {
-        to_entry_id(*self.expected_entry.lock()).max(self.gateway_heads.get_highest())
+        (*self.expected_entry.lock()).max(self.gateway_heads.get_highest())
     }
 
-    fn raise_expected_entry(&self, log_id: Option<LogId>) {
+    fn raise_expected_entry(&self, entry: EntryId) {
         let mut expected = self.expected_entry.lock();
-        *expected = log_id.max(*expected);
+        *expected = entry.max(*expected);
     }
 
     /// Raises the term beyond any in which an old disk may have voted. Otherwise an absent server's
-    /// entries of such a term would equal or outrank those of the next leader.
-    pub async fn skip_terms(&self) {
+    /// entries of such a term would equal or outrank those of the next leader. Returns whether
+    /// the term is stored.
+    pub async fn skip_terms(&self) -> bool {
         let term = self.store.get_term();
         // The clock usually outranks a forgotten skip too. The random part keeps skips distinct.
         let seconds = UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
@@ -196,6 +204,7 @@ impl Replica {
             .saturating_add(rand::random_range(SKIPPED_TERMS / 2..SKIPPED_TERMS));
         let request = VoteRequest::new(Vote::new(term, NO_NODE), self.store.get_last_log_id());
         _ = tokio::time::timeout(self.network.call_timeout, self.raft.vote(request)).await;
+        self.store.get_term() >= term
     }
 
     /// Runs `task` until the replica stops.
@@ -253,9 +262,19 @@ impl Replica {
         (term, vote.map(|vote| to_server_id(vote.leader_id.voted_for).number))
     }
 
-    /// Whether the gateways have reported their heads since this process started.
-    pub fn has_gateway_heads(&self) -> bool {
-        self.gateway_heads.is_complete()
+    /// Whether this server has not caught up with the longest log at its start.
+    pub fn lacks_required_log(&self) -> bool {
+        to_entry_id(self.store.get_last_log_id()) < self.required_log.get_entry()
+    }
+
+    /// Returns why this server follows no leader, if a missing piece of evidence is the reason.
+    pub fn get_recovery_wait(&self) -> Option<RecoveryWait> {
+        let has_leader = self.is_active()
+            && (self.get_leader_term().is_some()
+                || self.timer.has_heard_leader(self.network.call_timeout));
+        let refusal = self.marker.get_refused_index();
+        let refusal = refusal.map(|index| RecoveryWait::LeaderLacksCommands { index });
+        refusal.or_else(|| self.recovery_wait.lock().clone().filter(|_| !has_leader))
     }
 
     /// Fails if a log that ends at `last_log_id` may lack an acknowledged entry.
@@ -281,8 +300,7 @@ impl Replica {
     }
 
     fn get_required_entry(&self) -> EntryId {
-        let longest_log = self.timer.get_required_log(|| self.has_gateway_heads());
-        to_entry_id(longest_log).max(self.gateway_heads.get_highest())
+        self.required_log.get_entry().max(self.gateway_heads.get_highest())
     }
 
     /// Returns the address of the last known leader, unless that is this server.
@@ -351,7 +369,8 @@ impl Replica {
         })
     }
 
-    /// A call that a follower has relayed, and so not `is_direct`, postpones no election.
+    /// A call that a follower has relayed, and so not `is_direct`, postpones no campaign. It renews
+    /// openraft's lease, but only new commits are relayed, so that ends soon after their leader.
     pub async fn run_call(
         self: &Arc<Self>,
         call: RaftCall,
@@ -361,15 +380,23 @@ impl Replica {
         match call {
             RaftCall::Append(request) => {
                 self.check_leader(&request.vote)?;
-                self.raise_expected_entry(request.leader_commit);
+                self.raise_expected_entry(to_entry_id(request.leader_commit));
                 let is_current = request.vote.leader_id.term >= self.store.get_term();
                 if is_current {
                     let log_ids = request.entries.iter().map(|entry| entry.log_id);
-                    self.marker.check_entries(&self.machine, log_ids.chain(request.prev_log_id))?;
+                    self.marker.check_entries(
+                        &self.machine,
+                        &self.store,
+                        log_ids.chain(request.prev_log_id),
+                    )?;
                 }
                 let is_contact = is_current && is_direct;
                 is_contact.then(|| self.timer.record_leader_contact());
+                let previous = request.prev_log_id;
                 let result = self.raft.append_entries(request).await;
+                if matches!(result, Ok(Ok(_))) {
+                    self.marker.record_match(&self.machine, previous);
+                }
                 // The leader sends nothing while it waits for this server's fsync.
                 is_contact.then(|| self.timer.restart());
                 self.encode_reply(result.map(|result| result.map_err(AppendRefusal::from)))
@@ -408,7 +435,12 @@ impl Replica {
                 if vote.leader_id.term >= self.store.get_term() {
                     let RaftSnapshot { meta, snapshot } = snapshot.clone();
                     let check = self.run_blocking(move |replica| {
-                        Ok(replica.marker.check_snapshot(&replica.machine, &meta, &snapshot))
+                        Ok(replica.marker.check_snapshot(
+                            &replica.machine,
+                            &replica.store,
+                            &meta,
+                            &snapshot,
+                        ))
                     });
                     check
                         .await

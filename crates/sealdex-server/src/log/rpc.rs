@@ -8,6 +8,7 @@ use openraft::raft::{
 };
 use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::recovery::Challenge;
 use sealdex_protocol::{ServerAddress, ServerId, codec};
 use sealdex_transport::{CallError, Connections, Lane};
 use serde::de::DeserializeOwned;
@@ -26,9 +27,9 @@ const MIN_BYTES_PER_SECOND: f64 = 1e6;
 pub(super) enum Message {
     /// The reply is the receiver's write count and openraft's response.
     Raft { sender: NodeWriteCount, receiver: NodeWriteCount, call: RaftCall },
-    /// The reply is a [`Report`](super::verification::Report) about `subject`, which is the sender.
-    /// It has an `address` if its log names it.
-    GetReport { subject: ServerId, address: Option<ServerAddress> },
+    /// The reply is a [`Report`](super::recovery::reports::Report) about the sender, or
+    /// `None` if the receiver's log is missing, corrupt or stale.
+    GetReport(Subject),
     /// The reply is `()`.
     Ping,
     /// The reply is the `Duration` of a round of replication if the receiver were the leader.
@@ -37,6 +38,16 @@ pub(super) enum Message {
     Announce { address: ServerAddress, is_leader: bool },
     /// The reply is a [`RelayReply`](super::entry_relay::RelayReply) with what follows `applied`.
     GetCommittedEntries { applied: Option<LogId>, accepts_snapshot: bool },
+}
+
+/// The server that asks for a report.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Subject {
+    pub server: ServerId,
+    /// Set if its log names it.
+    pub address: Option<ServerAddress>,
+    /// Set while it needs the heads of the witnesses.
+    pub challenge: Option<Challenge>,
 }
 
 /// A node, and the highest write count of that node which the sender knows.

@@ -19,11 +19,12 @@ use tokio::time::timeout;
 
 use super::disk::{LogDirectory, format_data_directory};
 use super::entry_relay::{RelayReply, create_reply};
+use super::recovery::gateway_heads::GatewayHeads;
+use super::recovery::reports::Report;
 use super::replica::{Replica, ReplicaFiles};
-use super::rpc::RaftCall;
+use super::rpc::{RaftCall, Subject};
 use super::truncation::purge_history;
-use super::types::{Entry, LogId, Vote, to_node_id};
-use super::verification::Report;
+use super::types::{Entry, LogId, Vote, to_entry_id, to_node_id};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -44,7 +45,9 @@ async fn start_first_server(directory: &Path, identity: &TlsIdentity) -> Arc<Rep
     let files = ReplicaFiles::open(&LogDirectory::lock(directory).unwrap()).unwrap();
     let connections = Connections::new(identity).unwrap();
     let server = ServerId { number: 1, incarnation: 0 };
-    Replica::start(server, files, Default::default(), connections, Arc::default()).await.unwrap()
+    Replica::start(server, files, Default::default(), connections, Arc::new(GatewayHeads::new()))
+        .await
+        .unwrap()
 }
 
 fn create_log_id(term: u64, index: u64) -> LogId {
@@ -119,7 +122,8 @@ async fn entries_that_conflict_with_the_snapshot_are_discarded_at_the_start() {
 async fn server_with_a_hung_disk_reports_that_it_cannot_campaign() {
     let directory = format_directory();
     let follower = start_follower(&directory).await;
-    let can_campaign = || Report::new(&follower, ServerId::default()).can_campaign();
+    let subject = Subject { server: ServerId::default(), address: None, challenge: None };
+    let can_campaign = || Report::new(&follower, &subject).can_campaign();
     assert!(can_campaign());
     {
         let _wal = follower.store.block_writes();
@@ -150,6 +154,82 @@ async fn relayed_entries_do_not_continue_a_forked_log() {
     assert!(forked.run_call(call, false).await.is_err());
     assert_eq!(forked.store.get_last_log_id(), Some(create_log_id(1, 3)));
     tokio::join!(forked.shut_down(), peer.shut_down());
+}
+
+/// The leader of term 3 was elected with an old disk, and has uncommitted entries of term 1.
+#[tokio::test]
+async fn leader_with_earlier_entries_replaces_no_applied_one() {
+    let leader_log =
+        [(1, 9), (1, 10), (1, 11), (3, 12)].map(|(term, index)| create_log_id(term, index));
+    for (is_restarted, sent) in
+        [false, true].into_iter().flat_map(|flag| [(flag, 2..4), (flag, 0..2)])
+    {
+        let directory = format_directory();
+        let mut follower = start_follower(&directory).await;
+        append_entries(&follower, 0, 1, 1..=9, None).await;
+        append_entries(&follower, 1, 2, 10..=11, Some(11)).await;
+        follower.raft.wait(Some(TIMEOUT)).applied_index(Some(11), "").await.unwrap();
+        if is_restarted {
+            follower.marker.write_position(follower.machine.applied.read().get_position()).unwrap();
+            follower.shut_down().await;
+            follower = start_follower(&directory).await;
+        }
+        let create_entry = |&log_id| Entry { log_id, payload: EntryPayload::Blank };
+        let request = AppendEntriesRequest {
+            vote: Vote::new_committed(3, to_node_id(ServerId { number: 3, incarnation: 0 })),
+            prev_log_id: Some(leader_log[sent.start]),
+            entries: leader_log[sent.clone()][1..].iter().map(create_entry).collect(),
+            leader_commit: None,
+        };
+        let result = follower.run_call(RaftCall::Append(request), true).await;
+        let last_log_id = follower.store.get_last_log_id();
+        follower.shut_down().await;
+        assert_eq!(last_log_id, Some(create_log_id(2, 11)), "restarted: {is_restarted}, {sent:?}");
+        assert!(result.is_err(), "restarted: {is_restarted}, {sent:?}");
+    }
+}
+
+/// openraft refuses candidates for a lease after each append, also after a relayed one.
+#[tokio::test]
+async fn relayed_entries_postpone_no_campaign_and_a_vote_by_one_lease_at_most() {
+    let directory = format_directory();
+    let follower = start_follower(&directory).await;
+    let election_timeout = follower.options.get_election_timeout();
+    let deadline = follower.timer.get_deadline(election_timeout, 0);
+    let request = AppendEntriesRequest {
+        vote: Vote::new_committed(1, to_node_id(ServerId { number: 2, incarnation: 0 })),
+        prev_log_id: Some(create_log_id(0, 0)),
+        entries: vec![Entry { log_id: create_log_id(1, 1), payload: EntryPayload::Blank }],
+        leader_commit: Some(create_log_id(1, 1)),
+    };
+    follower.run_call(RaftCall::Append(request), false).await.unwrap();
+    assert_eq!(follower.timer.get_deadline(election_timeout, 0), deadline);
+
+    tokio::time::sleep(election_timeout).await;
+    let vote = Vote::new(2, to_node_id(ServerId { number: 3, incarnation: 0 }));
+    let request = VoteRequest::new(vote, Some(create_log_id(1, 1)));
+    follower.run_call(RaftCall::Vote(request), true).await.unwrap();
+    assert_eq!(follower.store.get_vote(), Some(vote));
+    follower.shut_down().await;
+}
+
+/// The leader fails after its first heartbeat, before it has sent the entries that the disk lost.
+#[tokio::test]
+async fn heartbeat_does_not_end_the_requirement_of_the_longest_log() {
+    let directory = format_directory();
+    let follower = start_follower(&directory).await;
+    append_entries(&follower, 0, 1, 1..=5, None).await;
+    follower.activate(to_entry_id(Some(create_log_id(1, 9))));
+    let heartbeat = AppendEntriesRequest {
+        vote: Vote::new_committed(2, to_node_id(ServerId { number: 2, incarnation: 0 })),
+        prev_log_id: None,
+        entries: Vec::new(),
+        leader_commit: None,
+    };
+    follower.run_call(RaftCall::Append(heartbeat), true).await.unwrap();
+    assert!(follower.check_candidate(Some(create_log_id(1, 8))).is_err());
+    assert!(follower.check_candidate(Some(create_log_id(1, 9))).is_ok());
+    follower.shut_down().await;
 }
 
 #[tokio::test]

@@ -60,7 +60,13 @@ pub(super) fn has_quorum(
     configuration: &Configuration,
     predicate: impl Fn(NodeId) -> bool,
 ) -> bool {
-    let voter_sets = configuration.get_joint_config();
+    has_joint_majority(configuration.get_joint_config(), predicate)
+}
+
+pub(super) fn has_joint_majority(
+    voter_sets: &[BTreeSet<NodeId>],
+    predicate: impl Fn(NodeId) -> bool,
+) -> bool {
     !voter_sets.is_empty() && voter_sets.iter().all(|voters| has_majority(voters, &predicate))
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::{Request, ServerError};
+use sealdex_protocol::recovery::HeadReport;
 use sealdex_transport::{CallError, Connections, Lane};
 
 use crate::cluster::{Cluster, wait_for_value, wait_until};
@@ -69,7 +70,7 @@ async fn revoked_gateway_cannot_stall_a_server_that_missed_the_revocation() {
     cluster.servers.start_server(2).await;
     let address = &cluster.servers.seeds()[2];
     let entry = sealdex_protocol::EntryId { term: u64::MAX, index: 0 };
-    let report = Request::ReportHead { entry, members: Vec::new() };
+    let report = Request::ReportHead(HeadReport { entry, ..HeadReport::default() });
     wait_until(async || revoked.call(address, Lane::Interactive, &report, TIMEOUT).await.is_ok())
         .await;
     for index in 0..2 {

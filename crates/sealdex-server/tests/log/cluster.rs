@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sealdex_protocol::catalog::Envelope;
-use sealdex_protocol::command::{Command, Rejection, Update};
+use sealdex_protocol::command::{Command, MembershipCommand, Rejection, Update};
 use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply, Witness};
 use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::recovery::{HeadReport, RecoveryWait};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::{EntryId, ServerId};
+use sealdex_protocol::{EntryId, KeyFingerprint, ServerId};
 use sealdex_server::LogOptions;
 use sealdex_testkit::InProcessCluster;
 use sealdex_transport::{CallError, Connections, Lane};
@@ -21,7 +22,9 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Cluster {
     pub servers: InProcessCluster,
     connections: Connections,
-    head: Mutex<EntryId>,
+    pub gateway_key: KeyFingerprint,
+    /// `None` until the gateway has acknowledged an update with its current data directory.
+    head: Mutex<Option<EntryId>>,
     pub reports_head: bool,
     /// The records of every acknowledged update.
     acknowledged: Vec<Vec<u8>>,
@@ -35,14 +38,20 @@ impl Cluster {
     /// Returns when every server has applied a first update.
     pub async fn start_with_options(server_count: usize, options: LogOptions) -> Self {
         let servers = InProcessCluster::start_with_options(server_count, options).await;
-        let connections = Connections::new(&servers.gateway_identity()).unwrap();
+        let identity = servers.gateway_identity();
+        let connections = Connections::new(&identity).unwrap();
         let mut cluster = Self {
             servers,
             connections,
+            gateway_key: identity.compute_fingerprint().unwrap(),
             head: Mutex::default(),
             reports_head: true,
             acknowledged: Vec::new(),
         };
+        let (key, url) = (cluster.gateway_key, "gateway".to_owned());
+        cluster
+            .commit_command(Command::Membership(MembershipCommand::RegisterGateway { key, url }))
+            .await;
         cluster.write_updates(1).await;
         for index in 0..server_count {
             cluster.wait_for_catch_up(index).await;
@@ -52,7 +61,28 @@ impl Cluster {
 
     /// Acts as a gateway that has lost its data directory.
     pub fn forget_head(&self) {
-        *self.head.lock() = EntryId::default();
+        *self.head.lock() = None;
+    }
+
+    /// Fetches the challenges of the server at `index`, and answers them.
+    pub async fn report_head(&self, index: usize) {
+        let mut report = HeadReport::default();
+        for _ in 0..2 {
+            let head = *self.head.lock();
+            report.entry = head.unwrap_or_default();
+            report.witness = head.map(|_| self.gateway_key);
+            let response = self.call_server(index, Request::ReportHead(report.clone())).await;
+            let Ok(Response::HeadRecorded { challenges, .. }) = response else { return };
+            report.challenges = challenges;
+        }
+    }
+
+    /// Returns why the server at `index` follows no leader.
+    pub async fn get_wait(&self, index: usize) -> Option<RecoveryWait> {
+        match self.call_server(index, Request::DescribeState { includes_deposits: false }).await {
+            Ok(Response::StateDescribed(description)) => description.wait,
+            _ => None,
+        }
     }
 
     pub async fn call_server(&self, index: usize, request: Request) -> Result<Response, CallError> {
@@ -71,11 +101,8 @@ impl Cluster {
     pub async fn try_barrier(&self, after_index: Option<u64>) -> Option<SyncReply> {
         let (mut replies, mut witnesses) = (Vec::new(), Vec::new());
         for index in 0..self.servers.seeds().len() {
-            let head = *self.head.lock();
             if self.reports_head {
-                _ = self
-                    .call_server(index, Request::ReportHead { entry: head, members: Vec::new() })
-                    .await;
+                self.report_head(index).await;
             }
             witnesses.extend(self.get_witness(index).await);
             let mut response = self.call_server(index, Request::Sync { after_index }).await;
@@ -120,7 +147,7 @@ impl Cluster {
                 Ok(Response::Committed { index }) => {
                     let entry = self.run_barrier(Some(u64::MAX)).await.leader.entry;
                     let mut head = self.head.lock();
-                    *head = entry.max(*head);
+                    *head = Some(entry).max(*head);
                     Some(Ok(index))
                 }
                 Err(CallError::Server(ServerError::Rejected(rejection))) => Some(Err(rejection)),

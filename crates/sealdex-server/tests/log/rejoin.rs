@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::recovery::RecoveryWait;
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::CallError;
 
@@ -121,6 +122,21 @@ async fn damaged_and_lagging_servers_do_not_form_a_quorum() {
         cluster.wait_for_voters(0..3).await;
         cluster.check_updates().await;
     }
+}
+
+#[tokio::test]
+async fn all_servers_restart_without_a_gateway_although_one_is_empty() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.reports_head = false;
+    for index in 0..3 {
+        cluster.servers.stop_server(index).await;
+    }
+    replace_files(&cluster.get_log_directory(0), &[]);
+    for index in 0..3 {
+        cluster.servers.start_server(index).await;
+    }
+    cluster.wait_for_voters(0..3).await;
+    cluster.check_updates().await;
 }
 
 #[tokio::test]
@@ -240,7 +256,7 @@ async fn terms_that_an_old_disk_forgot_do_not_overwrite_later_updates() {
     cluster.check_updates().await;
 }
 
-/// Server 1 returns with an old disk, and elects a leader with the lagging server 2.
+/// Server 1 returns with an old disk, and an admin lets it elect a leader with the lagging server 2.
 #[tokio::test]
 async fn intact_server_keeps_the_updates_that_the_leader_lacks_until_the_operator_agrees() {
     for is_purged in [false, true] {
@@ -256,8 +272,19 @@ async fn intact_server_keeps_the_updates_that_the_leader_lacks_until_the_operato
         let has_digest = |bytes: Vec<u8>| bytes.windows(digest.len()).any(|part| part == digest);
         wait_until(async || fs::read(&marker_path).is_ok_and(has_digest)).await;
         cluster.forget_head();
-        restart_servers(&mut cluster, [0, 1], [1, 2], || replace_files(&old_directory, &old_files))
-            .await;
+        for index in [0, 1] {
+            cluster.servers.stop_server(index).await;
+        }
+        replace_files(&old_directory, &old_files);
+        for index in [1, 2] {
+            cluster.servers.start_server(index).await;
+        }
+        let expected =
+            RecoveryWait::Evidence { servers: vec![1], gateways: vec![cluster.gateway_key] };
+        wait_until(async || cluster.get_wait(1).await.as_ref() == Some(&expected)).await;
+        for index in [1, 2] {
+            cluster.call_server(index, Request::AcceptLoss).await.unwrap();
+        }
         // These writes raise the count of server 1 beyond the one that server 0 knows.
         cluster.write_updates(30).await;
         for index in (1..3).filter(|_| is_purged) {
@@ -268,9 +295,11 @@ async fn intact_server_keeps_the_updates_that_the_leader_lacks_until_the_operato
         wait_until(async || cluster.get_witness(0).await.is_some()).await;
         tokio::time::sleep(Duration::from_secs(2)).await;
         assert!(cluster.get_witness(0).await.unwrap().head.index <= lost_index);
-        cluster.servers.stop_server(0).await;
-        fs::remove_file(marker_path).unwrap();
-        cluster.servers.start_server(0).await;
+        assert_eq!(
+            cluster.get_wait(0).await,
+            Some(RecoveryWait::LeaderLacksCommands { index: lost_index })
+        );
+        cluster.call_server(0, Request::AcceptLoss).await.unwrap();
         cluster.wait_for_catch_up(0).await;
     }
 }

@@ -41,7 +41,7 @@ async fn majority_commits_and_minority_refuses() {
 }
 
 #[tokio::test]
-async fn any_majority_restarts_with_a_gateway() {
+async fn any_majority_restarts_with_every_gateway() {
     let mut cluster = Cluster::start(3).await;
     let mut running = vec![0, 1, 2];
     for majority in [vec![0, 1], vec![1, 2], vec![0, 2], vec![0, 1, 2]] {

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use sealdex_protocol::ServerId;
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::Request;
 use sealdex_protocol::proposal::Proposal;
-use sealdex_protocol::{EntryId, ServerId};
 use sealdex_testkit::Interceptor;
 use sealdex_transport::{Connections, Lane};
 
@@ -54,8 +54,8 @@ async fn no_election_discards_the_last_update_while_its_holder_answers() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     let directory = cluster.get_log_directory(rolled_back);
     let old_files = read_files(&directory);
-    cluster.reports_head = false;
     cluster.write_updates(1).await;
+    cluster.forget_head();
     for index in [holder, rolled_back] {
         cluster.servers.stop_server(index).await;
     }
@@ -68,8 +68,7 @@ async fn no_election_discards_the_last_update_while_its_holder_answers() {
     while Instant::now() < end_time {
         for index in [rolled_back, lagging] {
             _ = cluster.call_server(index, Request::DeposeLeader(holder as u16 + 1)).await;
-            let report = Request::ReportHead { entry: EntryId::default(), members: Vec::new() };
-            _ = cluster.call_server(index, report).await;
+            cluster.report_head(index).await;
         }
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
@@ -112,7 +111,8 @@ fn drop_head_reports(cluster: &Cluster, index: usize) {
     cluster.servers.set_interceptor(index, Some(drop_report));
 }
 
-/// The leader is lost, one follower loses its last write, and the gateway has no head.
+/// The leader is lost, one follower loses its last write, the gateway has no head, and an admin
+/// accepts the risk.
 #[tokio::test]
 async fn last_update_survives_although_its_only_holder_hears_no_gateway() {
     let mut cluster = Cluster::start(5).await;
@@ -125,8 +125,8 @@ async fn last_update_survives_although_its_only_holder_hears_no_gateway() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     let directory = cluster.get_log_directory(rolled_back);
     let old_files = read_files(&directory);
-    cluster.reports_head = false;
     cluster.write_updates(1).await;
+    cluster.forget_head();
     for index in [leader, holder, rolled_back] {
         cluster.servers.stop_server(index).await;
     }
@@ -136,9 +136,8 @@ async fn last_update_survives_although_its_only_holder_hears_no_gateway() {
         cluster.servers.start_server(index).await;
     }
     wait_until(async || {
-        for index in [rolled_back, first, second] {
-            let report = Request::ReportHead { entry: EntryId::default(), members: Vec::new() };
-            _ = cluster.call_server(index, report).await;
+        for index in [holder, rolled_back, first, second] {
+            _ = cluster.call_server(index, Request::AcceptLoss).await;
         }
         // The gateway could not use the holder as its leader.
         let reply = cluster.try_barrier(None).await;

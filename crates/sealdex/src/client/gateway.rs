@@ -26,8 +26,9 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 /// An update first fetches an index that is older, so that its retries do not expire at once.
 const MAX_LOG_INDEX_AGE: Duration = Duration::from_secs(10);
-/// The ends of the paths to which a `POST` changes nothing, and needs no log index.
-const READING_POST_SUFFIXES: [&str; 4] = ["/search", "/multi-search", "/text", "/buckets"];
+/// The ends of the paths to which a `POST` commits no command, and needs no log index.
+const READING_POST_SUFFIXES: [&str; 5] =
+    ["/search", "/multi-search", "/text", "/buckets", "/v1/accept-loss"];
 
 /// Where the gateways are and how to authenticate.
 #[derive(Clone)]

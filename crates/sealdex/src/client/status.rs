@@ -141,6 +141,12 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
             rows.push(["Warning".to_owned(), format!("server {} {fault}", server["number"])]);
         }
     }
+    let waiting_servers = status["waiting_servers"].as_array().into_iter().flatten();
+    rows.extend(waiting_servers.map(|wait| ["WAITING".to_owned(), format_value(&wait["message"])]));
+    if status["waiting_servers"].get(0).is_some() {
+        let hint = "start those; if they are gone for good, see `sealdex node accept-loss --help`";
+        rows.push(["", hint].map(str::to_owned));
+    }
     if let Some(is_tolerated) = status["tolerates_zone_loss"].as_bool() {
         let text =
             if is_tolerated { "any one can be lost" } else { "the loss of one can stop searches" };

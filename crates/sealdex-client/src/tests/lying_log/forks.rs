@@ -21,7 +21,9 @@ async fn fork_is_refused_by_the_writer_also_after_a_restart_and_detected_when_ga
     servers.set_interceptor(
         0,
         Some(Arc::new(|request| {
-            if let Request::ReportHead { entry, .. } = request {
+            if let Request::ReportHead(sealdex_protocol::recovery::HeadReport { entry, .. }) =
+                request
+            {
                 *entry = Default::default();
             }
             edit_response(hide_deposits)
