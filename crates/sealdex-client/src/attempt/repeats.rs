@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::{Attempt, RequestDigest, Step};
 use crate::cluster::run_blocking;
+use crate::jobs::list_equal_jobs;
 use crate::{Error, Result};
 
 impl Attempt {
@@ -18,6 +19,9 @@ impl Attempt {
             return Ok(Vec::new());
         }
         let index = self.load_min_arrival_index().await?.max(checked_index);
+        if self.job.is_some() {
+            return list_equal_jobs(self.get_cluster(), digest, index);
+        }
         let requests = self.get_cluster().read_requests(|window| window.list_requests_after(index));
         let requests = requests.map_err(|_| Error::Unavailable {
             reason:

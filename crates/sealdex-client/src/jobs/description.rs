@@ -4,8 +4,8 @@ use sealdex_protocol::job::Job as StoredJob;
 use sealdex_scheme::keys::Purpose;
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
 use crate::cluster::Cluster;
+use crate::{Error, RequestDigest, Result};
 
 /// What a job does. The state stores it, so new kinds are appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,4 +68,22 @@ impl JobResult {
         let decrypt = |result| cluster.decrypt_envelope(Purpose::Job, &[], result);
         job.result.as_ref().map(decrypt).transpose()
     }
+}
+
+/// Returns the indexes after `index` at which a job with `digest` was finished, under any key.
+pub(crate) fn list_equal_jobs(
+    cluster: &Cluster,
+    digest: RequestDigest,
+    index: u64,
+) -> Result<Vec<u64>> {
+    let ended = cluster.read_state(|state| state.added.jobs.list_ended_jobs(index));
+    let mut indexes = Vec::new();
+    for job in ended.ok_or(Error::Superseded)? {
+        if JobResult::decrypt(cluster, &job)?
+            .is_some_and(|result| result.digest == digest.into_bytes())
+        {
+            indexes.push(job.last_index);
+        }
+    }
+    Ok(indexes)
 }

@@ -18,6 +18,7 @@ use std::sync::Arc;
 pub(crate) use concurrent_writes::ConcurrentWrites;
 pub use description::JobKind;
 use description::JobResult;
+pub(crate) use description::list_equal_jobs;
 pub(crate) use expiry::maintain_jobs;
 pub use listing::{JobStatus, JobSummary};
 pub use progress::Progress;

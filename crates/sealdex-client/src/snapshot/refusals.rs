@@ -77,6 +77,11 @@ pub(super) fn get_refusals(cluster: &Cluster) -> Result<(u64, BTreeSet<u64>)> {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use sealdex_protocol::SessionId;
+    use sealdex_protocol::command::{Command, Task};
+    use sealdex_protocol::ids::RequestId;
+    use sealdex_protocol::job::*;
+    use sealdex_protocol::proposal::Proposal;
     use sealdex_scheme::keys::DocumentHash;
 
     use super::*;
@@ -94,6 +99,28 @@ mod tests {
         let mut updates = [2, 3].map(|index| (index, codec::decode(&logged).unwrap()));
         clear_refused_updates(&LatestVersions::default(), &mut updates);
         !updates[1].1.operations.is_empty()
+    }
+
+    #[test]
+    fn refusal_is_kept_while_it_is_the_last_step_of_a_job() {
+        let mut state = ClusterState::default();
+        let definition = JobDefinition {
+            request_id: RequestId::generate(),
+            lifetime: JobLifetime::Request,
+            tracks_writes: false,
+            description: Default::default(),
+        };
+        let create = JobCommand::Create { definition, session: SessionId(1), checked_index: 0 };
+        state.apply(&Command::OpenSession(Task::Job)).unwrap();
+        state.apply(&Command::Job(create)).unwrap();
+        let (claim, progress, uploads) = Default::default();
+        let step = JobStep { part: 0, expected_index: 0, claim, progress, uploads };
+        let job = Some(JobCondition { job: JobId(2), step: Some(step) }.into());
+        state.apply_proposal(&Proposal { job, ..Proposal::new(Command::Noop, 0) }).unwrap();
+        state.index = 3 * DEDUPLICATION_WINDOW;
+        let mut refused = BTreeSet::from([3, 4, state.index]);
+        retain_needed_refusals(&mut refused, &state);
+        assert_eq!(refused, [3, state.index].into());
     }
 
     #[test]

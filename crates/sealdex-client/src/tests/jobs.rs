@@ -202,6 +202,7 @@ async fn retry_of_a_change_by_query_undoes_no_change() {
             let mut update = client
                 .begin_query_update(query, change.clone(), attempt, Restriction::default())
                 .await?;
+            overflow_window(&client).await;
             let begun_count = AtomicUsize::new(0);
             let check_access = || match begun_count.fetch_add(1, Relaxed) < batch_count {
                 true => Ok(()),
@@ -317,4 +318,28 @@ async fn part_of_a_background_job_has_one_worker_at_a_time() {
     drop(first);
     wait_until(async || second.claim_part(7).await.unwrap()).await;
     assert_eq!(second.load_progress::<u8>(7).await.unwrap().value, 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn change_by_query_undoes_nothing_that_followed_an_equal_one_under_another_key() {
+    let (_servers, client) = start_with_small_window().await;
+    let put_document = || client.put_document(create_document("a", "all"));
+    put_document().await.unwrap();
+    let begin_delete = async |key| {
+        let (query, attempt) =
+            (("all", parse_query("all").unwrap()), client.begin_attempt(key, None));
+        attempt.synchronize().await.unwrap();
+        let change = MatchChange::Delete { expected_count: 1 };
+        client.begin_query_update(query, change, attempt, Restriction::default()).await.unwrap()
+    };
+    let mut paused = [begin_delete(Some("first")).await, begin_delete(None).await];
+    let mut rerun = begin_delete(Some("second")).await;
+    rerun.apply_to_matches::<Error>(vec!["a".into()], || Ok(())).await.unwrap();
+    put_document().await.unwrap();
+    overflow_window(&client).await;
+    for update in &mut paused {
+        let result = update.apply_to_matches(vec!["a".into()], || Ok(())).await;
+        assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
+    }
+    assert_eq!(search_ids(&client, "all").await, ["a"]);
 }

@@ -38,6 +38,8 @@ const UNCHANGING_OPERATIONS: &[&str] = &[
     "start_key_rotation",
     "verify_cluster",
 ];
+/// The operations that nothing can undo, so that a late attempt finds nothing to change.
+const IRREVERSIBLE_OPERATIONS: &[&str] = &["cancel_job"];
 /// With the documents and the servers, these are the state that a late attempt must not change.
 const LISTINGS: &[&str] = &["holds", "api-keys", "groups", "walls", "sign-on", "directory-rules"];
 
@@ -509,7 +511,8 @@ async fn no_route_applies_after_its_retry() {
     let changing = operations
         .filter(|(method, _)| *method != "get")
         .map(|(_, operation)| operation["operationId"].as_str().unwrap())
-        .filter(|operation| !UNCHANGING_OPERATIONS.contains(operation));
+        .filter(|operation| !UNCHANGING_OPERATIONS.contains(operation))
+        .filter(|operation| !IRREVERSIBLE_OPERATIONS.contains(operation));
     let covered = BTreeSet::from_iter(scenarios.iter().map(|scenario| scenario.operation));
     assert_eq!(covered, changing.collect(), "each changing route needs a `Scenario`");
 

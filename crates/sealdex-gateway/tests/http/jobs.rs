@@ -21,7 +21,9 @@ async fn only_its_owner_and_an_unrestricted_admin_see_and_cancel_a_job() {
     let system = TestSystem::start(1).await;
     let admin = system.start_gateway("gateway").await;
     let create_key =
-        |name, scope| admin.create_key(json!({"name": name, "scope": scope, "deny": ["a:b"]}));
+        |name, scope| admin.create_key(json!({"name": name, "scope": scope, "person": name}));
+    let wall = json!({"deny": ["a:b"], "people": ["restricted"]});
+    admin.request("PUT /v1/walls/w").json(&wall).expect_json().await;
     let owner = create_key("owner", "write").await;
     assert_eq!(import_lines(&owner, "key", json!("invalid")).await, 400);
     wait_until(async || list_jobs(&owner).await[0]["status"] == "interrupted").await;

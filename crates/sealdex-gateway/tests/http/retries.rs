@@ -115,7 +115,7 @@ async fn atomic_import_whose_client_has_closed_applies_unless_its_retry_has() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_a_replay() {
+async fn retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_refused() {
     let (_system, api) = start_single_server().await;
     let batch = json!({"operations": [{"op": "put", "id": "d", "keywords": ["all"]}]});
     api.request("POST /v1/batch").header(KEY_HEADER, "key").json(&batch).expect_json().await;
@@ -124,8 +124,9 @@ async fn retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_
         let request = api.request("POST /v1/import?atomic=true").header(KEY_HEADER, "key");
         request.json(&create_line("d", keyword))
     };
-    assert_eq!(import("all").expect_json().await["imported"], 1);
-    import("other").expect_error(409, "already used").await;
+    for keyword in ["all", "other"] {
+        import(keyword).expect_error(409, "already used").await;
+    }
     api.request("GET /v1/documents/d").expect_error(404, "").await;
 }
 

@@ -52,6 +52,12 @@ impl JobTable {
         index < self.evicted_index
     }
 
+    /// Returns the jobs that ended after `index`, unless one of them has left the table.
+    pub fn list_ended_jobs(&self, index: u64) -> Option<Vec<Arc<Job>>> {
+        let later = self.ended.iter().rev().take_while(|job| job.last_index > index);
+        (!self.has_eviction_after(index)).then(|| later.cloned().collect())
+    }
+
     /// Whether the first job was created at or before `index`.
     pub fn is_in_use_at(&self, index: u64) -> bool {
         self.first_job.is_some_and(|job| job.0 <= index)

@@ -271,3 +271,70 @@ impl ClusterState {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::command::Task;
+    use crate::ids::RequestId;
+
+    fn open_session(state: &mut ClusterState) -> SessionId {
+        state.apply(&Command::OpenSession(Task::Job)).unwrap();
+        SessionId(state.index)
+    }
+
+    fn create_interrupted_job(state: &mut ClusterState) -> JobId {
+        let definition = JobDefinition {
+            request_id: RequestId::generate(),
+            lifetime: JobLifetime::Request,
+            tracks_writes: true,
+            description: Envelope::default(),
+        };
+        let (session, checked_index) = (open_session(state), state.index);
+        state
+            .apply(&Command::Job(JobCommand::Create { definition, session, checked_index }))
+            .unwrap();
+        state.apply(&Command::CloseSession(session)).unwrap();
+        JobId(state.index - 1)
+    }
+
+    #[test]
+    fn step_and_its_command_apply_together_or_not_at_all() {
+        let mut state = ClusterState::default();
+        let job = create_interrupted_job(&mut state);
+        let mut put_setting = |expected_version, expected_index| {
+            let (value, progress, claim, uploads) = Default::default();
+            let command = Command::PutSetting { name: "name".into(), expected_version, value };
+            let step = Some(JobStep { part: 0, expected_index, claim, progress, uploads });
+            let result = state.apply_in_job(&command, &JobCondition { job, step }).map(drop);
+            let step_index = state.added.jobs.get_job(job).unwrap().get_step_index(0);
+            (result, state.get_setting_version("name"), step_index)
+        };
+        assert_eq!(put_setting(1, 0), (Err(Rejection::Conflict), 0, 0));
+        assert_eq!(put_setting(0, 0), (Ok(()), 1, 4));
+        assert_eq!(put_setting(1, 0), (Err(Rejection::JobChanged), 1, 4));
+        assert_eq!(put_setting(1, 4), (Ok(()), 2, 5));
+    }
+
+    #[test]
+    fn abandoned_jobs_and_their_writes_are_bounded_without_any_gateway() {
+        let mut state = ClusterState::default();
+        let jobs = Vec::from_iter((0..=MAX_OPEN_JOBS).map(|_| create_interrupted_job(&mut state)));
+        assert_eq!(state.added.jobs.iter_open_jobs().count(), MAX_OPEN_JOBS);
+        assert_eq!(state.added.jobs.get_job(jobs[0]).unwrap().outcome, Some(JobOutcome::Expired));
+
+        for expected_count in [Some(1), Some(2), None] {
+            let (seal, document_count) = (open_session(&mut state), MAX_RECORDED_WRITES / 2);
+            let writes = SealedWrites { seal, document_count, writes: Envelope::default() };
+            // The second command is that of a seal which follows a failed one.
+            for writes in [writes.clone(), writes] {
+                let record = JobCommand::RecordWrites { writes, uploads: Vec::new() };
+                state.apply(&Command::Job(record)).unwrap();
+            }
+            Arc::make_mut(&mut state.catalog).sealed_index = seal.0;
+            let recorded = state.added.jobs.list_sealed_writes(jobs[1]);
+            assert_eq!(recorded.map(|seals| seals.len()), expected_count);
+        }
+        assert!(state.added.jobs.sealed_writes.is_empty());
+    }
+}

@@ -10,6 +10,7 @@ mod drives;
 mod files;
 mod harness;
 mod import;
+mod jobs;
 mod key_protection;
 mod key_rotation;
 mod label_variants;
