@@ -108,6 +108,12 @@ def test_conditions_labels_holds_and_changes_by_query(client: Client, tmp_path: 
     assert client.delete_by_query("closed and not kept", dry_run=True) == 1
     assert client.delete_by_query("closed", 1) == 1
 
+    job = client.list_jobs()[0]
+    assert (job.kind, job.status, job.document_count) == ("delete_by_query", "finished", 1)
+    assert client.cancel_job(job.id) == job
+    with pytest.raises(SealdexError, match="not_found"):
+        client.cancel_job(0)
+
 
 def test_directory_rules(client: Client) -> None:
     rule_id = client.create_directory_rule("host:/drive", ["Team:X"], "{client}")

@@ -14,6 +14,7 @@ from sealdex._types import (
     Delete,
     Document,
     Hold,
+    Job,
     Put,
     SealdexError,
     Search,
@@ -22,7 +23,7 @@ from sealdex._types import (
     Upload,
 )
 
-Reply = TypeVar("Reply", Document, Hold, SearchResult, Upload)
+Reply = TypeVar("Reply", Document, Hold, Job, SearchResult, Upload)
 
 # The ZIP64 locator, which only a large archive has, and the end record without a comment.
 ZIP_END = struct.Struct("<4s4xQ4x4s8xII2x")
@@ -167,6 +168,16 @@ class Client:
     def release_hold(self, name: str) -> None:
         """Release a hold. An unknown `name` raises the code "not_found"."""
         self._transport.send_update("DELETE", build_path("/v1/holds/{name}", name=name))
+
+    def list_jobs(self) -> list[Job]:
+        """Return the open jobs and then the recently ended ones, latest first."""
+        reply = self._transport.send_request("GET", "/v1/jobs")
+        return [decode_reply(Job, job) for job in reply["jobs"]]
+
+    def cancel_job(self, job_id: int) -> Job:
+        """Stop a job for good. What it has applied stays, and a finished one stays finished."""
+        reply = self._transport.send_request("POST", f"/v1/jobs/{job_id:d}/cancel")
+        return decode_reply(Job, reply)
 
     def create_directory_rule(
         self, directory: str, keywords: Iterable[str] = (), path_labels: str | None = None

@@ -84,6 +84,22 @@ class Text(str):
 
 
 @dataclass(frozen=True)
+class Job:
+    """An import, a restore or a change by query.
+
+    `status` is "running", "interrupted", "finished", "canceled", "expired" or "failed".
+    `document_count` is None once it has ended without finishing.
+    """
+
+    id: int
+    kind: str
+    status: str
+    created_by: str
+    created_at: str
+    document_count: int | None = None
+
+
+@dataclass(frozen=True)
 class Hold:
     """Protects the present and future matches of `query` from deletion and replacement.
 

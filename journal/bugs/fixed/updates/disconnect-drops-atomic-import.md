@@ -12,6 +12,6 @@ So is the first batch of a restricted import, whose retry then skips or applies 
 
 **Cost.** Like a batch, an abandoned atomic import may follow a different import of the same ID.
 
-The retry of files that the gateway extracts [still gets 409](../../open/upload-retry-across-upgrade-is-refused.md).
+The retry of files that the gateway extracts [still gets 409](upload-retry-across-upgrade-is-refused.md).
 
 **Tests.** `atomic_import_whose_client_has_closed_applies_unless_its_retry_has` and `retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_a_replay`; `retry_resumes_the_batches_that_an_earlier_release_logged`.

@@ -13,7 +13,7 @@ A skipped line stops counting once a part includes a later line with content, so
 **What the fix missed at first.** A model tester found both. A line with content counted as soon as it was read, although its batch could still be refused. And an attempt
 omitted the lines of a concurrent attempt's incomplete part; it now fails.
 
-**Cost.** The record has one bit for this, so [a valid retry can be refused](../../open/valid-import-retry-is-refused.md).
+**Cost.** The record has one bit for this, so [a valid retry can be refused](valid-import-retry-is-refused.md).
 
 **Tests.** The end of `retry_accepts_a_line_without_content_only_if_an_earlier_attempt_has_stored_it`, `skipped_line_is_not_stored_by_a_later_line_that_was_only_read`
 and `attempt_does_not_acknowledge_a_line_that_a_concurrent_one_has_skipped`.
