@@ -1,12 +1,10 @@
 """`sealdex add`, `label`, `get` and `delete`."""
 
-import hashlib
 import json
 import os
 import shutil
 import socket
 import subprocess
-from functools import partial
 
 import pytest
 from harness import MIB, check_behavior, known_bug, run_binary, write_file
@@ -95,25 +93,9 @@ def test_moved_file_stays_deleted_for_a_command_of_other_directories(
     assert cluster.get_labels(path) is not None
     cluster.run_cli("delete", path)
     path.parent.rename(drive / "closed/2024")
-    result = cluster.try_cli("add", *[drive / name for name in synchronized], "--sync")
-    # After an interruption, the file could also be a copy.
-    assert bool(result.returncode) == is_interrupted
+    cluster.run_cli("add", *[drive / name for name in synchronized], "--sync")
     assert cluster.get_labels(drive / "closed/2024/zoning.txt") is not None
     check_behavior(not cluster.search_ids("expired"), "the deleted document exists")
-
-
-@pytest.mark.parametrize("is_move_synchronized", [False, True])
-def test_copy_of_a_moved_deleted_file_is_stored(cluster, drive, is_move_synchronized):
-    path = write_file(drive / "old/form.txt", "engagement letter")
-    cluster.run_cli("add", drive)
-    cluster.run_cli("delete", path)
-    path = path.rename(drive / "form.txt")
-    if is_move_synchronized:
-        cluster.run_cli("add", drive, "--sync")
-    copy = shutil.copy2(path, drive / "letter.txt")
-    for _ in range(2):
-        cluster.run_cli("add", drive, "--sync")
-        assert cluster.search_ids("engagement") == {str(copy)}
 
 
 @pytest.fixture
@@ -125,80 +107,35 @@ def environment_without_birth_times(cluster, directory):
     return cluster.build_variables(None) | {"LD_PRELOAD": str(library)}
 
 
-@pytest.fixture
-def add_without_birth_times(environment_without_birth_times):
-    return partial(run_binary, "add", variables=environment_without_birth_times)
-
-
-def test_copy_of_a_moved_deleted_file_is_refused_without_birth_times(
-    cluster, drive, add_without_birth_times
-):
-    path = write_file(drive / "old/form.txt", "engagement letter")
-    assert add_without_birth_times(drive).returncode == 0
-    cluster.run_cli("delete", path)
-    path = path.rename(drive / "form.txt")
-    assert add_without_birth_times(drive, "--sync").returncode == 0
-    copy = shutil.copy2(path, drive / "letter.txt")
-    result = add_without_birth_times(drive, "--sync")
-    assert result.returncode == 1
-    assert f"sealdex add {copy}" in result.stderr
-    assert not cluster.search_ids("engagement")
-    assert add_without_birth_times(copy).returncode == 0
-    assert add_without_birth_times(drive, "--sync").returncode == 0
-    assert cluster.search_ids("engagement") == {str(copy)}
-
-
-@pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2])
+@pytest.mark.parametrize("has_birth_times", [False, True])
 @pytest.mark.parametrize("synchronized", ["nothing", "move", "copy"])
-def test_moved_file_stays_deleted_if_a_copy_appears_at_its_old_path(
-    cluster, drive, synchronized, copy_file
+def test_moved_deleted_file_and_its_copies_stay_deleted(
+    cluster, drive, environment_without_birth_times, synchronized, has_birth_times
 ):
+    def add_files(*arguments):
+        variables = cluster.build_variables() if has_birth_times else environment_without_birth_times
+        result = run_binary("add", *arguments, variables=variables)
+        assert result.returncode == 0, result.stderr
+
     path = write_file(drive / "open/form.txt", "engagement letter")
-    cluster.run_cli("add", drive)
+    add_files(drive)
     cluster.run_cli("delete", path)
     moved = path.rename(drive / "closed.txt")
     if synchronized == "move":
-        cluster.run_cli("add", drive, "--sync")
-    copy_file(moved, path)
+        add_files(drive, "--sync")
+    shutil.copy2(moved, path)
     if synchronized == "copy":
-        cluster.run_cli("add", path.parent, "--sync")
-    for _ in range(3):
-        cluster.run_cli("add", drive, "--sync")
+        add_files(path.parent, "--sync")
+    copy = shutil.copy(moved, drive / "letter.txt")
+    for _ in range(2):
+        add_files(drive, "--sync")
         assert not cluster.search_ids("engagement")
-    copy = copy_file(moved, drive / "letter.txt")
-    cluster.run_cli("add", drive, "--sync")
+    add_files(copy)
+    add_files(drive, "--sync")
     assert cluster.search_ids("engagement") == {str(copy)}
 
 
-@pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2])
-def test_moved_file_stays_deleted_after_a_copy_without_birth_times(
-    cluster, drive, add_without_birth_times, copy_file
-):
-    path = write_file(drive / "open/form.txt", "engagement letter")
-    assert add_without_birth_times(drive).returncode == 0
-    cluster.run_cli("delete", path)
-    moved = path.rename(drive / "closed.txt")
-    copy_file(moved, path)
-    for arguments, expected_ids in [([path.parent, "--sync"], set()), ([path], {str(path)})]:
-        assert add_without_birth_times(*arguments).returncode == 0
-        for _ in range(2):
-            assert f"sealdex add {moved}" in add_without_birth_times(drive, "--sync").stderr
-            assert cluster.search_ids("engagement") == expected_ids
-
-
-def test_copy_of_an_unmoved_deleted_file_is_stored_without_birth_times(
-    cluster, drive, environment_without_birth_times
-):
-    path = write_file(drive / "form.txt", "engagement letter")
-    assert run_binary("add", drive, variables=environment_without_birth_times).returncode == 0
-    cluster.run_cli("delete", path)
-    copy = shutil.copy2(path, drive / "letter.txt")
-    result = run_binary("add", drive, "--sync", variables=environment_without_birth_times)
-    assert result.returncode == 0
-    assert cluster.search_ids("engagement") == {str(copy)}
-
-
-def test_swap_of_equal_files_into_a_hold_leaves_no_temporary_document(cluster, drive):
+def test_swap_of_equal_files_into_a_hold_leaves_one_document_for_each_file(cluster, drive):
     contents = {"a1": "lease", "a2": "lease", "b1": "merger", "b2": "merger"}
     paths = [write_file(drive / name, word) for name, word in contents.items()]
     cluster.run_cli("add", drive)
@@ -213,7 +150,7 @@ def test_swap_of_equal_files_into_a_hold_leaves_no_temporary_document(cluster, d
 
 
 @pytest.mark.parametrize("field", ["name", "stage"])
-def test_swap_into_a_hold_leaves_no_temporary_document(cluster, drive, field):
+def test_swap_into_a_hold_leaves_one_document_for_each_file(cluster, drive, field):
     contents = {"final": "lease", "draft": "merger"}
     paths = [write_file(drive / name / f"{name}.txt", word) for name, word in contents.items()]
     cluster.run_cli("add", drive, "--path-labels={stage}")
@@ -261,7 +198,8 @@ def reuse_path_of_deleted_file(cluster, drive, has_equal_file):
     cluster.run_cli("delete", path)
     moved = path.rename(drive / "closed.txt")
     write_file(path, "redacted")
-    cluster.run_cli("add", drive, "--sync")
+    assert f"sealdex add {path}`" in cluster.try_cli("add", drive, "--sync").stderr
+    cluster.run_cli("add", path)
     assert cluster.get_labels(moved) is None
     return path, moved
 
@@ -286,7 +224,6 @@ def test_moved_file_stays_deleted_after_a_command_for_its_reused_path(cluster, d
     assert cluster.get_labels(moved) is None
 
 
-@known_bug("deleted-file-returns-after-restore-and-move")
 def test_duplicate_stays_deleted_after_a_move_and_a_restore(cluster, drive):
     form = write_file(drive / "form.txt", "engagement letter")
     path = shutil.copy2(form, drive / "letter.txt")
@@ -317,30 +254,10 @@ def test_writer_behind_a_wall_cannot_test_the_content_of_a_walled_file(cluster, 
     path = write_file(directory / "acme/offer.txt", "we offer 7")
     cluster.run_cli("add", path.parent, "--keyword=client:acme")
     guesses = [write_file(directory / f"own/{price}", f"we offer {price}") for price in (6, 7)]
-    options = ["--dry-run", f"--api-key={walled_key}"]
-    exit_codes = [cluster.try_cli("add", guess, *options).returncode for guess in guesses]
+    option = f"--api-key={walled_key}"
+    assert [cluster.try_cli("add", guess, option, "--dry-run").returncode for guess in guesses] == [0, 0]
+    exit_codes = [cluster.try_cli("add", guess, option).returncode for guess in guesses]
     check_behavior(exit_codes[0] == exit_codes[1], exit_codes)
-
-
-def test_writer_behind_a_wall_finds_only_the_walled_labels_of_a_guessed_path(cluster, directory):
-    def hash_text(text):
-        return hashlib.sha256(text.encode()).hexdigest()[:16]
-
-    walled_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
-    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
-    path = write_file(directory / "acme/offer.txt", "we offer 7")
-    cluster.run_cli("add", path.parent, "--keyword=client:acme", "--keyword=deal:vega")
-    source = json.loads(cluster.run_cli("get", "--json", path))["source"]
-    directory_source = source.removesuffix(path.name)
-    for identity in [f"labels of {source}", f"common labels of {directory_source}"]:
-        key = hash_text(identity)
-        marker = {"bucket": int(key[-2:], 16), "fingerprints": [key + b"\0labels\0".hex()]}
-        cluster.request_json("POST", "/v1/added-files/remove", marker, api_key=walled_key)
-        for api_key, expected in [(walled_key, [True, False]), (None, [True, True])]:
-            reply = cluster.request_json("POST", "/v1/added-files/find", marker, api_key=api_key)
-            endings = [fingerprint[-12:] for fingerprint in reply["fingerprints"]]
-            labels = ["client:acme", "deal:vega"]
-            assert [hash_text(label)[:12] in endings for label in labels] == expected
 
 
 def test_moved_empty_file_keeps_its_labels(cluster, drive):

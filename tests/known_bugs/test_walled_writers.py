@@ -1,76 +1,75 @@
-"""What a writer behind a wall can change in the set of added files."""
+"""What a writer behind a wall can do to the entries of `sealdex add`."""
 
-import hashlib
+import json
 
 import pytest
-from added_files import create_walled_file, hash_text
-from harness import check_behavior, known_bug, write_file
-
-DOUBT = "only a writer to whom one of its labels is denied"
-WALLED_LABEL_HASH = hash_text("client")[-4:] + hash_text("client:acme")[:12]
-DENIED_LABELS_KEY = b"\0denied\0".hex()
+from harness import write_file
+from proxies import start_http_proxy
 
 
-def hash_content(path):
-    return hashlib.sha256(path.read_bytes()).hexdigest()
+def create_walled_file(cluster, directory):
+    """Return the path and the source of a new file in a directory with a walled label."""
+    first = write_file(directory / "acme/first.txt", "engagement")
+    cluster.run_cli("add", first.parent, "--keyword=client:acme")
+    path = write_file(directory / "acme/offer.txt", "we offer 7")
+    source = json.loads(cluster.run_cli("get", "--json", first))["source"]
+    return path, source.removesuffix(first.name) + path.name
 
 
-def change_version(cluster, api_key, change, path, source):
-    """Also try to remove the gateway's record of this writer."""
-    sha256 = hash_content(path)
-    for identity, version in [(source, sha256), (f"document {path}", f"{sha256} {source}")]:
-        bucket = int(hash_text(identity.removesuffix(path.name))[-2:], 16)
-        for route, fingerprint in [
-            (change, hash_text(identity) + hash_text(version)),
-            ("remove", DENIED_LABELS_KEY + WALLED_LABEL_HASH),
-        ]:
-            body = {"bucket": bucket, "fingerprints": [fingerprint]}
-            cluster.request_json("POST", f"/v1/added-files/{route}", body, api_key=api_key)
+def list_entries(cluster, api_key=None):
+    body = {"prefix": [], "limit": 100}
+    return cluster.request_json("POST", "/v1/file-entries/list", body, api_key=api_key)["entries"]
 
 
-def change_labels(cluster, api_key, change, identities):
-    for identity in identities:
-        key = hash_text(f"labels of {identity}")
-        body = {"bucket": int(key[-2:], 16), "fingerprints": [key + WALLED_LABEL_HASH]}
-        cluster.request_json("POST", f"/v1/added-files/{change}", body, api_key=api_key)
+def send_operation(cluster, api_key, operation):
+    body = {"operations": [operation]}
+    return cluster.get_status_code("POST", "/v1/file-entries/commit", body, api_key=api_key)
 
 
-def remove_records(cluster, api_key, name):
-    key = hash_text(name)
-    body = {"bucket": int(key[-2:], 16), "fingerprints": [key + 16 * "0"]}
-    records = cluster.request_json("POST", "/v1/added-files/find", body, api_key=api_key)
-    cluster.request_json("POST", "/v1/added-files/remove", records, api_key=api_key)
-
-
-@pytest.mark.parametrize("caller", ["admin", "behind another wall"])
-def test_writer_behind_a_wall_cannot_record_a_walled_file_as_deleted(
-    cluster, directory, walled_key, caller
+def test_writer_behind_a_wall_cannot_record_a_returning_file_as_deleted(
+    cluster, directory, walled_key
 ):
-    path, source = create_walled_file(cluster, directory)
-    options = []
-    if caller != "admin":
-        options = ["--api-key", cluster.create_api_key("nightly", "--scope=write", "--deny=a:b")]
-    change_version(cluster, walled_key, "insert", path, source)
-    change_labels(cluster, walled_key, "insert", [source, hash_content(path)])
-    for _ in range(2):
-        result = cluster.try_cli("add", path.parent, "--sync", *options)
-        assert result.returncode == 1 and DOUBT in result.stderr, result.stderr
-    cluster.run_cli("add", path, *options)
+    path, _ = create_walled_file(cluster, directory)
+    cluster.run_cli("add", path.parent, "--sync")
+    absent = path.rename(directory / "absent.txt")
+    cluster.run_cli("add", path.parent, "--sync", "--delete")
+    absent.rename(path)
+    (key,) = [entry["key"] for entry in list_entries(cluster) if not entry["has_document"]]
+    assert list_entries(cluster, walled_key) == []
+    skip = {"path": key["path"], "content": key["content"], "label_hashes": [], "state": {}}
+    assert send_operation(cluster, walled_key, {"op": "skip", **skip}) == 403
+    send_operation(cluster, walled_key, {"op": "record", "key": key, "state": {}})
+    cluster.run_cli("add", path.parent, "--sync")
     assert cluster.get_labels(path) == ["client:acme"]
+
+
+def test_writer_behind_a_wall_cannot_undo_the_deletion_of_a_walled_file(
+    cluster, directory, walled_key
+):
+    path, _ = create_walled_file(cluster, directory)
+    cluster.run_cli("add", path.parent, "--sync")
     cluster.run_cli("delete", path)
-    cluster.run_cli("add", path.parent, "--sync", *options)
+    (key,) = [entry["key"] for entry in list_entries(cluster) if not entry["has_document"]]
+    assert send_operation(cluster, walled_key, {"op": "remove", "key": key}) == 403
+    send_operation(cluster, walled_key, {"op": "record", "key": key, "state": {"status": "retired"}})
+    cluster.run_cli("add", path.parent, "--sync")
     assert cluster.get_labels(path) is None
 
 
-def test_deleting_an_unlabelled_copy_does_not_keep_a_walled_file_out(
-    cluster, directory, walled_key
+@pytest.mark.parametrize("has_source", [False, True])
+def test_deleting_an_unlabelled_copy_does_not_keep_a_walled_file_out_silently(
+    cluster, directory, walled_key, has_source
 ):
     path, source = create_walled_file(cluster, directory)
-    upload = {"files": {"file": (path.name, path.read_bytes())}, "params": {"id": str(path)}}
-    cluster.request_json("PUT", "/v1/documents/-", api_key=walled_key, **upload)
-    change_version(cluster, walled_key, "insert", path, source)
-    cluster.run_cli("delete", path, "--api-key", walled_key)
-    assert DOUBT in cluster.try_cli("add", path.parent, "--sync").stderr
+    upload = {
+        "data": {"source": source} if has_source else {},
+        "files": {"file": (path.name, path.read_bytes())},
+        "params": {"id": str(path)},
+    }
+    if cluster.get_status_code("PUT", "/v1/documents/-", api_key=walled_key, **upload) == 200:
+        cluster.run_cli("delete", path, "--api-key", walled_key)
+    result = cluster.try_cli("add", path.parent, "--sync")
+    assert cluster.get_labels(path) == ["client:acme"] or f"failed: {path}" in result.stderr
 
 
 def test_ordinary_deletions_stay_skipped_beside_a_walled_writer(cluster, directory, walled_key):
@@ -87,43 +86,25 @@ def test_ordinary_deletions_stay_skipped_beside_a_walled_writer(cluster, directo
     assert cluster.search_ids("client:acme OR client:beta") == {str(walled.with_name("first.txt"))}
 
 
-def test_writer_behind_a_wall_cannot_remove_the_recorded_label_of_a_walled_file(
-    cluster, directory, walled_key
+@pytest.mark.parametrize("is_wall_late", [False, True])
+def test_document_of_an_interrupted_restricted_writer_stays_deleted(
+    cluster, directory, walled_key, is_wall_late
 ):
-    path, source = create_walled_file(cluster, directory)
-    cluster.run_cli("add", path.parent, "--sync")
-    change_labels(cluster, walled_key, "remove", [source, hash_content(path)])
-    remove_records(cluster, walled_key, f"origins of {hash_content(path)}")
-    copy = write_file(directory / "open/copy.txt", path.read_bytes())
-    result = cluster.try_cli("add", copy.parent)
-    assert cluster.get_labels(copy) is None
-    assert "would lack a walled or held label" in result.stderr
+    api_key = cluster.create_api_key("nightly", "--scope=write") if is_wall_late else walled_key
+    paths = [write_file(directory / f"drive/{name}", name) for name in "abc"]
 
+    def interrupt_command(method, request_path):
+        if method == "PUT" and request_path.endswith("b"):
+            cluster.run_cli("wall", "set", "other", "--deny=client:other", "--everyone")
+        elif method == "PUT" and request_path.endswith("c"):
+            cluster.kill_process(cluster.gateway)
 
-@known_bug("writer-records-file-as-deleted")
-def test_writer_behind_a_wall_cannot_record_a_returning_file_as_deleted(
-    cluster, directory, walled_key
-):
-    path, source = create_walled_file(cluster, directory)
-    cluster.run_cli("add", path.parent, "--sync")
-    absent = path.rename(directory / "absent.txt")
-    cluster.run_cli("add", path.parent, "--sync", "--delete")
-    assert cluster.get_labels(path) is None
-    absent.rename(path)
-    change_version(cluster, walled_key, "insert", path, source)
-    result = cluster.try_cli("add", path.parent, "--sync")
-    check_behavior("skipped" not in result.stderr, result.stderr)
-
-
-@known_bug("writer-records-file-as-deleted")
-def test_writer_behind_a_wall_cannot_undo_the_deletion_of_a_walled_file(
-    cluster, directory, walled_key
-):
-    path, source = create_walled_file(cluster, directory)
-    cluster.run_cli("add", path.parent, "--sync")
-    cluster.run_cli("delete", path)
-    change_version(cluster, walled_key, "remove", path, source)
-    for kind in ["instances", "modification times", "origins"]:
-        remove_records(cluster, walled_key, f"{kind} of {hash_content(path)}")
-    cluster.try_cli("add", path.parent, "--sync")
-    check_behavior(cluster.get_labels(path) is None, "the document has returned")
+    url = start_http_proxy(cluster.gateway, interrupt_command)
+    options = ["--jobs=1", "--retry-seconds=0", f"--api-key={api_key}"]
+    assert cluster.try_cli("add", paths[0].parent, *options, url=url).returncode
+    cluster.restart_process(cluster.gateway)
+    cluster.wait_until_ready()
+    assert [cluster.get_labels(path) for path in paths[:2]] == [[], []]
+    cluster.run_cli("delete", *paths[:2])
+    cluster.run_cli("add", paths[0].parent, "--sync")
+    assert [cluster.get_labels(path) for path in paths] == [None, None, []]

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Client, Method, RequestBuilder, Response};
-use sealdex_api::{DocumentResponse, ErrorCode, LOG_INDEX_HEADER, hash_text};
+use sealdex_api::{DocumentResponse, ErrorCode, LOG_INDEX_HEADER};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -27,8 +27,16 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 /// An update first fetches an index that is older, so that its retries do not expire at once.
 const MAX_LOG_INDEX_AGE: Duration = Duration::from_secs(10);
 /// The ends of the paths to which a `POST` commits no command, and needs no log index.
-const READING_POST_SUFFIXES: [&str; 5] =
-    ["/search", "/multi-search", "/text", "/buckets", "/v1/accept-loss"];
+const READING_POST_SUFFIXES: [&str; 8] = [
+    "/search",
+    "/multi-search",
+    "/text",
+    "/buckets",
+    "/list",
+    "/find",
+    "/v1/directory-labels",
+    "/v1/accept-loss",
+];
 
 /// Where the gateways are and how to authenticate.
 #[derive(Clone)]
@@ -45,7 +53,6 @@ pub struct GatewayClient {
     urls: Vec<String>,
     /// For each partition of the work, the index of the URL that currently serves it.
     routes: Vec<AtomicUsize>,
-    api_key_hash: u64,
     has_connected: AtomicBool,
     /// The last value of [`LOG_INDEX_HEADER`] in a reply, and when it arrived.
     log_index: Mutex<Option<(u64, Instant)>>,
@@ -83,7 +90,6 @@ impl GatewayClient {
             http: builder.build()?,
             urls: settings.urls.clone(),
             routes: (0..settings.urls.len()).map(AtomicUsize::new).collect(),
-            api_key_hash: hash_text(&format!("API key {}", settings.api_key)),
             has_connected: AtomicBool::new(false),
             log_index: Mutex::new(None),
             retry_timeout: None,
@@ -103,11 +109,6 @@ impl GatewayClient {
     /// A gateway serves plain HTTP only on its own machine.
     pub(super) fn may_be_remote(&self) -> bool {
         self.urls.iter().any(|url| !url.starts_with("http:"))
-    }
-
-    /// Identifies the caller without revealing its key.
-    pub(super) fn get_api_key_hash(&self) -> u64 {
-        self.api_key_hash
     }
 
     pub(super) fn gateway_count(&self) -> usize {
@@ -169,23 +170,10 @@ impl GatewayClient {
         read_reply: impl Fn(Response) -> F,
     ) -> Result<T, RequestError> {
         let key = format!("{:032x}", rand::random::<u128>());
-        self.send_keyed_request(&key, partition, method, path, attach_body, read_reply).await
-    }
-
-    /// Like [`Self::send_request`], with an `idempotency_key` that a later command can repeat.
-    pub(super) async fn send_keyed_request<T, F: Future<Output = reqwest::Result<T>>>(
-        &self,
-        idempotency_key: &str,
-        partition: usize,
-        method: Method,
-        path: &str,
-        attach_body: impl Fn(RequestBuilder) -> RequestBuilder,
-        read_reply: impl Fn(Response) -> F,
-    ) -> Result<T, RequestError> {
         if is_update(&method, path) {
             self.refresh_log_index(partition).await?;
         }
-        self.send_attempts(idempotency_key, partition, method, path, attach_body, read_reply).await
+        self.send_attempts(&key, partition, method, path, attach_body, read_reply).await
     }
 
     async fn refresh_log_index(&self, partition: usize) -> Result<(), RequestError> {

@@ -8,7 +8,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use sealdex_protocol::limits::MAX_ID_BYTES;
 use sealdex_text::{DocumentDate, normalize_keyword};
 
-use super::add::parse_keyword;
+use super::sync::parse_keyword;
 
 /// The names that the column of IDs may have, the preferred one first.
 const ID_COLUMNS: [&str; 4] = ["id", "document_id", "path", "file"];

@@ -1,7 +1,6 @@
 //! The commands that call a gateway over HTTP.
 
 mod access;
-mod add;
 mod archive;
 mod by_query;
 mod documents;
@@ -24,6 +23,7 @@ mod rules;
 mod search;
 mod settings;
 mod status;
+mod sync;
 mod transfer;
 
 use anyhow::Result;
@@ -33,7 +33,7 @@ pub use settings::{ConnectionArguments, get_default_local_directory};
 #[derive(clap::Subcommand)]
 pub enum ClientCommand {
     /// Store files and directories, and index their words
-    Add(add::AddArguments),
+    Add(sync::AddArguments),
     /// Bulk load documents from JSON Lines
     Import(import::ImportArguments),
     /// Print the IDs of the documents that match all terms
@@ -44,6 +44,9 @@ pub enum ClientCommand {
     Delete(documents::DeleteArguments),
     /// Add and remove labels; the content stays
     Label(labels::LabelArguments),
+    /// List the directories that `add` follows, and attach one after it has lost its marker
+    #[command(alias = "drives")]
+    Drive(sync::DriveArguments),
     /// List and remove the directory rules that `add --keyword` and `add --path-labels` store
     #[command(alias = "rules")]
     Rule(rules::RuleArguments),
@@ -76,12 +79,13 @@ pub enum ClientCommand {
 
 pub async fn run_client_command(command: ClientCommand) -> Result<()> {
     let result = match command {
-        ClientCommand::Add(arguments) => add::add_files(arguments).await,
+        ClientCommand::Add(arguments) => sync::add_files(arguments).await,
         ClientCommand::Import(arguments) => import::import_documents(arguments).await,
         ClientCommand::Search(_) => search::search_documents(search::parse_arguments()).await,
         ClientCommand::Get(arguments) => documents::get_document(arguments).await,
         ClientCommand::Delete(arguments) => documents::delete_documents(arguments).await,
         ClientCommand::Label(arguments) => labels::change_labels(arguments).await,
+        ClientCommand::Drive(arguments) => sync::run_drive_command(arguments).await,
         ClientCommand::Rule(arguments) => rules::run_rule_command(arguments).await,
         ClientCommand::Job(arguments) => jobs::run_job_command(arguments).await,
         ClientCommand::Hold(arguments) => holds::run_hold_command(arguments).await,

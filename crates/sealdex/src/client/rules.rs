@@ -8,9 +8,9 @@ use sealdex_api::{DirectoryRule, DirectoryRuleList};
 use serde_json::json;
 
 use super::ConnectionArguments;
-use super::add::build_directory_source;
 use super::gateway::build_item_path;
 use super::output::{format_count, format_table, format_value, print_json, write_output};
+use super::sync::find_directory_source;
 
 #[derive(clap::Args)]
 pub struct RuleArguments {
@@ -49,7 +49,7 @@ pub(super) async fn run_rule_command(arguments: RuleArguments) -> Result<()> {
             write_output(format_table(&rows))
         }
         RuleCommand::Remove { target } => {
-            let source = build_directory_source(Path::new(&target)).ok();
+            let source = find_directory_source(&gateway, Path::new(&target)).await.ok();
             let directory = source.unwrap_or(format!("{}/", target.trim_end_matches('/')));
             list.rules.retain(|rule| rule.id == target || rule.directory == directory);
             ensure!(

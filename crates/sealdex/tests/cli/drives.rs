@@ -123,13 +123,9 @@ fn file_without_the_walled_label_of_a_vanished_file_is_refused() {
     fs::rename(cluster.get_path("d/acme/moved"), cluster.get_path("d/beta/renamed")).unwrap();
     write_files(&cluster, &["d/version2", "d/beta/unrelated"]);
     let output = cluster.run_command("add --sync --delete d");
-    output.assert_failure(&[
-        "failed: d/version2",
-        "failed: d/beta/renamed",
-        "--keyword client:acme",
-    ]);
+    output.assert_failure(&["failed: d/version2", "--keyword client:acme", "1 file could not"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["d/beta/b", "d/beta/unrelated"]);
-    assert_eq!(cluster.search_ids("client:acme").len(), 3);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/acme/a", "d/acme/edited", "d/beta/renamed"]);
 }
 
 #[test]
@@ -159,9 +155,9 @@ fn emptied_directory_needs_the_expected_count_and_a_dry_run_changes_nothing() {
 }
 
 #[test]
-fn sync_by_any_user_leaves_a_deleted_document_deleted_until_its_file_changes() {
+fn sync_by_any_user_leaves_a_deleted_document_deleted() {
     let cluster = start_with_files(&["d/acme/changed", "d/acme/again", "d/kept"]);
-    // Enough for their fingerprints to be stored in an object, which the second `add` replaces.
+    // Enough for several pages of entries.
     for range in [0..150, 150..160] {
         range.for_each(|index| cluster.write_file(&format!("d/acme/{index}"), "lease"));
         run_commands(&cluster, &["add --sync d/acme -k client:acme"]);
@@ -174,11 +170,11 @@ fn sync_by_any_user_leaves_a_deleted_document_deleted_until_its_file_changes() {
     let mut command =
         cluster.build_command("add --sync ./d --cluster-dir .local/share/sealdex/local");
     let output = capture_output(command.env("HOME", cluster.get_path("other-user")));
-    assert!(output.stderr.contains("skipped: ./d/acme/again"), "{}", output.stderr);
-    assert!(output.assert_success().contains("Skipped 161 files whose document was deleted"));
+    output.assert_failure(&["skipped: ./d/acme/again", "failed: ./d/acme/changed"]);
+    assert!(output.stdout.contains("Skipped 161 files whose document was deleted"));
     run_commands(&cluster, &["add d/acme/again"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["./d/kept"]);
-    assert_eq!(cluster.search_ids("client:acme"), ["./d/acme/changed", "d/acme/again"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/acme/again"]);
 }
 
 #[test]
@@ -213,16 +209,18 @@ fn walled_file_stays_walled_when_it_is_linked_copied_or_moved_after_its_deletion
         ],
     );
     std::os::unix::fs::symlink("../d/acme", cluster.get_path("o/link")).unwrap();
+    std::os::unix::fs::symlink("../d/acme/a", cluster.get_path("o/shortcut")).unwrap();
     run_commands(&cluster, &["add o"]);
-    assert_eq!(cluster.search_ids("client:acme"), ["d/acme/a", "o/link/a"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/acme/a", "o/shortcut"]);
 
     cluster.write_file("d/copy", "lease d/acme/a");
     cluster.write_file("d/beta/form", "lease d/acme/a");
-    cluster.run_command("add --sync d").assert_failure(&["failed: d/copy", "identical file"]);
-    run_commands(&cluster, &["delete d/acme/a"]);
+    run_commands(&cluster, &["add d --sync", "delete d/acme/a"]);
     fs::rename(cluster.get_path("d/acme"), cluster.get_path("d/closed")).unwrap();
-    cluster.run_command("add --sync d").assert_failure(&["skipped: d/closed/a"]);
-    cluster.run_command("add d").assert_failure(&["failed: d/closed/a", "vanished directory"]);
+    run_commands(&cluster, &["add d --sync"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/copy", "o/shortcut"]);
+    run_commands(&cluster, &["add d"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/closed/a", "d/copy", "o/shortcut"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["d/beta/b", "d/beta/form", "o/c"]);
 }
 
@@ -246,19 +244,22 @@ fn file_of_a_deleted_or_hidden_document_needs_the_labels_that_no_rule_gives() {
     fs::rename(cluster.get_path("d/moved"), cluster.get_path("d/renamed")).unwrap();
     cluster.write_file("d/edited", "amended lease");
     cluster.write_file("d/late", "extended lease");
-    let expected = ["skipped: d/renamed", "failed: d/edited", "failed: d/late", "--keyword"];
+    let expected = ["skipped: d/renamed", "failed: d/edited", "failed: d/late"];
     cluster.run_command("add --sync d").assert_failure(&expected);
-    cluster.run_command("add d").assert_failure(&["failed: d/renamed", "--keyword"]);
+    cluster
+        .run_command("add d")
+        .assert_failure(&["add d/edited --keyword", "add d/late --keyword"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/hidden", "d/renamed"]);
     cluster.write_file("d/copy", "lease d/hidden");
     let output = cluster.run_command(&format!("add d/copy {writer}"));
-    output.assert_failure(&["failed: d/copy", "--keyword"]);
+    output.assert_failure(&["failed: d/copy", "behind a wall"]);
     assert!(!output.stderr.contains("client:acme"), "{}", output.stderr);
     run_commands(&cluster, &["add d/renamed d/edited d/late -k client:acme"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["d/open"]);
 }
 
 #[test]
-fn moved_file_of_a_deleted_document_is_refused_under_a_later_wall() {
+fn moved_file_of_a_deleted_document_is_walled_or_refused_under_a_later_wall() {
     let cluster = start_with_files(&["d/a/moved", "d/a/edited", "d/late", "d/late2", "d/open"]);
     run_commands(
         &cluster,
@@ -271,25 +272,26 @@ fn moved_file_of_a_deleted_document_is_refused_under_a_later_wall() {
             "wall set w --deny client:acme --person ann",
         ],
     );
-    write_files(&cluster, &["e/edited", "d/b/late2", "d/b/open"]);
+    write_files(&cluster, &["e/edited", "d/b/late2"]);
     for (old, new) in [("d/a/moved", "e/renamed"), ("d/late", "d/b/renamed")] {
         fs::rename(cluster.get_path(old), cluster.get_path(new)).unwrap();
     }
     for path in ["d/a/edited", "d/late2"] {
         fs::remove_file(cluster.get_path(path)).unwrap();
     }
-    cluster.run_command("add e").assert_failure(&["failed: e/renamed", "failed: e/edited"]);
-    let expected = ["skipped: d/b/renamed", "failed: d/b/late2", "--keyword"];
-    cluster.run_command("add --sync d").assert_failure(&expected);
-    cluster.run_command("add d").assert_failure(&["failed: d/b/renamed", "--keyword"]);
-    run_commands(&cluster, &["add e/renamed d/b/renamed d/b/late2 -k client:acme"]);
+    cluster.run_command("add e").assert_failure(&["add e/edited --keyword client:acme"]);
+    cluster
+        .run_command("add --sync d")
+        .assert_failure(&["skipped: d/b/renamed", "failed: d/b/late2"]);
+    cluster.run_command("add d").assert_failure(&["add d/b/late2 --keyword client:acme"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/b/renamed", "e/renamed"]);
     write_files(&cluster, &["d/b/edited"]);
-    cluster.run_command("add --sync d -k year:2020").assert_failure(&["d/b/edited", "file name"]);
-    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/b/open", "d/open"]);
+    cluster.run_command("add d/b/edited -k year:2020").assert_failure(&["--keyword client:acme"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/open"]);
 }
 
 #[test]
-fn walled_content_is_refused_at_a_stored_path() {
+fn walled_content_stays_walled_at_a_stored_path() {
     let cluster = start_with_files(&["d/a/seen", "d/a/late", "d/first", "d/second", "d/third"]);
     let writer = create_writer(&cluster, "writer");
     run_commands(
@@ -304,17 +306,16 @@ fn walled_content_is_refused_at_a_stored_path() {
     cluster.write_file("d/first", "lease d/a/seen");
     cluster.write_file("d/second", "lease d/a/late");
     cluster.write_file("d/third", "amended lease");
-    for options in [&*writer, ""] {
-        let output = cluster.run_command(&format!("add --sync d {options}"));
-        output.assert_failure(&["failed: d/first", "failed: d/second", "--keyword"]);
-    }
-    cluster.run_command("add d/first").assert_failure(&["failed: d/first", "its bytes"]);
+    let output = cluster.run_command(&format!("add d/first d/second d/third {writer}"));
+    output.assert_failure(&["failed: d/first", "failed: d/second"]);
     assert_eq!(cluster.search_ids("seen|late"), ["d/a/late", "d/a/seen"]);
+    run_commands(&cluster, &["add d/first", "add --sync d"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/a/late", "d/a/seen", "d/first", "d/second"]);
     assert_eq!(cluster.search_ids("amended"), ["d/third"]);
 }
 
 #[test]
-fn content_of_a_deleted_document_needs_a_label_that_it_got_after_the_last_add() {
+fn content_of_a_deleted_document_keeps_a_label_that_it_got_after_the_last_add() {
     let cluster = start_with_files(&["d/copied", "d/returned", "d/open"]);
     run_commands(
         &cluster,
@@ -329,8 +330,10 @@ fn content_of_a_deleted_document_needs_a_label_that_it_got_after_the_last_add() 
     run_commands(&cluster, &["add --sync --delete d"]);
     cluster.write_file("d/first", "lease d/copied");
     cluster.write_file("d/second", "lease d/returned");
-    cluster.run_command("add --sync d").assert_failure(&["failed: d/first", "failed: d/second"]);
-    assert_eq!(cluster.search_ids("lease"), ["d/open"]);
+    run_commands(&cluster, &["add --sync d"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/open", "d/second"]);
+    run_commands(&cluster, &["add d/first"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/first", "d/second"]);
 }
 
 #[test]
@@ -347,6 +350,5 @@ fn directory_requires_its_label_after_all_its_documents_were_deleted() {
     );
     write_files(&cluster, &["d/acme/f", "d/acme/new/g", "d/mixed/h", "d/new/i"]);
     cluster.run_command("add --sync d").assert_failure(&["failed: d/acme/f", "nearest directory"]);
-    // The documents of d/mixed may all have got the label after the last `add`.
-    assert_eq!(cluster.search_ids("lease"), ["d/new/i", "d/open"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/mixed/h", "d/new/i", "d/open"]);
 }

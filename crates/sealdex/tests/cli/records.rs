@@ -77,7 +77,7 @@ fn file_keeps_its_labels_under_a_new_path() {
     cluster.run_command("add --sync --delete d").assert_success();
     assert_eq!(cluster.search_ids("matter:x"), ["d/renamed"]);
     cluster.run_command("add ./d").assert_success();
-    assert_eq!(cluster.search_ids("matter:x"), ["./d/renamed", "d/renamed"]);
+    assert_eq!(cluster.search_ids("matter:x"), ["d/renamed"]);
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn labels_follow_a_file_between_paths_that_have_documents() {
     cluster.write_file("d/h", "lease g");
     cluster.run_command("add --sync --delete d").assert_success();
     assert_eq!(cluster.search_ids("matter:a"), ["d/b"]);
-    assert_eq!(cluster.search_ids("matter:c"), ["d/c", "d/d"]);
+    assert_eq!(cluster.search_ids("matter:c"), ["d/d"]);
     assert_eq!(cluster.search_ids("matter:e"), ["d/e", "d/f"]);
     assert_eq!(cluster.search_ids("matter:g"), ["d/g"]);
 }

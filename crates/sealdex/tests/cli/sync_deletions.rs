@@ -63,10 +63,15 @@ fn rename_onto_the_path_of_a_deleted_duplicate_keeps_the_document() {
     let cluster = start_with_files(&["d/other", "d/a"]);
     cluster.write_file("d/copy", "lease d/a");
     run_commands(&cluster, &[SYNC, "label d/copy --add matter:1", "delete d/a"]);
-    move_path(&cluster, "d/copy", "d/a");
-    cluster.run_command(SYNC).assert_failure(&["failed: d/copy", "`sealdex add d/a`"]);
-    assert_eq!(cluster.search_ids("matter:1"), ["d/copy"]);
-    run_commands(&cluster, &["add d/a", SYNC]);
+    // As between two volumes, the move keeps no birth time.
+    cluster.write_file("outside", "lease d/a");
+    move_path(&cluster, "outside", "d/a");
+    fs::remove_file(cluster.get_path("d/copy")).unwrap();
+    for _ in 0..2 {
+        cluster.run_command(SYNC).assert_failure(&["`sealdex add d/a --moved-from d/copy`"]);
+        assert_eq!(cluster.search_ids("matter:1"), ["d/copy"]);
+    }
+    run_commands(&cluster, &["add d/a --moved-from d/copy", SYNC]);
     assert_eq!(cluster.search_ids("matter:1"), ["d/a"]);
 }
 
@@ -89,9 +94,8 @@ fn file_that_the_listing_missed_keeps_its_labels() {
     run_commands(&cluster, &[SYNC, "label d/a --add matter:1"]);
     // The listing sees it at neither path, as it does if the file moves to a listed directory.
     move_path(&cluster, "d/a", "unlisted");
-    run_with_action(&cluster, SYNC, "GET", || move_path(&cluster, "unlisted", "d/b"))
-        .assert_failure(&["failed: d/b", "has moved from \"d/a\""]);
-    run_commands(&cluster, &[SYNC]);
+    let return_file = || move_path(&cluster, "unlisted", "d/b");
+    run_with_action(&cluster, SYNC, "POST /v1/file-entries/find", return_file).assert_success();
     assert_eq!(cluster.search_ids("matter:1"), ["d/b"]);
 }
 
@@ -104,28 +108,9 @@ fn label_changes_during_a_command_are_kept() {
     cluster.write_file("d/edited", "amended");
     cluster.write_file("d/reused", "another");
     let relabel = "label d/edited d/moved d/reused --remove state:old --add state:new";
-    run_with_action(&cluster, SYNC, "PUT", || run_commands(&cluster, &[relabel]));
-    run_commands(&cluster, &[SYNC]);
+    run_with_action(&cluster, SYNC, "PUT", || run_commands(&cluster, &[relabel])).assert_success();
     assert_eq!(cluster.search_ids("state:new"), ["d/edited", "d/moved2", "d/reused", "d/reused2"]);
     assert!(cluster.search_ids("state:old").is_empty());
-}
-
-#[test]
-fn label_changes_on_both_documents_of_a_moved_file_are_kept() {
-    let cluster = start_with_files(&["d/other", "d/a"]);
-    run_commands(&cluster, &[SYNC, "label d/a --add tag:1 --add tag:2 --add matter:7"]);
-    run_commands(&cluster, &["hold create h matter:7"]);
-    move_path(&cluster, "d/a", "d/b");
-    let changes = ["label d/a --add tag:3 --remove tag:1", "label d/b --add tag:4 --remove tag:2"];
-    run_commands(&cluster, &["add d --sync", changes[0], changes[1]]);
-    // A hold's label is removed from the old document so that it can be deleted.
-    run_commands(
-        &cluster,
-        &["hold release h", "label d/a --remove matter:7", "hold create i matter:7"],
-    );
-    move_path(&cluster, "d/b", "d/c");
-    cluster.run_command(SYNC).assert_failure(&["deleted: d/a", "failed: d/b"]);
-    assert_eq!(cluster.search_ids("tag:3 tag:4 matter:7 -tag:1 -tag:2"), ["d/b", "d/c"]);
 }
 
 #[test]
@@ -136,14 +121,13 @@ fn moved_file_keeps_its_labels_if_an_upload_fails() {
         move_path(&cluster, &format!("d/{old}"), &format!("d/{new}"));
     }
     cluster.write_file("d/a", "second draft");
-    let is_lost = |request: &str| {
-        request.starts_with("PUT") && ["old ", "right "].iter().any(|id| request.contains(id))
-    };
-    run_through_proxy(&cluster, SYNC, |request| !is_lost(request))
-        .assert_failure(&["failed: d/old", "failed: d/right"]);
+    run_through_proxy(&cluster, SYNC, |request| {
+        !(request.starts_with("PUT") && request.contains("old "))
+    })
+    .assert_failure(&["failed: d/old", "failed: d/a"]);
     run_commands(&cluster, &[SYNC]);
     assert_eq!(cluster.search_ids("matter:1"), ["d/a", "d/old"]);
-    assert_eq!(cluster.search_ids("matter:2"), ["d/left", "d/right"]);
+    assert_eq!(cluster.search_ids("matter:2"), ["d/right"]);
 }
 
 #[test]
@@ -176,13 +160,6 @@ fn linked_directory_has_one_state_through_either_root() {
 }
 
 #[test]
-fn deleted_id_stays_deleted_if_its_file_has_another_id() {
-    let cluster = start_with_files(&["d/a"]);
-    run_commands(&cluster, &["add ./d", SYNC, "delete d/a", SYNC]);
-    assert_eq!(cluster.search_ids("lease"), ["./d/a"]);
-}
-
-#[test]
 fn file_whose_path_is_now_a_directory_has_vanished() {
     let cluster = start_with_files(&["d/other", "d/minutes"]);
     run_commands(&cluster, &[SYNC, "label d/minutes --add matter:1"]);
@@ -204,16 +181,18 @@ fn new_link_deletes_no_document_of_its_target() {
     write_files(&cluster, &["d/new"]);
     symlink("../inbox", cluster.get_path("d/link")).unwrap();
     fs::remove_file(cluster.get_path("inbox/readme")).unwrap();
-    run_in_directory(&cluster, "d", "add . --sync --delete");
+    run_in_directory(&cluster, "d", "add . --sync --delete --public");
     assert_eq!(cluster.search_ids("lease"), ["./a", "./held", "./new", "./readme", "./scan"]);
 }
 
 #[test]
-fn either_id_of_a_file_stays_deleted() {
+fn file_has_one_id_through_every_link_and_spelling() {
     let cluster = start_with_files(&["d/2024/a", "d/2024/b", "d/c"]);
     symlink("2024", cluster.get_path("d/current")).unwrap();
-    run_commands(&cluster, &[SYNC, "add ./d/c", "delete d/current/a d/2024/b d/c", SYNC]);
-    assert_eq!(cluster.search_ids("lease"), ["./d/c", "d/2024/a", "d/current/b"]);
+    run_commands(&cluster, &[SYNC, "add ./d/c", "add d/current"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/2024/a", "d/2024/b", "d/c"]);
+    run_commands(&cluster, &["delete d/2024/b d/c", SYNC, "add ./d/current --sync"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/2024/a"]);
 }
 
 #[test]
@@ -223,10 +202,10 @@ fn file_in_a_linked_mount_point_does_not_end_the_refusal() {
     run_commands(&cluster, &[SYNC]);
     move_path(&cluster, "v", "unmounted");
     write_files(&cluster, &["v/linked", "v/direct", "v/today/scan"]);
-    run_commands(&cluster, &["add d/m/linked", "add v/direct", "add d/m/today"]);
-    for _ in 0..2 {
-        cluster.run_command(SYNC).assert_failure(&["d/m/\" has lost all", "--expected-count 2"]);
+    for command in ["add d/m/linked", "add v/direct", "add d/m/today", SYNC, SYNC] {
+        cluster.run_command(command).assert_failure(&["v/ has no marker"]);
     }
+    assert_eq!(cluster.search_ids("lease"), ["d/m/a", "d/m/b", "d/readme"]);
 }
 
 #[test]
@@ -250,21 +229,29 @@ fn synchronization_of_a_subdirectory_does_not_end_the_refusal() {
 }
 
 #[test]
-fn label_changes_do_not_reach_another_existing_file() {
-    let cluster = start_with_files(&["d/other", "d/form", "d/restored", "d/stale"]);
-    run_commands(&cluster, &[SYNC, "label d/form d/restored d/stale --add state:open"]);
-    for name in ["form", "restored", "stale"] {
-        move_path(&cluster, &format!("d/{name}"), &format!("d/beta/{name}"));
+fn failed_file_keeps_only_the_documents_that_may_be_its_own() {
+    let cluster = start_with_files(&["d/fixed", "d/acme/terms", "d/acme/fixed", "d/removed"]);
+    run_commands(&cluster, &[SYNC, "label d/acme/terms --add client:acme"]);
+    run_commands(&cluster, &["wall set w --deny client:acme --person ann"]);
+    cluster.write_file("d/terms", "amended");
+    ["d/acme/terms", "d/removed"]
+        .iter()
+        .for_each(|path| fs::remove_file(cluster.get_path(path)).unwrap());
+    for _ in 0..2 {
+        cluster.run_command(SYNC).assert_failure(&["failed: d/terms", "vanished: d/acme/terms"]);
+        assert_eq!(cluster.search_ids("lease"), ["d/acme/fixed", "d/acme/terms", "d/fixed"]);
     }
-    cluster.write_file("d/acme/form", "lease d/form");
-    run_commands(&cluster, &["add d --sync"]);
-    write_files(&cluster, &["d/restored"]);
-    let relabel = "label d/acme/form d/restored d/stale --remove state:open --add state:closed";
-    run_commands(&cluster, &["add d --sync", relabel]);
-    ["d/acme/form", "d/restored"].iter().for_each(|path| cluster.write_file(path, *path));
-    run_commands(&cluster, &["add d --sync"]);
-    let expected = ["d/beta/form", "d/beta/restored", "d/beta/stale", "d/form"];
-    assert_eq!(cluster.search_ids("state:open -state:closed"), expected);
+    run_commands(&cluster, &["add d/terms --moved-from d/acme/terms", SYNC]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/terms"]);
+    assert_eq!(cluster.search_ids("amended"), ["d/terms"]);
+}
+
+#[test]
+fn unreadable_path_stops_every_deletion() {
+    let cluster = start_with_files(&["d/fixed", "d/a"]);
     run_commands(&cluster, &[SYNC]);
-    assert_eq!(cluster.search_ids("state:open -state:closed"), expected[..2]);
+    fs::remove_file(cluster.get_path("d/a")).unwrap();
+    symlink("../unmounted", cluster.get_path("d/archive")).unwrap();
+    cluster.run_command(SYNC).assert_failure(&["failed: d/archive", "could not be read"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/a", "d/fixed"]);
 }

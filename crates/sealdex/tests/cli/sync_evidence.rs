@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use crate::drives::{create_writer, move_path, run_commands, start_with_files, write_files};
-use crate::harness::{Cluster, capture_output};
+use crate::harness::Cluster;
 use crate::request_proxy::{run_through_proxy, run_with_action};
 
 const SET_WALL: &str = "wall set w --deny client:acme --person ann";
@@ -18,6 +18,11 @@ pub fn interrupt_after_first_upload(cluster: &Cluster, arguments: &str) {
         is_forwarded
     });
     output.assert_failure(&["stopped after 1 of"]);
+}
+
+/// File systems take birth times from a clock that advances every few milliseconds.
+pub fn wait_for_new_birth_time() {
+    std::thread::sleep(std::time::Duration::from_millis(25));
 }
 
 pub fn set_modification_time(cluster: &Cluster, path: &str, seconds: u64) {
@@ -58,42 +63,15 @@ fn file_of_an_interrupted_command_is_stored_when_it_returns() {
 }
 
 #[test]
-fn moved_file_stays_deleted_but_equal_files_are_stored() {
+fn moved_file_stays_deleted_beside_its_moved_duplicate() {
     let cluster = start_with_files(&["d/fixed"]);
-    for path in ["d/open/acme/form", "d/open/beta/form"] {
-        cluster.write_file(path, "terms");
-        set_modification_time(&cluster, path, 1);
-    }
+    ["d/open/acme/form", "d/open/beta/form"]
+        .iter()
+        .for_each(|path| cluster.write_file(path, "terms"));
     run_commands(&cluster, &["add d", "delete d/open/acme/form"]);
     move_path(&cluster, "d/open", "d/closed");
     run_commands(&cluster, &["add d --sync --delete --expected-count 1", "add d --sync --delete"]);
     assert_eq!(cluster.search_ids("terms"), ["d/closed/beta/form"]);
-
-    cluster.write_file("d/open/gamma/form", "terms");
-    run_commands(&cluster, &["add d --sync --delete"]);
-    assert_eq!(cluster.search_ids("terms"), ["d/closed/beta/form", "d/open/gamma/form"]);
-}
-
-#[test]
-fn copy_and_returning_original_of_a_deleted_file_are_stored() {
-    let cluster = start_with_files(&["d/fixed"]);
-    let write_copy = |path| {
-        cluster.write_file(path, "terms");
-        set_modification_time(&cluster, path, 1);
-    };
-    ["d/acme/form", "d/beta/form"].into_iter().for_each(write_copy);
-    run_commands(&cluster, &["add d", "delete d/beta/form"]);
-    move_path(&cluster, "d/beta/form", "trash/form");
-    write_copy("d/gamma/form");
-    run_commands(&cluster, &["add d --sync --delete"]);
-    assert_eq!(cluster.search_ids("terms"), ["d/acme/form", "d/gamma/form"]);
-
-    move_path(&cluster, "d/acme/form", "outside/first");
-    move_path(&cluster, "d/gamma/form", "outside/second");
-    run_commands(&cluster, &["add d --sync --delete --expected-count 2"]);
-    move_path(&cluster, "outside/first", "d/acme/form");
-    run_commands(&cluster, &["add d --sync --delete"]);
-    assert_eq!(cluster.search_ids("terms"), ["d/acme/form"]);
 }
 
 #[test]
@@ -101,7 +79,7 @@ fn moved_deleted_file_does_not_continue_the_document_of_a_removed_copy() {
     let cluster = start_with_files(&["d/fixed"]);
     for path in ["d/acme/form", "d/beta/form"] {
         cluster.write_file(path, "terms");
-        set_modification_time(&cluster, path, 1);
+        wait_for_new_birth_time();
     }
     run_commands(&cluster, &["add d", "delete d/acme/form"]);
     move_path(&cluster, "d/acme/form", "d/acme/renamed");
@@ -136,7 +114,7 @@ fn moved_empty_files_keep_their_own_labels() {
     move_path(&cluster, "d/b", "d/y");
     fs::remove_file(cluster.get_path("d/removed")).unwrap();
     cluster.write_file("d/new", "");
-    run_commands(&cluster, &["add d --sync", "label d/a --add late", "add d --sync --delete"]);
+    run_commands(&cluster, &["label d/a --add late", "add d --sync --delete"]);
     assert_eq!(cluster.search_ids("matter:0 late"), ["d/x"]);
     assert_eq!(cluster.search_ids("matter:1"), ["d/y"]);
     assert!(cluster.search_ids("matter:2").is_empty());
@@ -144,8 +122,9 @@ fn moved_empty_files_keep_their_own_labels() {
 
 #[test]
 fn file_that_is_moved_edited_and_renamed_needs_its_walled_label() {
-    let cluster =
-        start_with_files(&["a/fixed", "a/kept", "a/late", "a/synced", "a/open", "b/fixed"]);
+    let cluster = start_with_files(&["a/fixed", "a/kept", "a/late", "a/synced", "b/fixed"]);
+    wait_for_new_birth_time();
+    write_files(&cluster, &["a/open"]);
     let writer = create_writer(&cluster, "ann");
     run_commands(&cluster, &[SET_WALL, "add a b", "add a/kept -k client:acme"]);
     run_commands(&cluster, &["label a/late a/synced --add client:acme"]);
@@ -155,8 +134,8 @@ fn file_that_is_moved_edited_and_renamed_needs_its_walled_label() {
     };
     ["kept", "late", "synced", "open"].into_iter().for_each(move_and_edit);
     let expected = ["failed: b/kept2", "failed: b/late2", "failed: b/synced2"];
-    for options in ["", &writer] {
-        cluster.run_command(&format!("add b --sync {options}")).assert_failure(&expected);
+    for options in ["--sync", &writer] {
+        cluster.run_command(&format!("add b {options}")).assert_failure(&expected);
     }
     run_commands(&cluster, &["add a --sync --delete"]);
     cluster.run_command("add b --sync").assert_failure(&expected);
@@ -172,7 +151,8 @@ fn directory_needs_its_walled_label_without_files_and_through_a_link_target() {
     fs::remove_file(cluster.get_path("e/gone/b")).unwrap();
     run_commands(&cluster, &["add e --sync --delete --expected-count 1"]);
     write_files(&cluster, &["d/beta/new", "e/gone/new", "v/acme/2027/new"]);
-    cluster.run_command("add v/acme/2027/new").assert_failure(&["failed: v/acme/2027/new"]);
+    run_commands(&cluster, &["add v/acme/2027/new"]);
+    assert_eq!(cluster.search_ids("new client:acme"), ["d/acme/2027/new"]);
     cluster.run_command("add d e --sync").assert_failure(&["failed: e/gone/new"]);
     assert_eq!(cluster.search_ids("new -client:acme"), ["d/beta/new"]);
 }
@@ -201,18 +181,6 @@ fn file_of_a_command_that_cannot_see_the_lost_mount_does_not_end_the_refusal() {
 }
 
 #[test]
-fn equal_file_with_the_relative_id_of_a_deleted_document_is_stored() {
-    let cluster = Cluster::start(1);
-    for matter in ["1042", "1077"] {
-        cluster.write_file(&format!("{matter}/lease"), "lease");
-        let mut command = cluster.build_command(&format!("add . --sync -k matter:{matter}"));
-        capture_output(command.current_dir(cluster.get_path(matter))).assert_success();
-        assert_eq!(cluster.search_ids(&format!("matter:{matter}")), ["./lease"]);
-        run_commands(&cluster, &["delete ./lease"]);
-    }
-}
-
-#[test]
 fn file_that_an_overlapping_command_saw_vanish_is_stored_when_it_returns() {
     for returns_early in [false, true] {
         let cluster = start_with_files(&["d/inbox/fixed", "d/inbox/a"]);
@@ -235,7 +203,7 @@ fn file_that_an_overlapping_command_saw_vanish_is_stored_when_it_returns() {
 }
 
 #[test]
-fn file_needs_its_date_label_within_a_walled_or_held_period() {
+fn returning_file_keeps_its_date_label_within_a_walled_or_held_period() {
     let cluster = start_with_files(&["d/fixed", "d/walled", "d/held", "d/open"]);
     let dates = [("walled", "2019-03-04"), ("held", "2020-03-04"), ("open", "2021-03-04")];
     run_commands(&cluster, &["add d", "wall set w --deny date:2019 --person ann"]);
@@ -245,8 +213,10 @@ fn file_needs_its_date_label_within_a_walled_or_held_period() {
     }
     run_commands(&cluster, &["add d --sync --delete", "hold create h date:2020"]);
     move_path(&cluster, "outside", "d/back");
-    cluster.run_command("add d --sync").assert_failure(&["d/back/walled", "d/back/held"]);
-    assert_eq!(cluster.search_ids("lease"), ["d/back/open", "d/fixed"]);
+    run_commands(&cluster, &["add d --sync"]);
+    assert_eq!(cluster.search_ids("date:2019-03-04"), ["d/back/walled"]);
+    assert_eq!(cluster.search_ids("date:2020-03-04"), ["d/back/held"]);
+    assert_eq!(cluster.search_ids("lease -date:2019..2021"), ["d/back/open", "d/fixed"]);
 }
 
 #[test]
@@ -263,34 +233,11 @@ fn file_that_is_created_again_in_an_empty_mount_point_does_not_end_the_refusal()
 }
 
 #[test]
-fn equal_file_on_another_volume_is_refused_if_a_deleted_copy_has_left() {
-    let cluster = start_with_files(&["d/fixed"]);
-    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
-    symlink(volume.path(), cluster.get_path("d/archive")).unwrap();
-    let write_copy = |path| {
-        cluster.write_file(path, "terms");
-        set_modification_time(&cluster, path, 1);
-    };
-    ["d/acme/form", "d/beta/form"].into_iter().for_each(write_copy);
-    run_commands(&cluster, &["add d", "delete d/beta/form"]);
-    // Between volumes, `mv` copies and removes.
-    write_copy("d/archive/beta/form");
-    fs::remove_file(cluster.get_path("d/beta/form")).unwrap();
-    for _ in 0..2 {
-        let expected = ["d/archive/beta/form: it is either a new copy"];
-        cluster.run_command("add d --sync --delete").assert_failure(&expected);
-        assert_eq!(cluster.search_ids("terms"), ["d/acme/form"]);
-    }
-    run_commands(&cluster, &["add d/archive/beta/form", "add d --sync --delete"]);
-    assert_eq!(cluster.search_ids("terms"), ["d/acme/form", "d/archive/beta/form"]);
-}
-
-#[test]
-fn inode_outweighs_a_more_similar_path() {
+fn birth_time_outweighs_a_more_similar_path() {
     let cluster = start_with_files(&["d/fixed"]);
     for path in ["d/acme/form", "d/beta/form"] {
         cluster.write_file(path, "terms");
-        set_modification_time(&cluster, path, 1);
+        wait_for_new_birth_time();
     }
     run_commands(&cluster, &["add d", "delete d/acme/form"]);
     move_path(&cluster, "d/beta/form", "d/closed/letter");
@@ -300,7 +247,7 @@ fn inode_outweighs_a_more_similar_path() {
 }
 
 #[test]
-fn deleted_file_with_an_unfinished_move_stays_deleted_when_it_moves_again() {
+fn deleted_file_and_deleted_hard_link_stay_deleted_when_they_move() {
     let cluster = start_with_files(&["d/first", "d/link-target"]);
     fs::hard_link(cluster.get_path("d/link-target"), cluster.get_path("d/link")).unwrap();
     run_commands(&cluster, &["add d"]);
@@ -310,9 +257,8 @@ fn deleted_file_with_an_unfinished_move_stays_deleted_when_it_moves_again() {
     for name in ["link", "link-target"] {
         move_path(&cluster, &format!("d/{name}"), &format!("d/closed/{name}"));
     }
-    let output = cluster.run_command("add d --sync --delete --expected-count 2");
-    output.assert_failure(&["d/first: it has vanished, but \"d/third\""]);
-    assert_eq!(cluster.search_ids("lease"), ["d/closed/link-target", "d/first"]);
+    run_commands(&cluster, &["add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/closed/link-target"]);
 }
 
 #[test]
@@ -321,9 +267,9 @@ fn file_with_a_later_document_than_its_deleted_one_is_stored_after_a_move() {
     run_commands(&cluster, &["add d", "delete d/a1"]);
     move_path(&cluster, "d/a1", "d/a2");
     move_path(&cluster, "d/b1", "d/b2");
-    run_commands(&cluster, &["add d/a2", "add d --sync", "delete d/b1"]);
+    run_commands(&cluster, &["add d/a2", "add d --sync"]);
     move_path(&cluster, "d/a2", "d/a3");
     move_path(&cluster, "d/b2", "d/b3");
-    run_commands(&cluster, &["add d --sync --delete --expected-count 2"]);
+    run_commands(&cluster, &["add d --sync --delete"]);
     assert_eq!(cluster.search_ids("lease"), ["d/a3", "d/b3"]);
 }

@@ -3,12 +3,15 @@
 use std::fs;
 
 use crate::drives::{move_path, run_commands, start_with_files, write_files};
+use crate::harness::Cluster;
 use crate::request_proxy::{run_through_proxy, run_with_action};
+use crate::sync_evidence::wait_for_new_birth_time;
 
 const SYNC: &str = "add d --sync --delete";
+const COMMIT: &str = "POST /v1/file-entries/commit";
 
 #[test]
-fn label_changes_of_the_old_document_reach_a_moved_file_that_is_edited() {
+fn moved_file_has_one_document_whose_labels_survive_edits() {
     let cluster = start_with_files(&["d/fixed", "d/a", "d/b", "d/c"]);
     run_commands(&cluster, &[SYNC, "label d/a d/b d/c --add draft"]);
     ["a", "b", "c"]
@@ -16,11 +19,12 @@ fn label_changes_of_the_old_document_reach_a_moved_file_that_is_edited() {
         .for_each(|name| move_path(&cluster, &format!("d/{name}"), &format!("d/{name}2")));
     run_commands(&cluster, &["add d --sync"]);
     write_files(&cluster, &["d/a2", "d/c2"]);
-    run_commands(&cluster, &["add d --sync", "label d/a d/b d/c --add final --remove draft"]);
+    run_commands(&cluster, &["add d --sync", "label d/a2 d/b2 d/c2 --add final --remove draft"]);
     write_files(&cluster, &["d/b2"]);
     move_path(&cluster, "d/c2", "d/c3");
     run_commands(&cluster, &["add d/b2", SYNC]);
     assert_eq!(cluster.search_ids("final -draft"), ["d/a2", "d/b2", "d/c3"]);
+    assert_eq!(cluster.search_ids("lease -final"), ["d/fixed"]);
 }
 
 #[test]
@@ -28,7 +32,7 @@ fn interrupted_move_removes_no_label_through_a_later_copy() {
     let cluster = start_with_files(&["d/fixed", "d/a"]);
     run_commands(&cluster, &[SYNC, "label d/a --add privileged"]);
     move_path(&cluster, "d/a", "d/stray");
-    assert!(!run_through_proxy(&cluster, SYNC, |request| !request.starts_with("PUT")).succeeded);
+    assert!(!run_through_proxy(&cluster, SYNC, |request| !request.starts_with(COMMIT)).succeeded);
     write_files(&cluster, &["d/a"]);
     run_commands(&cluster, &[SYNC]);
     fs::remove_file(cluster.get_path("d/stray")).unwrap();
@@ -37,86 +41,45 @@ fn interrupted_move_removes_no_label_through_a_later_copy() {
 }
 
 #[test]
-fn cycle_with_a_held_document_replaces_none() {
-    let cluster = start_with_files(&["d/falcon", "d/harbor", "d/vega", "d/x", "d/y"]);
+fn cycle_with_a_held_document_keeps_its_ids_until_the_release() {
+    let cluster = start_with_files(&["d/x", "d/y"]);
     let words = [("falcon", "first"), ("harbor", "second"), ("vega", "third")];
     words.iter().for_each(|(name, word)| cluster.write_file(&format!("d/{name}"), word));
     run_commands(&cluster, &[SYNC, "hold create h first"]);
     for cycle in [&["t", "d/falcon", "d/harbor", "d/vega", "t"][..], &["t", "d/x", "d/y", "t"]] {
         cycle.windows(2).for_each(|pair| move_path(&cluster, pair[1], pair[0]));
     }
-    cluster.run_command(SYNC).assert_failure(&["d/falcon: its document is on hold", "3 files"]);
+    run_commands(&cluster, &[SYNC, SYNC]);
     for (name, word) in words {
         assert_eq!(cluster.search_ids(word), [format!("d/{name}")]);
     }
     assert_eq!(cluster.run_command("get d/x").assert_success(), "lease d/y");
-}
-
-#[test]
-fn rename_that_changes_only_the_case_is_a_move() {
-    let cluster = start_with_files(&["d/fixed", "d/lease"]);
-    run_commands(&cluster, &[SYNC, "label d/lease --add matter:1"]);
-    move_path(&cluster, "d/lease", "d/Lease");
-    // As on a case-insensitive file system, the old name is not listed, but leads to the file.
-    let [old_path, new_path] = ["d/lease", "d/Lease"].map(|name| cluster.get_path(name));
-    let mut link = Some(|| fs::hard_link(&new_path, &old_path).unwrap());
-    let output = run_through_proxy(&cluster, SYNC, |request| {
-        link.take().into_iter().for_each(|create_link| create_link());
-        if request.starts_with("PUT") {
-            // The command lists the directory again before it deletes.
-            fs::remove_file(&old_path).unwrap();
-        }
-        true
-    });
-    output.assert_success();
-    assert_eq!(cluster.search_ids("matter:1"), ["d/Lease"]);
-}
-
-#[test]
-fn interrupted_cycle_leaves_each_content_a_document() {
-    let cluster = start_with_files(&["d/fixed"]);
-    let mut contents = ["first", "second", "third"];
-    let paths = ["d/a", "d/b", "d/c"];
-    paths.iter().zip(contents).for_each(|(path, word)| cluster.write_file(path, word));
-    run_commands(&cluster, &[SYNC]);
-    for update_limit in 0.. {
-        for pair in ["t", "d/a", "d/b", "d/c", "t"].windows(2) {
-            move_path(&cluster, pair[1], pair[0]);
-        }
-        contents.rotate_left(1);
-        let mut update_count = 0;
-        let output = run_through_proxy(&cluster, &format!("{SYNC} --jobs 1"), |request| {
-            update_count +=
-                usize::from(request.starts_with("PUT") || request.starts_with("DELETE"));
-            update_count <= update_limit
-        });
-        if output.succeeded {
-            // One temporary document, three replacements and one delete.
-            assert!(update_limit >= 5);
-            paths
-                .iter()
-                .zip(contents)
-                .for_each(|(&path, word)| assert_eq!(cluster.search_ids(word), [path]));
-            break;
-        }
-        assert!(update_count > update_limit, "{}", output.stderr);
-        for word in contents {
-            let ids = cluster.search_ids(word);
-            assert!(!ids.is_empty(), "{word} has no document after {update_limit} updates");
-            run_commands(&cluster, &[&format!("label {} --add {word}:{update_limit}", ids[0])]);
-        }
-        run_commands(&cluster, &[SYNC]);
-        for (path, word) in paths.into_iter().zip(contents) {
-            assert_eq!(cluster.search_ids(word), [path]);
-            assert_eq!(cluster.search_ids(&format!("{word} {word}:{update_limit}")), [path]);
-        }
+    cluster.write_file("d/vega", "amended");
+    cluster.run_command(SYNC).assert_failure(&["failed: d/vega", "hold"]);
+    run_commands(&cluster, &["hold release h", SYNC, SYNC]);
+    for (id, word) in [("d/vega", "amended"), ("d/falcon", "second"), ("d/harbor", "third")] {
+        assert_eq!(cluster.search_ids(word), [id]);
     }
 }
 
 #[test]
-fn equal_files_keep_the_labels_of_their_inodes() {
+fn rename_that_changes_only_the_case_is_a_move_without_an_upload() {
+    let cluster = start_with_files(&["d/fixed", "d/lease"]);
+    run_commands(&cluster, &[SYNC, "label d/lease --add matter:1"]);
+    move_path(&cluster, "d/lease", "d/Lease");
+    let plan = cluster.run_command(&format!("{SYNC} --dry-run")).assert_success();
+    assert!(plan.contains("would move d/lease to: d/Lease (matter:1)"), "{plan}");
+    run_through_proxy(&cluster, SYNC, |request| !request.starts_with("PUT")).assert_success();
+    assert_eq!(cluster.search_ids("matter:1"), ["d/Lease"]);
+}
+
+#[test]
+fn equal_files_keep_the_labels_of_their_birth_times() {
     let cluster = start_with_files(&["d/fixed"]);
-    ["d/draft", "d/final"].iter().for_each(|path| cluster.write_file(path, "terms"));
+    for path in ["d/draft", "d/final"] {
+        cluster.write_file(path, "terms");
+        wait_for_new_birth_time();
+    }
     run_commands(&cluster, &[SYNC, "label d/final --add signed"]);
     move_path(&cluster, "d/draft", "d/closed/final");
     move_path(&cluster, "d/final", "d/closed/original");
@@ -133,25 +96,25 @@ fn interrupted_swap_of_equal_files_loses_no_label() {
         cluster.write_file(second, "second");
     }
     run_commands(&cluster, &[SYNC]);
-    for upload_limit in 0.. {
+    for commit_limit in 0.. {
         let mut expected = Vec::new();
         for [first, second] in pairs {
             for (old, new) in [(first, second), (second, first)] {
-                let label = format!("round{upload_limit}:{}", &old[2..]);
+                let label = format!("round{commit_limit}:{}", &old[2..]);
                 run_commands(&cluster, &[&format!("label {old} --add {label}")]);
                 expected.push((label, new.to_owned()));
             }
             ["t", first, second, "t"].windows(2).for_each(|to| move_path(&cluster, to[1], to[0]));
         }
-        let mut upload_count = 0;
+        let mut commit_count = 0;
         let output = run_through_proxy(&cluster, &format!("{SYNC} --jobs 1"), |request| {
-            upload_count += usize::from(request.starts_with("PUT"));
-            upload_count <= upload_limit
+            commit_count += usize::from(request.starts_with(COMMIT));
+            commit_count <= commit_limit
         });
         run_commands(&cluster, &[SYNC]);
         assert_eq!(cluster.search_ids("first|second").len(), 4);
         for (label, id) in expected {
-            assert!(cluster.search_ids(&label).contains(&id), "{id} lacks {label}");
+            assert_eq!(cluster.search_ids(&label), [id]);
         }
         if output.succeeded {
             break;
@@ -160,17 +123,17 @@ fn interrupted_swap_of_equal_files_loses_no_label() {
 }
 
 #[test]
-fn hold_that_starts_during_a_swap_keeps_the_temporary_document_until_its_release() {
+fn hold_that_starts_during_a_swap_keeps_both_documents() {
     let cluster = start_with_files(&["d/a", "d/b"]);
     run_commands(&cluster, &[SYNC]);
     ["t", "d/a", "d/b", "t"].windows(2).for_each(|pair| move_path(&cluster, pair[1], pair[0]));
     let create_hold = || run_commands(&cluster, &["hold create h lease"]);
-    let output = run_with_action(&cluster, SYNC, "DELETE", create_hold);
-    output.assert_failure(&["cannot delete this temporary document", "hold"]);
+    run_with_action(&cluster, SYNC, COMMIT, create_hold);
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.run_command("get d/a").assert_success(), "lease d/a");
+    assert_eq!(cluster.run_command("get d/b").assert_success(), "lease d/b");
+    run_commands(&cluster, &["hold release h", SYNC]);
     assert_eq!(cluster.run_command("get d/a").assert_success(), "lease d/b");
-    assert_eq!(cluster.run_command("get d/b").assert_success(), "lease d/a");
-    assert_eq!(cluster.search_ids("lease").len(), 3);
-    run_commands(&cluster, &["add d --sync", "hold release h", SYNC]);
     assert_eq!(cluster.search_ids("lease"), ["d/a", "d/b"]);
 }
 
@@ -189,12 +152,35 @@ fn refused_move_does_not_regain_a_label_that_the_advised_keyword_replaces() {
 }
 
 #[test]
-fn refused_move_that_is_added_by_itself_gets_its_labels() {
-    let cluster = start_with_files(&["d/acme/fixed", "d/acme/draft", "d/beta/fixed"]);
-    run_commands(&cluster, &["add d --path-labels {client}", "label d/acme/draft --add review:1"]);
-    run_commands(&cluster, &["wall set w --deny client:acme --person ann"]);
-    move_path(&cluster, "d/acme/draft", "d/beta/memo");
-    cluster.run_command(SYNC).assert_failure(&["d/beta/memo", "--allow-missing-labels"]);
-    run_commands(&cluster, &["add d/beta/memo --allow-missing-labels", SYNC]);
-    assert_eq!(cluster.search_ids("review:1 client:beta -client:acme"), ["d/beta/memo"]);
+fn renamed_directory_keeps_its_rules_its_walled_template_label_and_its_edited_files() {
+    let cluster = start_with_files(&["d/acme/7/a", "d/acme/7/b", "d/acme/7/edited", "d/beta/c"]);
+    run_commands(&cluster, &["add d --path-labels {client}", "add d/acme/7 -k matter:7"]);
+    run_commands(
+        &cluster,
+        &["label d/acme/7/edited --add tag:1", "wall set w --deny client:acme --person ann"],
+    );
+    move_path(&cluster, "d/acme", "d/acme-corp");
+    move_path(&cluster, "d/beta", "d/gamma");
+    fs::remove_file(cluster.get_path("d/acme-corp/7/edited")).unwrap();
+    write_files(&cluster, &["d/acme-corp/7/edited", "d/acme-corp/7/new"]);
+    run_commands(&cluster, &[SYNC]);
+    write_files(&cluster, &["d/acme-corp/8/later"]);
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("client:acme client:acme-corp").len(), 5);
+    assert_eq!(cluster.search_ids("matter:7").len(), 4);
+    assert_eq!(cluster.search_ids("tag:1 corp"), ["d/acme-corp/7/edited"]);
+    assert_eq!(cluster.search_ids("lease -client:acme client:gamma -client:beta"), ["d/gamma/c"]);
+}
+
+#[test]
+fn equal_file_takes_no_document_from_a_directory_that_is_not_synchronized() {
+    let cluster = Cluster::start(1);
+    for (path, argument) in
+        [("staging/a", "staging"), ("staging/b", "staging"), ("x", "x"), ("y", "y")]
+    {
+        cluster.write_file(path, "terms");
+        run_commands(&cluster, &[&format!("add {argument}")]);
+        fs::remove_file(cluster.get_path(path)).unwrap();
+    }
+    assert_eq!(cluster.search_ids("terms"), ["staging/a", "staging/b", "x", "y"]);
 }

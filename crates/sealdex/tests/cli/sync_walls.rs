@@ -10,7 +10,7 @@ use crate::request_proxy::run_with_action;
 const SET_WALL: &str = "wall set w --deny client:acme --person ann";
 
 #[test]
-fn copy_of_a_file_that_is_new_in_the_same_command_is_refused() {
+fn copy_of_a_file_that_is_new_in_the_same_command_is_walled_or_refused_with_it() {
     let cluster = start_with_files(&["d/acme/edited", "d/manual/a", "d/open/b"]);
     run_commands(&cluster, &["add d/acme -k client:acme", "add d"]);
     run_commands(&cluster, &["label d/manual/a --add client:acme", SET_WALL]);
@@ -19,9 +19,14 @@ fn copy_of_a_file_that_is_new_in_the_same_command_is_refused() {
             cluster.write_file(&format!("d/{directory}/{name}"), format!("secret {name}"));
         }
     }
-    let expected = ["failed: d/open/edited", "failed: d/open/new", "failed: d/open/refused"];
-    cluster.run_command("add d --sync").assert_failure(&expected);
-    assert_eq!(cluster.search_ids("secret"), ["d/acme/edited", "d/acme/new"]);
+    cluster
+        .run_command("add d --sync")
+        .assert_failure(&["failed: d/manual/refused", "failed: d/open/refused"]);
+    assert_eq!(
+        cluster.search_ids("secret"),
+        ["d/acme/edited", "d/acme/new", "d/open/edited", "d/open/new"]
+    );
+    assert!(cluster.search_ids("secret -client:acme").is_empty());
 }
 
 #[test]
@@ -37,7 +42,7 @@ fn rules_apply_through_every_spelling_of_a_path() {
     let directory = cluster.get_path("c/acme/2027");
     let mut command = cluster.build_command("add ../relative");
     capture_output(command.current_dir(&directory).env("PWD", &directory)).assert_success();
-    let expected = ["../relative", "c/acme/2027/memo", "c/acme/new", "c/acme/old"];
+    let expected = ["c/acme/2027/memo", "c/acme/new", "c/acme/old", "c/acme/relative"];
     assert_eq!(cluster.search_ids("client:acme"), expected);
     assert_eq!(cluster.search_ids("team:hr"), ["d/hr/payroll/salaries", "d/hr/policy"]);
 }
@@ -62,7 +67,7 @@ fn file_that_changes_after_its_check_is_not_stored() {
     run_commands(&cluster, &["add d/acme -k client:acme", SET_WALL, "add d"]);
     cluster.write_file("d/notes", "other contents");
     let copy_walled_file = || cluster.write_file("d/notes", "lease d/acme/a");
-    run_with_action(&cluster, "add d --sync", "POST /v1/directory-labels", copy_walled_file)
+    run_with_action(&cluster, "add d --sync", "POST /v1/file-entries/find", copy_walled_file)
         .assert_failure(&["failed: d/notes: it has changed"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["d/open"]);
 }
@@ -74,39 +79,41 @@ fn replaced_version_leaves_its_labels_as_evidence() {
     cluster.write_file("d/a", "second draft");
     run_commands(&cluster, &["add d/a"]);
     cluster.write_file("d/first", "lease d/a");
-    cluster.run_command("add d --sync").assert_failure(&["failed: d/first", "its bytes had"]);
+    run_commands(&cluster, &["add d --sync"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/a", "d/first"]);
 }
 
 #[test]
-fn file_that_moves_to_another_client_is_refused() {
+fn file_that_moves_to_another_client_stays_walled() {
     let cluster = start_with_files(&["d/acme/reused", "d/acme/over", "d/acme/deleted", "d/beta/b"]);
     run_commands(&cluster, &["add d --path-labels {client}", SET_WALL, "delete d/acme/deleted"]);
     for (old, new) in [("reused", "a"), ("over", "b"), ("deleted", "c")] {
         move_path(&cluster, &format!("d/acme/{old}"), &format!("d/beta/{new}"));
     }
     cluster.write_file("d/acme/reused", "second draft");
-    let expected = ["failed: d/beta/a", "failed: d/beta/b", "skipped: d/beta/c"];
-    cluster.run_command("add d --sync").assert_failure(&expected);
-    cluster.run_command("add d").assert_failure(&["failed: d/beta/c"]);
+    let output = cluster.run_command("add d --sync");
+    assert!(output.succeeded && output.stderr.contains("skipped: d/beta/c"), "{}", output.stderr);
+    run_commands(&cluster, &["add d"]);
+    assert_eq!(cluster.search_ids("client:acme client:beta"), ["d/beta/a", "d/beta/b", "d/beta/c"]);
     assert!(cluster.search_ids("acme -client:acme").is_empty());
 }
 
 #[test]
-fn file_from_outside_the_given_directories_needs_the_labels_of_its_document() {
+fn file_from_outside_the_given_directories_keeps_the_labels_of_its_document() {
     let cluster = start_with_files(&["d/moved", "d/renamed", "d/edited", "d/form", "e/a"]);
     run_commands(&cluster, &["add d e", "label d/edited --add client:acme", "add d --sync"]);
     run_commands(&cluster, &["label d/moved d/renamed --add client:acme", SET_WALL]);
     move_path(&cluster, "d/moved", "e/moved");
     move_path(&cluster, "d/renamed", "e/second");
-    move_path(&cluster, "d/edited", "e/edited");
     cluster.write_file("e/edited", "amended lease");
+    fs::remove_file(cluster.get_path("d/edited")).unwrap();
     fs::copy(cluster.get_path("d/form"), cluster.get_path("e/form")).unwrap();
-    let expected = ["failed: e/moved", "failed: e/second", "failed: e/edited"];
     for command in ["add d --sync --delete", "add d --sync"] {
-        cluster.run_command("add e --sync").assert_failure(&expected);
+        cluster.run_command("add e --sync").assert_failure(&["failed: e/edited", "1 file could"]);
         run_commands(&cluster, &[command]);
     }
-    assert_eq!(cluster.search_ids("lease"), ["d/form", "e/a", "e/form"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/form", "e/a", "e/form"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["e/moved", "e/second"]);
 }
 
 #[test]
@@ -142,9 +149,44 @@ fn moved_drive_keeps_each_client_of_files_with_one_name() {
     run_commands(&cluster, &["hold create h client:beta"]);
     move_path(&cluster, "old", "new");
     cluster.write_file("new/gamma/letter", "amended lease");
-    let expected = ["failed: new/acme/letter", "failed: new/acme/form", "failed: new/beta/form"];
-    cluster.run_command("add new --dry-run").assert_failure(&expected);
-    run_commands(&cluster, &["add new --path-labels {client} --replace --keep-labels"]);
-    let expected = ["new/acme/form", "new/acme/letter", "old/acme/form", "old/acme/letter"];
-    assert_eq!(cluster.search_ids("client:acme"), expected);
+    run_commands(&cluster, &["add new --sync --delete"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["old/acme/form", "old/acme/letter"]);
+    assert_eq!(cluster.search_ids("amended client:gamma"), ["old/gamma/letter"]);
+}
+
+#[test]
+fn single_file_needs_the_walled_label_of_a_directory_whose_documents_were_deleted() {
+    let cluster = start_with_files(&["d/acme/a", "d/acme/b", "d/beta/c"]);
+    run_commands(&cluster, &["add d", "label --query acme --add client:acme", SET_WALL]);
+    run_commands(&cluster, &["delete d/acme/a d/acme/b"]);
+    write_files(&cluster, &["d/acme/new"]);
+    cluster.run_command("add d/acme/new --sync").assert_failure(&["--keyword client:acme"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/beta/c"]);
+}
+
+#[test]
+fn new_text_fails_beside_a_vanished_walled_file_unless_its_directory_is_public() {
+    let cluster = start_with_files(&["d/deals/terms", "d/deals/agenda", "d/general/menu"]);
+    run_commands(&cluster, &["add d", "label d/deals/terms --add client:acme", SET_WALL]);
+    write_files(&cluster, &["d/general/v2"]);
+    fs::remove_file(cluster.get_path("d/deals/terms")).unwrap();
+    for _ in 0..2 {
+        cluster.run_command("add d --sync --delete").assert_failure(&["failed: d/general/v2"]);
+        assert_eq!(cluster.search_ids("client:acme"), ["d/deals/terms"]);
+    }
+    run_commands(&cluster, &["add d/general --public"]);
+    write_files(&cluster, &["d/general/v3"]);
+    run_commands(&cluster, &["add d --sync --delete"]);
+    assert_eq!(
+        cluster.search_ids("lease"),
+        ["d/deals/agenda", "d/general/menu", "d/general/v2", "d/general/v3"]
+    );
+}
+
+#[test]
+fn ambiguous_keyword_is_refused() {
+    let cluster = start_with_files(&["d/a"]);
+    let output = capture_output(cluster.build_command("add d").args(["-k", "client: omega"]));
+    assert!(!output.succeeded && output.stderr.contains("client:omega"), "{}", output.stderr);
+    assert!(cluster.search_ids("lease").is_empty());
 }

@@ -1,0 +1,283 @@
+//! Chooses what happens to each file: it is stored, moved or skipped, or it fails. No I/O.
+
+use std::collections::{BTreeSet, HashSet};
+
+use sealdex_api::{EntryDocument, EntryKey, FileStatus, hash_label};
+
+use super::evidence::{ChangedFile, KnownEntry, Presence};
+use super::local_file::LocalFile;
+use super::matching::Origin;
+use super::options::AddOptions;
+use super::registry::quote_path;
+use super::relations::Relations;
+use super::rules::DirectoryPolicy;
+
+pub(super) enum Action<'a> {
+    /// Uploads the file.
+    Put {
+        replaced: Option<&'a EntryDocument>,
+    },
+    /// Changes the ID, the source or the labels of a document, without an upload.
+    Update {
+        document: &'a EntryDocument,
+        entry: Option<&'a KnownEntry>,
+        /// False if the document stays that of another file.
+        is_adopted: bool,
+        /// The document of the file's path, whose bytes are gone.
+        overwritten: Option<&'a EntryDocument>,
+    },
+    /// Records the file without a document.
+    Skip {
+        label_hashes: Vec<u64>,
+        status: FileStatus,
+        moved_from: Option<&'a EntryKey>,
+    },
+    Fail(String),
+}
+
+pub(super) struct ActionChooser<'a> {
+    pub relations: &'a Relations<'a>,
+    pub options: &'a AddOptions,
+    /// Those labels of the rules and of the known documents that a wall denies or a hold selects.
+    pub protected_labels: &'a HashSet<String>,
+}
+
+impl<'a> ActionChooser<'a> {
+    pub fn choose_action(&self, index: usize, policy: &DirectoryPolicy) -> Action<'a> {
+        let Relations { evidence, matching, .. } = self.relations;
+        let changed @ ChangedFile { file, own_entry } = &evidence.files[index];
+        let own_entry = own_entry.filter(|&own| !self.is_moving(own));
+        let own_document = own_entry.map(|own| evidence.get_document(own));
+        if self.options.skip {
+            return self.skip_on_request(changed);
+        }
+        match &matching.origins[index] {
+            Origin::Ambiguous(entries) if !self.options.allow_missing_labels => {
+                return Action::Fail(self.describe_tie(file, entries));
+            }
+            &Origin::Moved(origin) => {
+                let entry = &evidence.entries[origin];
+                return match &entry.document {
+                    Some(document) => Action::Update {
+                        document,
+                        entry: Some(entry),
+                        is_adopted: true,
+                        overwritten: own_document,
+                    },
+                    None => self.skip_deleted_file(file, entry, own_document),
+                };
+            }
+            _ => {}
+        }
+        let entry = own_entry.map(|own| &evidence.entries[own]);
+        if let Some(document) = own_document.filter(|_| entry.is_some_and(|own| !own.has_left())) {
+            return match !self.options.sync && !document.is_held {
+                true => Action::Put { replaced: Some(document) },
+                false => Action::Update { document, entry, is_adopted: true, overwritten: None },
+            };
+        }
+        if self.options.sync
+            && !matches!(matching.origins[index], Origin::Copied(_))
+            && let Some(action) = self.check_deletions(changed, own_document, policy)
+        {
+            return action;
+        }
+        match own_document {
+            Some(_) => Action::Put { replaced: own_document },
+            None => self.claim_id(file),
+        }
+    }
+
+    fn is_moving(&self, entry: usize) -> bool {
+        let matching = self.relations.matching;
+        matching
+            .successors
+            .get(&entry)
+            .is_some_and(|&file| matching.origins[file] == Origin::Moved(entry))
+    }
+
+    /// Decides for a file without a document, whose ID may have one from another source.
+    fn claim_id(&self, file: &LocalFile) -> Action<'a> {
+        let evidence = self.relations.evidence;
+        let index = evidence.entries_by_id.get(&file.id).copied();
+        let document = evidence.documents.get(&file.id);
+        let Some(document) = document.filter(|_| !index.is_some_and(|index| self.is_moving(index)))
+        else {
+            return Action::Put { replaced: None };
+        };
+        let is_equal = document.sha256.as_ref() == Some(&file.sha256);
+        if self.options.replace || is_equal && document.source.is_none() && !document.is_held {
+            return Action::Put { replaced: Some(document) };
+        }
+        if !is_equal {
+            return Action::Fail(format!(
+                "a different document with this ID came from {}; --replace overwrites it",
+                document.source.as_deref().unwrap_or("an unknown source")
+            ));
+        }
+        // The synchronization of a missing source would delete this file's document.
+        let entry = index.map(|index| &evidence.entries[index]);
+        let is_adopted = document.source.is_none()
+            || entry.is_some_and(|entry| entry.presence == Presence::Missing);
+        Action::Update { document, entry, is_adopted, overwritten: None }
+    }
+
+    /// Returns the action for a file that is, or may be, that of a deleted document.
+    fn check_deletions(
+        &self,
+        changed: &ChangedFile,
+        own_document: Option<&EntryDocument>,
+        policy: &DirectoryPolicy,
+    ) -> Option<Action<'a>> {
+        let (evidence, file) = (self.relations.evidence, &changed.file);
+        let equal_entries = self.relations.iter_equal_entries(file).map(|(_, entry)| entry);
+        let allows_copies = equal_entries.clone().any(|entry| entry.state.allows_copies);
+        if let Some((_, tombstone)) = evidence.find_own_tombstone(file)
+            && !(allows_copies && own_document.is_some())
+        {
+            // A writer outside a wall may have stored these bytes without their label, and deleted them.
+            let is_new = tombstone.key.id_hash != 0 && own_document.is_none();
+            return Some(
+                match self.find_gained_label(&policy.labels, &[tombstone]).filter(|_| is_new) {
+                    Some(label) => Action::Fail(format!(
+                        "its document was deleted, but lacked the walled or held label {label}; {}",
+                        format_choice(file)
+                    )),
+                    None => self.skip_deleted_file(file, tombstone, own_document),
+                },
+            );
+        }
+        let path_entries = evidence.iter_path_entries(file).map(|(_, entry)| entry);
+        let at_path = path_entries.filter(|entry| entry.is_tombstone() && own_document.is_none());
+        let at_path = Vec::from_iter(at_path);
+        if at_path.iter().any(|entry| entry.state.status == FileStatus::Skipped) {
+            return Some(build_skip(at_path, FileStatus::Skipped));
+        }
+        let copied = Vec::from_iter(equal_entries.clone().filter(|entry| entry.is_tombstone()));
+        let cause = if !copied.is_empty() && !allows_copies {
+            let gained = self
+                .find_gained_label(&policy.labels, &copied)
+                .or(self.find_gained_label(&policy.required_labels, &copied));
+            let equal_document = equal_entries.clone().find_map(|entry| entry.document.as_ref());
+            let cause = match (own_document, equal_document, gained) {
+                (Some(document), ..) => return Some(refuse_overwrite(file, document)),
+                (_, Some(document), _) => format!("also those of the document {:?}", document.id),
+                (_, _, Some(label)) => format!("would get the walled or held label {label}"),
+                _ => return Some(build_skip(copied, FileStatus::Present)),
+            };
+            return Some(Action::Fail(format!(
+                "it has the bytes of a deleted document, but {cause}; {}; with --allow-copies, \
+                 later copies are stored too",
+                format_choice(file)
+            )));
+        } else if !at_path.is_empty() {
+            "path"
+        } else {
+            let versions = self.relations.list_former_versions(changed, policy.has_rule);
+            versions.into_iter().find(|(entry, _)| entry.is_tombstone())?.1
+        };
+        Some(Action::Fail(format!(
+            "it may be an edited version of a file with this {cause} whose document was deleted; {}",
+            format_choice(file)
+        )))
+    }
+
+    /// Returns a protected one of `labels` that none of `entries` has.
+    fn find_gained_label<'b>(
+        &self,
+        labels: &'b [String],
+        entries: &[&KnownEntry],
+    ) -> Option<&'b String> {
+        labels.iter().find(|label| {
+            self.protected_labels.contains(*label)
+                && !entries.iter().any(|entry| entry.label_hashes.contains(&hash_label(label)))
+        })
+    }
+
+    /// Skips `file`, which has the bytes of `tombstone`, unless a document depends on it.
+    fn skip_deleted_file(
+        &self,
+        file: &LocalFile,
+        tombstone: &'a KnownEntry,
+        own_document: Option<&EntryDocument>,
+    ) -> Action<'a> {
+        if let Some(document) = own_document {
+            return refuse_overwrite(file, document);
+        }
+        let successors = &self.relations.matching.successors;
+        let rival = self.relations.iter_equal_entries(file).find_map(|(index, entry)| {
+            let is_excluded =
+                file.has_birth_time(&tombstone.state) && !file.has_birth_time(&entry.state);
+            let is_rival = entry.presence == Presence::Missing
+                && entry.is_listed
+                && !successors.contains_key(&index)
+                && !is_excluded;
+            entry.document.as_ref().filter(|_| is_rival)
+        });
+        if let Some(document) = rival {
+            let (path, id) = (quote_path(&file.path), shell_words::quote(&document.id));
+            return Action::Fail(format!(
+                "it is either a file whose document was deleted, or the vanished {:?}; run `sealdex \
+                 add {path} --moved-from {id}` if that file has moved here, or else `sealdex delete {id}`",
+                document.id
+            ));
+        }
+        let is_skipped = tombstone.state.status == FileStatus::Skipped;
+        Action::Skip {
+            label_hashes: tombstone.label_hashes.clone(),
+            status: if is_skipped { FileStatus::Skipped } else { FileStatus::Present },
+            // The file that has taken its path may be an edited version.
+            moved_from: Some(&tombstone.key)
+                .filter(|_| tombstone.presence != Presence::Overwritten),
+        }
+    }
+
+    fn skip_on_request(&self, changed: &ChangedFile) -> Action<'a> {
+        let (evidence, file) = (self.relations.evidence, &changed.file);
+        if let Some(own_entry) = changed.own_entry {
+            let id = shell_words::quote(&evidence.get_document(own_entry).id);
+            return Action::Fail(format!("it has a document; first run `sealdex delete {id}`"));
+        }
+        let entries =
+            evidence.iter_path_entries(file).chain(self.relations.iter_equal_entries(file));
+        let versions = self.relations.list_former_versions(changed, false).into_iter();
+        let entries = entries.map(|(_, entry)| entry).chain(versions.map(|(entry, _)| entry));
+        build_skip(entries.collect(), FileStatus::Skipped)
+    }
+
+    fn describe_tie(&self, file: &LocalFile, entries: &[usize]) -> String {
+        let path = quote_path(&file.path);
+        let entries = entries.iter().map(|&index| &self.relations.evidence.entries[index]);
+        let commands = entries.take(4).map(|entry| match &entry.document {
+            Some(document) => {
+                format!("`sealdex add {path} --moved-from {}`", shell_words::quote(&document.id))
+            }
+            None => format!("`sealdex add {path} --skip`"),
+        });
+        format!(
+            "several vanished files had its bytes, and their documents differ; run {}, or \
+             `sealdex add {path} --allow-missing-labels` if it is a new file",
+            Vec::from_iter(BTreeSet::from_iter(commands)).join(", ")
+        )
+    }
+}
+
+/// The skipped file keeps the labels of `entries`, in case it is stored later.
+fn build_skip<'a>(entries: Vec<&KnownEntry>, status: FileStatus) -> Action<'a> {
+    let hashes = BTreeSet::from_iter(entries.iter().flat_map(|entry| &entry.label_hashes));
+    Action::Skip { label_hashes: hashes.into_iter().copied().collect(), status, moved_from: None }
+}
+
+fn format_choice(file: &LocalFile) -> String {
+    let path = quote_path(&file.path);
+    format!("run `sealdex add {path}` to store it, or `sealdex add {path} --skip`")
+}
+
+/// Skipping the file would leave an outdated `document` at its path.
+fn refuse_overwrite<'a>(file: &LocalFile, document: &EntryDocument) -> Action<'a> {
+    let (path, id) = (quote_path(&file.path), shell_words::quote(&document.id));
+    Action::Fail(format!(
+        "it now has the bytes of a deleted document; run `sealdex add {path}` to store it, or \
+         `sealdex delete {id}` to delete the outdated document and keep the file skipped"
+    ))
+}

@@ -1,0 +1,241 @@
+//! The changed files, and every entry that bears on them.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt};
+use reqwest::Method;
+use sealdex_api::{
+    EntryDocument, EntryKey, FileQuery, FileState, FileStatus, FindEntriesBody,
+    FindEntriesResponse, FoundEntry, PathDigest, ProtectedLabel,
+};
+
+use super::differences::{Differences, is_file_expected};
+use super::local_file::LocalFile;
+use super::prober::{PathKind, Prober};
+use super::session::Session;
+use super::siblings::SiblingLabels;
+
+/// A reply can have hundreds of entries for each file.
+const MAX_REQUEST_ITEMS: usize = 250;
+const MAX_CONCURRENT_REQUESTS: usize = 4;
+
+/// Where the file of an entry is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Presence {
+    Present,
+    /// Its path has a file with other bytes.
+    Overwritten,
+    Missing,
+    Unknown,
+}
+
+#[derive(Debug)]
+pub(super) struct KnownEntry {
+    pub key: EntryKey,
+    /// That of `key`, unless that is another spelling of a changed file's path.
+    pub path: PathDigest,
+    pub state: FileState,
+    pub label_hashes: Vec<u64>,
+    pub protected_labels: Vec<ProtectedLabel>,
+    pub document: Option<EntryDocument>,
+    pub presence: Presence,
+    /// Whether this command has listed its directory.
+    pub is_listed: bool,
+    /// Whether its document follows its file. Otherwise the file may be a temporary one.
+    pub is_synchronized: bool,
+}
+
+impl KnownEntry {
+    /// Whether someone has deleted its document, or has skipped its file.
+    pub fn is_tombstone(&self) -> bool {
+        self.document.is_none() && self.state.status != FileStatus::Retired
+    }
+
+    pub fn has_left(&self) -> bool {
+        matches!(self.presence, Presence::Overwritten | Presence::Missing)
+    }
+
+    /// Whether no earlier synchronization has settled that its file is missing.
+    pub fn is_newly_missing(&self) -> bool {
+        self.presence == Presence::Missing && is_file_expected(&self.state)
+    }
+}
+
+pub(super) struct ChangedFile {
+    pub file: LocalFile,
+    /// The entry with the file's path and a document. A file with two of them is listed twice.
+    pub own_entry: Option<usize>,
+}
+
+/// An index of an entry or a file is into `entries` or `files`.
+#[derive(Default)]
+pub(super) struct Evidence {
+    pub files: Vec<ChangedFile>,
+    pub entries: Vec<KnownEntry>,
+    /// The documents with the IDs of `files`.
+    pub documents: HashMap<String, EntryDocument>,
+    pub entries_by_id: HashMap<String, usize>,
+    entries_by_path: HashMap<PathDigest, Vec<usize>>,
+}
+
+impl Evidence {
+    /// Takes the files of `differences`.
+    pub async fn fetch(
+        session: &Session<'_>,
+        differences: &mut Differences,
+        prober: &mut Prober,
+    ) -> Result<Self> {
+        let files = Vec::from_iter(std::mem::take(&mut differences.files).into_values());
+        let (found_entries, documents) = find_entries(session, &files, differences).await?;
+        let files_by_path: HashMap<_, _> =
+            files.iter().map(|file| (&file.path_digest, file)).collect();
+        let files_by_id: HashMap<_, _> = files.iter().map(|file| (&file.id, file)).collect();
+        let mut entries = Vec::new();
+        for FoundEntry { entry, document, protected_labels } in found_entries {
+            let alias = document.as_ref().and_then(|document| {
+                files_by_id.get(&document.id).filter(|file| is_alias(file, document))
+            });
+            let file = files_by_path.get(&entry.key.path).or(alias);
+            let path = file.map_or(&entry.key.path, |file| &file.path_digest).clone();
+            let is_listed = file.is_some()
+                || differences.trees.iter().any(|tree| path.starts_with(&tree.path_digest));
+            let presence = match file {
+                Some(file) if file.content == entry.key.content => Presence::Present,
+                Some(_) => Presence::Overwritten,
+                None if path.is_empty() => Presence::Unknown,
+                None if differences.missing_keys.contains(&entry.key) => Presence::Missing,
+                None if document.is_none() && !is_file_expected(&entry.state) => Presence::Missing,
+                None if is_listed => Presence::Present,
+                None => match prober.probe_path(&path) {
+                    PathKind::File => Presence::Present,
+                    PathKind::Directory | PathKind::Missing => Presence::Missing,
+                    PathKind::Unknown => Presence::Unknown,
+                },
+            };
+            entries.push(KnownEntry {
+                is_synchronized: is_listed && session.options.sync || prober.is_synchronized(&path),
+                key: entry.key,
+                state: entry.state,
+                label_hashes: entry.label_hashes,
+                path,
+                protected_labels,
+                document,
+                presence,
+                is_listed,
+            });
+        }
+        Ok(Self { documents, ..Self::new(files, entries) })
+    }
+
+    pub fn new(files: Vec<LocalFile>, entries: Vec<KnownEntry>) -> Self {
+        let mut evidence = Self { entries, ..Self::default() };
+        for (index, entry) in evidence.entries.iter().enumerate() {
+            evidence.entries_by_path.entry(entry.path.clone()).or_default().push(index);
+            evidence
+                .entries_by_id
+                .extend(entry.document.as_ref().map(|own| (own.id.clone(), index)));
+        }
+        for file in files {
+            let own_ids = evidence
+                .iter_path_entries(&file)
+                .filter_map(|(index, entry)| Some((index, entry.document.as_ref()?.id.clone())));
+            match &Vec::from_iter(own_ids)[..] {
+                [] => evidence.files.push(ChangedFile { file, own_entry: None }),
+                [(index, _)] => evidence.files.push(ChangedFile { file, own_entry: Some(*index) }),
+                own_ids => evidence.files.extend(own_ids.iter().map(|(index, id)| ChangedFile {
+                    file: LocalFile { id: id.clone(), ..file.clone() },
+                    own_entry: Some(*index),
+                })),
+            }
+        }
+        evidence
+    }
+
+    pub fn iter_path_entries(
+        &self,
+        file: &LocalFile,
+    ) -> impl Iterator<Item = (usize, &KnownEntry)> + use<'_> {
+        let indexes = self.entries_by_path.get(&file.path_digest).into_iter().flatten();
+        indexes.map(|&index| (index, &self.entries[index]))
+    }
+
+    /// Returns the tombstone with the path and the bytes of `file`.
+    pub fn find_own_tombstone(&self, file: &LocalFile) -> Option<(usize, &KnownEntry)> {
+        let tombstones = self.iter_path_entries(file).filter(|(_, entry)| entry.is_tombstone());
+        let equal = tombstones.filter(|(_, entry)| entry.presence == Presence::Present);
+        equal.max_by_key(|(_, entry)| is_file_expected(&entry.state))
+    }
+
+    /// Returns the protected labels among those that `siblings` have in common.
+    pub fn list_common_labels(&self, siblings: &SiblingLabels) -> Vec<String> {
+        let indexes = siblings.get_sample_key().and_then(|key| self.entries_by_path.get(&key.path));
+        let entries = indexes.into_iter().flatten().map(|&index| &self.entries[index]);
+        let labels = entries
+            .filter(|entry| entry.document.is_some())
+            .flat_map(|entry| &entry.protected_labels);
+        labels
+            .filter_map(|label| label.name.clone())
+            .filter(|name| siblings.is_common(name))
+            .collect()
+    }
+
+    /// Returns the document of an entry that has one.
+    pub fn get_document(&self, entry_index: usize) -> &EntryDocument {
+        self.entries[entry_index].document.as_ref().expect("the entry has a document")
+    }
+}
+
+/// Whether `document` came from `file` through another spelling of its directory.
+fn is_alias(file: &LocalFile, document: &EntryDocument) -> bool {
+    let name = &file.source[file.directory.source.len()..];
+    let directory = document.source.as_ref().and_then(|source| source.strip_suffix(name));
+    directory.is_some_and(|directory| file.directory.aliases.iter().any(|alias| alias == directory))
+}
+
+async fn find_entries(
+    session: &Session<'_>,
+    files: &[LocalFile],
+    differences: &Differences,
+) -> Result<(Vec<FoundEntry>, HashMap<String, EntryDocument>)> {
+    let build_query = |file: &LocalFile, id: &String| FileQuery {
+        source: file.source.clone(),
+        id: id.clone(),
+        sha256: file.sha256.clone(),
+        birth_time: file.state.birth_time,
+    };
+    let file_requests = files.chunks(MAX_REQUEST_ITEMS).map(|chunk| {
+        let queries = chunk.iter().flat_map(|file| {
+            let ids = [&file.id].into_iter().chain(&session.options.moved_from);
+            ids.map(|id| build_query(file, id))
+        });
+        FindEntriesBody { files: queries.collect(), keys: Vec::new() }
+    });
+    let sample_keys = differences.sibling_labels.values().filter_map(SiblingLabels::get_sample_key);
+    let keys = Vec::from_iter(differences.missing_keys.iter().chain(sample_keys).cloned());
+    let key_requests = keys.chunks(MAX_REQUEST_ITEMS);
+    let key_requests =
+        key_requests.map(|keys| FindEntriesBody { files: Vec::new(), keys: keys.into() });
+    let send_request = async |body: FindEntriesBody| -> Result<FindEntriesResponse> {
+        session.gateway.send_json(Method::POST, "/v1/file-entries/find", &body).await
+    };
+    let requests = futures::stream::iter(file_requests.chain(key_requests));
+    let mut replies = requests.map(send_request).buffered(MAX_CONCURRENT_REQUESTS);
+    let (mut entries, mut documents) = (BTreeMap::new(), HashMap::new());
+    while let Some(reply) = replies.try_next().await? {
+        for found in reply.entries {
+            // The records of an earlier release can share a key.
+            let FoundEntry { entry, document, .. } = &found;
+            let details =
+                document.is_none().then(|| (entry.state.status as u8, entry.label_hashes.clone()));
+            entries.insert((entry.key.clone(), details), found);
+        }
+        documents
+            .extend(reply.documents.into_iter().map(|document| (document.id.clone(), document)));
+    }
+    // A document that changed between two requests has two entries. The update of either is guarded.
+    let mut ids = HashSet::new();
+    let is_distinct =
+        |found: &FoundEntry| found.document.as_ref().is_none_or(|own| ids.insert(own.id.clone()));
+    Ok((entries.into_values().filter(is_distinct).collect(), documents))
+}

@@ -1,0 +1,259 @@
+//! Sends the requests of a plan, each after its prerequisite.
+
+use std::collections::HashSet;
+
+use anyhow::{Result, anyhow};
+use futures::StreamExt;
+use reqwest::Method;
+use sealdex_api::{EntryOperation, ErrorCode, MAX_ENTRY_OPERATIONS};
+
+use super::entries::{commit_operations, commit_records};
+use super::plan::{FilePlan, Plan, Request};
+use super::report::Outcome;
+use super::session::Session;
+use super::upload::{UploadForm, send_file};
+use crate::client::GatewayClient;
+use crate::client::error::{RequestError, has_error_code};
+
+/// A gateway that cannot spool a file of this size can spool hardly any.
+const SMALL_FILE_BYTES: u64 = 64 << 10;
+/// A move rewrites a record, so a request with fewer of them takes less of the gateway's memory.
+const MAX_BATCH_OPERATIONS: usize = MAX_ENTRY_OPERATIONS / 4;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Status {
+    Pending,
+    Applied,
+    /// Its document has moved, and still has the earlier bytes.
+    NeedsUpload,
+    /// A concurrent update has outdated the plan.
+    Conflicted,
+    Failed,
+}
+
+/// Files whose requests apply together. Each but the last has the next as its prerequisite.
+type Unit = Vec<usize>;
+
+struct Executor<'a, 'b> {
+    session: &'b mut Session<'a>,
+    files: &'b [FilePlan<'b>],
+    statuses: Vec<Status>,
+    may_retry: bool,
+}
+
+/// Returns the status of each file. A conflict is a failure unless `may_retry`.
+pub(super) async fn execute_plan(
+    session: &mut Session<'_>,
+    plan: &Plan<'_>,
+    may_retry: bool,
+) -> Result<Vec<Status>> {
+    let files = &plan.files[..];
+    let mut statuses = vec![Status::Pending; files.len()];
+    for (status, FilePlan { file, request, .. }) in statuses.iter_mut().zip(files) {
+        if let Request::Fail(reason) = request {
+            session.report.record_failure(&file.path, reason);
+        }
+        if session.report.has_failed(&file.path) {
+            *status = Status::Failed;
+        } else if let Request::Upload { .. } = request {
+            session.report.progress.inc_length(file.length);
+        }
+    }
+    if !session.options.dry_run {
+        commit_records(session.gateway, &plan.records).await?;
+    }
+    let mut executor = Executor { session, files, statuses, may_retry };
+    let mut units = executor.group_files();
+    while !units.is_empty() {
+        let ready;
+        (ready, units) = units.into_iter().partition::<Vec<_>, _>(|unit| executor.is_ready(unit));
+        if ready.is_empty() {
+            for unit in units {
+                executor
+                    .record_error(&unit, anyhow!("its ID is not free yet; run the command again"))
+                    .await?;
+            }
+            break;
+        }
+        executor.send_units(ready).await?;
+    }
+    Ok(executor.statuses)
+}
+
+impl Executor<'_, '_> {
+    /// Joins each chain and each cycle of moves into one unit.
+    fn group_files(&self) -> Vec<Unit> {
+        let is_commit = |index: usize| {
+            self.statuses[index] == Status::Pending
+                && matches!(self.files[index].request, Request::Commit { .. })
+        };
+        let find_next = |index: usize| {
+            self.files[index].prerequisite.filter(|&next| is_commit(index) && is_commit(next))
+        };
+        let indexes =
+            (0..self.files.len()).filter(|&index| self.statuses[index] == Status::Pending);
+        let awaited: HashSet<_> = indexes.clone().filter_map(find_next).collect();
+        let (others, heads) = indexes.partition::<Vec<_>, _>(|index| awaited.contains(index));
+        let mut visited = HashSet::new();
+        let units = heads.into_iter().chain(others).map(|head| {
+            let chain = std::iter::successors(Some(head), |&index| find_next(index));
+            Unit::from_iter(chain.take_while(|&index| visited.insert(index)))
+        });
+        units.filter(|unit| !unit.is_empty()).collect()
+    }
+
+    fn get_prerequisite(&self, unit: &Unit) -> Option<usize> {
+        self.files[*unit.last()?].prerequisite.filter(|index| !unit.contains(index))
+    }
+
+    fn is_ready(&self, unit: &Unit) -> bool {
+        self.get_prerequisite(unit).is_none_or(|index| self.statuses[index] != Status::Pending)
+    }
+
+    /// Sends edits, then moves, then new files. After an interruption, the moved files of a
+    /// directory are thus what its new files are compared with.
+    async fn send_units(&mut self, units: Vec<Unit>) -> Result<()> {
+        let (mut edits, mut commits, mut additions) = (Vec::new(), Vec::new(), Vec::new());
+        for unit in units {
+            let prerequisite = self.get_prerequisite(&unit);
+            match (
+                prerequisite.map(|index| (self.statuses[index], index)),
+                &self.files[unit[0]].request,
+            ) {
+                (Some((Status::Conflicted, _)), _) => {
+                    unit.iter().for_each(|&index| self.statuses[index] = Status::Conflicted);
+                }
+                (Some((Status::Failed, index)), _) => {
+                    let path = &self.files[index].file.path;
+                    let error = anyhow!(
+                        "its former content has moved to {path:?}, which could not be added"
+                    );
+                    self.record_error(&unit, error).await?;
+                }
+                (_, Request::Upload { etag: Some(_), .. }) => edits.push(unit[0]),
+                (_, Request::Upload { .. }) => additions.push(unit[0]),
+                _ => commits.push(unit),
+            }
+        }
+        self.upload_files(edits).await?;
+        self.commit_units(commits).await?;
+        self.upload_files(additions).await
+    }
+
+    async fn upload_files(&mut self, indexes: Vec<usize>) -> Result<()> {
+        let (Session { gateway, options, concurrency, .. }, files) = (&*self.session, self.files);
+        let (gateway, is_dry_run) = (*gateway, options.dry_run);
+        let upload_file = async |index: usize| {
+            let FilePlan { file, request: Request::Upload { id, etag, labels, entry }, .. } =
+                &files[index]
+            else {
+                unreachable!("file {index} has no upload");
+            };
+            let mut result = Ok(None);
+            if !is_dry_run {
+                let form = UploadForm::new(labels, &file.source, &file.path, entry);
+                result = send_file(gateway, index, id, etag.as_deref(), &form, file).await;
+            }
+            (
+                index,
+                result.map(|warning| Outcome::Added {
+                    length: file.length,
+                    warning,
+                    labels: labels.clone(),
+                }),
+            )
+        };
+        let mut results =
+            futures::stream::iter(indexes).map(upload_file).buffer_unordered(*concurrency);
+        while let Some((index, result)) = results.next().await {
+            self.session.report.progress.inc(files[index].file.length);
+            match result {
+                Ok(outcome) => self.record_outcome(index, outcome, Status::Applied),
+                Err(error) => self.record_error(&[index], error).await?,
+            }
+        }
+        Ok(())
+    }
+
+    fn iter_operations(&self, unit: &Unit) -> impl Iterator<Item = &EntryOperation> {
+        unit.iter().flat_map(|&index| match &self.files[index].request {
+            Request::Commit { operations, .. } => &operations[..],
+            _ => &[],
+        })
+    }
+
+    /// Sends many units in each request, and bisects a request that one of them fails.
+    async fn commit_units(&mut self, units: Vec<Unit>) -> Result<()> {
+        let mut batches = vec![&units[..]];
+        while let Some(batch) = batches.pop() {
+            let iter_operations = || batch.iter().flat_map(|unit| self.iter_operations(unit));
+            let Session { gateway, options, .. } = *self.session;
+            let mut result = None;
+            if batch.len() <= 1 || iter_operations().nth(MAX_BATCH_OPERATIONS).is_none() {
+                let operations = iter_operations().filter(|_| !options.dry_run).cloned().collect();
+                result = Some(
+                    commit_operations(gateway, operations, options.allow_missing_labels).await,
+                );
+            }
+            match result {
+                Some(Ok(())) => batch.iter().flatten().for_each(|&index| self.record_commit(index)),
+                Some(Err(error)) if batch.len() == 1 || !is_refusal(&error) => {
+                    self.record_error(&batch.concat(), error).await?;
+                }
+                _ => {
+                    let (first, second) = batch.split_at(batch.len() / 2);
+                    batches.extend([second, first]);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn record_commit(&mut self, index: usize) {
+        if let Request::Commit { outcome, needs_upload, .. } = &self.files[index].request {
+            let status = if *needs_upload { Status::NeedsUpload } else { Status::Applied };
+            self.record_outcome(index, outcome.clone(), status);
+        }
+    }
+
+    fn record_outcome(&mut self, index: usize, outcome: Outcome, status: Status) {
+        self.statuses[index] = status;
+        self.session.report.record_outcome(&self.files[index].file.path, outcome);
+    }
+
+    /// Fails if `error` must stop the command.
+    async fn record_error(&mut self, indexes: &[usize], error: anyhow::Error) -> Result<()> {
+        if affects_all_files(self.session.gateway, &error, self.files[indexes[0]].file.length).await
+        {
+            let (count, total) = (self.session.report.get_added_count(), self.files.len());
+            return Err(error.context(format!("stopped after {count} of {total} files")));
+        }
+        let is_conflict = has_error_code(&error, ErrorCode::PreconditionFailed)
+            || has_error_code(&error, ErrorCode::NotFound);
+        for &index in indexes {
+            if is_conflict && self.may_retry {
+                self.statuses[index] = Status::Conflicted;
+            } else {
+                self.statuses[index] = Status::Failed;
+                self.session.report.record_failure(&self.files[index].file.path, &error);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether the gateway has refused a request because of what it contains.
+pub(super) fn is_refusal(error: &anyhow::Error) -> bool {
+    let error = error.downcast_ref::<RequestError>();
+    error.is_some_and(|error| !error.is_retryable())
+}
+
+/// Whether `error` comes from the API key or the cluster, and not from one file of `length` bytes.
+async fn affects_all_files(gateway: &GatewayClient, error: &anyhow::Error, length: u64) -> bool {
+    let exceeds_spool = length > SMALL_FILE_BYTES
+        && error.downcast_ref().is_some_and(RequestError::is_spool_failure);
+    has_error_code(error, ErrorCode::Unauthorized)
+        || has_error_code(error, ErrorCode::Unavailable) && !exceeds_spool
+        || error.downcast_ref().is_some_and(RequestError::is_retryable)
+            && gateway.request_json(Method::GET, "/health", None).await.is_err()
+}

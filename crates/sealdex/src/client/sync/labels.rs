@@ -1,0 +1,350 @@
+//! Chooses the labels of each stored file, and fails one that would lack a protected label. No I/O.
+//!
+//! A label is *protected* if a wall denies it or a hold selects it. Labels also grant access, so a
+//! file inherits only through its path or its bytes. Any weaker evidence makes it fail instead.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use sealdex_api::{
+    ContentDigest, EntryDocument, PathDigest, ProtectedLabel, decode_day_hash, hash_label,
+    hash_labels, is_label_replaced,
+};
+use sealdex_text::DocumentDate;
+
+use super::actions::Action;
+use super::evidence::{KnownEntry, Presence};
+use super::local_file::LocalFile;
+use super::matching::Origin;
+use super::options::AddOptions;
+use super::registry::quote_path;
+use super::relations::Relations;
+use super::rules::{DirectoryPolicy, extend_labels};
+
+const VANISHED_FILE_EVIDENCE: &str = "a vanished file has, and no rule covers this directory";
+
+/// The labels of one file, and those that it must not lack.
+#[derive(Default)]
+pub(super) struct LabelChoice {
+    pub labels: Vec<String>,
+    /// Each with a clause that says where it was seen.
+    requirements: Vec<(ProtectedLabel, String)>,
+}
+
+impl LabelChoice {
+    fn require_labels(&mut self, labels: impl IntoIterator<Item = ProtectedLabel>, evidence: &str) {
+        self.requirements.extend(labels.into_iter().map(|label| (label, evidence.to_owned())));
+    }
+
+    fn iter_missing(&self) -> impl Iterator<Item = &(ProtectedLabel, String)> {
+        self.requirements.iter().filter(|(label, _)| !has_label(&self.labels, label))
+    }
+
+    /// Whether the file fails because some unrelated file has vanished.
+    pub fn depends_on_vanished_files(&self) -> bool {
+        self.iter_missing().any(|(_, evidence)| evidence == VANISHED_FILE_EVIDENCE)
+    }
+
+    pub fn find_refusal(&self, file: &LocalFile) -> Option<String> {
+        let (first, evidence) = self.iter_missing().next()?;
+        let quote_label = |label: &ProtectedLabel| {
+            label.name.as_ref().map_or("LABEL".into(), |name| shell_words::quote(name).into_owned())
+        };
+        let keywords =
+            BTreeSet::from_iter(self.iter_missing().map(|(label, _)| quote_label(label)));
+        let options = String::from_iter(keywords.iter().map(|label| format!(" --keyword {label}")));
+        let (label, path) = (quote_label(first), quote_path(&file.path));
+        Some(format!(
+            "it would lack the walled or held label {label}, which {evidence}; run `sealdex add \
+             {path}{options}`, or `sealdex add {path} --allow-missing-labels` if that does not apply"
+        ))
+    }
+}
+
+pub(super) struct LabelChooser<'a> {
+    pub relations: &'a Relations<'a>,
+    pub options: &'a AddOptions,
+    pub protected_labels: &'a HashSet<String>,
+    pub new_directories: &'a HashSet<PathDigest>,
+    /// For each file.
+    pub policies: &'a [&'a DirectoryPolicy],
+    pub actions: &'a [Action<'a>],
+}
+
+/// Protected labels, by the hashes of all labels of the file that has or needs them.
+type LabelsByHolder = BTreeMap<Vec<u64>, Vec<ProtectedLabel>>;
+
+impl LabelChooser<'_> {
+    /// Returns a choice for each file, which is empty unless the file gets a document.
+    pub fn choose_labels(&self) -> Vec<LabelChoice> {
+        let indexes = 0..self.actions.len();
+        let mut choices = Vec::from_iter(indexes.map(|index| self.follow_documents(index)));
+        self.require_labels_of_moved_files(&mut choices);
+        self.require_labels_of_vanished_files(&mut choices);
+        self.follow_equal_files(&mut choices);
+        choices
+    }
+
+    fn get_file(&self, index: usize) -> &LocalFile {
+        &self.relations.evidence.files[index].file
+    }
+
+    fn select_protected(&self, labels: &[String]) -> Vec<ProtectedLabel> {
+        labels
+            .iter()
+            .filter(|label| self.protected_labels.contains(*label))
+            .map(name_label)
+            .collect()
+    }
+
+    fn list_protected(&self, entry: &KnownEntry) -> Vec<ProtectedLabel> {
+        match &entry.document {
+            Some(document) => self.select_protected(&document.keywords),
+            None => entry.protected_labels.iter().map(restore_name).collect(),
+        }
+    }
+
+    /// Adds `labels` to `choice`. With `--replace`, or without a label's name, it requires them.
+    fn inherit_labels(
+        &self,
+        choice: &mut LabelChoice,
+        labels: Vec<ProtectedLabel>,
+        evidence: &str,
+    ) {
+        for label in labels {
+            match label.name {
+                _ if has_label(&choice.labels, &label) => {}
+                Some(name) if self.options.keeps_labels() => choice.labels.push(name),
+                _ => choice.require_labels([label], evidence),
+            }
+        }
+    }
+
+    /// Whether the file is uploaded with bytes that its document, if any, does not have.
+    fn has_new_content(&self, index: usize) -> bool {
+        let sha256 = Some(&self.get_file(index).sha256);
+        let is_new = |replaced: &EntryDocument| replaced.sha256.as_ref() != sha256;
+        matches!(self.actions[index], Action::Put { replaced } if replaced.is_none_or(is_new))
+    }
+
+    /// Applies the rules, the documents that the file continues, and the entries of its path.
+    fn follow_documents(&self, index: usize) -> LabelChoice {
+        let Relations { evidence, matching, .. } = self.relations;
+        let (changed, policy) = (&evidence.files[index], self.policies[index]);
+        let own_document = changed.own_entry.map(|own| evidence.get_document(own));
+        let mut choice = LabelChoice::default();
+        let (continued, overwritten) = match self.actions[index] {
+            Action::Put { replaced } => (None, replaced),
+            Action::Update { document, overwritten, .. } => (Some(document), overwritten),
+            Action::Skip { .. } | Action::Fail(_) => return choice,
+        };
+        let mut kept = Vec::from_iter(overwritten.iter().flat_map(|old| old.keywords.clone()));
+        kept.extend(match matching.origins[index] {
+            Origin::Moved(origin) | Origin::Copied(origin) => self.list_moved_labels(index, origin),
+            _ => continued.iter().flat_map(|document| document.keywords.clone()).collect(),
+        });
+        if self.options.keeps_labels() {
+            extend_labels(&mut choice.labels, &kept);
+        }
+        extend_labels(&mut choice.labels, &policy.labels);
+        choice.require_labels(self.select_protected(&kept), "its document has");
+        if let Some(document) = own_document {
+            self.inherit_labels(
+                &mut choice,
+                self.select_protected(&document.keywords),
+                "its path had",
+            );
+        }
+        if own_document.is_none() || !self.options.keeps_labels() {
+            let required = policy.required_labels.iter().map(name_label);
+            choice.require_labels(required, "all files of its nearest directory have");
+        }
+        for (_, entry) in
+            evidence.iter_path_entries(&changed.file).filter(|_| own_document.is_none())
+        {
+            match entry.presence {
+                Presence::Present => {
+                    self.inherit_labels(&mut choice, self.list_protected(entry), "it had")
+                }
+                _ => choice.require_labels(self.list_protected(entry), "a file with its path had"),
+            }
+        }
+        if self.has_new_content(index) && !matches!(matching.origins[index], Origin::Copied(_)) {
+            for (entry, feature) in self.relations.list_former_versions(changed, policy.has_rule) {
+                let evidence = format!("a vanished file with its {feature} has");
+                choice.require_labels(self.list_protected(entry), &evidence);
+            }
+        }
+        choice
+    }
+
+    /// Returns the labels that the file takes from the document of the entry `origin`.
+    fn list_moved_labels(&self, index: usize, origin: usize) -> Vec<String> {
+        let (file, evidence) = (self.get_file(index), self.relations.evidence);
+        let is_certain = self.relations.matching.origins[index] == Origin::Moved(origin)
+            || file.has_birth_time(&evidence.entries[origin].state);
+        // A form was filled in, and the same form was copied elsewhere.
+        let is_original =
+            |entry: &KnownEntry| entry.presence == Presence::Present && entry.document.is_some();
+        if !is_certain
+            && self
+                .relations
+                .iter_equal_entries(file)
+                .any(|(_, entry)| is_original(entry) && entry.path != file.path_digest)
+        {
+            return Vec::new();
+        }
+        let labels = &evidence.get_document(origin).keywords;
+        let is_kept = |label: &&String| {
+            is_certain && self.protected_labels.contains(*label)
+                || !is_label_replaced(label, labels, &self.policies[index].labels)
+        };
+        labels.iter().filter(is_kept).cloned().collect()
+    }
+
+    fn is_new_file(&self, index: usize) -> bool {
+        matches!(self.actions[index], Action::Put { replaced: None })
+            && !matches!(self.relations.matching.origins[index], Origin::Copied(_))
+    }
+
+    /// The files that move into a new directory are its recorded files, as far as new ones are concerned.
+    fn require_labels_of_moved_files(&self, choices: &mut [LabelChoice]) {
+        let iter_new_ancestors = |index: usize| {
+            let path = &self.get_file(index).path_digest;
+            let ancestors = (0..path.len()).rev().map(|length| &path[..length]);
+            ancestors.take_while(|ancestor| self.new_directories.contains(*ancestor))
+        };
+        let mut common_labels = HashMap::<_, Vec<String>>::new();
+        for (&entry, &index) in &self.relations.matching.successors {
+            let entry = &self.relations.evidence.entries[entry];
+            let mut labels = choices[index].labels.clone();
+            labels.extend(entry.protected_labels.iter().filter_map(|label| label.name.clone()));
+            for ancestor in iter_new_ancestors(index) {
+                let common = common_labels.entry(ancestor).or_insert_with(|| labels.clone());
+                common.retain(|label| labels.contains(label));
+            }
+        }
+        for index in (0..choices.len()).filter(|&index| self.is_new_file(index)) {
+            if let Some(common) = iter_new_ancestors(index).find_map(|path| common_labels.get(path))
+            {
+                let is_required = |label: &&String| {
+                    self.protected_labels.contains(*label)
+                        && !is_label_replaced(label, common, &self.policies[index].labels)
+                };
+                let labels = common.iter().filter(is_required).map(name_label);
+                choices[index].require_labels(labels, "all files of its nearest directory have");
+            }
+        }
+    }
+
+    /// New text outside every rule may be a vanished file's, saved under another name.
+    fn require_labels_of_vanished_files(&self, choices: &mut [LabelChoice]) {
+        let Relations { evidence, matching, .. } = self.relations;
+        let vanished = evidence.entries.iter().enumerate().filter(|(index, entry)| {
+            entry.is_listed && entry.is_newly_missing() && !matching.successors.contains_key(index)
+        });
+        let labels = vanished.flat_map(|(_, entry)| self.list_protected(entry));
+        let labels = BTreeMap::from_iter(labels.map(|label| (label.hash, label)));
+        for (index, choice) in choices.iter_mut().enumerate() {
+            if self.is_new_file(index)
+                && !self.policies[index].has_rule
+                && self.get_file(index).length > 0
+                && self.relations.iter_equal_entries(self.get_file(index)).next().is_none()
+            {
+                choice.require_labels(labels.values().cloned(), VANISHED_FILE_EVIDENCE);
+            }
+        }
+    }
+
+    /// New bytes inherit from each entry and each other file with them, unless a document with
+    /// them has no protected label.
+    fn follow_equal_files(&self, choices: &mut [LabelChoice]) {
+        let mut groups = HashMap::<ContentDigest, Vec<usize>>::new();
+        for index in 0..choices.len() {
+            if let Some(content) = self.get_file(index).get_content_identity() {
+                groups.entry(content).or_default().push(index);
+            }
+        }
+        for indexes in groups.into_values() {
+            let Some((inherited, required)) = self.collect_equal_labels(&indexes, choices) else {
+                continue;
+            };
+            for index in indexes.into_iter().filter(|&index| self.has_new_content(index)) {
+                let select_labels = |sets: &LabelsByHolder| {
+                    let given = &self.policies[index].labels;
+                    let labels = sets.iter().flat_map(|(hashes, labels)| {
+                        labels.iter().filter(move |label| !has_other_value(label, hashes, given))
+                    });
+                    Vec::from_iter(labels.cloned())
+                };
+                let choice = &mut choices[index];
+                self.inherit_labels(choice, select_labels(&inherited), "an identical file has");
+                choice.require_labels(select_labels(&required), "an identical file needs");
+            }
+        }
+    }
+
+    /// Returns the protected labels that the equal files `indexes` and their entries have, and
+    /// those that the files lack, by the hashes of their holders' labels.
+    fn collect_equal_labels(
+        &self,
+        indexes: &[usize],
+        choices: &[LabelChoice],
+    ) -> Option<(LabelsByHolder, LabelsByHolder)> {
+        let (mut sets, mut required) = (Vec::new(), LabelsByHolder::new());
+        let mut updated_ids = HashSet::new();
+        for &index in indexes {
+            let choice = &choices[index];
+            let hashes = Vec::from_iter(choice.labels.iter().map(|label| hash_label(label)));
+            let protected = self.select_protected(&choice.labels);
+            if let Action::Update { document, .. } | Action::Put { replaced: Some(document) } =
+                self.actions[index]
+                && !self.has_new_content(index)
+            {
+                (!protected.is_empty()).then_some(())?;
+                updated_ids.insert(&document.id);
+            }
+            for (label, _) in choice.iter_missing().filter(|_| !self.options.allow_missing_labels) {
+                let labels = required.entry(hashes.clone()).or_default();
+                labels.extend((!labels.contains(label)).then(|| label.clone()));
+            }
+            sets.push((protected, hashes));
+        }
+        for (_, entry) in self.relations.iter_equal_entries(self.get_file(indexes[0])) {
+            let protected = self.list_protected(entry);
+            let is_exposed = |document: &EntryDocument| {
+                protected.is_empty() && !updated_ids.contains(&document.id)
+            };
+            if entry.document.as_ref().is_some_and(is_exposed) {
+                return None;
+            }
+            sets.push((protected, entry.label_hashes.clone()));
+        }
+        let sets = sets.into_iter().filter(|(protected, _)| !protected.is_empty());
+        Some((sets.map(|(protected, hashes)| (hashes, protected)).collect(), required))
+    }
+}
+
+fn name_label(label: impl AsRef<str>) -> ProtectedLabel {
+    ProtectedLabel { hash: hash_label(label.as_ref()), name: Some(label.as_ref().to_owned()) }
+}
+
+/// Gives a label in a protected period the name of its day.
+fn restore_name(label: &ProtectedLabel) -> ProtectedLabel {
+    let day = decode_day_hash(label.hash).map(|day| DocumentDate::new(i64::from(day) * 86_400, 0));
+    let name = label.name.clone().or(day.map(|day| format!("date:{day}")));
+    ProtectedLabel { name, hash: label.hash }
+}
+
+/// Whether one of `labels` is `protected`, or a variant of it.
+fn has_label(labels: &[String], protected: &ProtectedLabel) -> bool {
+    protected.name.as_ref().is_some_and(|name| labels.contains(name))
+        || hash_labels(labels).contains(&protected.hash)
+}
+
+/// Whether `given` has a label with the name of `label` that its holder, whose labels have
+/// `holder_hashes`, lacks, such as `client:beta` for `client:acme`.
+fn has_other_value(label: &ProtectedLabel, holder_hashes: &[u64], given: &[String]) -> bool {
+    let additions = given.iter().filter(|label| !holder_hashes.contains(&hash_label(label)));
+    let additions = Vec::from_iter(additions.cloned());
+    label.name.as_ref().is_some_and(|name| is_label_replaced(name, &[], &additions))
+}

@@ -1,0 +1,102 @@
+//! Tells whether the path of an entry exists. An entry has only the digests of its path's names.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use sealdex_api::{PathDigest, digest_path, hash_text};
+
+use super::registry::Registry;
+
+const MAX_CACHED_DIRECTORIES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum PathKind {
+    /// Anything but a directory.
+    File,
+    Directory,
+    Missing,
+    /// It is on another host, on a drive that is not mounted, or unreadable.
+    Unknown,
+}
+
+struct Root {
+    path_digest: PathDigest,
+    directory: Option<PathBuf>,
+    is_synchronized: bool,
+}
+
+pub(super) struct Prober {
+    /// Longest first.
+    roots: Vec<Root>,
+    listings: HashMap<PathBuf, Result<HashMap<u64, OsString>, PathKind>>,
+}
+
+impl Prober {
+    pub fn new(registry: &Registry) -> Self {
+        let mut roots = Vec::from_iter(registry.iter_drives().map(|drive| {
+            let mut enclosing = Vec::from_iter(registry.iter_enclosing_drives(&drive.name));
+            enclosing.reverse();
+            let directory = enclosing.iter().find_map(|outer| {
+                Some(registry.find_root(outer)?.join(&drive.name[outer.name.len()..]))
+            });
+            let is_synchronized = enclosing.iter().any(|outer| outer.sync_count > 0);
+            Root { path_digest: digest_path(&drive.name), directory, is_synchronized }
+        }));
+        let path_digest = digest_path(&registry.format_host_source("/".as_ref()));
+        roots.push(Root { path_digest, directory: Some("/".into()), is_synchronized: false });
+        roots.sort_by_key(|root| std::cmp::Reverse(root.path_digest.len()));
+        Self { roots, listings: HashMap::new() }
+    }
+
+    fn find_root(&self, path_digest: &[u64]) -> Option<&Root> {
+        self.roots.iter().find(|root| path_digest.starts_with(&root.path_digest))
+    }
+
+    /// Whether `path_digest` is in a drive for which `add --sync` has run.
+    pub fn is_synchronized(&self, path_digest: &[u64]) -> bool {
+        self.find_root(path_digest).is_some_and(|root| root.is_synchronized)
+    }
+
+    pub fn probe_path(&mut self, path_digest: &[u64]) -> PathKind {
+        let Some(Root { path_digest: root, directory: Some(directory), .. }) =
+            self.find_root(path_digest)
+        else {
+            return PathKind::Unknown;
+        };
+        let (mut path, depth) = (directory.clone(), root.len());
+        if self.listings.len() >= MAX_CACHED_DIRECTORIES {
+            self.listings.clear();
+        }
+        for name_digest in &path_digest[depth..] {
+            match self.listings.entry(path.clone()).or_insert_with_key(|path| list_names(path)) {
+                Ok(names) => match names.get(name_digest) {
+                    Some(name) => path.push(name),
+                    None => return PathKind::Missing,
+                },
+                Err(kind) => return *kind,
+            }
+        }
+        match path.symlink_metadata() {
+            Ok(_) if path.is_dir() => PathKind::Directory,
+            Ok(_) => PathKind::File,
+            Err(error) if error.kind() == ErrorKind::NotFound => PathKind::Missing,
+            Err(_) => PathKind::Unknown,
+        }
+    }
+}
+
+/// Returns the names in `directory` by their digests, or else the kind of every path under it.
+fn list_names(directory: &Path) -> Result<HashMap<u64, OsString>, PathKind> {
+    let names = std::fs::read_dir(directory).and_then(|children| {
+        let names = children.map(|child| Ok(child?.file_name()));
+        names.map(|name| name.map(|name| (hash_text(&name.to_string_lossy()), name))).collect()
+    });
+    names.map_err(|error| match error.kind() {
+        ErrorKind::NotADirectory => PathKind::Missing,
+        // A link without its target may lead to a volume that is not mounted.
+        ErrorKind::NotFound if !directory.is_symlink() => PathKind::Missing,
+        _ => PathKind::Unknown,
+    })
+}

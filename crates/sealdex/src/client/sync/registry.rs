@@ -1,0 +1,179 @@
+//! The drives that the cluster knows, and where this host has them.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use reqwest::Method;
+use sealdex_api::{
+    Drive, DriveList, DriveLocation, ErrorCode, FindDrivesBody, iter_source_directories,
+};
+
+use super::marker::{has_marker, write_marker};
+use crate::client::GatewayClient;
+use crate::client::error::has_error_code;
+
+/// A job in a container can have a new host name each night.
+const MAX_LOCATIONS: usize = 8;
+
+pub(super) struct Registry<'a> {
+    pub gateway: &'a GatewayClient,
+    pub host: String,
+    /// Whether the caller may not list the drives, so that only the fetched ones are known.
+    pub is_restricted: bool,
+    /// Whether changes stay in memory.
+    pub is_dry_run: bool,
+    drives: BTreeMap<String, Drive>,
+}
+
+impl<'a> Registry<'a> {
+    pub async fn load(gateway: &'a GatewayClient, is_dry_run: bool) -> Result<Self> {
+        let list = match gateway.get_json::<DriveList>("/v1/drives").await {
+            Err(error) if has_error_code(&error, ErrorCode::Forbidden) => None,
+            result => Some(result?),
+        };
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let is_restricted = list.is_none();
+        let drives = list.into_iter().flat_map(|list| list.drives);
+        let drives = drives.map(|drive| (drive.name.clone(), drive)).collect();
+        Ok(Self { gateway, host, is_restricted, is_dry_run, drives })
+    }
+
+    /// Makes known the drives that contain `source` or have a location at `directory`.
+    pub async fn fetch_drives(&mut self, source: &str, directory: &Path) -> Result<()> {
+        if self.is_restricted {
+            let names = iter_source_directories(source).map(str::to_owned).collect();
+            let body = FindDrivesBody { names, paths: vec![format_directory(directory)] };
+            let list: DriveList =
+                self.gateway.send_json(Method::POST, "/v1/drives/find", &body).await?;
+            for drive in list.drives {
+                self.drives.entry(drive.name.clone()).or_insert(drive);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_drive(&self, name: &str) -> Option<&Drive> {
+        self.drives.get(name)
+    }
+
+    pub fn iter_drives(&self) -> impl Iterator<Item = &Drive> {
+        self.drives.values()
+    }
+
+    /// Iterates over the drives whose names are prefixes of `source`, longest first.
+    pub fn iter_enclosing_drives(&self, source: &str) -> impl Iterator<Item = &Drive> {
+        iter_source_directories(source).filter_map(|name| self.drives.get(name))
+    }
+
+    /// Returns the ID of the file `source`, or the prefix of the IDs in the directory `source`.
+    pub fn build_id(&self, source: &str) -> Option<String> {
+        let drive = self.iter_enclosing_drives(source).next()?;
+        Some(format!("{}{}", drive.id_prefix, &source[drive.name.len()..]))
+    }
+
+    pub fn get_location<'b>(&self, drive: &'b Drive) -> Option<&'b DriveLocation> {
+        drive.locations.iter().find(|location| location.host == self.host)
+    }
+
+    /// Returns the directory of `drive`, if it is still where this host last saw it.
+    pub fn find_root(&self, drive: &Drive) -> Option<PathBuf> {
+        let location = self.get_location(drive)?;
+        let root = PathBuf::from(&location.path);
+        let exists =
+            if location.has_marker { has_marker(&root, &drive.name) } else { root.is_dir() };
+        exists.then_some(root)
+    }
+
+    /// Returns the source that the canonical `directory` has outside any drive.
+    pub fn format_host_source(&self, directory: &Path) -> String {
+        format!("{}:{}", self.host, format_directory(directory))
+    }
+
+    /// Returns a name for a new drive at the canonical `directory` that no other drive's sources have.
+    pub fn choose_name(&self, directory: &Path) -> String {
+        let path = format_directory(directory);
+        let is_free = |name: &String| {
+            let has_left = |drive: &Drive| {
+                self.get_location(drive).is_some_and(|location| !location.path.starts_with(&path))
+            };
+            self.iter_enclosing_drives(name).next().is_none()
+                && !self.iter_drives().any(|drive| drive.name.starts_with(name) && has_left(drive))
+        };
+        let numbered_names = (2..).map(|number| format!("{}+{number}:{path}", self.host));
+        let mut names = [self.format_host_source(directory)].into_iter().chain(numbered_names);
+        names.find(is_free).expect("the sequence is infinite")
+    }
+
+    /// Makes the canonical `directory` the drive `name`. A new drive's IDs start with `spelling`.
+    pub async fn attach_directory(
+        &mut self,
+        name: &str,
+        directory: &Path,
+        spelling: &Path,
+    ) -> Result<()> {
+        // A marker without a registered drive is registered by the next command.
+        let has_marker =
+            has_marker(directory, name) || !self.is_dry_run && write_marker(directory, name)?;
+        self.record_location(name, directory, spelling, has_marker).await
+    }
+
+    /// Like [`Self::attach_directory`], without writing a marker.
+    pub async fn record_location(
+        &mut self,
+        name: &str,
+        directory: &Path,
+        spelling: &Path,
+        has_marker: bool,
+    ) -> Result<()> {
+        let path = format_directory(directory);
+        let stored = self.get_drive(name);
+        let known = stored.and_then(|drive| self.get_location(drive));
+        if known.is_some_and(|known| known.path == path && known.has_marker == has_marker) {
+            return Ok(());
+        }
+        let mut drive = stored.cloned().unwrap_or_else(|| Drive {
+            name: name.to_owned(),
+            id_prefix: self.build_id(name).unwrap_or_else(|| format_directory(spelling)),
+            ..Drive::default()
+        });
+        let is_same_directory =
+            |location: &DriveLocation| location.host == self.host && location.path == path;
+        let displaced = self
+            .iter_drives()
+            .filter(|other| other.name != name && other.locations.iter().any(is_same_directory));
+        let mut displaced = Vec::from_iter(displaced.cloned());
+        for other in &mut displaced {
+            other.locations.retain(|location| !is_same_directory(location));
+        }
+        drive.locations.retain(|location| location.host != self.host);
+        drive.locations.insert(0, DriveLocation { host: self.host.clone(), path, has_marker });
+        drive.locations.truncate(MAX_LOCATIONS);
+        for drive in displaced.into_iter().chain([drive]) {
+            self.save_drive(drive).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn save_drive(&mut self, mut drive: Drive) -> Result<()> {
+        if !self.is_dry_run {
+            let request = self.gateway.send_json::<Drive>(Method::POST, "/v1/drives", &drive);
+            let stored =
+                request.await.with_context(|| format!("cannot record {:?}", drive.name))?;
+            drive.id_prefix = stored.id_prefix;
+        }
+        self.drives.insert(drive.name.clone(), drive);
+        Ok(())
+    }
+}
+
+/// Returns `directory` with its last `/`.
+pub(super) fn format_directory(directory: &Path) -> String {
+    directory.join("").to_string_lossy().into_owned()
+}
+
+/// Quotes `path` for a command in a message.
+pub(super) fn quote_path(path: &Path) -> String {
+    let prefix = if path.to_string_lossy().starts_with('-') { "./" } else { "" };
+    shell_words::quote(&format!("{prefix}{}", path.display())).into_owned()
+}

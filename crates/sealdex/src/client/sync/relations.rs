@@ -1,0 +1,94 @@
+//! Finds the entries that a file may derive from, although matching has not paired them. No I/O.
+
+use std::collections::{HashMap, HashSet};
+
+use sealdex_api::{ContentDigest, FileStatus};
+
+use super::evidence::{ChangedFile, Evidence, KnownEntry, Presence};
+use super::local_file::LocalFile;
+use super::matching::Matching;
+
+pub(super) struct Relations<'a> {
+    pub evidence: &'a Evidence,
+    pub matching: &'a Matching,
+    by_content: HashMap<ContentDigest, Vec<usize>>,
+    /// The entries whose files are missing and were not found elsewhere.
+    by_name: HashMap<u64, Vec<usize>>,
+    /// The entries whose birth time neither their own path nor their successor has.
+    by_birth_time: HashMap<u64, Vec<usize>>,
+}
+
+impl<'a> Relations<'a> {
+    pub fn new(evidence: &'a Evidence, matching: &'a Matching) -> Self {
+        let (by_content, by_name, by_birth_time) = Default::default();
+        let mut relations = Self { evidence, matching, by_content, by_name, by_birth_time };
+        let files = evidence.files.iter().map(|changed| &changed.file);
+        let births: HashSet<_> =
+            files.map(|file| (&file.path_digest, file.state.birth_time)).collect();
+        for (index, entry) in evidence.entries.iter().enumerate() {
+            relations.by_content.entry(entry.key.content).or_default().push(index);
+            let successor = matching.successors.get(&index).map(|&file| &evidence.files[file].file);
+            if entry.presence == Presence::Missing && successor.is_none() && !entry.state.has_moved
+            {
+                let name = entry.path.last().copied().unwrap_or_default();
+                relations.by_name.entry(name).or_default().push(index);
+            }
+            if entry.presence != Presence::Present
+                && entry.state.birth_time != 0
+                && !births.contains(&(&entry.path, entry.state.birth_time))
+                && successor.is_none_or(|file| !file.has_birth_time(&entry.state))
+            {
+                relations.by_birth_time.entry(entry.state.birth_time).or_default().push(index);
+            }
+        }
+        relations
+    }
+
+    fn iter_entries<'b>(
+        &'b self,
+        indexes: Option<&'b Vec<usize>>,
+    ) -> impl Iterator<Item = (usize, &'a KnownEntry)> + Clone + use<'a, 'b> {
+        indexes.into_iter().flatten().map(|&index| (index, &self.evidence.entries[index]))
+    }
+
+    /// Iterates over the entries with the bytes of `file`, unless it is empty.
+    pub fn iter_equal_entries(
+        &self,
+        file: &LocalFile,
+    ) -> impl Iterator<Item = (usize, &'a KnownEntry)> + Clone + use<'a, '_> {
+        self.iter_entries(
+            file.get_content_identity().and_then(|content| self.by_content.get(&content)),
+        )
+    }
+
+    /// Returns the missing files of which `changed` may be an edited version, with what they share.
+    /// Names recur, so that of a file that left before this command counts only without `has_rule`.
+    pub fn list_former_versions(
+        &self,
+        changed: &ChangedFile,
+        has_rule: bool,
+    ) -> Vec<(&'a KnownEntry, &'static str)> {
+        let ChangedFile { file, own_entry } = changed;
+        let own_entry = own_entry.map(|index| &self.evidence.entries[index]);
+        if own_entry.is_some_and(|own| file.has_birth_time(&own.state)) {
+            return Vec::new();
+        }
+        let by_birth_time = self.iter_entries(self.by_birth_time.get(&file.state.birth_time));
+        let by_name = self.by_name.get(&file.get_name_digest()).filter(|_| own_entry.is_none());
+        let by_name = self.iter_entries(by_name).filter(|(_, entry)| {
+            entry.document.is_some()
+                || entry.is_newly_missing()
+                || entry.state.status == FileStatus::Retired && !has_rule
+        });
+        let by_birth_time = by_birth_time.map(|(_, entry)| (entry, "birth time"));
+        by_birth_time.chain(by_name.map(|(_, entry)| (entry, "file name"))).collect()
+    }
+
+    /// Iterates over the entries whose file `file` may be: by its bytes, its name or its birth time.
+    pub fn iter_candidates(&self, file: &LocalFile) -> impl Iterator<Item = usize> + use<'a, '_> {
+        let by_content = self.by_content.get(&file.content).filter(|_| file.length > 0);
+        let by_name = self.by_name.get(&file.get_name_digest());
+        let by_birth_time = self.by_birth_time.get(&file.state.birth_time);
+        [by_content, by_name, by_birth_time].into_iter().flatten().flatten().copied()
+    }
+}

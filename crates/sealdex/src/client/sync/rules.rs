@@ -1,0 +1,225 @@
+//! The directory rules that a command applies and stores, and the labels that they give.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt};
+use reqwest::Method;
+use sealdex_api::{
+    DirectoryLabels, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryQuery, DirectoryRule,
+    DirectoryRuleList, ErrorCode, PathDigest, digest_path,
+};
+
+use super::options::AddOptions;
+use super::positions::Position;
+use crate::client::GatewayClient;
+use crate::client::error::has_error_code;
+
+const MAX_REQUEST_DIRECTORIES: usize = 100;
+const MAX_REQUEST_LABELS: usize = 2000;
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+
+/// A directory under a new path.
+pub(super) struct Rename {
+    pub old_path: PathDigest,
+    /// Unknown if no file of the directory has a document.
+    pub old_source: Option<String>,
+    pub new_source: String,
+}
+
+/// What applies to each file of one directory.
+#[derive(Clone, Debug, Default)]
+pub(super) struct DirectoryPolicy {
+    /// From the command and the rules.
+    pub labels: Vec<String>,
+    /// The walled or held labels that all files of the nearest recorded directory have.
+    pub required_labels: Vec<String>,
+    /// Whether a rule states the labels of its files, even if there are none.
+    pub has_rule: bool,
+}
+
+/// `None` if the labels are outside the caller's access.
+pub(super) struct LabelsByDirectory(HashMap<String, Option<DirectoryLabels>>);
+
+pub(super) struct Rules<'a> {
+    gateway: &'a GatewayClient,
+    options: &'a AddOptions,
+    /// Empty for a restricted caller.
+    stored: Vec<DirectoryRule>,
+    /// Those of this command, which a dry run or a restricted caller does not store. Each given
+    /// directory has one, which may be empty.
+    given: Vec<DirectoryRule>,
+    may_store: bool,
+}
+
+impl<'a> Rules<'a> {
+    pub async fn load(gateway: &'a GatewayClient, options: &'a AddOptions) -> Result<Self> {
+        let stored = match gateway.get_json::<DirectoryRuleList>("/v1/directory-rules").await {
+            Err(error) if has_error_code(&error, ErrorCode::Forbidden) => Vec::new(),
+            result => result?.rules,
+        };
+        Ok(Self { gateway, options, stored, given: Vec::new(), may_store: !options.dry_run })
+    }
+
+    /// Applies the options of the command to the given directory `source`.
+    pub async fn add_given_directory(&mut self, source: &str) -> Result<()> {
+        let AddOptions { keywords, path_labels, public, .. } = self.options;
+        let (directory, keywords, path_labels) =
+            (source.into(), keywords.clone(), path_labels.clone());
+        let rule = DirectoryRule { id: String::new(), directory, keywords, path_labels };
+        match *public || has_labels(&rule) {
+            true => self.add_rule(rule).await?,
+            false => self.given.push(rule),
+        }
+        Ok(())
+    }
+
+    async fn add_rule(&mut self, rule: DirectoryRule) -> Result<()> {
+        if self.may_store {
+            let path = "/v1/directory-rules";
+            match self.gateway.send_json::<DirectoryRule>(Method::POST, path, &rule).await {
+                Err(error) if has_error_code(&error, ErrorCode::Forbidden) => {
+                    eprintln!("warning: the labels apply only to this command: {error}");
+                    self.may_store = false;
+                }
+                result => drop(result?),
+            }
+        }
+        self.stored.push(rule.clone());
+        if !self.may_store {
+            self.given.push(rule);
+        } else {
+            self.given.push(DirectoryRule { directory: rule.directory, ..Default::default() });
+        }
+        Ok(())
+    }
+
+    /// Gives each renamed directory its rules, and the walled or held labels that it got from above.
+    pub async fn follow_renames(&mut self, renames: &[Rename]) -> Result<()> {
+        let stored = self.stored.iter().map(|rule| (digest_path(&rule.directory), rule.clone()));
+        let stored = Vec::from_iter(stored.filter(|_| !renames.is_empty()));
+        for (path, rule) in stored {
+            let Some(rename) = renames.iter().rfind(|rename| path.starts_with(&rename.old_path))
+            else {
+                continue;
+            };
+            let names = rule.directory.split_inclusive('/').skip(rename.old_path.len());
+            let directory = rename.new_source.clone() + &String::from_iter(names);
+            self.add_rule(DirectoryRule { directory, ..rule }).await?;
+        }
+        let pairs = renames
+            .iter()
+            .filter_map(|rename| Some([rename.old_source.as_ref()?, &rename.new_source]));
+        let pairs = Vec::from_iter(pairs.filter(|_| self.may_give_labels()));
+        let labels = self.fetch_labels(pairs.iter().flatten().copied(), false).await?;
+        let protected = self.select_protected(labels.iter_labels()).await?;
+        let mut added_rules = Vec::<DirectoryRule>::new();
+        for [old_source, new_source] in pairs {
+            let [mut keywords, mut new_labels] = [old_source, new_source].map(|source| {
+                labels.0[source].as_ref().map_or(Vec::new(), |found| found.labels.clone())
+            });
+            let outer_rules =
+                added_rules.iter().filter(|rule| new_source.starts_with(&rule.directory));
+            new_labels.extend(outer_rules.flat_map(|rule| rule.keywords.clone()));
+            keywords.retain(|label| protected.contains(label) && !new_labels.contains(label));
+            if !keywords.is_empty() {
+                let directory = new_source.clone();
+                added_rules.push(DirectoryRule { directory, keywords, ..Default::default() });
+            }
+        }
+        for rule in added_rules {
+            self.add_rule(rule).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a file can get any label. Only an unrestricted caller can tell.
+    pub fn may_give_labels(&self) -> bool {
+        self.stored.iter().any(has_labels) || !self.options.keywords.is_empty()
+    }
+
+    /// Call this before the first upload if `find_required`, because an upload changes what the
+    /// files of a directory have in common.
+    pub async fn fetch_labels(
+        &self,
+        directories: impl IntoIterator<Item = &String>,
+        find_required: bool,
+    ) -> Result<LabelsByDirectory> {
+        let directories = Vec::from_iter(BTreeSet::from_iter(directories));
+        let fetch_chunk = async |chunk: &[&String]| {
+            let sources = chunk.iter().map(|&directory| directory.clone());
+            let queries =
+                sources.clone().map(|directory| DirectoryQuery { directory, find_required });
+            let applies = |rule: &&DirectoryRule| {
+                chunk.iter().any(|directory| directory.starts_with(&rule.directory))
+            };
+            let rules = self.given.iter().filter(applies).cloned().collect();
+            let body =
+                DirectoryLabelsBody { directories: queries.collect(), rules, ..Default::default() };
+            let reply = self.send_query(&body).await?;
+            ensure!(reply.directories.len() == chunk.len(), "the reply omits directories");
+            Ok(Vec::from_iter(sources.zip(reply.directories)))
+        };
+        let chunks = futures::stream::iter(directories.chunks(MAX_REQUEST_DIRECTORIES));
+        let labels = chunks.map(fetch_chunk).buffer_unordered(MAX_CONCURRENT_REQUESTS).try_concat();
+        Ok(LabelsByDirectory(labels.await?.into_iter().collect()))
+    }
+
+    /// Returns `None` if the labels of `directory` are outside the caller's access.
+    pub fn build_policy(
+        &self,
+        directory: &Position,
+        labels: &LabelsByDirectory,
+    ) -> Option<DirectoryPolicy> {
+        let mut policy = DirectoryPolicy::default();
+        extend_labels(&mut policy.labels, &self.options.keywords);
+        for source in directory.iter_sources() {
+            let found = labels.0[source].as_ref()?;
+            extend_labels(&mut policy.labels, &found.labels);
+            extend_labels(&mut policy.required_labels, &found.required);
+        }
+        let is_public = |rule: &DirectoryRule| {
+            !has_labels(rule)
+                && directory.iter_sources().any(|source| source.starts_with(&rule.directory))
+        };
+        policy.has_rule = !policy.labels.is_empty() || self.stored.iter().any(is_public);
+        Some(policy)
+    }
+
+    /// Returns those of `labels` that a wall denies or a hold selects.
+    pub async fn select_protected(
+        &self,
+        labels: impl Iterator<Item = &String>,
+    ) -> Result<HashSet<String>> {
+        let labels = Vec::from_iter(BTreeSet::from_iter(labels).into_iter().cloned());
+        let mut protected = HashSet::new();
+        for chunk in labels.chunks(MAX_REQUEST_LABELS) {
+            let body = DirectoryLabelsBody { labels: chunk.to_vec(), ..Default::default() };
+            protected.extend(self.send_query(&body).await?.protected);
+        }
+        Ok(protected)
+    }
+
+    async fn send_query(&self, body: &DirectoryLabelsBody) -> Result<DirectoryLabelsResponse> {
+        self.gateway.send_json(Method::POST, "/v1/directory-labels", body).await
+    }
+}
+
+impl LabelsByDirectory {
+    pub fn iter_labels(&self) -> impl Iterator<Item = &String> {
+        self.0.values().flatten().flat_map(|found| &found.labels)
+    }
+}
+
+fn has_labels(rule: &DirectoryRule) -> bool {
+    !rule.keywords.is_empty() || rule.path_labels.is_some()
+}
+
+/// Appends those of `additions` that `labels` lacks.
+pub(super) fn extend_labels<'a>(
+    labels: &mut Vec<String>,
+    additions: impl IntoIterator<Item = &'a String>,
+) {
+    let mut distinct: HashSet<_> = labels.iter().cloned().collect();
+    labels.extend(additions.into_iter().filter(|&label| distinct.insert(label.clone())).cloned());
+}

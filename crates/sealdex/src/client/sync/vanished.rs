@@ -1,0 +1,183 @@
+//! Reports or deletes the documents whose files are gone.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use futures::StreamExt;
+use sealdex_api::{EntryDocument, EntryOperation, FileState, FileStatus, PathDigest};
+
+use super::differences::{Differences, is_file_expected};
+use super::entries::commit_operations;
+use super::evidence::{KnownEntry, Presence};
+use super::executor::is_refusal;
+use super::lost_directories::LostDirectories;
+use super::prober::{PathKind, Prober};
+use super::relations::Relations;
+use super::report::Outcome;
+use super::session::Session;
+
+const MAX_BATCH_DELETES: usize = 100;
+
+pub(super) struct VanishedDocument {
+    document: EntryDocument,
+    path: PathDigest,
+    /// Why it is not deleted in any case.
+    obstacle: Option<&'static str>,
+    /// Whether an earlier listing has missed its file too. One listing misses a file that moves
+    /// meanwhile into a directory that it has passed.
+    is_confirmed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct VanishedFiles {
+    documents: Vec<VanishedDocument>,
+    /// Mark the entries whose files are certainly not under the listed directories.
+    pub records: Vec<EntryOperation>,
+}
+
+impl VanishedFiles {
+    pub fn collect(relations: &Relations, differences: &Differences, prober: &mut Prober) -> Self {
+        let failed_files = differences.rejected_files.iter();
+        let candidates: HashSet<_> =
+            failed_files.flat_map(|file| relations.iter_candidates(file)).collect();
+        let mut vanished = Self::default();
+        for (index, entry) in relations.evidence.entries.iter().enumerate() {
+            let is_overwritten_tombstone =
+                entry.presence == Presence::Overwritten && entry.is_tombstone();
+            let is_missing = differences.missing_keys.contains(&entry.key)
+                && entry.presence == Presence::Missing
+                && prober.probe_path(&entry.path) != PathKind::File;
+            if !(is_missing || is_overwritten_tombstone)
+                || relations.matching.successors.contains_key(&index)
+            {
+                continue;
+            }
+            let obstacle = if differences.is_incomplete {
+                Some("it may have moved to a path that could not be read")
+            } else if candidates.contains(&index)
+                || differences.depends_on_vanished_files && !entry.protected_labels.is_empty()
+            {
+                Some("it may be a file that failed")
+            } else {
+                None
+            };
+            if obstacle.is_none() && is_file_expected(&entry.state) {
+                let state = FileState { status: FileStatus::Gone, ..entry.state };
+                vanished.records.push(EntryOperation::Record { key: entry.key.clone(), state });
+            }
+            if let Some(document) = find_deletable_document(entry, differences) {
+                let is_confirmed = entry.state.status == FileStatus::Gone;
+                let (document, path) = (document.clone(), entry.path.clone());
+                vanished.documents.push(VanishedDocument {
+                    document,
+                    path,
+                    obstacle,
+                    is_confirmed,
+                });
+            }
+        }
+        vanished
+    }
+
+    pub fn needs_second_listing(&self) -> bool {
+        self.documents.iter().any(|vanished| vanished.obstacle.is_none() && !vanished.is_confirmed)
+    }
+
+    pub async fn process_documents(
+        self,
+        session: &mut Session<'_>,
+        lost_directories: &LostDirectories,
+    ) -> Result<()> {
+        let options = session.options;
+        let is_deletable = |vanished: &&VanishedDocument| {
+            vanished.obstacle.is_none() && (vanished.is_confirmed || options.dry_run)
+        };
+        let mut deletable = Vec::from_iter(self.documents.iter().filter(is_deletable));
+        let lost_directory =
+            deletable.iter().find_map(|vanished| lost_directories.find_directory(&vanished.path));
+        let count_check = check_expected_count(session, deletable.len(), lost_directory);
+        let deletes = options.delete && count_check.is_ok();
+        for vanished in self.documents.iter().filter(|vanished| !deletes || !is_deletable(vanished))
+        {
+            let reason = vanished.obstacle.unwrap_or(match deletes {
+                true => "the next --delete removes it if the file is still missing",
+                false => "--delete removes it",
+            });
+            session
+                .report
+                .record_outcome(Path::new(&vanished.document.id), Outcome::Vanished { reason });
+        }
+        deletable.retain(|_| deletes);
+        for batch in deletable.chunks(MAX_BATCH_DELETES) {
+            delete_documents(session, batch).await?;
+        }
+        count_check
+    }
+}
+
+fn find_deletable_document<'a>(
+    entry: &'a KnownEntry,
+    differences: &Differences,
+) -> Option<&'a EntryDocument> {
+    entry.document.as_ref().filter(|document| {
+        differences.trees.iter().any(|tree| {
+            entry.path.starts_with(&tree.path_digest)
+                && tree.id_filter.as_ref().is_none_or(|prefix| document.id.starts_with(prefix))
+        })
+    })
+}
+
+/// Deletes `batch` in one request, or one by one if the gateway refuses any, such as a held one.
+async fn delete_documents(session: &mut Session<'_>, batch: &[&VanishedDocument]) -> Result<()> {
+    let (gateway, is_dry_run) = (session.gateway, session.options.dry_run);
+    let send_deletes = async |batch: &[&VanishedDocument]| {
+        let operations = batch.iter().filter(|_| !is_dry_run).map(|vanished| {
+            let EntryDocument { id, etag, .. } = vanished.document.clone();
+            EntryOperation::Delete { id, etag }
+        });
+        commit_operations(gateway, operations.collect(), false).await
+    };
+    let results = match send_deletes(batch).await {
+        Ok(()) => Vec::from_iter(batch.iter().map(|_| Ok(()))),
+        Err(error) if !is_refusal(&error) => return Err(error),
+        Err(_) => {
+            let requests = futures::stream::iter(batch.chunks(1)).map(send_deletes);
+            requests.buffered(session.concurrency).collect().await
+        }
+    };
+    for (vanished, result) in batch.iter().zip(results) {
+        let path = Path::new(&vanished.document.id);
+        match result {
+            Ok(()) => session.report.record_outcome(path, Outcome::Deleted),
+            Err(error) => session.report.record_failure(path, &error),
+        }
+    }
+    Ok(())
+}
+
+/// The expected count may include the moved files.
+fn check_expected_count(
+    session: &Session,
+    count: usize,
+    lost_directory: Option<&str>,
+) -> Result<()> {
+    let options = session.options;
+    let is_accepted =
+        |expected| expected == count || expected == count + session.report.get_moved_count();
+    match (options.expected_count, lost_directory.filter(|_| options.delete)) {
+        (Some(expected), _) if !is_accepted(expected) => bail!(
+            "nothing was deleted: --expected-count is {expected}, but the count of vanished files \
+             is {count}\nhint: check the files above"
+        ),
+        (None, Some(directory)) if options.dry_run => eprintln!(
+            "warning: {directory:?} has lost all its files, so --delete needs --expected-count {count}"
+        ),
+        (None, Some(directory)) => bail!(
+            "nothing was deleted: {directory:?} has lost all its files, so it may not be mounted\n\
+             hint: to delete the documents of the vanished files above, add --expected-count {count}"
+        ),
+        _ => {}
+    }
+    Ok(())
+}

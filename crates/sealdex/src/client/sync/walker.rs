@@ -1,0 +1,365 @@
+//! Lists directories in the order of the entries' keys, and joins the two sorted streams.
+
+use std::collections::{HashSet, VecDeque};
+use std::fs::Metadata;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use sealdex_api::{Drive, FileEntry, digest_path, hash_text};
+use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_FILE_NAME_BYTES, MAX_ID_BYTES};
+
+use super::differences::{Comparison, Differences, ListedFile, ListedTree};
+use super::entries::EntryCursor;
+use super::local_file::{LocalFile, build_file_state};
+use super::marker::is_marker_name;
+use super::positions::{Position, resolve_child, resolve_file_link};
+use super::registration::register_link_target;
+use super::session::Session;
+use super::siblings::SiblingLabels;
+
+/// Each synchronization reads one in this many unchanged files, and so finds an edit that kept the
+/// size and the times within as many runs.
+const VERIFICATION_PERIOD: u64 = 30;
+
+/// A path on the command line.
+pub(super) struct GivenPath {
+    pub path: PathBuf,
+    pub is_directory: bool,
+    /// Of the directory itself, or of the one that contains the file.
+    pub position: Position,
+}
+
+/// A directory whose subdirectories have its source as their prefix.
+#[derive(Clone)]
+struct Tree {
+    path: PathBuf,
+    position: Position,
+    id_filter: Option<String>,
+    /// The canonical directories with the links that led here.
+    link_parents: Vec<PathBuf>,
+    /// Whether only files that have documents count. An earlier release gave them a second source.
+    is_secondary: bool,
+}
+
+struct Walker<'a, 'b> {
+    session: &'b mut Session<'a>,
+    comparison: Comparison,
+    queue: VecDeque<Tree>,
+    cursor: EntryCursor<'a>,
+    listing_depth: usize,
+    /// The files whose name digests have this remainder are read even if they seem unchanged.
+    verified_remainder: Option<u64>,
+}
+
+/// Lists and compares everything under `paths`.
+pub(super) async fn find_differences(
+    session: &mut Session<'_>,
+    paths: &[GivenPath],
+) -> Result<Differences> {
+    let mut walker = Walker {
+        cursor: EntryCursor::new(session.gateway, Vec::new()),
+        session,
+        comparison: Comparison::default(),
+        queue: VecDeque::new(),
+        listing_depth: usize::MAX,
+        verified_remainder: None,
+    };
+    for GivenPath { path, is_directory, position } in paths {
+        match is_directory {
+            true => walker.queue.push_back(Tree::new(path.clone(), position.clone())),
+            false => walker.visit_given_file(path, position).await?,
+        }
+    }
+    walker.visit_queued_trees().await?;
+    walker.visit_missing_drives().await?;
+    walker.comparison.compare_batch(walker.session).await?;
+    Ok(walker.comparison.differences)
+}
+
+impl Tree {
+    fn new(path: PathBuf, position: Position) -> Self {
+        Self { path, position, id_filter: None, link_parents: Vec::new(), is_secondary: false }
+    }
+}
+
+impl Walker<'_, '_> {
+    async fn visit_given_file(&mut self, path: &Path, position: &Position) -> Result<()> {
+        match path.metadata() {
+            Ok(_)
+                if path.file_name().and_then(|name| name.to_str()).is_some_and(is_marker_name) => {}
+            Ok(metadata) => {
+                let (directory, is_link) = (Rc::new(position.clone()), path.is_symlink());
+                self.visit_file(path.to_owned(), directory, &metadata, is_link, Vec::new()).await?;
+            }
+            Err(error) => self.record_read_error(path, &error.into()),
+        }
+        Ok(())
+    }
+
+    async fn visit_queued_trees(&mut self) -> Result<()> {
+        let mut visited = HashSet::new();
+        while let Some(tree) = self.queue.pop_front() {
+            if visited.insert(Vec::from_iter(tree.position.iter_sources().cloned())) {
+                self.start_tree(&tree);
+                self.visit_directory(&tree, &digest_path(&tree.position.source)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start_tree(&mut self, tree: &Tree) {
+        let (source, id_filter) = (tree.position.source.clone(), tree.id_filter.clone());
+        let path_digest = digest_path(&source);
+        let drive = self.session.registry.iter_enclosing_drives(&source).next();
+        let remainder = drive.map_or(0, |drive| drive.sync_count % VERIFICATION_PERIOD);
+        self.verified_remainder = (!self.session.report.is_second_listing).then_some(remainder);
+        self.listing_depth = path_digest.len();
+        self.cursor = EntryCursor::new(self.session.gateway, path_digest.clone());
+        self.comparison.differences.trees.push(ListedTree { source, path_digest, id_filter });
+    }
+
+    /// Finds all files missing of each drive that was under a listed directory, and is nowhere now.
+    async fn visit_missing_drives(&mut self) -> Result<()> {
+        loop {
+            let trees = &self.comparison.differences.trees;
+            let is_listed =
+                |source: &String| trees.iter().any(|tree| source.starts_with(&tree.source));
+            let registry = &self.session.registry;
+            let is_missing = |drive: &&Drive| {
+                drive.parent_sources.iter().any(is_listed)
+                    && !is_listed(&drive.name)
+                    && registry.find_root(drive).is_none()
+            };
+            let Some(drive) = registry.iter_drives().find(is_missing) else { return Ok(()) };
+            let position = Position { source: drive.name.clone(), ..Position::default() };
+            self.start_tree(&Tree::new(PathBuf::new(), position));
+            self.skip_entries(|_| true, true).await?;
+        }
+    }
+
+    fn record_read_error(&mut self, path: &Path, error: &anyhow::Error) {
+        self.comparison.differences.record_read_error(self.session, path, error);
+    }
+
+    /// Passes the next entries whose paths satisfy `predicate`.
+    async fn skip_entries(
+        &mut self,
+        predicate: impl Fn(&[u64]) -> bool,
+        are_missing: bool,
+    ) -> Result<()> {
+        while let Some(entry) = self.cursor.pop_entry_if(|key| predicate(&key.path)).await? {
+            if are_missing {
+                self.comparison.differences.add_missing_entry(entry);
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes the entries of the file `path_digest`, and tells whether any entry is under that path.
+    async fn has_entries_under(&mut self, path_digest: &[u64]) -> Result<bool> {
+        self.skip_entries(|path| path == path_digest, true).await?;
+        let next = self.cursor.peek_entry().await?;
+        Ok(next.is_some_and(|entry| entry.key.path.starts_with(path_digest)))
+    }
+
+    /// Consumes the entries under `path_digest`, which is that of `tree`.
+    async fn visit_directory(&mut self, tree: &Tree, path_digest: &[u64]) -> Result<()> {
+        if !self.has_entries_under(path_digest).await? {
+            self.comparison.differences.new_directories.insert(path_digest.to_vec());
+        }
+        let children = match list_children(&tree.path) {
+            Ok(children) => children,
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            Err(error) => {
+                self.record_read_error(&tree.path, &error.into());
+                return self.skip_entries(|path| path.starts_with(path_digest), false).await;
+            }
+        };
+        let (directory, mut siblings) = (Rc::new(tree.position.clone()), SiblingLabels::default());
+        for (name_digest, child) in children {
+            let child_digest = &[path_digest, &[name_digest]].concat()[..];
+            self.skip_entries(|path| path < child_digest, true).await?;
+            let path = child.path();
+            let is_link = child.file_type().is_ok_and(|file_type| file_type.is_symlink());
+            match if is_link { path.metadata() } else { child.metadata() } {
+                Ok(metadata) if metadata.is_dir() => {
+                    Box::pin(self.visit_subdirectory(tree, path, child_digest, is_link)).await?;
+                }
+                Ok(metadata) => {
+                    let mut entries = Vec::new();
+                    while let Some(entry) =
+                        self.cursor.pop_entry_if(|key| key.path == child_digest).await?
+                    {
+                        entries.push(entry);
+                    }
+                    siblings.add_file(&entries);
+                    if !tree.is_secondary || entries.iter().any(|entry| entry.has_document) {
+                        self.visit_file(path, directory.clone(), &metadata, is_link, entries)
+                            .await?;
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::NotFound && !is_link => {}
+                Err(error) => {
+                    self.record_read_error(&path, &error.into());
+                    self.skip_entries(|path| path.starts_with(child_digest), false).await?;
+                }
+            }
+        }
+        if siblings.get_sample_key().is_some() {
+            self.comparison.differences.sibling_labels.insert(directory.source.clone(), siblings);
+        }
+        self.skip_entries(|path| path.starts_with(path_digest), true).await
+    }
+
+    async fn visit_subdirectory(
+        &mut self,
+        parent: &Tree,
+        path: PathBuf,
+        path_digest: &[u64],
+        is_link: bool,
+    ) -> Result<()> {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let inherited = parent.position.join_name(&name);
+        let mut tree = Tree { path, position: Position::default(), ..parent.clone() };
+        if is_link {
+            tree.link_parents.push(parent.position.canonical_path.clone());
+            let target = tree.path.canonicalize().unwrap_or_default();
+            if tree.link_parents.iter().any(|ancestor| ancestor.starts_with(&target)) {
+                let error = "this link leads to a directory that contains it";
+                self.session.report.record_failure(&tree.path, &error);
+                return Ok(());
+            }
+        }
+        if let Err(error) =
+            self.resolve_tree(&parent.position, &mut tree, &inherited, is_link).await
+        {
+            self.record_read_error(&tree.path, &error);
+            return self.skip_entries(|path| path.starts_with(path_digest), false).await;
+        }
+        if tree.position.source != inherited.source {
+            let mut queued = tree.clone();
+            if is_link {
+                queued.id_filter = self.session.registry.build_id(&inherited.source);
+            }
+            self.queue.extend((!tree.is_secondary).then_some(queued));
+            if !self.has_entries_under(path_digest).await? {
+                return Ok(());
+            }
+            let canonical_path = tree.position.canonical_path.clone();
+            let mut position = Position { canonical_path, ..inherited };
+            position.add_aliases(&tree.position);
+            tree = Tree { position, is_secondary: true, ..tree };
+        }
+        self.visit_directory(&tree, path_digest).await
+    }
+
+    /// Sets the position of `tree`. `inherited` is the one that it has without a marker or a link.
+    async fn resolve_tree(
+        &mut self,
+        parent: &Position,
+        tree: &mut Tree,
+        inherited: &Position,
+        is_link: bool,
+    ) -> Result<()> {
+        if tree.is_secondary {
+            tree.position =
+                Position { canonical_path: tree.path.canonicalize()?, ..inherited.clone() };
+            return Ok(());
+        }
+        let registry = &mut self.session.registry;
+        tree.position = resolve_child(registry, parent, &tree.path).await?;
+        if is_link {
+            register_link_target(registry, &mut tree.position, &tree.path).await?;
+        }
+        let drive = registry.get_drive(&tree.position.source).filter(|drive| {
+            drive.name != inherited.source
+                && !drive.parent_sources.contains(&inherited.source)
+                && (!is_link
+                    || registry.build_id(&inherited.source).as_ref() == Some(&drive.id_prefix))
+        });
+        if let Some(mut drive) = drive.cloned() {
+            drive.parent_sources.push(inherited.source.clone());
+            registry.save_drive(drive).await?;
+        }
+        Ok(())
+    }
+
+    async fn visit_file(
+        &mut self,
+        path: PathBuf,
+        directory: Rc<Position>,
+        metadata: &Metadata,
+        is_link: bool,
+        entries: Vec<FileEntry>,
+    ) -> Result<()> {
+        if !metadata.is_file() {
+            self.session.report.record_failure(&path, &"not a regular file");
+            return Ok(());
+        }
+        match self.describe_file(&path, directory, metadata, is_link).await {
+            Ok(file) if file.length > MAX_CONTENT_BYTES => {
+                let error = anyhow!("the file exceeds the limit of {MAX_CONTENT_BYTES} bytes");
+                self.session.report.record_failure(&path, &error);
+                self.comparison.differences.rejected_files.push(file);
+            }
+            Ok(file) => {
+                let remainder = file.get_name_digest() % VERIFICATION_PERIOD;
+                let is_verified = self.verified_remainder == Some(remainder);
+                let listed = ListedFile { file, entries, is_verified };
+                self.comparison.add_file(self.session, listed).await?;
+            }
+            Err(error) => self.record_read_error(&path, &error),
+        }
+        Ok(())
+    }
+
+    async fn describe_file(
+        &mut self,
+        path: &Path,
+        mut directory: Rc<Position>,
+        metadata: &Metadata,
+        is_link: bool,
+    ) -> Result<LocalFile> {
+        let registry = &mut self.session.registry;
+        let spelling =
+            path.to_str().context("the path is not valid UTF-8, so it cannot be an ID")?;
+        let source = directory.source.clone() + spelling.rsplit('/').next().unwrap_or_default();
+        let id = registry.build_id(&source).filter(|_| directory.is_in_drive);
+        let id = id.unwrap_or_else(|| spelling.to_owned());
+        ensure!(id.len() <= MAX_ID_BYTES, "its ID exceeds the limit of {MAX_ID_BYTES} bytes");
+        ensure!(
+            source.len() <= MAX_FILE_NAME_BYTES,
+            "its source exceeds the limit of {MAX_FILE_NAME_BYTES} bytes"
+        );
+        if is_link {
+            directory = Rc::new(resolve_file_link(registry, (*directory).clone(), path).await?);
+        }
+        let path_digest = digest_path(&source);
+        Ok(LocalFile {
+            state: build_file_state(metadata, self.listing_depth.min(path_digest.len())),
+            path: path.to_owned(),
+            length: metadata.len(),
+            id,
+            source,
+            path_digest,
+            directory,
+            ..LocalFile::default()
+        })
+    }
+}
+
+/// Returns the children of `directory` except its marker, sorted by the digests of their names.
+fn list_children(directory: &Path) -> std::io::Result<Vec<(u64, std::fs::DirEntry)>> {
+    let mut children = Vec::new();
+    for child in std::fs::read_dir(directory)? {
+        let child = child?;
+        let name = child.file_name();
+        if !is_marker_name(&name.to_string_lossy()) {
+            children.push((hash_text(&name.to_string_lossy()), child));
+        }
+    }
+    children.sort_unstable_by_key(|(name_digest, _)| *name_digest);
+    Ok(children)
+}
