@@ -11,6 +11,7 @@ import re
 import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
+from email.message import EmailMessage
 from pathlib import Path
 
 import psutil
@@ -252,14 +253,19 @@ def test_phrase_with_a_prefix_of_serial_numbers_is_answered(cluster):
         assert cluster.search_ids(query) == {"7"}
 
 
-def build_archive(page_count):
-    """Return the `files` of an upload, whose last member has the word `indemnity`."""
+def build_message(page_count):
+    """Return the `files` of an upload, whose last attachment has the word `indemnity`."""
     content = io.BytesIO()
     with zipfile.ZipFile(content, "w", zipfile.ZIP_DEFLATED) as archive:
         for index in range(page_count):
             archive.writestr(f"{index}.html", "<p>The parties agree</p>" * 40)
         archive.writestr("last.txt", "indemnity")
-    return {"file": ("closing.zip", content.getvalue())}
+    message = EmailMessage()
+    message["From"], message["To"], message["Subject"] = "a@a.example", "b@a.example", "Closing"
+    message.add_attachment(
+        content.getvalue(), maintype="application", subtype="zip", filename="closing.zip"
+    )
+    return {"file": ("closing.eml", message.as_bytes())}
 
 
 def terminate_parsers(cluster):
@@ -271,7 +277,7 @@ def terminate_parsers(cluster):
 
 def test_upload_whose_parser_is_terminated_gets_503(cluster):
     upload = functools.partial(
-        cluster.get_status_code, "PUT", "/v1/documents/closing", files=build_archive(4000)
+        cluster.get_status_code, "PUT", "/v1/documents/closing", files=build_message(4000)
     )
     with ThreadPoolExecutor(1) as executor:
         status = executor.submit(upload)
@@ -290,7 +296,7 @@ def test_upload_keeps_its_text_beside_more_connections_than_descriptors(cluster)
     with contextlib.ExitStack() as stack:
         for _ in range(600):
             stack.enter_context(open_connection(cluster.gateway))
-        cluster.request_json("PUT", "/v1/documents/closing", files=build_archive(1), timeout=60)
+        cluster.request_json("PUT", "/v1/documents/closing", files=build_message(1), timeout=60)
         assert cluster.search_ids("indemnity") == {"closing"}
 
 

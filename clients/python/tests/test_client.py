@@ -70,6 +70,22 @@ def test_upload_reports_words_and_warnings(client: Client, tmp_path: Path) -> No
     assert client.get_content("page") == bytes(range(256))
 
 
+def test_members_of_an_archive_are_documents(client: Client, tmp_path: Path) -> None:
+    with zipfile.ZipFile(tmp_path / "exhibits.zip", "w") as archive:
+        archive.writestr("a.txt", "rebate")
+        archive.writestr("b.txt", "privileged rebate")
+    assert client.upload_file("exhibits", tmp_path / "exhibits.zip").member_count == 2
+    result = client.search_documents(exclude=["privileged"], container_id="exhibits")
+    assert result.ids == ["exhibits!/a.txt"]
+    member, container = client.get_document("exhibits!/a.txt"), client.get_document("exhibits")
+    assert member is not None and member.container_id == "exhibits"
+    assert container is not None and container.container == "complete"
+    with pytest.raises(SealdexError, match="not that of a container"):
+        client.release_container(member.id)
+    client.delete_document("exhibits")
+    assert client.get_document(member.id) is None
+
+
 def test_settings_come_from_the_environment(
     cluster: dict[str, Any], monkeypatch: pytest.MonkeyPatch
 ) -> None:

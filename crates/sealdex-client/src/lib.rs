@@ -77,7 +77,7 @@ pub use client::{Client, GatewayOptions, StartingGateway};
 pub use cluster::HeadTransport;
 pub use config::{ClientConfig, IndexerConfig};
 pub use containers::{
-    ContainerSplit, DocumentRole, MAX_CONCURRENT_MEMBERS, MAX_CONTAINER_ID_BYTES, SplitMember,
+    ContainerSplit, ContentAccess, DocumentRole, MAX_CONCURRENT_MEMBERS, SplitMember,
     build_member_query,
 };
 pub use content_check::ContentCheck;
@@ -96,6 +96,7 @@ pub use log::{AcceptedLoss, Recovery, WaitingServer};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};
 pub use read::StoredDocument;
 pub use record::build_source_query;
+pub use record::relation::MAX_CONTAINER_ID_BYTES;
 pub use reindex::Reindexing;
 pub use restriction::{KeywordSet, Restriction, SharedSets, WallLabels};
 pub use sealdex_scheme::keys::MasterKey;

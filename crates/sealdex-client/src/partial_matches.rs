@@ -1,4 +1,4 @@
-//! The matches of a query that a deletion leaves: mailboxes and archives of which only some members
+//! The matches of a query that a deletion leaves: texts with several messages, of which only some may
 //! match, and documents whose match depends on content that is not indexed or may be misread.
 
 use sealdex_text::query::Query;
@@ -8,7 +8,7 @@ use crate::cluster::run_blocking;
 use crate::record::exclude_misread_text;
 use crate::{Client, Restriction, Result, SearchRequest};
 
-/// The record of a mailbox can have tens of megabytes.
+/// A record can have tens of megabytes.
 const MAX_CONCURRENT_RECORDS: usize = 4;
 
 impl Client {
@@ -33,7 +33,7 @@ impl Client {
             let mut documents = self.get_documents(ids).await?;
             let query = query.clone();
             let select_partial = move || {
-                documents.retain(|document| !document.record.matches_in_all_members(&query));
+                documents.retain(|document| !document.record.certainly_matches(&query));
                 Vec::from_iter(documents.into_iter().map(|document| document.id))
             };
             partial_ids.extend(run_blocking(usize::MAX, select_partial).await?);

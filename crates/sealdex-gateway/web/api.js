@@ -15,6 +15,8 @@ import { startWatchdog } from "./watchdog.js";
  * @property {string | null} [date]
  * @property {string} [utc_date]
  * @property {string | null} [warning]
+ * @property {string} [container_id]
+ * @property {"expanding" | "complete" | "content_deleted"} [container]
  * @property {string[]} [from]
  * @property {string[]} [to]
  *
@@ -160,7 +162,8 @@ export async function retryUpdate(sendAttempt) {
 
 /** Uses XMLHttpRequest, because `fetch` does not report the progress of an upload.
  * @param {string} id @param {FormData} form @param {Record<string, string>} headers
- * @param {(fraction: number) => void} onProgress @returns {Promise<void>} */
+ * @param {(fraction: number) => void} onProgress
+ * @returns {Promise<{ warning?: string | null, member_count?: number } | null>} */
 export const putFile = (id, form, headers, onProgress) =>
   new Promise((resolve, reject) => {
     if (!getCredential()) throw new RequestError(401);
@@ -179,7 +182,7 @@ export const putFile = (id, form, headers, onProgress) =>
     request.onloadend = () => {
       stopWatchdog();
       logIndex = request.getResponseHeader(LOG_INDEX_HEADER) ?? logIndex;
-      if (request.status === 200) return resolve();
+      if (request.status === 200) return resolve(request.response);
       if (request.status === 401) expireCredential();
       reject(new RequestError(request.status, request.response));
     };

@@ -1,11 +1,12 @@
 // The dialog that shows one document as text.
 
-import { navigateTo, readView } from "./address.js";
+import { navigateTo, readView, setLinkTarget } from "./address.js";
 import {
   buildDocumentPath,
   fetchDocument,
   hasStatus,
   RequestError,
+  requestJson,
   retryUpdate,
   sendRequest,
   UnknownOutcomeError,
@@ -30,6 +31,7 @@ import { revealFocusedHit, searchDocuments } from "./results.js";
 import { EXPIRY_EVENT } from "./session.js";
 
 const MAX_LISTED_MAILBOXES = 5;
+const MEMBER_PAGE_SIZE = 200;
 let matchIndex = 0;
 /** The IDs whose delete has no outcome yet. @type {Set<string>} */
 const deletingIds = new Set();
@@ -44,7 +46,7 @@ export function showDocument() {
   const dialog = getDialog("document");
   loadedId = "";
   setText("document-id", documentId);
-  for (const part of ["summary", "keywords", "warning", "note", "content"])
+  for (const part of ["summary", "container", "keywords", "warning", "note", "content"])
     setText(`document-${part}`, "");
   for (const id of ["document-actions", "matches"]) getElement(id).hidden = true;
   if (!documentId) dialog.close();
@@ -64,7 +66,7 @@ async function loadDocument(id, query, signal) {
     listMailboxes("From", stored.from),
     listMailboxes("To", stored.to),
     formatBytes(stored.content_length),
-    formatCount(stored.word_count, "indexed word"),
+    !stored.container && formatCount(stored.word_count, "indexed word"),
   ];
   setText(
     "document-summary",
@@ -72,7 +74,9 @@ async function loadDocument(id, query, signal) {
   );
   getElement("document-keywords").append(...createChips(stored.keywords));
   setText("document-warning", stored.warning ? `Not fully searchable: ${stored.warning}` : "");
-  getElement("download").hidden = stored.kind === "empty";
+  if (stored.container_id)
+    getElement("document-container").append("Part of ", createDocumentLink(stored.container_id));
+  getElement("download").hidden = stored.kind === "empty" || stored.container === "content_deleted";
   getElement("download").onclick = () => {
     runningDownloadCount++;
     downloadDocument(id, stored.etag, stored.file_name || id)
@@ -80,10 +84,11 @@ async function loadDocument(id, query, signal) {
       .finally(() => runningDownloadCount--);
   };
   getElement("delete").hidden = !stored.isWritable;
-  getElement("delete").onclick = () => deleteDocument(id, stored.etag);
+  getElement("delete").onclick = () => deleteDocument(id, stored);
   renderDeleteButton();
   getElement("document-actions").hidden = false;
   if (stored.kind === "empty") return;
+  if (stored.container) return listMembers(id, stored.container, signal);
   setText("document-note", "Reading the document…");
   try {
     const headers = { "If-Match": stored.etag };
@@ -94,6 +99,38 @@ async function loadDocument(id, query, signal) {
     if (!signal.aborted) setText("document-note", "");
     throw error;
   }
+}
+
+/** @param {string} documentId @param {string} text */
+function createDocumentLink(documentId, text = documentId) {
+  const link = createElement("a", {}, text);
+  setLinkTarget(link, { documentId });
+  return link;
+}
+
+/** Appends one page of the members of the container `id` to the dialog.
+ * @param {string} id @param {string} state @param {AbortSignal} signal @param {string} [cursor] */
+async function listMembers(id, state, signal, cursor) {
+  const search = { container_id: id, sort: "date", limit: MEMBER_PAGE_SIZE, cursor };
+  /** @type {import("./results.js").SearchReply} */
+  const reply = await requestJson("search", signal, search);
+  const notes = [
+    `This mailbox or archive has ${formatCount(reply.count, "document")} that you can read.`,
+    state === "expanding" && "More are being stored.",
+    state === "content_deleted" && "The original file was deleted with one of them.",
+  ];
+  setText("document-note", notes.filter(Boolean).join(" "));
+  const content = getElement("document-content");
+  for (const memberId of reply.ids)
+    content.append(createDocumentLink(memberId, memberId.slice(`${id}!/`.length)), "\n");
+  const nextCursor = reply.cursor;
+  if (!nextCursor) return;
+  const button = createElement("button", { type: "button" }, "Show more");
+  button.onclick = () => {
+    button.remove();
+    runAction("document-error", (next) => listMembers(id, state, next, nextCursor));
+  };
+  content.append(button);
 }
 
 /** @param {string} heading @param {string[]} mailboxes */
@@ -172,9 +209,11 @@ function renderDeleteButton() {
   setText("delete", isDeleting ? "Deleting…" : "Delete");
 }
 
-/** @param {string} id @param {string} etag The version that the dialog shows. */
-async function deleteDocument(id, etag) {
-  if (!confirm(`Delete ${id}? This cannot be undone.`)) return;
+/** @param {string} id @param {import("./api.js").StoredDocument} version What the dialog shows. */
+async function deleteDocument(id, { etag, container, container_id }) {
+  const members = container ? " and every document in it" : "";
+  const original = container_id ? ` and the original file ${container_id}` : "";
+  if (!confirm(`Delete ${id}${members}${original}? This cannot be undone.`)) return;
   setText("document-error", "");
   deletingIds.add(id);
   renderDeleteButton();

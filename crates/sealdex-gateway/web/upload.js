@@ -289,8 +289,11 @@ async function uploadFile(upload, labels, row) {
   };
   const condition = { [existing ? "If-Match" : "If-None-Match"]: existing?.etag ?? "*" };
   batch.sendingId = id;
+  let reply;
   try {
-    await retryUpdate((headers) => putFile(id, form, { ...headers, ...condition }, showProgress));
+    reply = await retryUpdate((headers) =>
+      putFile(id, form, { ...headers, ...condition }, showProgress),
+    );
     batch.savedCount++;
   } catch (error) {
     const hint = hasStatus(error, 403) ? " Check its labels and its ID prefix." : "";
@@ -303,8 +306,11 @@ async function uploadFile(upload, labels, row) {
   }
   /** @type {import("./api.js").StoredDocument | null} */
   const stored = await requestJson(buildDocumentPath(id)).catch(() => null);
+  const warning = stored?.warning ?? reply?.warning;
   if (!stored) showOutcome(row, "warning", `${id}: saved, but its labels could not be read back`);
-  else if (stored.warning) showOutcome(row, "warning", `${id}: saved, but ${stored.warning}`);
+  else if (warning) showOutcome(row, "warning", `${id}: saved, but ${warning}`);
+  else if (reply?.member_count !== undefined)
+    showOutcome(row, "", `${id}: saved as ${formatCount(reply.member_count, "document")}`);
   else showOutcome(row, "", `${id}: saved with ${formatCount(stored.word_count, "word")}`);
   if (stored)
     row.append(stored.keywords.length ? createLabelList(stored.keywords) : " (no labels)");

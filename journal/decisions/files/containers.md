@@ -64,8 +64,19 @@ A container that a hold covers itself, by its labels, keeps its bytes like any h
 A member's label change does not write its container. So if a label puts a member on hold while a sibling's deletion is between its check and its
 commit, the container's bytes are still deleted. The held member is not: every batch checks the holds on the records that it replaces.
 
+## Moves
+
+A member's ID starts with its container's, so a move renames every member. Keeping the IDs would have made the move atomic, but a new file at the old path
+would then share them. The command of the move writes both IDs, with `moved_to` and `moved_from`, and each batch moves its members atomically.
+A chain of moves is applied from its end. A swap of two containers has no end, and is refused.
+
 ## Inherited walls
 
 A wall on a word covered all messages of a mailbox. Copying the word to the members as a variant term would have covered only single words, not
 phrases or dates. Instead a member stores a hash of each denied keyword that covered the whole file, and each such keyword also denies that
 term. Holds use the term that already kept them through reindexing. What the labels alone cover is not inherited, so removing a label still works.
+
+## A mistake that the HTTP tests hid
+
+Members were first encoded like the documents of a backup, to skip the validation of copied labels. That marked each as outdated, so the gateway's
+reindexer extracted it a second time, and every search still passed. The tests of the client library, which has no reindexer, failed.

@@ -5,6 +5,7 @@ import os
 import struct
 import tempfile
 from collections.abc import Iterable
+from dataclasses import replace
 from pathlib import Path
 from typing import IO, Any, Literal, TypeVar
 
@@ -98,6 +99,10 @@ class Client:
             return
         path = build_document_path(document_id)
         self._transport.send_update("DELETE", path, headers=encode_condition(if_match))
+
+    def release_container(self, container_id: str) -> None:
+        """Release a container's members from the walls and holds that they have inherited."""
+        self._transport.send_update("POST", build_document_path(container_id, "/release"))
 
     def change_labels(
         self,
@@ -265,18 +270,20 @@ class Client:
         sort: Literal["date"] | None = None,
         explain: bool = False,
         allow_outdated: bool = False,
+        container_id: str | None = None,
     ) -> SearchResult:
         """Find documents with all `keywords`, one of each `any_of` group, and none of `exclude`.
 
         `query` adds conditions in the query language. Without `limit`, every ID is returned.
         `count=False` skips the total, `sort="date"` puts the newest first, and `explain` names the
         terms that match nothing. With `allow_outdated`, whole words do not wait for files that are
-        being indexed again after an upgrade.
+        being indexed again after an upgrade. `container_id` selects the members of a mailbox or an
+        archive.
         """
         search = Search(
             keywords, any_of, exclude, query, limit, cursor, count, sort, explain, allow_outdated
         )
-        body = encode_search(search)
+        body = encode_search(replace(search, container_id=container_id))
         reply = self._transport.send_request("POST", "/v1/search", json=body)
         return decode_reply(SearchResult, reply)
 
@@ -344,6 +351,7 @@ def encode_search(search: Search) -> dict[str, object]:
         "sort": search.sort,
         "explain": search.explain,
         "allow_outdated": search.allow_outdated,
+        "container_id": search.container_id,
     }
 
 

@@ -52,11 +52,15 @@ class Search:
     sort: Literal["date"] | None = None
     explain: bool = False
     allow_outdated: bool = False
+    container_id: str | None = None
 
 
 @dataclass(frozen=True)
 class Document:
-    """A stored document without its content."""
+    """A stored document without its content.
+
+    A mailbox or an archive has `container`, and each of its members has `container_id`.
+    """
 
     id: str
     keywords: list[str]
@@ -70,6 +74,8 @@ class Document:
     source: str | None = None
     warning: str | None = None
     date: str | None = None
+    container_id: str | None = None
+    container: Literal["expanding", "complete", "content_deleted"] | None = None
 
 
 class Text(str):
@@ -130,8 +136,12 @@ class SearchResult:
 
 @dataclass(frozen=True)
 class Upload:
-    """A stored file. `warning` says why its text is missing or incomplete in the index."""
+    """A stored file. `warning` says why its text is missing or incomplete in the index.
+
+    A mailbox or an archive has `member_count`, and its words are those of its members.
+    """
 
     id: str
     word_count: int
     warning: str | None = None
+    member_count: int | None = None

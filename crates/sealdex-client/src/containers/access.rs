@@ -47,34 +47,77 @@ impl StoredDocument {
     }
 }
 
+/// Whether a caller who may read a document can get its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ContentAccess {
+    /// Always the case unless the document is a container.
+    Allowed,
+    /// The bytes were deleted with a member.
+    Deleted,
+    /// The caller may not read every member.
+    Hidden,
+    /// The members are being changed.
+    Undecided,
+}
+
+impl ContentAccess {
+    /// Returns the error for a request for the content of `id`.
+    pub fn into_result(self, id: &str) -> Result<()> {
+        match self {
+            Self::Allowed => Ok(()),
+            Self::Deleted => Err(Error::ContentDeleted { id: id.to_owned() }),
+            Self::Hidden => Err(Error::HiddenMembers { id: id.to_owned() }),
+            Self::Undecided => Err(Error::from_busy_container(id)),
+        }
+    }
+}
+
 impl Client {
-    /// Fails if `document` is a container, unless it has its bytes and `restriction` allows all of
-    /// its members.
-    pub async fn check_content_access(
+    /// Decides whether a caller with `restriction`, which allows `document`, can get its content.
+    pub async fn decide_content_access(
         &self,
         document: &StoredDocument,
         restriction: &Restriction,
-    ) -> Result<()> {
+    ) -> Result<ContentAccess> {
         let (id, relation) = (&document.id, document.record.get_relation().unwrap_or_default());
         if relation.role.get_deleted_content_hash().is_some() {
-            return Err(Error::ContentDeleted { id: id.clone() });
+            return Ok(ContentAccess::Deleted);
         } else if restriction.is_empty() || !relation.role.keeps_members() {
-            return Ok(());
+            return Ok(ContentAccess::Allowed);
         }
-        let (Role::Container { member_count, .. }, None) = (relation.role, &relation.pending)
-        else {
-            return Err(Error::from_busy_container(id));
+        let allowed_count = match self.count_allowed_members(id, restriction).await {
+            Err(Error::HiddenMembers { .. }) => return Ok(ContentAccess::Hidden),
+            result => result?,
         };
-        let allowed_count = self.count_allowed_members(id, restriction).await;
+        // The record of an unexpanded container has the words of the members that are not stored.
+        let Role::Container { member_count, .. } = relation.role else {
+            return Ok(ContentAccess::Allowed);
+        };
         // The members are the same for as long as the container is.
         let current = self.get_document(id).await?.map(|current| current.compute_version_hash());
-        if current != Some(document.compute_version_hash()) {
-            return Err(Error::from_busy_container(id));
+        Ok(if relation.pending.is_some() || current != Some(document.compute_version_hash()) {
+            ContentAccess::Undecided
+        } else if allowed_count == member_count {
+            ContentAccess::Allowed
+        } else {
+            // An import has omitted members, which the bytes still have.
+            ContentAccess::Hidden
+        })
+    }
+
+    /// Whether `document` is a container that a hold on one of its members keeps from being moved or deleted.
+    pub async fn has_held_member(&self, document: &StoredDocument) -> Result<bool> {
+        if !document.record.get_role().keeps_members() {
+            return Ok(false);
         }
-        // An import may have omitted members, which the bytes still have.
-        match allowed_count? == member_count {
-            true => Ok(()),
-            false => Err(Error::HiddenMembers { id: id.clone() }),
+        let (restriction, holds) =
+            (Restriction::default(), self.0.holds.load_table(&self.0.cluster)?);
+        match self
+            .check_member_replacements(&document.id, (&restriction, &holds), |_| Ok(None))
+            .await
+        {
+            Err(Error::HeldMember { .. }) => Ok(true),
+            result => result.map(|()| false),
         }
     }
 

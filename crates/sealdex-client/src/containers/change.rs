@@ -15,7 +15,6 @@ use sealdex_scheme::keys::DocumentHash;
 use tokio::time::{Instant, sleep};
 
 use super::queries::{build_member_query, select_members};
-use super::replacement::create_change;
 use crate::cluster::POLL_INTERVAL;
 use crate::document::validate_id;
 use crate::holds::HoldTable;
@@ -26,6 +25,9 @@ use crate::record::relation::{
 use crate::snapshot::LoggedOperation;
 use crate::update::{Dependency, LabelChange, Records, UpdateRequest, Uploaded};
 use crate::{Attempt, Client, Error, Restriction, Result};
+
+/// The new record of each of some documents, or `None` to delete it.
+pub(super) type Writes = Vec<(DocumentHash, Option<Record>)>;
 
 /// A container with the pending change that this client applies.
 pub(super) struct ContainerChange {
@@ -56,7 +58,10 @@ impl Client {
             let record = records.get(&hash).filter(|record| !record.get_role().is_deleted());
             let record = record.ok_or_else(|| Error::NotFound { id: id.clone() })?;
             let mut relation = record.get_relation().unwrap_or_default();
-            if relation.role == Role::Unexpanded || record.awaits_expansion() {
+            if relation.pending.as_ref().is_some_and(PendingChange::is_move)
+                || relation.role == Role::Unexpanded
+                || record.awaits_expansion()
+            {
                 return Err(Error::from_busy_container(&id));
             } else if !relation.role.keeps_members() {
                 return Err(Error::from_input("id", format!("{id:?} is not that of a container")));
@@ -94,8 +99,10 @@ impl Client {
     /// Applies the pending change of `id`, and returns what remains if that is a split.
     pub(super) async fn apply_pending_change(&self, id: &str) -> Result<Option<ContainerChange>> {
         while let Some(change) = self.load_change(id).await? {
-            let result = if !change.record.get_role().keeps_members() {
+            let result = if change.pending.deletes_members {
                 change.delete_all_members().await
+            } else if change.pending.is_move() {
+                change.advance_moves().await
             } else if change.pending.modifies_members() || change.pending.stored_count.is_none() {
                 change.modify_all_members().await
             } else {
@@ -155,38 +162,20 @@ impl Client {
 }
 
 impl ContainerChange {
-    /// Atomically replaces each of the documents `hashes` with the result of `replace_member`, and
-    /// the container with that of `replace_container`. Fails with [`Error::Superseded`] if this
-    /// change has ended.
-    pub async fn commit_batch(
+    /// Atomically stores the writes that `decide` derives from the documents `hashes`, and applies
+    /// `record_progress`. Fails with [`Error::Superseded`] if this change has ended.
+    pub async fn commit_members(
         &self,
         hashes: Vec<DocumentHash>,
         streamed: &[Uploaded],
-        replace_member: impl Fn(DocumentHash, Option<&Record>, &HoldTable) -> Result<Option<Record>>
-        + Send
-        + Sync
-        + 'static,
-        replace_container: impl Fn(&Record, Relation) -> Option<Record> + Send + Sync + 'static,
+        decide: impl Fn(&Records, &HoldTable) -> Result<Writes> + Send + Sync + 'static,
+        record_progress: impl Fn(&mut PendingChange) + Send + Sync + 'static,
     ) -> Result<()> {
-        let container_hash = self.client.0.cluster.keys.hash_document_id(self.id.as_bytes());
-        let (all_hashes, change_id) = ([&hashes[..], &[container_hash]].concat(), self.pending.id);
-        let decide = move |records: &Records, holds: &HoldTable| {
-            let container = records.get(&container_hash).ok_or(Error::Superseded)?;
-            let mut relation = container.get_relation().unwrap_or_default();
-            let pending = relation.pending.as_mut().filter(|pending| pending.id == change_id);
-            pending.ok_or(Error::Superseded)?.batch_count += 1;
-            let new_container = replace_container(container, relation);
-            let mut operations = vec![LoggedOperation::new(container_hash, new_container)];
-            for &hash in &hashes {
-                let old = records.get(&hash);
-                let new = replace_member(hash, old, holds)?;
-                if new.as_ref().map(|new| &new.0) != old.map(|old| &old.0) {
-                    operations.push(LoggedOperation::new(hash, new));
-                }
-            }
-            Ok(operations)
+        let replace_container = move |record: &Record, mut relation: Relation| {
+            relation.pending.iter_mut().for_each(&record_progress);
+            Some(record.replace_relation(Some(relation)))
         };
-        self.client.commit_derived_records(&all_hashes, streamed, decide).await
+        self.commit_batch(hashes, streamed, decide, replace_container).await
     }
 
     /// Replaces the container with the result of `replace_container`.
@@ -194,7 +183,77 @@ impl ContainerChange {
         &self,
         replace_container: impl Fn(&Record, Relation) -> Option<Record> + Send + Sync + 'static,
     ) -> Result<()> {
-        self.commit_batch(Vec::new(), &[], |_, _, _| Ok(None), replace_container).await
+        self.commit_batch(Vec::new(), &[], |_, _| Ok(Vec::new()), replace_container).await
+    }
+
+    /// Lets `clear_step` remove a finished step from the change, which then gets a new ID.
+    pub async fn end_step(
+        &self,
+        clear_step: impl Fn(&mut PendingChange) + Send + Sync + 'static,
+    ) -> Result<()> {
+        self.commit_container(move |record, mut relation| {
+            let mut pending = PendingChange { id: rand::random(), ..relation.pending.take()? };
+            let had_release = pending.releases_inherited;
+            clear_step(&mut pending);
+            let is_released = had_release && !pending.releases_inherited;
+            relation.pending = Some(pending).filter(|pending| !pending.is_empty());
+            match (relation.role, &relation.pending) {
+                (Role::DeletedContainer, None) => None,
+                (Role::Single, None) if !record.replace_relation(None).awaits_expansion() => {
+                    Some(record.replace_relation(None))
+                }
+                _ if is_released => Some(
+                    record
+                        .replace_relation(Some(relation))
+                        .release_protection(&record.list_kept_holds()),
+                ),
+                _ => Some(record.replace_relation(Some(relation))),
+            }
+        })
+        .await
+    }
+
+    async fn commit_batch(
+        &self,
+        mut hashes: Vec<DocumentHash>,
+        streamed: &[Uploaded],
+        decide_members: impl Fn(&Records, &HoldTable) -> Result<Writes> + Send + Sync + 'static,
+        replace_container: impl Fn(&Record, Relation) -> Option<Record> + Send + Sync + 'static,
+    ) -> Result<()> {
+        let container_hash = self.client.0.cluster.keys.hash_document_id(self.id.as_bytes());
+        hashes.push(container_hash);
+        let change_id = self.pending.id;
+        let decide = move |records: &Records, holds: &HoldTable| {
+            let container = records.get(&container_hash).ok_or(Error::Superseded)?;
+            let mut relation = container.get_relation().unwrap_or_default();
+            let pending = relation.pending.as_mut().filter(|pending| pending.id == change_id);
+            pending.ok_or(Error::Superseded)?.batch_count += 1;
+            let mut writes = decide_members(records, holds)?;
+            writes.retain(|(hash, new)| {
+                new.as_ref().map(|new| &new.0) != records.get(hash).map(|old| &old.0)
+            });
+            writes.push((container_hash, replace_container(container, relation)));
+            Ok(writes.into_iter().map(|(hash, new)| LoggedOperation::new(hash, new)).collect())
+        };
+        self.client.commit_derived_records(&hashes, streamed, decide).await
+    }
+
+    /// Divides the documents `ids` into batches of bounded size.
+    pub async fn plan_batches<'a>(&self, ids: &'a [String]) -> Result<Vec<&'a [String]>> {
+        let mut batches = Vec::new();
+        for ids in ids.chunks(MAX_MATCH_BATCH_DOCUMENTS) {
+            let (mut start, mut batch_bytes) = (0, 0);
+            for (index, record_bytes) in
+                self.client.list_record_sizes(ids).await?.iter().enumerate()
+            {
+                batch_bytes += *record_bytes as usize;
+                if batch_bytes >= MAX_MATCH_BATCH_BYTES || index + 1 == ids.len() {
+                    batches.push(&ids[start..=index]);
+                    (start, batch_bytes) = (index + 1, 0);
+                }
+            }
+        }
+        Ok(batches)
     }
 
     /// Replaces each of the members `ids` with the result of `replace`.
@@ -203,25 +262,16 @@ impl ContainerChange {
         ids: &[String],
         replace: impl Fn(&Record, &HoldTable) -> Result<Option<Record>> + Clone + Send + Sync + 'static,
     ) -> Result<()> {
-        for ids in ids.chunks(MAX_MATCH_BATCH_DOCUMENTS) {
-            let mut sizes = Vec::from_iter(self.client.measure_records(ids).await?);
-            while !sizes.is_empty() {
-                let (mut hashes, mut batch_bytes) = (Vec::new(), 0);
-                while let Some((hash, bytes)) =
-                    sizes.pop_if(|_| batch_bytes < MAX_MATCH_BATCH_BYTES)
-                {
-                    hashes.push(hash);
-                    batch_bytes += bytes;
-                }
-                let (id, replace) = (self.id.clone(), replace.clone());
-                let replace_member = move |_, old: Option<&Record>, holds: &HoldTable| match old {
-                    Some(old) if old.get_container_id() == Some(&id) => replace(old, holds),
-                    other => Ok(other.cloned()),
-                };
-                let keep =
-                    |record: &Record, relation| Some(record.replace_relation(Some(relation)));
-                self.commit_batch(hashes, &[], replace_member, keep).await?;
-            }
+        let keys = &self.client.0.cluster.keys;
+        for batch in self.plan_batches(ids).await? {
+            let hashes =
+                Vec::from_iter(batch.iter().map(|id| keys.hash_document_id(id.as_bytes())));
+            let (id, replace) = (self.id.clone(), replace.clone());
+            let decide = move |records: &Records, holds: &HoldTable| {
+                let members = records.iter().filter(|(_, old)| old.get_container_id() == Some(&id));
+                members.map(|(&hash, old)| Ok((hash, replace(old, holds)?))).collect()
+            };
+            self.commit_members(hashes, &[], decide, |_| {}).await?;
         }
         Ok(())
     }
@@ -233,25 +283,16 @@ impl ContainerChange {
         self.replace_members(ids, keep_if_held).await
     }
 
-    async fn delete_all_members(&self) -> Result<()> {
+    pub async fn delete_all_members(&self) -> Result<()> {
         let query = select_members(&self.id, &[IS_MEMBER, IS_DELETED]);
         self.delete_members(&self.client.list_matching_ids(query).await?).await?;
-        self.commit_container(|record, relation| {
-            let role = relation.role;
-            let relation = Relation { pending: None, ..relation };
-            let is_needed =
-                role != Role::Single || record.replace_relation(None).awaits_expansion();
-            let relation = is_needed.then_some(relation);
-            (!role.is_deleted()).then(|| record.replace_relation(relation))
-        })
-        .await
+        self.end_step(|pending| pending.deletes_members = false).await
     }
 
     /// Changes the labels of all members, and releases them from their inherited protection.
     async fn modify_all_members(&self) -> Result<()> {
         let change = LabelChange::from_pending(&self.pending);
         let released_holds = self.pending.releases_inherited.then(|| self.record.list_kept_holds());
-        let container_holds = released_holds.clone();
         let modify = move |old: &Record, holds: &HoldTable| {
             let old =
                 released_holds.as_ref().map_or(old.clone(), |ids| old.release_protection(ids));
@@ -269,16 +310,10 @@ impl ContainerChange {
         };
         let ids = self.client.list_matching_ids(build_member_query(&self.id)).await?;
         self.replace_members(&ids, modify).await?;
-        self.commit_container(move |record, relation| {
-            let stored_count = relation.get_stored_count();
-            let pending = stored_count.map(|_| PendingChange { stored_count, ..create_change() });
-            let record = record.replace_relation(Some(Relation { pending, ..relation }));
-            Some(
-                container_holds
-                    .as_ref()
-                    .map_or(record.clone(), |ids| record.release_protection(ids)),
-            )
-        })
-        .await
+        let clear_step = |pending: &mut PendingChange| {
+            *pending =
+                PendingChange { stored_count: pending.stored_count, ..PendingChange::generate() };
+        };
+        self.end_step(clear_step).await
     }
 }

@@ -61,20 +61,24 @@ impl Client {
     pub(crate) async fn complete_container_operations(
         &self,
         operations: &mut Vec<LoggedOperation>,
-        RelatedRecords(related): &RelatedRecords,
+        related: &RelatedRecords,
         rules: (&Restriction, &HoldTable),
     ) -> Result<bool> {
         let mut deleted_members = BTreeMap::<_, Vec<_>>::new();
         for (index, operation) in operations.iter_mut().enumerate() {
-            let old = related.get(&operation.get_hash());
+            let old = related.0.get(&operation.get_hash());
             if let Some(old) = old.filter(|_| operation.record.is_none()) {
                 match old.get_container_id() {
                     Some(id) => deleted_members.entry(id).or_default().push((index, old)),
-                    None => replace_delete(operation, adapt_delete(old, false)),
+                    None => operation.record = adapt_delete(old, false),
                 }
             }
+        }
+        related.link_moves(operations)?;
+        for operation in operations.iter() {
             if let Some(new) = &operation.record {
-                self.check_container_change(old, new, rules).await?;
+                self.check_container_change(related.0.get(&operation.get_hash()), new, rules)
+                    .await?;
             }
         }
         let operation_count = operations.len();
@@ -83,12 +87,16 @@ impl Client {
             let index = operations.iter().rposition(|operation| operation.get_hash() == hash);
             let container = match index {
                 Some(index) => operations[index].record.clone(),
-                None => self.get_document(id).await?.map(|document| document.record),
+                None => self.get_documents(&[id]).await?.pop().map(|document| document.record),
             };
+            let pending = container.as_ref().and_then(|record| record.get_relation()?.pending);
+            if pending.is_some_and(|pending| pending.is_move()) {
+                return Err(Error::from_busy_container(id));
+            }
             let container = container.filter(|record| record.get_role().keeps_members());
             let mut deleted_ids = Vec::new();
             for (index, old) in members {
-                replace_delete(&mut operations[index], adapt_delete(old, container.is_some()));
+                operations[index].record = adapt_delete(old, container.is_some());
                 deleted_ids.extend((!old.get_role().is_deleted()).then(|| old.get_id()));
             }
             let Some(container) = container.filter(|_| !deleted_ids.is_empty()) else { continue };
@@ -118,12 +126,16 @@ impl Client {
         if !restriction.is_empty() {
             self.count_allowed_members(&id, restriction).await?;
         }
-        if !relation.role.keeps_members() || old.is_some_and(|old| new.conceals_content(old)) {
-            return self.check_member_replacements(&id, rules, |_| Ok(None)).await;
+        let pending = relation.pending.unwrap_or_default();
+        // A held member keeps its ID, too.
+        if pending.deletes_members
+            || pending.moved_to.is_some()
+            || old.is_some_and(|old| new.conceals_content(old))
+        {
+            self.check_member_replacements(&id, rules, |_| Ok(None)).await?;
         }
-        let Some(change) = relation.pending.as_ref().and_then(LabelChange::from_pending) else {
-            return Ok(());
-        };
+        let Some(change) = LabelChange::from_pending(&pending) else { return Ok(()) };
+        let id = pending.moved_from.unwrap_or(id);
         let relabel = |old: &Record| Ok(change.apply_to_record(old)?.or_else(|| Some(old.clone())));
         self.check_member_replacements(&id, rules, relabel).await
     }
@@ -160,11 +172,5 @@ impl Client {
         let deleted_content_hash = Some(container.get_content_hash().unwrap_or_default());
         let role = Role::Container { member_count: 0, deleted_content_hash };
         Ok(container.replace_relation(Some(Relation { role, ..relation })))
-    }
-}
-
-fn replace_delete(delete: &mut LoggedOperation, record: Option<Record>) {
-    if record.is_some() {
-        delete.record = record;
     }
 }

@@ -2,21 +2,22 @@
 //!
 //! No record lists the members: each has an index term for its container. A request changes only
 //! the container's record, and stores in it what that means for the members ([`replacement`],
-//! [`commit`]). Anyone then applies that change in batches ([`change`], [`split`]), each of which
+//! [`commit`]). Anyone then applies that change in batches ([`change`], [`moves`], [`split`]), each of which
 //! also writes the container's record, and so applies only while the change is current.
 
 mod access;
 mod backlog;
 mod change;
 mod commit;
+mod moves;
 mod queries;
 mod replacement;
 mod split;
 
-pub use access::DocumentRole;
+pub use access::{ContentAccess, DocumentRole};
 pub use queries::build_member_query;
 pub(crate) use queries::{
     BacklogCache, RoleFilter, count_documents, select_hidden_documents, selects_hidden_documents,
 };
 pub(crate) use replacement::RelatedRecords;
-pub use split::{ContainerSplit, MAX_CONCURRENT_MEMBERS, MAX_CONTAINER_ID_BYTES, SplitMember};
+pub use split::{ContainerSplit, MAX_CONCURRENT_MEMBERS, SplitMember};

@@ -1,9 +1,10 @@
-//! Selects containers and members by their index terms.
+//! Selects containers and members by their index terms and IDs.
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use sealdex_protocol::RunId;
+use sealdex_protocol::limits::MAX_ID_BYTES;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::Formula;
@@ -12,7 +13,8 @@ use sealdex_text::term::HAS_MEMBERS;
 
 use crate::formula::{Condition, convert_query, retain_possible};
 use crate::record::relation::{
-    HAS_PENDING_SPLIT, IS_CONTAINER, IS_DELETED, IS_MEMBER, ROLE_TERMS, build_container_term,
+    HAS_PENDING_SPLIT, IS_CONTAINER, IS_DELETED, IS_MEMBER, MEMBER_SEPARATOR, ROLE_TERMS,
+    build_container_term,
 };
 use crate::snapshot::{RunView, Snapshot};
 
@@ -24,6 +26,21 @@ pub fn build_member_query(id: &str) -> Query {
 /// Returns the query for those members of `id`, deleted or not, that have any of `terms`.
 pub(super) fn select_members(id: &str, terms: &[&str]) -> Query {
     Query::all([Query::Term(build_container_term(id)), select_any(terms)])
+}
+
+/// Returns the IDs that the member `key` may have, in the order of preference. The second is for
+/// a key that is too long, or whose first ID belongs to another document.
+pub(super) fn list_member_ids(
+    container_id: &str,
+    key: &str,
+) -> impl Iterator<Item = String> + use<> {
+    let ids = [key, &format!("{:032x}", hash_member_key(key))]
+        .map(|key| format!("{container_id}{MEMBER_SEPARATOR}{key}"));
+    ids.into_iter().filter(|id| id.len() <= MAX_ID_BYTES)
+}
+
+pub(super) fn hash_member_key(key: &str) -> u128 {
+    u128::from_le_bytes(*blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
 }
 
 pub(super) fn select_any(terms: &[&str]) -> Query {

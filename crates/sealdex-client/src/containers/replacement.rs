@@ -23,24 +23,29 @@ impl RelatedRecords {
         Self(related)
     }
 
-    /// Applies [`adapt_put`] to each put of a caller, which cannot supply a change of members.
+    /// Applies [`adapt_put`] to each put, and fails if one of the documents takes part in a move.
     pub fn adapt_puts(&self, operations: &mut [LoggedOperation]) -> Result<()> {
         for operation in operations {
             let old = self.0.get(&operation.get_hash());
-            let Some(new) = &mut operation.record else { continue };
-            if let Some(mut relation) = new.get_relation() {
-                if relation.role.is_deleted() {
-                    return Err(Error::from_input("analysis", "is that of a deleted document"));
-                } else if let Some(pending) = &mut relation.pending {
-                    let stored_count = pending.stored_count.map(|_| 0);
-                    *pending = PendingChange { stored_count, ..PendingChange::default() };
-                    *new = new.replace_relation(Some(relation));
-                }
+            let pending = old.and_then(|old| old.get_relation()?.pending);
+            let is_moved = operation.record.as_ref().is_some_and(is_moving);
+            if let Some((old, pending)) = old.zip(pending)
+                && (pending.is_move() || is_moved)
+            {
+                return Err(Error::from_busy_container(&old.get_id()));
+            } else if let Some(new) = &mut operation.record {
+                *new = adapt_put(old, new)?;
             }
-            *new = adapt_put(old, new)?;
         }
         Ok(())
     }
+}
+
+fn is_moving(record: &Record) -> bool {
+    record
+        .get_relation()
+        .and_then(|relation| relation.pending)
+        .is_some_and(|change| change.is_move())
 }
 
 /// Returns what a put of `new` stores in place of `old`, which may be omitted if it has no relation.
@@ -69,6 +74,11 @@ pub(super) fn adapt_put(old: Option<&Record>, new: &Record) -> Result<Record> {
         };
         return Ok(record.inherit_protection(old));
     }
+    if is_moving(new) {
+        return Ok(new.clone());
+    } else if is_moving(old) {
+        return Err(Error::from_busy_container(&old.get_id()));
+    }
     let new_relation = new.get_relation();
     let is_same_content = old.get_content_hash() == new.get_content_hash();
     let is_container = match &new_relation {
@@ -81,7 +91,8 @@ pub(super) fn adapt_put(old: Option<&Record>, new: &Record) -> Result<Record> {
         (false, true) => Err(Error::from_busy_container(&old.get_id())),
         (_, false) => {
             let relation = new_relation.unwrap_or_default();
-            Ok(new.replace_relation(Some(Relation { pending: Some(create_change()), ..relation })))
+            Ok(new
+                .replace_relation(Some(Relation { pending: Some(create_deletion()), ..relation })))
         }
     }
 }
@@ -95,13 +106,13 @@ pub(super) fn adapt_delete(old: &Record, has_container: bool) -> Option<Record> 
             (has_container.then_some(Role::DeletedMember { container_id_bytes })?, None)
         }
         Role::Single if relation.pending.is_none() => return None,
-        _ => (Role::DeletedContainer, Some(create_change())),
+        _ => (Role::DeletedContainer, Some(create_deletion())),
     };
     Some(Record::encode_deleted(old.get_id(), Relation { role, pending, ..Relation::default() }))
 }
 
-pub(super) fn create_change() -> PendingChange {
-    PendingChange { id: rand::random(), ..PendingChange::default() }
+pub(super) fn create_deletion() -> PendingChange {
+    PendingChange { deletes_members: true, ..PendingChange::generate() }
 }
 
 /// Returns `new` with the change that turns the members of `old` into its own.
@@ -123,10 +134,10 @@ fn replace_container(
         None => Some(0),
     };
 
-    let (old_labels, new_labels) = (list_labels(old), list_labels(new));
+    let new_labels = BTreeSet::from_iter(new.list_labels().into_iter().map(str::to_owned));
     let earlier_changes = old_relation.pending.iter().chain(&relation.pending);
-    let mut added = BTreeSet::from_iter(new_labels.difference(&old_labels).cloned());
-    let mut removed = BTreeSet::from_iter(old_labels.difference(&new_labels).cloned());
+    let mut added = BTreeSet::from_iter(new.subtract_labels(old));
+    let mut removed = BTreeSet::from_iter(old.subtract_labels(new));
     let mut releases_inherited = false;
     for change in earlier_changes {
         added.extend(change.added_labels.iter().cloned());
@@ -138,12 +149,8 @@ fn replace_container(
         removed_labels: removed.difference(&new_labels).cloned().collect(),
         releases_inherited,
         stored_count,
-        ..create_change()
+        ..PendingChange::generate()
     };
-    relation.pending = (change.modifies_members() || stored_count.is_some()).then_some(change);
+    relation.pending = Some(change).filter(|change| !change.is_empty());
     new.replace_relation(Some(relation)).inherit_protection(old)
-}
-
-fn list_labels(record: &Record) -> BTreeSet<String> {
-    record.list_labels().into_iter().map(str::to_owned).collect()
 }

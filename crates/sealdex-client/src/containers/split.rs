@@ -5,27 +5,23 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
-use sealdex_protocol::limits::{MAX_ID_BYTES, MAX_MATCH_BATCH_BYTES};
+use sealdex_protocol::limits::MAX_MATCH_BATCH_BYTES;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::ExtractedText;
 use sealdex_text::query::Grammar;
 
 use super::change::ContainerChange;
-use super::queries::{build_member_query, select_members};
-use super::replacement::create_change;
+use super::queries::{build_member_query, hash_member_key, list_member_ids, select_members};
+use super::replacement::create_deletion;
 use crate::cluster::run_blocking;
 use crate::holds::HoldTable;
 use crate::indexer::check_build_memory;
 use crate::record::Record;
-use crate::record::relation::{
-    IS_DELETED, MEMBER_SEPARATOR, PendingChange, Relation, Role, compute_wall_id,
-};
+use crate::record::relation::{IS_DELETED, PendingChange, Relation, Role, compute_wall_id};
 use crate::snapshot::LoggedOperation;
 use crate::update::{Records, Uploaded};
 use crate::{Body, Client, Document, Error, KeywordSet, Restriction, Result, StoredDocument};
 
-/// The longest ID of a container, which leaves room for the hash of any key.
-pub const MAX_CONTAINER_ID_BYTES: usize = MAX_ID_BYTES - MEMBER_SEPARATOR.len() - 32;
 /// The number of members whose [`SplitMember::body`] is awaited at once.
 pub const MAX_CONCURRENT_MEMBERS: usize = 4;
 
@@ -148,7 +144,8 @@ impl Client {
                 Vec::from_iter(walls.map(|(keyword, _)| compute_wall_id(keyword)));
             inherited_walls.sort_unstable();
             inherited_walls.dedup();
-            let pending = Some(PendingChange { stored_count: Some(0), ..create_change() });
+            let pending =
+                Some(PendingChange { stored_count: Some(0), ..PendingChange::generate() });
             let relation = Relation { role: Role::Unexpanded, inherited_walls, pending };
             let record = whole.replace_relation(Some(relation));
             let record = record.keep_holds(holds.list_hold_ids(is_inherited));
@@ -223,7 +220,7 @@ impl ContainerSplit {
     pub async fn keep_single_document(self) -> Result<()> {
         let replace_container = |record: &Record, relation| {
             let relation =
-                Relation { role: Role::Single, pending: Some(create_change()), ..relation };
+                Relation { role: Role::Single, pending: Some(create_deletion()), ..relation };
             Some(record.replace_relation(Some(relation)))
         };
         self.change.commit_container(replace_container).await?;
@@ -278,36 +275,27 @@ impl ContainerSplit {
     async fn commit_members(&self, batch: MemberBatch, stored_count: u64) -> Result<()> {
         let MemberBatch { records, streamed, .. } = batch;
         let (hashes, id) = (Vec::from_iter(records.keys().copied()), self.change.id.clone());
-        let replace_member = move |hash, old: Option<&Record>, holds: &HoldTable| {
-            let new = &records[&hash];
-            let Some(old) = old else { return Ok(Some(new.clone())) };
-            if old.get_container_id() != Some(&id) || old.get_role().is_deleted() {
-                return Err(Error::Superseded);
-            }
-            let labels = Vec::from_iter(old.list_labels().into_iter().map(str::to_owned));
-            let new = new.replace_labels(&labels)?.inherit_protection(old);
-            let is_allowed = holds.check_replacement(old, Some(&new)).is_ok();
-            Ok(Some(if is_allowed { new } else { old.clone() }))
+        let decide = move |stored: &Records, holds: &HoldTable| {
+            let replace_member = |new: &Record, old: Option<&Record>| {
+                let Some(old) = old else { return Ok(new.clone()) };
+                if old.get_container_id() != Some(&id) || old.get_role().is_deleted() {
+                    return Err(Error::Superseded);
+                }
+                let labels = Vec::from_iter(old.list_labels().into_iter().map(str::to_owned));
+                let new = new.replace_labels(&labels)?.inherit_protection(old);
+                let is_allowed = holds.check_replacement(old, Some(&new)).is_ok();
+                Ok(if is_allowed { new } else { old.clone() })
+            };
+            let writes = records
+                .iter()
+                .map(|(&hash, new)| Ok((hash, Some(replace_member(new, stored.get(&hash))?))));
+            writes.collect()
         };
-        let record_progress = move |record: &Record, mut relation: Relation| {
-            let pending = relation.pending.as_mut().expect("the batch belongs to this change");
+        let record_progress = move |pending: &mut PendingChange| {
             pending.stored_count = pending.stored_count.max(Some(stored_count));
-            Some(record.replace_relation(Some(relation)))
         };
-        self.change.commit_batch(hashes, &streamed, replace_member, record_progress).await
+        self.change.commit_members(hashes, &streamed, decide, record_progress).await
     }
-}
-
-/// Returns the IDs that the member `key` may have, in the order of preference. The second is for
-/// a key that is too long, or whose first ID belongs to another document.
-fn list_member_ids(container_id: &str, key: &str) -> impl Iterator<Item = String> + use<> {
-    let ids = [key, &format!("{:032x}", hash_member_key(key))]
-        .map(|key| format!("{container_id}{MEMBER_SEPARATOR}{key}"));
-    ids.into_iter().filter(|id| id.len() <= MAX_ID_BYTES)
-}
-
-fn hash_member_key(key: &str) -> u128 {
-    u128::from_le_bytes(*blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
 }
 
 /// Returns the record of a new member, and the upload of its content if that was streamed.
@@ -321,12 +309,12 @@ fn encode_member(
     let keywords = template.list_labels().into_iter().map(str::to_owned).collect();
     let mut document = Document { id, keywords, body };
     document.body.set_relation(Relation { role, ..Relation::default() });
-    let mut record = Record::encode_restored(&document)?;
+    let mut record = Record::encode(&document)?;
     // One member must not keep all others from being stored.
     if let Err(error) = check_build_memory(&record, &client.0.cluster.memory) {
         let warning = Some(format!("its text is not indexed: {error}"));
         document.body.add_extraction(ExtractedText { warning, ..ExtractedText::default() }, None);
-        record = Record::encode_restored(&document)?;
+        record = Record::encode(&document)?;
     }
     Ok((record.inherit_protection(template), document.body.into_uploaded()))
 }

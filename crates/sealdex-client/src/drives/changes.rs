@@ -148,16 +148,11 @@ fn list_document_writes(
         };
         writes.insert(hash, None);
         let EntryOperation::Move { new_id, source, keywords, .. } = operation else { continue };
-        if new_id != id && old.get_role().keeps_members() {
-            return Err(Error::from_input(
-                "id",
-                format!("{id:?} is a container, which cannot move"),
-            ));
-        }
         // The file name is a part of the content that a hold preserves.
         let keeps_name = new_id == id && holds.check_replacement(old, None).is_err();
         let name = source.rsplit('/').next().filter(|_| !keeps_name);
-        let new = old.replace_labels(keywords)?.rename_file(new_id, source, name)?;
+        let new =
+            old.replace_labels(keywords)?.rename_file(new_id, source, name)?.record_move(old)?;
         restriction.check_replacement(Some(old), Some(&new))?;
         moved.push((new_id, new));
     }

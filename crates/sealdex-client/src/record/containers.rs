@@ -1,20 +1,22 @@
 //! Reads and rewrites the [`Relation`] of a record.
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use sealdex_text::query::Query;
 use sealdex_text::term::HAS_MEMBERS;
 use sealdex_text::{ANALYZER_VERSION, ExtractedText};
 
 use super::encode::Parts;
 use super::layout::{ContentLocation, Details, HoldId, Record};
-use super::relation::{Relation, Role};
+use super::relation::{MAX_CONTAINER_ID_BYTES, PendingChange, Relation, Role};
 use crate::document::{Body, Document};
+use crate::error::{Error, Result, check_limit};
 
 impl Record {
     /// Returns the record that stands for the deleted document `id`, without labels and content.
     pub fn encode_deleted(id: String, relation: Relation) -> Self {
         let body = Body::from_extracted_file(String::new(), Bytes::new(), ExtractedText::default());
-        let record = Self::encode_restored(&Document { id, keywords: Vec::new(), body });
+        let record = Self::encode(&Document { id, keywords: Vec::new(), body });
         record.expect("an empty file is valid").replace_relation(Some(relation))
     }
 
@@ -82,6 +84,54 @@ impl Record {
             record.set_content(&ContentLocation::Inline(Bytes::new()));
         }
         record
+    }
+
+    /// Records that this version is `old` under another ID, so that its members follow it.
+    pub fn record_move(self, old: &Self) -> Result<Self> {
+        let (id, old_id) = (self.get_id(), old.get_id());
+        let Some(mut relation) = self.get_relation().filter(|_| id != old_id) else {
+            return Ok(self);
+        };
+        if relation.pending.is_some() {
+            return Err(Error::from_busy_container(&old_id));
+        } else if let Some(container_id) = old.get_container_id() {
+            return Err(Error::from_input("id", format!("is a member of {container_id:?}")));
+        } else if !relation.role.keeps_members() {
+            return Ok(self);
+        }
+        check_limit("the ID of a container", id.len(), MAX_CONTAINER_ID_BYTES)?;
+        relation.pending = Some(PendingChange {
+            moved_from: Some(old_id),
+            added_labels: self.subtract_labels(old),
+            removed_labels: old.subtract_labels(&self),
+            ..PendingChange::generate()
+        });
+        Ok(self.replace_relation(Some(relation)))
+    }
+
+    /// Returns the labels that `other` lacks.
+    pub fn subtract_labels(&self, other: &Self) -> Vec<String> {
+        let others = HashSet::from_iter(other.list_labels());
+        self.list_labels()
+            .into_iter()
+            .filter(|label| !others.contains(label))
+            .map(Into::into)
+            .collect()
+    }
+
+    /// Returns this member under `id`, which is in the container `container_id`.
+    pub fn move_member(&self, id: &str, container_id: &str) -> Self {
+        let mut parts = Parts::decode(self);
+        parts.id = id.as_bytes();
+        if let Some(Relation {
+            role:
+                Role::Member { container_id_bytes, .. } | Role::DeletedMember { container_id_bytes },
+            ..
+        }) = &mut parts.details.relation
+        {
+            *container_id_bytes = container_id.len() as u32;
+        }
+        parts.encode()
     }
 
     /// Returns this version with the inherited walls and holds of `other` besides its own.

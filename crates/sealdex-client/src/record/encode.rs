@@ -98,7 +98,7 @@ impl Record {
                     analysis.validate()?;
                 }
                 parts.set_content_details(content, source)?;
-                return parts.encode_with_stored_analysis(analysis, content);
+                return parts.encode_with_stored_analysis(analysis, content, origin);
             }
         };
         parts.set_analysis(&analysis);
@@ -208,8 +208,12 @@ impl<'a> Parts<'a> {
         self,
         stored: &'a StoredAnalysis,
         content: &Content,
+        origin: Origin,
     ) -> Result<Record> {
-        let (words, details) = stored.decode()?;
+        let (words, mut details) = stored.decode()?;
+        if let (Some(relation), Origin::Input) = (&mut details.relation, origin) {
+            relation.sanitize()?;
+        }
         let mut parts = Parts { words, details: self.details.replace_analysis(details), ..self };
         if parts.kind != BodyKind::Text || parts.details.analyzer_version != ANALYZER_VERSION {
             return Ok(parts.encode());
@@ -368,7 +372,7 @@ impl PackedTerms {
 }
 
 /// Whether the document is a mailbox or archive that was indexed without its members.
-pub(super) fn has_unknown_members(kind: &BodyKind, analyzer_version: u8) -> bool {
+fn has_unknown_members(kind: &BodyKind, analyzer_version: u8) -> bool {
     const MEDIA_TYPES: [&str; 3] = ["application/zip", "application/gzip", "application/mbox"];
     const FIRST_VERSION_WITH_ALL_MEMBERS: u8 = 4;
     analyzer_version < FIRST_VERSION_WITH_ALL_MEMBERS

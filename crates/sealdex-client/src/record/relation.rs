@@ -1,10 +1,15 @@
 //! What a record stores about its container or its members, and the index terms derived from that.
 
+use sealdex_protocol::limits::MAX_ID_BYTES;
 use sealdex_text::term::Term;
 use serde::{Deserialize, Serialize};
 
+use crate::error::{Error, Result};
+
 /// Separates a container's ID from the key of a member.
 pub const MEMBER_SEPARATOR: &str = "!/";
+/// The longest ID of a container, which leaves room for the hash of any key.
+pub const MAX_CONTAINER_ID_BYTES: usize = MAX_ID_BYTES - MEMBER_SEPARATOR.len() - 32;
 
 // The roles are one label field with one value for a document, which a resident index tests at once.
 pub(crate) const IS_CONTAINER: &str = "R:container";
@@ -57,14 +62,19 @@ pub(crate) enum Role {
     },
 }
 
-/// What remains to be done to the members. Unless the role is [`Role::Container`] or
-/// [`Role::Unexpanded`], that is their deletion.
+/// What remains to be done to the members at the record's ID, in the order of the fields.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PendingChange {
     /// Random. A batch of members applies only while its change has this ID.
     pub id: u64,
     /// The number of batches that have applied, which shows whether anyone works on the change.
     pub batch_count: u64,
+    /// Whether the members belong to a container that was deleted or replaced.
+    pub deletes_members: bool,
+    /// The new ID of the container that the members belong to.
+    pub moved_to: Option<String>,
+    /// The former ID of this container, where its members still are.
+    pub moved_from: Option<String>,
     pub added_labels: Vec<String>,
     pub removed_labels: Vec<String>,
     /// Whether the members lose their inherited walls and holds.
@@ -74,6 +84,19 @@ pub(crate) struct PendingChange {
 }
 
 impl PendingChange {
+    /// Returns a change that does nothing, with a new ID.
+    pub fn generate() -> Self {
+        Self { id: rand::random(), ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self { id: self.id, batch_count: self.batch_count, ..Self::default() }
+    }
+
+    pub fn is_move(&self) -> bool {
+        self.moved_to.is_some() || self.moved_from.is_some()
+    }
+
     /// Whether the members that exist have to be rewritten.
     pub fn modifies_members(&self) -> bool {
         !self.added_labels.is_empty() || !self.removed_labels.is_empty() || self.releases_inherited
@@ -119,6 +142,17 @@ impl Relation {
     pub fn for_new_container() -> Self {
         let pending = PendingChange { stored_count: Some(0), ..PendingChange::default() };
         Self { role: Role::NEW_CONTAINER, inherited_walls: Vec::new(), pending: Some(pending) }
+    }
+
+    /// Keeps only what a writer may supply, in the analysis of an imported line.
+    pub(super) fn sanitize(&mut self) -> Result<()> {
+        if self.role.is_deleted() {
+            return Err(Error::from_input("analysis", "is that of a deleted document"));
+        }
+        let needs_split = self.role == Role::Unexpanded
+            || self.role.keeps_members() && self.get_stored_count().is_some();
+        self.pending = Self::for_new_container().pending.filter(|_| needs_split);
+        Ok(())
     }
 
     pub fn get_stored_count(&self) -> Option<u64> {

@@ -181,7 +181,7 @@ mod tests {
             let Ok(copy) = encode_body(body) else { return };
             let terms = HashSet::from_iter(copy.get_header().iter_keywords());
             assert_eq!(terms.len(), copy.get_header().keyword_count as usize);
-            copy.matches_in_all_members(&query);
+            copy.certainly_matches(&query);
             copy.replace_analysis(ExtractedText::default(), [0; 32]).matches(&query);
         });
     }

@@ -328,10 +328,11 @@ fn a_document_has_the_date_of_its_label_or_else_its_own() {
 }
 
 #[test]
-fn a_deletion_needs_every_member_to_match() {
+fn a_deletion_takes_a_text_with_several_messages_only_by_its_labels() {
     for (date_indexes, query, expected) in [
-        ([Some(1), Some(2)], "client:a lease date:..2010", true),
-        ([Some(1), Some(2)], "draft OR from:bo", true),
+        ([Some(1), Some(2)], "client:a", true),
+        ([Some(1), Some(2)], "client:a OR draft", true),
+        ([Some(1), Some(2)], "client:a NOT rebate", false),
         ([Some(1), Some(0)], "date:..2010", false),
         ([Some(1), None], "date:..2010", false),
         ([Some(1), Some(2)], "draft", false),
@@ -340,7 +341,7 @@ fn a_deletion_needs_every_member_to_match() {
         let record = encode_file(&["client:a"], create_mail(&date_indexes));
         let parsed = parse_query(query).unwrap();
         assert!(record.matches(&parsed), "{query}");
-        assert_eq!(record.matches_in_all_members(&parsed), expected, "{query} {date_indexes:?}");
+        assert_eq!(record.certainly_matches(&parsed), expected, "{query} {date_indexes:?}");
     }
 }
 
@@ -423,17 +424,4 @@ fn variants_that_format_2_indexed_as_labels_remain_only_for_walls() {
     }
     let labeled = encode_format_2("public", &["public", "M:text"]);
     assert!(Restriction::new(&["public".into()], &[]).unwrap().allows_record(&labeled));
-}
-
-#[test]
-fn members_that_repeat_too_much_text_do_not_match() {
-    let query = sealdex_text::query::parse_query("lease").unwrap();
-    for (member_count, expected) in [(3, true), (2000, false)] {
-        let extracted = ExtractedText {
-            text: "Lease, ".repeat(200_000),
-            members: vec![Member { parts: 0..1, ..Member::default() }; member_count],
-            ..ExtractedText::default()
-        };
-        assert_eq!(encode_file(&[], extracted).matches_in_all_members(&query), expected);
-    }
 }

@@ -3,6 +3,7 @@
 mod bulk_transfers;
 mod commits;
 mod conditional;
+mod containers;
 mod contents;
 mod date_page_model;
 mod date_pages;

@@ -364,9 +364,7 @@ impl Selection {
                 continue;
             }
             let new_version = match &self.change {
-                MatchChange::Delete { .. } => {
-                    record.matches_in_all_members(&self.query).then_some(None)
-                }
+                MatchChange::Delete { .. } => record.certainly_matches(&self.query).then_some(None),
                 MatchChange::Relabel(change) => change.apply_to_record(record)?.map(Some),
             };
             operations.extend(new_version.map(|record| LoggedOperation::new(hash, record)));

@@ -117,7 +117,7 @@ impl EntryReader {
             let documents =
                 self.client.get_entry_documents(&self.shared.evidence.entries, &[], chunk).await?;
             for document in documents.values() {
-                response.documents.extend(self.describe_document(document)?);
+                response.documents.extend(self.describe_document(document).await?);
             }
         }
         Ok(response)
@@ -157,10 +157,10 @@ impl EntryReader {
                 }
                 resolved.push(ResolvedEntry {
                     entry: FileEntry { has_document: document.is_some(), ..entry.clone() },
-                    document: document
-                        .map(|found| self.describe_document(found))
-                        .transpose()?
-                        .flatten(),
+                    document: match document {
+                        Some(found) => self.describe_document(found).await?,
+                        None => None,
+                    },
                 });
             }
         }
@@ -168,7 +168,7 @@ impl EntryReader {
     }
 
     /// Returns `None` if the caller may not read `document`.
-    pub fn describe_document(
+    pub async fn describe_document(
         &self,
         document: &StoredDocument,
     ) -> Result<Option<EntryDocument>, ApiError> {
@@ -181,7 +181,8 @@ impl EntryReader {
             keywords: document.keywords.clone(),
             source: document.source.clone(),
             sha256: document.content_hash.map(hex::encode),
-            is_held: self.client.is_held(document)?,
+            is_held: self.client.is_held(document)?
+                || self.client.has_held_member(document).await?,
         }))
     }
 }

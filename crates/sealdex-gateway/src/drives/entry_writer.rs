@@ -77,7 +77,7 @@ pub(crate) async fn commit_operations(
             {
                 let Some(document) = reader.client.get_document(id).await? else { continue };
                 let sha256 =
-                    reader.describe_document(&document)?.and_then(|visible| visible.sha256);
+                    reader.describe_document(&document).await?.and_then(|visible| visible.sha256);
                 if let Some(sha256) = sha256.filter(|_| document.source.as_ref() != Some(source)) {
                     let file = FileQuery {
                         source: source.clone(),

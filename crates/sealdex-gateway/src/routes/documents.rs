@@ -141,7 +141,8 @@ pub(super) async fn find_permitted_content(
     request: Request,
 ) -> Result<StoredDocument, ApiError> {
     let document = find_permitted_document(context, request).await?;
-    context.state.client.check_content_access(&document, &context.caller.restriction).await?;
+    let (client, restriction) = (&context.state.client, &context.caller.restriction);
+    client.decide_content_access(&document, restriction).await?.into_result(&document.id)?;
     Ok(document)
 }
 

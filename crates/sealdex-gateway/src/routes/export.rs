@@ -7,7 +7,7 @@ use base64::prelude::BASE64_STANDARD;
 use base64::write::EncoderWriter;
 use futures::TryStreamExt;
 use sealdex_api::DocumentLine;
-use sealdex_client::{BodyKind, DocumentRole, Error, StoredDocument};
+use sealdex_client::{BodyKind, ContentAccess, DocumentRole, StoredDocument};
 
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -39,12 +39,9 @@ pub(crate) async fn export_documents(
     let produce = async move |mut writer: BodyWriter| {
         while let Some((document, content)) = scan.next_document().await? {
             if let Some(content) = content {
-                match client.check_content_access(&document, &restriction).await {
-                    Err(Error::HiddenMembers { .. }) => {}
-                    Ok(()) | Err(Error::ContentDeleted { .. }) => {
-                        write_line(&mut writer, &document, content).await?
-                    }
-                    Err(error) => return Err(error.into()),
+                let access = client.decide_content_access(&document, &restriction).await?;
+                if matches!(access, ContentAccess::Allowed | ContentAccess::Deleted) {
+                    write_line(&mut writer, &document, content).await?;
                 }
             } else {
                 // An export must not omit a document that may turn out to be allowed.

@@ -191,6 +191,25 @@ def test_upload_open_download_and_delete(page, client, download_directory):
     assert client.get_document("memo #1.txt") is None
 
 
+def test_mailbox_and_its_messages_link_to_each_other(page, client):
+    head = "From a Tue Mar  4 10:00:00 2031\nFrom: a@a.example\nTo: b@a.example\nSubject: Note\n\n"
+    page.click("#show-upload")
+    page.fill("#upload-keywords", "custodian:ann")
+    upload_files(page, {"ann.mbox": f"{head}A kickback\n\n{head}A sandwich\n".encode()})
+    expect(page.locator("#upload-report")).to_contain_text("ann.mbox: saved as 2 documents")
+    page.click("#close-upload")
+    submit_search(page, "kickback")
+    page.click("#results a")
+    expect(page.locator("#document-content")).not_to_contain_text("sandwich")
+    page.click("#document-container a")
+    expect(page.locator("#document-note")).to_contain_text("has 2 documents")
+    expect(page.locator("#document-content a")).to_have_count(2)
+    page.once("dialog", lambda dialog: "every document in it" in dialog.message and dialog.accept())
+    page.click("#delete")
+    expect(page.locator("#result-count")).to_have_text("0 documents")
+    assert client.search_documents(["custodian:ann"]).ids == []
+
+
 def test_markup_is_shown_as_text(page, client):
     markup = "<img src=x><b>bold</b>"
     client.put_document(markup, [markup], markup)

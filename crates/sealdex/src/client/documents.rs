@@ -1,4 +1,4 @@
-//! `sealdex get` and `sealdex delete`.
+//! `sealdex get`, `sealdex delete` and `sealdex release-container`.
 
 use std::path::PathBuf;
 
@@ -7,7 +7,7 @@ use indicatif::HumanCount;
 use reqwest::Method;
 use sealdex_api::{
     BatchBody, BatchOperation, BatchResponse, ChangeResponse, DeleteByQueryBody,
-    DeleteByQueryResponse,
+    DeleteByQueryResponse, UpdateResponse,
 };
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 
@@ -54,6 +54,21 @@ pub struct DeleteArguments {
     dry_run: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ReleaseArguments {
+    /// The exact ID of a mailbox or an archive
+    id: String,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub(super) async fn release_container(arguments: ReleaseArguments) -> Result<()> {
+    let path = build_document_path(&arguments.id, "/release")?;
+    let gateway = arguments.connection.connect()?;
+    let UpdateResponse { id, .. } = gateway.send_json(Method::POST, &path, &()).await?;
+    write_output(format!("Released the members of {}.\n", escape_text(&id)))
 }
 
 pub(super) async fn get_document(arguments: GetArguments) -> Result<()> {

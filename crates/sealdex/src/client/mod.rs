@@ -54,6 +54,8 @@ pub enum ClientCommand {
     Hold(holds::HoldArguments),
     /// List and cancel imports, restores and changes by query
     Job(jobs::JobArguments),
+    /// Release a container's members from the walls and holds that they inherited in an upgrade
+    ReleaseContainer(documents::ReleaseArguments),
     /// Show the health of the cluster
     Status(status::StatusArguments),
     /// Check every object and segment
@@ -89,6 +91,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Rule(arguments) => rules::run_rule_command(arguments).await,
         ClientCommand::Job(arguments) => jobs::run_job_command(arguments).await,
         ClientCommand::Hold(arguments) => holds::run_hold_command(arguments).await,
+        ClientCommand::ReleaseContainer(arguments) => documents::release_container(arguments).await,
         ClientCommand::Status(arguments) => status::print_status(arguments).await,
         ClientCommand::Verify(arguments) => status::verify_cluster(arguments).await,
         ClientCommand::Compact(connection) => status::compact_cluster(connection).await,

@@ -23,11 +23,14 @@ const EXAMPLE: &str = "sealdex search client:acme 'force majeure' 'indemn*' -dra
 pub struct SearchArguments {
     /// Words, labels, prefixes (indemn*) and operators: AND, OR, NOT, a|b, -draft, w/5, parentheses.
     /// An argument with spaces and no operator is one phrase
-    #[arg(required_unless_present = "query", allow_hyphen_values = true, value_name = "TERM")]
+    #[arg(required_unless_present_any = ["query", "container"], allow_hyphen_values = true, value_name = "TERM")]
     terms: Vec<String>,
     /// The whole query as one argument, read as `label`, `delete` and `export` read it
     #[arg(long, conflicts_with = "terms", allow_hyphen_values = true)]
     query: Option<String>,
+    /// Search only the members of this mailbox or archive, or without terms list them
+    #[arg(long, value_name = "ID")]
+    container: Option<String>,
     /// Print the reply as JSON, with the exact count and the cursor
     #[arg(long)]
     json: bool,
@@ -84,12 +87,14 @@ pub(super) fn parse_arguments() -> SearchArguments {
 pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
     let add_example = |error| anyhow!("{error}\nhint: an example is `{EXAMPLE}`");
     let query = match arguments.query {
-        Some(query) => check_query_option(&query).map(|()| query)?,
-        None => join_arguments(&arguments.terms).map_err(add_example)?,
+        Some(query) => check_query_option(&query).map(|()| Some(query))?,
+        None if arguments.terms.is_empty() => None,
+        None => Some(join_arguments(&arguments.terms).map_err(add_example)?),
     };
-    parse_query(&query).map_err(add_example)?;
+    query.as_deref().map(parse_query).transpose().map_err(add_example)?;
     let body = SearchBody {
-        query: Some(query),
+        query,
+        container_id: arguments.container,
         limit: arguments.limit,
         cursor: arguments.cursor.map(|cursor| cursor.trim().to_owned()),
         count: arguments.no_count.then_some(false),

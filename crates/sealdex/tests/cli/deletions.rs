@@ -64,6 +64,13 @@ fn a_deletion_credits_no_member_with_the_name_or_the_warning_of_another() {
     cluster.write_file("whole.zip", build_zip(&[("pay.txt", b"Acme"), ("acme.zip", &nested)]));
     cluster.write_file("damaged.zip", build_zip(&[("a.txt", b"rent"), ("b.pdf", DAMAGED_PDF)]));
     cluster.run_command("add mixed.zip whole.zip damaged.zip").assert_success();
-    assert_eq!(preview_deletion(&cluster, "has:warning"), json!([[], ["damaged.zip"]]));
-    assert_eq!(preview_deletion(&cluster, "acme"), json!([["whole.zip"], ["mixed.zip"]]));
+    assert_eq!(preview_deletion(&cluster, "has:warning"), json!([["damaged.zip!/b.pdf"], []]));
+    let expected_ids = [
+        "mixed.zip!/acme.zip/lease.txt",
+        "mixed.zip!/acme.zip/notice.txt",
+        "whole.zip!/acme.zip/lease.txt",
+        "whole.zip!/acme.zip/notice.txt",
+        "whole.zip!/pay.txt",
+    ];
+    assert_eq!(preview_deletion(&cluster, "acme"), json!([expected_ids, []]));
 }

@@ -36,7 +36,7 @@ fn query_options_refuse_plain_words_and_preview_other_queries() {
 }
 
 #[test]
-fn a_deletion_by_date_keeps_new_mail_with_old_attachments_and_mixed_mailboxes() {
+fn a_deletion_by_date_keeps_new_mail_with_old_attachments_and_in_mixed_mailboxes() {
     let cluster = Cluster::start(1);
     let [old, new] = [2005, 2026].map(|year| {
         format!("From: a@firm.example\nSubject: lease\nDate: 2 Feb {year} 10:00:00 +0000\n")
@@ -49,10 +49,19 @@ fn a_deletion_by_date_keeps_new_mail_with_old_attachments_and_mixed_mailboxes() 
     // The members survive an export.
     cluster.run_command("export all.jsonl").assert_success();
     cluster.run_command("import all.jsonl").assert_success();
-    assert_eq!(cluster.search_ids("date:..2010"), ["mixed.mbox", "old.mbox"]);
+    let list_id_prefixes = |query| {
+        let ids = cluster.search_ids(query);
+        Vec::from_iter(ids.iter().map(|id| id.split('-').next().unwrap().to_owned()))
+    };
+    let old_ids = ["mixed.mbox!/2005", "old.mbox!/2005", "old.mbox!/2005"];
+    assert_eq!(list_id_prefixes("date:..2010"), old_ids);
     let delete = |option| cluster.run_command(&format!("delete --query date:..2010 {option}"));
-    assert_eq!(delete("--dry-run").assert_success(), "old.mbox\n");
-    delete("--expected-count 2").assert_failure(&["count is 1"]);
-    delete("--expected-count 1").assert_success();
-    assert_eq!(cluster.search_ids("lease"), ["forward.eml", "mixed.mbox"]);
+    delete("--expected-count 2").assert_failure(&["count is 3"]);
+    delete("--expected-count 3").assert_success();
+    assert_eq!(list_id_prefixes("lease"), ["forward.eml", "mixed.mbox!/2026"]);
+    cluster.run_command("get mixed.mbox").assert_failure(&["deleted with one of its members"]);
+    cluster.run_command("release-container mixed.mbox").assert_success();
+    cluster
+        .run_command("release-container forward.eml")
+        .assert_failure(&["not that of a container"]);
 }

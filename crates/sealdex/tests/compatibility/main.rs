@@ -1,6 +1,7 @@
 //! Opens what each release stored. `scripts/create_fixture.py` made the fixtures,
 //! which must never be regenerated with a later binary.
 
+mod containers;
 mod fixture;
 mod fourth_release;
 mod grammars;
@@ -132,7 +133,8 @@ fn assert_holds_groups_and_walls(fixture: &Fixture) {
 
 fn assert_released_data(fixture: &Fixture) {
     if fixture.release == Release::Fourth {
-        return fourth_release::assert_released_data(fixture);
+        fourth_release::assert_released_data(fixture);
+        return containers::assert_expansion(fixture);
     }
     if fixture.release == Release::Third {
         odd_documents::assert_protection(fixture);

@@ -1,0 +1,108 @@
+//! Moves the members of a container to its new ID.
+//!
+//! The command of the move writes both IDs: the old one says where its members go, and the new one
+//! whose members it awaits. No request can change either until they have arrived.
+
+use foldhash::{HashMap, HashSet};
+
+use super::change::ContainerChange;
+use super::queries::{list_member_ids, select_members};
+use super::replacement::RelatedRecords;
+use crate::holds::HoldTable;
+use crate::record::Record;
+use crate::record::relation::{IS_DELETED, IS_MEMBER, MEMBER_SEPARATOR};
+use crate::snapshot::LoggedOperation;
+use crate::update::Records;
+use crate::{Error, Result};
+
+impl RelatedRecords {
+    /// Records in `operations` what happens to the members at each ID that a container leaves or takes.
+    pub(super) fn link_moves(&self, operations: &mut [LoggedOperation]) -> Result<()> {
+        let records = operations.iter().flat_map(|operation| &operation.record);
+        let targets = HashMap::from_iter(records.filter_map(|record| {
+            Some((record.get_relation()?.pending?.moved_from?, record.get_id()))
+        }));
+        for origin in targets.keys() {
+            let chain = std::iter::successors(targets.get(origin), |&id| targets.get(id));
+            if chain.take(targets.len()).any(|id| id == origin) {
+                let reason = format!(
+                    "{origin:?} is a container, and cannot be swapped with another in one step; \
+                     move one of them to a third name first"
+                );
+                return Err(Error::from_input("id", reason));
+            }
+        }
+        for operation in operations.iter_mut().filter(|_| !targets.is_empty()) {
+            let old = self.0.get(&operation.get_hash());
+            let has_members = old.is_some_and(|old| old.get_role().keeps_members());
+            let Some(new) = operation.record.as_mut().filter(|_| has_members) else { continue };
+            let Some(mut relation) = new.get_relation() else { continue };
+            let Some(pending) = &mut relation.pending else { continue };
+            pending.moved_to = targets.get(&new.get_id()).cloned();
+            pending.deletes_members = pending.moved_to.is_none()
+                && (pending.deletes_members || pending.moved_from.is_some());
+            *new = new.replace_relation(Some(relation));
+        }
+        Ok(())
+    }
+}
+
+impl ContainerChange {
+    /// Does the next step of the moves that this container takes part in. That is at the end of
+    /// their chain, because members can only move to an ID that has none.
+    pub async fn advance_moves(self) -> Result<()> {
+        let mut change = self;
+        if let (None, Some(origin_id)) = (&change.pending.moved_to, &change.pending.moved_from) {
+            let origin = change.client.load_change(origin_id).await?;
+            match origin.filter(|origin| origin.pending.moved_to.as_ref() == Some(&change.id)) {
+                Some(origin) => change = origin,
+                None => return change.end_step(|pending| pending.moved_from = None).await,
+            }
+        }
+        let mut visited_ids = HashSet::default();
+        while let Some(target_id) = change.pending.moved_to.clone() {
+            let target = change.client.load_change(&target_id).await?;
+            let is_occupied = |target: &ContainerChange| {
+                target.pending.moved_to.is_some() || target.pending.deletes_members
+            };
+            match target.filter(is_occupied).filter(|_| visited_ids.insert(target_id.clone())) {
+                Some(target) => change = target,
+                None => return change.move_all_members(target_id).await,
+            }
+        }
+        change.delete_all_members().await
+    }
+
+    async fn move_all_members(&self, target_id: String) -> Result<()> {
+        let query = select_members(&self.id, &[IS_MEMBER, IS_DELETED]);
+        let hash_id = |id: &str| self.client.0.cluster.keys.hash_document_id(id.as_bytes());
+        for batch in self.plan_batches(&self.client.list_matching_ids(query).await?).await? {
+            let (mut moves, mut hashes) = (Vec::new(), Vec::new());
+            for id in batch {
+                let key = &id[self.id.len() + MEMBER_SEPARATOR.len()..];
+                let new_ids = list_member_ids(&target_id, key).map(|id| (hash_id(&id), id));
+                let new_ids = Vec::from_iter(new_ids);
+                hashes.extend(new_ids.iter().map(|&(hash, _)| hash).chain([hash_id(id)]));
+                moves.push((hash_id(id), new_ids));
+            }
+            let (origin_id, target_id) = (self.id.clone(), target_id.clone());
+            let decide = move |records: &Records, _: &HoldTable| {
+                let mut writes = Vec::new();
+                for (hash, new_ids) in &moves {
+                    let is_member = |old: &&Record| old.get_container_id() == Some(&origin_id);
+                    let Some(old) = records.get(hash).filter(is_member) else { continue };
+                    let free = new_ids.iter().find(|(hash, _)| !records.contains_key(hash));
+                    let (new_hash, new_id) = free.ok_or_else(|| {
+                        let reason = format!("for {:?} belongs to another document", old.get_id());
+                        Error::from_input("the new ID", reason)
+                    })?;
+                    writes.push((*hash, None));
+                    writes.push((*new_hash, Some(old.move_member(new_id, &target_id))));
+                }
+                Ok(writes)
+            };
+            self.commit_members(hashes, &[], decide, |_| {}).await?;
+        }
+        self.end_step(|pending| pending.moved_to = None).await
+    }
+}

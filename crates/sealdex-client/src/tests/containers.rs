@@ -1,0 +1,178 @@
+//! The changes of a container's members: their progress, their fences, and moves.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use sealdex_api::EntryOperation;
+use sealdex_text::ExtractedText;
+
+use super::*;
+use crate::document::hash_content;
+
+/// Stores the container `id` without its members.
+async fn put_container(client: &Client, id: &str, content: impl Into<Bytes>) {
+    let mut body = Body::from_extracted_file(id.into(), content.into(), ExtractedText::default());
+    let Body::File { source, .. } = &mut body else { unreachable!() };
+    *source = Some(format!("host:/{id}"));
+    body.mark_as_container(None);
+    client.put_document(Document { body, ..create_document(id, "all") }).await.unwrap();
+}
+
+async fn open_split(client: &Client, id: &str) -> ContainerSplit {
+    client.open_split(id, Vec::new()).await.unwrap().unwrap()
+}
+
+/// Stores a member for each of `keys`, with the words `word` and its key. Returns how many it read.
+async fn store_members(split: &mut ContainerSplit, keys: &[String], word: &str) -> Result<usize> {
+    let read_count = &AtomicUsize::new(0);
+    let members = keys.iter().map(|key| {
+        let text = format!("{word} {key}");
+        let content_hash = hash_content(text.as_bytes());
+        let body = async move {
+            read_count.fetch_add(1, Relaxed);
+            let extracted = ExtractedText { text: text.clone(), ..ExtractedText::default() };
+            Ok::<_, Error>(Body::from_extracted_file(key.clone(), Bytes::from(text), extracted))
+        };
+        SplitMember { key: key.clone(), content_hash, is_unread: false, body }
+    });
+    split.store_members(members.collect()).await?;
+    Ok(read_count.load(Relaxed))
+}
+
+async fn add_container(client: &Client, id: &str, keys: &str, word: &str) {
+    put_container(client, id, word.to_owned()).await;
+    let mut split = open_split(client, id).await;
+    store_members(&mut split, &split_words(keys), word).await.unwrap();
+    split.finish(true).await.unwrap();
+}
+
+async fn change_labels(client: &Client, id: &str, added: &str, removed: &str) {
+    let change = LabelChange::new(&split_words(added), &split_words(removed)).unwrap();
+    let (attempt, restriction) = (client.begin_attempt(None, None), Restriction::default());
+    client.change_labels(id, change, Condition::default(), &attempt, &restriction).await.unwrap();
+}
+
+/// Applies each pair of an ID and a new ID, or an empty one for a delete, in one command.
+async fn move_files(client: &Client, moves: &[(&str, &str)]) -> Result<()> {
+    let mut operations = Vec::new();
+    for &(id, new_id) in moves {
+        let (id, etag) = (id.into(), client.get_document(id).await?.unwrap().get_version());
+        let (source, keywords) = (format!("host:/{new_id}"), split_words("all moved"));
+        let (new_id, state) = (new_id.to_owned(), Default::default());
+        operations.push(match new_id.is_empty() {
+            true => EntryOperation::Delete { id, etag },
+            false => EntryOperation::Move { id, etag, new_id, source, keywords, state },
+        });
+    }
+    client
+        .commit_entries(
+            operations,
+            |_| false,
+            &client.begin_attempt(None, None),
+            &Default::default(),
+        )
+        .await
+}
+
+#[tokio::test]
+async fn split_resumes_after_its_last_batch_with_the_labels_of_that_time() {
+    let (servers, client) = start_cluster(1).await;
+    let keys = Vec::from_iter((0..2500).map(|index| format!("key{index}")));
+    put_container(&client, "box", "first").await;
+    let mut interrupted = open_split(&client, "box").await;
+    store_members(&mut interrupted, &keys[..2100], "first").await.unwrap();
+    client.compact().await.unwrap();
+    change_labels(&client, "box", "walled", "").await;
+    assert_eq!(search_ids(&client, "walled").await.len(), 2100);
+    let result = store_members(&mut interrupted, &keys[2100..], "first").await;
+    assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
+
+    // Another word would make the members that the progress covers look changed.
+    let mut split = open_split(&connect_client(&servers).await, "box").await;
+    assert_eq!(store_members(&mut split, &keys, "second").await.unwrap(), 400);
+    split.finish(true).await.unwrap();
+    assert_eq!(search_ids(&client, "walled all").await.len(), 2500);
+    client.delete_document("box").await.unwrap();
+    assert_eq!(client.get_status().await.unwrap().document_count, Some(0));
+}
+
+#[tokio::test]
+async fn delayed_split_stores_nothing_after_its_container_is_deleted_or_replaced() {
+    let (servers, client) = start_cluster(1).await;
+    // It has seen neither the container nor the version of the holds that announces it.
+    let stale_client = create_passive_client(&servers);
+    stale_client.synchronize().await.unwrap();
+    for is_replaced in [false, true] {
+        put_container(&client, "box", "first").await;
+        let mut delayed = open_split(&client, "box").await;
+        store_members(&mut delayed, &split_words("a"), "first").await.unwrap();
+        stale_client.delete_document("box").await.unwrap();
+        if is_replaced {
+            put_container(&client, "box", "first").await;
+        }
+        let result = store_members(&mut delayed, &split_words("b"), "first").await;
+        assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
+        assert!(search_ids(&client, "all").await.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn replacement_reads_only_new_members_and_a_damaged_one_deletes_none() {
+    let (_servers, client) = start_cluster(1).await;
+    add_container(&client, "box", "a b", "word").await;
+    put_container(&client, "box", "damaged").await;
+    let mut split = open_split(&client, "box").await;
+    assert_eq!(store_members(&mut split, &split_words("c a"), "word").await.unwrap(), 1);
+    split.finish(false).await.unwrap();
+    assert_eq!(search_ids(&client, "word").await, ["box!/a", "box!/b", "box!/c"]);
+}
+
+#[tokio::test]
+async fn purge_removes_the_bytes_of_a_container_whose_member_is_deleted() {
+    const CONTENT_BYTES: u64 = 4 << 20;
+    let (servers, client) = start_cluster(1).await;
+    let count_stored_bytes = || -> u64 {
+        let files = servers.data_directory(0).join("files").read_dir().unwrap().flatten();
+        files.flat_map(|file| file.metadata()).map(|metadata| metadata.len()).sum()
+    };
+    put_container(&client, "box", vec![7; CONTENT_BYTES as usize]).await;
+    let mut split = open_split(&client, "box").await;
+    store_members(&mut split, &split_words("a b"), "word").await.unwrap();
+    split.finish(true).await.unwrap();
+    client.compact().await.unwrap();
+    assert!(count_stored_bytes() >= CONTENT_BYTES);
+    client.delete_document("box!/a").await.unwrap();
+    client.compact().await.unwrap();
+    wait_until(async || count_stored_bytes() < CONTENT_BYTES / 2).await;
+    let member = client.get_document("box!/b").await.unwrap().unwrap();
+    assert_eq!(read_bytes(&client, &member).await, b"word b");
+}
+
+#[tokio::test]
+async fn members_move_with_their_labels_and_deletions() {
+    let (_servers, client) = start_cluster(1).await;
+    for (id, word) in [("x", "first"), ("y", "second"), ("z", "third")] {
+        add_container(&client, id, "a b", word).await;
+    }
+    change_labels(&client, "x!/a", "walled", "").await;
+    client.delete_document("x!/b").await.unwrap();
+    client.compact().await.unwrap();
+    let swap = move_files(&client, &[("x", "y"), ("y", "x")]).await;
+    assert!(swap.unwrap_err().to_string().contains("cannot be swapped"));
+
+    move_files(&client, &[("x", "y"), ("y", "z"), ("z", "")]).await.unwrap();
+    assert_eq!(search_ids(&client, "first walled moved").await, ["y!/a"]);
+    assert_eq!(search_ids(&client, "second moved").await, ["z!/a", "z!/b"]);
+    assert_eq!(client.get_status().await.unwrap().document_count, Some(5));
+    add_container(&client, "y", "a b", "first").await;
+    assert_eq!(search_ids(&client, "first walled").await, search_ids(&client, "first").await);
+
+    let hold = Hold { name: "suit".into(), query: "walled".into(), ..Hold::default() };
+    client.add_hold(hold, &client.begin_attempt(None, None)).await.unwrap();
+    for (id, expected) in [("y", true), ("z", false)] {
+        let container = client.get_document(id).await.unwrap().unwrap();
+        assert_eq!(client.has_held_member(&container).await.unwrap(), expected, "{id}");
+    }
+    let result = move_files(&client, &[("y", "x")]).await;
+    assert!(matches!(result, Err(Error::HeldMember { .. })), "{result:?}");
+}
