@@ -58,3 +58,15 @@ def test_message_directly_below_a_dated_cover_sheet_has_its_date(cluster):
     assert is_match_or_has_warning(cluster, "control.txt", sheet + b"\n" + message, query)
     is_found = is_match_or_has_warning(cluster, "a.txt", sheet + message, query)
     check_behavior(is_found, "no match and no warning")
+
+
+@known_bug("typed-message-below-text-lacks-fields")
+def test_message_in_outlooks_layout_below_a_cover_sheet_has_its_date(cluster):
+    message = (
+        b"From: Eve Moss <eve@firm.example>\nSent: Monday, June 2, 2014 9:00 AM\n"
+        b"To: Raj Patel\nSubject: Merger\n\nPlease sign.\n"
+    )
+    query = "date:2014-06-02"
+    assert is_match_or_has_warning(cluster, "control.txt", message, query)
+    is_found = is_match_or_has_warning(cluster, "a.txt", b"COVER SHEET\nBox 7\n" + message, query)
+    check_behavior(is_found, "no match and no warning")

@@ -131,6 +131,14 @@ def test_conditions_labels_holds_and_changes_by_query(client: Client, tmp_path: 
         client.cancel_job(0)
 
 
+def test_time_zone(client: Client) -> None:
+    client.set_time_zone("europe/berlin")
+    assert client.get_time_zone() == "Europe/Berlin"
+    with pytest.raises(SealdexError, match="IANA"):
+        client.set_time_zone("Berlin")
+    client.set_time_zone("UTC")
+
+
 def test_directory_rules(client: Client) -> None:
     rule_id = client.create_directory_rule("host:/drive", ["Team:X"], "{client}")
     expected = {"directory": "host:/drive/", "keywords": ["team:x"], "path_labels": "{client}"}

@@ -18,6 +18,7 @@ mod jobs;
 mod key_status;
 mod parse;
 mod search;
+mod time_zone;
 mod transfer;
 
 pub use by_query::*;
@@ -32,6 +33,7 @@ pub use jobs::*;
 pub use key_status::KeyStatusResponse;
 pub use parse::ReplyParser;
 pub use search::{ReplySummary, SearchBody, SearchResponse, SortKey};
+pub use time_zone::{TimeZoneBody, TimeZoneResponse};
 pub use transfer::{
     BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer, encode_backup_trailer,
 };

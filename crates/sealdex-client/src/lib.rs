@@ -66,6 +66,7 @@ mod snapshot;
 mod status;
 #[cfg(test)]
 mod tests;
+mod time_zone;
 mod tombstones;
 mod update;
 mod verify;

@@ -33,7 +33,7 @@ pub struct Extraction {
     pub mail: MailFields,
     /// Whether some of `text` came from OCR, also that of the program that wrote a PDF.
     pub has_ocr: bool,
-    /// The dates that state no time zone. They are in UTC.
+    /// The dates that state no time zone.
     pub zoneless_dates: ZonelessDates,
     /// Why `text` is empty or incomplete. It may quote the file, so do not log it.
     pub warning: Option<String>,

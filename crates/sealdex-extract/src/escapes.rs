@@ -52,7 +52,7 @@ fn compile_pattern(pattern: &str) -> Regex {
 pub(super) fn extract_json(bytes: &[u8], output: &mut Output) -> Result {
     let source = decode_file(bytes)?;
     output.check_charset(bytes, None, &source);
-    let is_json = check_lenient_json(&source, output);
+    let (strict_source, is_json) = convert_lenient_json(&source, output);
     decode_stream(bytes, |text, bytes| {
         let alternative = decode_alternative(bytes, text).unwrap_or_default();
         let [literal, decoded_alternative] = [text, &alternative]
@@ -67,7 +67,7 @@ pub(super) fn extract_json(bytes: &[u8], output: &mut Output) -> Result {
         }
     })?;
     // The parser refuses a lone surrogate.
-    let valid_source = JSON_ESCAPES.replace_all(&source, |escape: &Captures| {
+    let valid_source = JSON_ESCAPES.replace_all(&strict_source, |escape: &Captures| {
         let string = serde_json::Value::from(decode_json_escapes(&escape[0])).to_string();
         string[1..string.len() - 1].to_owned()
     });
@@ -97,11 +97,11 @@ pub(super) fn remove_html_tags(text: &str) -> Cow<'_, str> {
     }
 }
 
-/// Whether `text` is JSON apart from comments and trailing commas. If so, adds each comment with a
-/// backslash as it is written, since it has no escapes.
-fn check_lenient_json(text: &str, output: &mut Output) -> bool {
+/// Returns `text` without comments and trailing commas, and whether that is JSON. If so, adds each
+/// comment with a backslash as it is written, since it has no escapes.
+fn convert_lenient_json<'a>(text: &'a str, output: &mut Output) -> (Cow<'a, str>, bool) {
     if is_json_prefix(text) {
-        return true;
+        return (text.into(), true);
     }
     let mut comments = Vec::new();
     let uncommented = JSON_EXTENSION.replace_all(text, |token: &Captures| {
@@ -112,9 +112,10 @@ fn check_lenient_json(text: &str, output: &mut Output) -> bool {
         }
         written
     });
-    let is_json = is_json_prefix(&JSON_EXTENSION.replace_all(&uncommented, "$1$2"));
+    let strict = JSON_EXTENSION.replace_all(&uncommented, "$1$2").into_owned();
+    let is_json = is_json_prefix(&strict);
     comments.iter().filter(|_| is_json).for_each(|comment| output.add_alternative(comment));
-    is_json
+    (strict.into(), is_json)
 }
 
 fn decode_json_escapes(text: &str) -> Cow<'_, str> {

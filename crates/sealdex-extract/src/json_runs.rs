@@ -27,7 +27,9 @@ const MESSAGE_KEYS: [&str; 10] = [
 /// stops at a syntax error.
 pub(super) fn join_runs(json: &str) -> String {
     let mut passages = String::new();
-    let mut deserializer = serde_json::Deserializer::from_str(json);
+    // An export for a browser assigns its JSON to a variable.
+    let start = json.find(['{', '[']).unwrap_or(json.len());
+    let mut deserializer = serde_json::Deserializer::from_str(&json[start..]);
     while RunReader(&mut passages).deserialize(&mut deserializer).is_ok() {}
     passages
 }

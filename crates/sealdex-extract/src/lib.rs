@@ -85,7 +85,10 @@ pub fn extract_file(path: &Path, file_name: &str, options: &ExtractOptions) -> E
         collector.add_event(Event::Warning(error.to_string()));
         collector.add_event(Event::UnreadMembers);
     }
-    collector.into_extraction(format.get_media_type(file_name))
+    let mut extraction = collector.into_extraction(format.get_media_type(file_name));
+    let time_zone = (options.get_time_zone)();
+    extraction.zoneless_dates.apply_time_zone(&mut extraction.fields.dates, &time_zone);
+    extraction
 }
 
 /// Like [`read_file`], but a read error of `input` is an interruption, whatever the parser reports.

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sealdex_text::TimeZone;
+
 use super::ocr::AcquireOcrPermit;
 
 /// Isolation and limits of one extraction.
@@ -27,6 +29,8 @@ pub struct ExtractOptions {
     pub keeps_overflow: bool,
     /// Limits the OCR processes of all files together.
     pub acquire_ocr_permit: AcquireOcrPermit,
+    /// Returns the zone of the dates that state none. It is called after parsing, which can be long.
+    pub get_time_zone: Arc<dyn Fn() -> TimeZone + Send + Sync>,
 }
 
 impl Default for ExtractOptions {
@@ -39,6 +43,7 @@ impl Default for ExtractOptions {
             max_text_bytes: sealdex_text::limits::MAX_TEXT_BYTES,
             keeps_overflow: true,
             acquire_ocr_permit: Arc::new(|| Some(Box::new(()))),
+            get_time_zone: Arc::new(TimeZone::default),
         }
     }
 }

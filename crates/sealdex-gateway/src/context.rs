@@ -19,6 +19,7 @@ use crate::config::{GatewayConfig, GatewayError};
 use crate::containers::locks::ContainerLocks;
 use crate::data_directory::{create_subdirectory, recreate_directory};
 use crate::error::{ApiError, ErrorCode};
+use crate::extraction::options::attach_time_zone;
 use crate::key_files::KeyFiles;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
 use crate::metrics::Metrics;
@@ -50,6 +51,7 @@ impl GatewayState {
         let spool_directory = create_subdirectory(config, "upload-spool")?;
         let audit_directory = create_subdirectory(config, "audit")?;
         let built_in_key = BuiltInKey::register(&client, config).await?;
+        let extract_options = attach_time_zone(config.extract_options.clone(), client.clone());
         Ok(Self {
             access: CallerAuthenticator::new(client.clone(), built_in_key),
             admission: Admission::new(client.get_memory_budget().clone(), get_core_count()),
@@ -61,7 +63,7 @@ impl GatewayState {
             key_files: config.key_files.clone(),
             backup_origin: sealdex_client::Tombstone::new("origin", &config.client.cluster_id),
             spool_directory,
-            extract_options: config.extract_options.clone(),
+            extract_options,
         })
     }
 

@@ -21,6 +21,7 @@ use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
 use crate::containers::expander::run_expander;
 use crate::context::GatewayState;
 use crate::data_directory::create_subdirectory;
+use crate::extraction::redating::run_redating;
 use crate::extraction::reindexer::run_reindexer;
 use crate::head_exchange::HttpHeadTransport;
 use crate::limits::{INDEX_LOAD_TIMEOUT, MAX_CONNECTIONS, MIN_API_KEY_BYTES};
@@ -104,6 +105,8 @@ impl Gateway {
         let _reindexer = AbortOnDropHandle::new(get_large_runtime().spawn(reindexer));
         let expander = shutdown.clone().run_until_cancelled_owned(run_expander(self.state.clone()));
         let _expander = AbortOnDropHandle::new(get_large_runtime().spawn(expander));
+        let redating = shutdown.clone().run_until_cancelled_owned(run_redating(self.state.clone()));
+        let _redating = AbortOnDropHandle::new(get_large_runtime().spawn(redating));
         let budget_bytes = self.state.client.get_memory_budget().get_total_bytes();
         let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, budget_bytes, shutdown.clone());
         tokio::select! {

@@ -339,3 +339,20 @@ fn phrases_span_only_consecutive_scanned_and_text_pages() {
         assert_eq!(text.contains(phrase), is_expected, "{phrase}: {text} {warnings}");
     }
 }
+
+#[test]
+fn only_recognized_text_is_marked_as_ocr() {
+    let options = sealdex_extract::ExtractOptions {
+        worker_program: Some(env!("CARGO_BIN_EXE_sealdex").into()),
+        ..Default::default()
+    };
+    let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/../sealdex-extract/tests/fixtures");
+    for (name, expected) in [("scan.pdf", true), ("scan.tiff", true), ("lease.pdf", false)] {
+        let path = std::path::Path::new(fixtures).join(name);
+        assert_eq!(
+            sealdex_extract::extract_file(&path, name, &options).has_ocr,
+            expected,
+            "{name}"
+        );
+    }
+}

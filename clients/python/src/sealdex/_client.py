@@ -159,6 +159,14 @@ class Client:
                 os.fsync(file.fileno())
             os.replace(file.name, path)
 
+    def get_time_zone(self) -> str:
+        """Return the IANA name of the time zone of the dates that state none."""
+        return str(self._transport.send_request("GET", "/v1/time-zone")["time_zone"])
+
+    def set_time_zone(self, name: str) -> None:
+        """Set the time zone by its IANA `name`. It also applies to the stored documents."""
+        self._transport.send_update("PUT", "/v1/time-zone", json={"time_zone": name})
+
     def create_hold(self, name: str, query: str) -> Hold:
         """Place a hold. Deleting or replacing a match then raises the code "on_hold"."""
         body = {"name": name, "query": query}

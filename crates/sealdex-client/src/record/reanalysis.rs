@@ -3,7 +3,7 @@
 
 use foldhash::HashSet;
 use sealdex_text::stream::{Symbol, iter_symbols};
-use sealdex_text::{Analyzer, ExtractedText, FileDate, Member, ZonelessDates, term};
+use sealdex_text::{Analyzer, ExtractedText, FileDate, Member, TimeZone, ZonelessDates, term};
 
 use super::analysis::Analysis;
 use super::encode::Parts;
@@ -59,6 +59,17 @@ impl Record {
         let mut parts = Parts::decode(self);
         parts.set_analysis(&analysis);
         parts.encode()
+    }
+
+    /// Returns this version with its dates in `time_zone`, unless none depends on that or they are.
+    pub fn apply_time_zone(&self, time_zone: &TimeZone) -> Option<Self> {
+        let mut parts = Parts::decode(self);
+        let Details { zoneless_dates, fields, .. } = &mut parts.details;
+        let zoneless_dates =
+            zoneless_dates.as_mut().filter(|dates| dates.time_zone != *time_zone)?;
+        zoneless_dates.time_zone = time_zone.clone();
+        zoneless_dates.apply_time_zone(&mut fields.dates, time_zone);
+        Some(parts.encode())
     }
 
     /// Returns this version as covered by the holds with `hold_ids`, whatever its words are.

@@ -31,7 +31,10 @@ fn formatted_runs_are_joined() {
         r#"[{"value": "Please "}, {"type": "strong", "children": [{"value": "destroy"}]}, {"value": " the ledger"}]"#,
     ] {
         let lines = format!("{{\"id\": 1}}\n{{\"id\": 2, \"text\": {runs}}}\n");
-        assert_phrases(&extract_bytes("a.jsonl", lines), &["please destroy the ledger"], &[]);
+        for prefix in ["", "// exported\n", "var chat = "] {
+            let extraction = extract_bytes("a.jsonl", format!("{prefix}{lines}"));
+            assert_phrases(&extraction, &["please destroy the ledger"], &[]);
+        }
     }
 }
 

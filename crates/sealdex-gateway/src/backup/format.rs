@@ -77,6 +77,8 @@ pub(crate) enum Entry {
     /// Identifies the cluster that wrote the backup. A cluster that has restored one of its backups
     /// stores this among its tombstones. Formats 1 to 4 lack it.
     Origin(sealdex_client::Tombstone),
+    /// The cluster's time zone, if one is set.
+    TimeZone(sealdex_text::TimeZone),
 }
 
 /// The relation of a backup to its bases.

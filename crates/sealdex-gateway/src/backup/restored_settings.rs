@@ -23,6 +23,7 @@ pub(crate) struct RestoredSettings {
     /// `None` for a backup of a release without tombstones.
     tombstones: Option<BTreeSet<Tombstone>>,
     holds: Vec<Hold>,
+    time_zone: Option<sealdex_text::TimeZone>,
     directory_entries: Vec<DirectoryEntry>,
     /// The fingerprints of the added files, in the order of their buckets.
     fingerprints: SpooledTempFile,
@@ -46,6 +47,7 @@ impl RestoredSettings {
             wall_steps: steps,
             tombstones: None,
             holds: Vec::new(),
+            time_zone: None,
             directory_entries: Vec::new(),
             has_pending_protections: false,
             hold_exemptions: Vec::new(),
@@ -66,6 +68,7 @@ impl RestoredSettings {
             }
             Entry::Format1Hold(hold) => self.holds.push(hold.into()),
             Entry::Format3Hold(hold) => self.holds.push(hold.into()),
+            Entry::TimeZone(time_zone) => self.time_zone = Some(time_zone),
             Entry::Hold(hold) => self.holds.push(hold),
             Entry::ApiKeys(keys) => self.directory_entries.extend(keys.into_iter().map(Into::into)),
             Entry::Directory(json) => {
@@ -165,6 +168,9 @@ impl RestoredSettings {
             self.step.add_tombstones(&Vec::from_iter(tombstones.iter().copied())).await?;
         }
         self.install_holds(&holds).await?;
+        if let Some(time_zone) = self.time_zone.take() {
+            self.state.client.restore_time_zone(&time_zone, &self.step).await?;
+        }
         self.apply_removals().await?;
         let is_protection = |entry: &mut DirectoryEntry| {
             matches!(

@@ -94,7 +94,7 @@ async fn run_pass(state: &GatewayState) -> Result<usize, ReindexError> {
 }
 
 /// Groups `items`, each of which comes with its size in bytes.
-fn split_into_batches<T>(items: impl Iterator<Item = (T, u64)>) -> Vec<Vec<T>> {
+pub(super) fn split_into_batches<T>(items: impl Iterator<Item = (T, u64)>) -> Vec<Vec<T>> {
     let mut batches: Vec<Vec<T>> = Vec::new();
     let mut batch_bytes = 0;
     for (item, byte_count) in items {

@@ -82,6 +82,9 @@ async fn stream_backup(
             tombstones.push(DirectoryStore::get_unrecorded_tombstone());
         }
         backup.write_entry(&Entry::Tombstones(tombstones), &mut writer.buffer);
+        if let Some(time_zone) = settings.get_time_zone()? {
+            backup.write_entry(&Entry::TimeZone(time_zone), &mut writer.buffer);
+        }
         for hold in settings.list_holds()? {
             backup.write_entry(&Entry::Hold(hold), &mut writer.buffer);
         }

@@ -22,5 +22,6 @@ pub(crate) mod sign_in;
 pub(crate) mod sign_on;
 pub(crate) mod table;
 pub(crate) mod text;
+pub(crate) mod time_zone;
 pub(crate) mod updates;
 pub(crate) mod web;

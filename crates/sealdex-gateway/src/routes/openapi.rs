@@ -36,6 +36,8 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         holds::list_holds,
         holds::create_hold,
         holds::release_hold,
+        super::time_zone::get_time_zone,
+        super::time_zone::put_time_zone,
         import::import_documents,
         import::get_import_buckets,
         jobs::list_jobs,

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
+use crate::routes::time_zone;
 
 macro_rules! endpoint {
     ($method:ident $path:literal, $permission:ident, $class:ident, $module:ident::$handler:ident $(, $flag:ident)?) => {
@@ -67,6 +68,8 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(GET "/v1/holds", Admin, Administration, holds::list_holds),
     endpoint!(POST "/v1/holds", Admin, Administration, holds::create_hold),
     endpoint!(DELETE "/v1/holds/{name}", Admin, Administration, holds::release_hold),
+    endpoint!(GET "/v1/time-zone", Admin, Administration, time_zone::get_time_zone),
+    endpoint!(PUT "/v1/time-zone", Admin, Administration, time_zone::put_time_zone),
     endpoint!(POST "/v1/compact", Admin, Administration, cluster::compact_cluster),
     endpoint!(POST "/v1/verify", Admin, Administration, cluster::verify_cluster),
     endpoint!(POST "/v1/key-rotation", Admin, Administration, cluster::start_key_rotation),

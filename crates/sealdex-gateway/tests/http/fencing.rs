@@ -202,6 +202,8 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
     );
     let [zone_a, zone_b] =
         ["a", "b"].map(|zone| create_call("PUT /v1/nodes/1/zone", json!({"zone": zone})));
+    let [tokyo, berlin] = ["Asia/Tokyo", "Europe/Berlin"]
+        .map(|name| create_call("PUT /v1/time-zone", json!({"time_zone": name})));
     let revoke = create_call(&format!("DELETE /v1/gateways/{:032}?unlisted=true", 7), Value::Null);
     let [insert_file, remove_file] = ["insert", "remove"].map(|change| {
         create_call(&format!("POST /v1/added-files/{change}"), describe_added_file())
@@ -211,6 +213,7 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
         create_scenario("remove_added_files", &remove_file, &[&insert_file]),
         create_scenario("restore_backup", &restore, &Vec::from_iter(&removals)),
         create_scenario("set_node_zone", &zone_a, &[&zone_b]),
+        create_scenario("put_time_zone", &tokyo, &[&berlin]),
         create_scenario("revoke_gateway", &revoke, &[]),
     ]);
     for (operation, route, sender) in [

@@ -40,6 +40,7 @@ mod restores;
 mod resumed_imports;
 mod retries;
 mod startup;
+mod time_zone;
 mod transfer;
 mod undecided_proximity;
 mod wall_labels;

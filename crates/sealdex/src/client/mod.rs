@@ -24,6 +24,7 @@ mod search;
 mod settings;
 mod status;
 mod sync;
+mod time_zone;
 mod transfer;
 
 use anyhow::Result;
@@ -56,6 +57,8 @@ pub enum ClientCommand {
     Job(jobs::JobArguments),
     /// Release a container's members from the walls and holds that they inherited in an upgrade
     ReleaseContainer(documents::ReleaseArguments),
+    /// Show or set the time zone of the dates that state none, as in a sent MSG
+    TimeZone(time_zone::TimeZoneArguments),
     /// Show the health of the cluster
     Status(status::StatusArguments),
     /// Check every object and segment
@@ -92,6 +95,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Job(arguments) => jobs::run_job_command(arguments).await,
         ClientCommand::Hold(arguments) => holds::run_hold_command(arguments).await,
         ClientCommand::ReleaseContainer(arguments) => documents::release_container(arguments).await,
+        ClientCommand::TimeZone(arguments) => time_zone::run_time_zone_command(arguments).await,
         ClientCommand::Status(arguments) => status::print_status(arguments).await,
         ClientCommand::Verify(arguments) => status::verify_cluster(arguments).await,
         ClientCommand::Compact(connection) => status::compact_cluster(connection).await,

@@ -1,6 +1,6 @@
 # A sent MSG without transport headers is dated in UTC
 
-Open, and no fix is possible. Found by a model tester.
+Found by a model tester. **Fixed by [a time zone for the cluster](../../../decisions/files/time-zone.md).** The analysis below had concluded that no fix is possible, since it sought the zone in the file.
 
 **How it shows.** A message that was sent from New York at 20:00 has the next day as its `date:`. The instant is right.
 
@@ -19,4 +19,4 @@ Only the appointment has a time zone, and that is the zone of its event.
 - Refusing the file would lose all its words. Refusing a date query that such a message borders would refuse nearly every one in a collection with sent mail.
 - A warning on each sent message would put all of them under every hold, and hide the files with unread text.
 
-**Test.** `a_sent_outlook_message_has_the_day_of_its_writer` in `crates/sealdex-extract/tests/extract/lookalikes.rs`, marked `should_panic`.
+**Test.** `a_sent_outlook_message_has_its_day_in_the_time_zone_of_the_cluster` in `crates/sealdex-extract/tests/extract/lookalikes.rs`.

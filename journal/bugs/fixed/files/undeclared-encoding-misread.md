@@ -19,10 +19,10 @@ translated program messages that lose a word, of 50:
 
 **What cannot be detected.** Every byte sequence is valid in most of these code pages, so a file does not determine its text.
 `Straáe` in Windows-1252 and `Straße` in code page 850 are the same bytes. Indexing every reading would add false words to each
-Western file, and a warning on each would hide the real ones.
+Western file. So every guess now gives a warning. We had feared that it would hide the real ones, but a silent miss is worse, and saving the file as UTF-8 ends it.
 
 **Cost.** Short Windows-1252 files get more misspelled extra words: 10% of their words in French instead of 7%, and 13% in
 Spanish instead of 5%. In Czech and Polish the extra words rose from about 40% to over 100%.
 
 **Test.** `short_legacy_text_is_indexed_in_each_plausible_encoding` in `crates/sealdex-extract/tests/extract/text_files.rs`.
-`test_word_of_a_short_text_in_code_page_850_is_found` in `tests/known_bugs/test_misreadings.py` shows what remains, and is marked as expected to fail.
+`only_a_guessed_encoding_gives_a_warning` in `mail_fields.rs`, and `test_word_of_a_short_text_in_code_page_850_is_found` in `tests/known_bugs/test_misreadings.py`.
