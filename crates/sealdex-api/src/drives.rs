@@ -168,6 +168,13 @@ pub fn hash_label_identity(identity: &str) -> u64 {
     hash_text(&format!("labels of {identity}"))
 }
 
+/// Returns the first half of the fingerprints of the files with `sha256` that are stored, or whose
+/// documents a user has deleted. The last 32 bits of each are those of the [`hash_text`] of its source,
+/// or of an empty one once `sealdex add` has replaced or deleted the document.
+pub fn hash_time_identity(sha256: &str) -> u64 {
+    hash_text(&format!("modification times of {sha256}"))
+}
+
 /// Returns what stands beside the [`hash_label`] of a `date:` label, so that a period can select it.
 pub fn encode_day_hash(day: i32) -> u64 {
     hash_text("date") << 48 | u64::from(day.cast_unsigned())

@@ -82,7 +82,7 @@ pub(crate) struct StoredEntry {
 impl StoredEntry {
     /// Returns the entry of `record` in the default state, if it has a source.
     pub fn from_record(keys: &LookupKeys, record: &Record) -> Option<Self> {
-        let details = record.get_details()?;
+        let details = record.get_details().filter(|_| !record.get_role().is_deleted())?;
         let key = EntryKey {
             path: digest_path(details.source?),
             content: ContentDigest::from_sha256(&hex::encode(details.content_hash?)),

@@ -85,7 +85,7 @@ pub use content_check::ContentCheck;
 pub use document::{
     Body, BodyKind, Content, Document, Operation, QUARANTINE_LABEL, StoredAnalysis,
 };
-pub use drives::{FileEntries, RecordedFile};
+pub use drives::{EntrySource, FileEntries, RecordedFile};
 pub use error::{Error, Result};
 pub use file_entry::EntryAttribute;
 pub use gateway_list::GatewaySummary;

@@ -19,6 +19,7 @@ use crate::cluster::{
     Cluster, Layouts, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
 use crate::document::validate_id;
+use crate::drives::EntrySource;
 use crate::record::relation::IS_DELETED;
 use crate::record::{ContentLocation, Record};
 use crate::snapshot::CatalogView;
@@ -201,13 +202,13 @@ impl Client {
     /// its documents are dropped.
     pub fn scan_documents(&self) -> BoxStream<'static, Result<StoredDocument>> {
         let client = self.clone();
-        async move { Ok(client.open_scan().await?.1) }.try_flatten_stream().boxed()
+        async move { Ok(client.open_scan().await?.2) }.try_flatten_stream().boxed()
     }
 
-    /// Like [`Client::scan_documents`], and also returns the settings of the same snapshot.
+    /// Like [`Client::scan_documents`], and also returns the settings and the file entries of the same snapshot.
     pub async fn open_scan(
         &self,
-    ) -> Result<(SettingsSnapshot, BoxStream<'static, Result<StoredDocument>>)> {
+    ) -> Result<(SettingsSnapshot, EntrySource, BoxStream<'static, Result<StoredDocument>>)> {
         let client = self.clone();
         let open_scan = async move {
             let cluster = client.0.cluster.clone();
@@ -229,6 +230,7 @@ impl Client {
             let tail: Vec<_> = versions.filter_map(|(_, record)| record.clone().map(Ok)).collect();
             let runs: Vec<_> =
                 snapshot.catalog.runs.iter().cloned().zip(snapshot.hidden.to_vec()).collect();
+            let entries = EntrySource::capture(&cluster, &snapshot);
             drop(snapshot);
             let sealed = stream::iter(runs).then(move |(run, hidden)| {
                 let cluster = cluster.clone();
@@ -254,7 +256,7 @@ impl Client {
             let documents = stream::iter(tail).chain(sealed.try_flatten()).map_ok(move |record| {
                 StoredDocument::decode_pinned(&client.0.cluster, record, session.clone())
             });
-            Ok((settings, documents.boxed()))
+            Ok((settings, entries, documents.boxed()))
         };
         self.0.cluster.run_in_foreground(open_scan).await
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use sealdex_api::{FileStatus, hash_label_identity, hash_text};
+use sealdex_api::{FileStatus, hash_label_identity, hash_text, hash_time_identity};
 use sealdex_protocol::command::Task;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use super::view::{EntrySource, FileEntries, RecordedFile};
 use crate::cluster::{retry_operation, run_blocking};
-use crate::file_entry::{RowKind, StoredEntry, build_removal, decode_value};
+use crate::file_entry::{RowKind, StoredEntry, build_removal, decode_fingerprint, decode_value};
 use crate::record::Record;
 use crate::snapshot::{Row, RowView};
 use crate::update::RecordCache;
@@ -87,7 +87,8 @@ impl Client {
             Vec::from_iter(files.iter().flat_map(|file| &file.document_id).chain(other_ids));
         ids.sort_unstable();
         ids.dedup();
-        let documents = self.get_documents(&ids).await?;
+        let mut documents = self.get_documents(&ids).await?;
+        documents.retain(|document| !document.record.get_role().is_deleted());
         let later = self.0.snapshots.retry_read(|| self.load_rows()).await?;
         entries.check_unchanged(&later, files.iter().map(|file| &file.entry.key))?;
         Ok(documents.into_iter().map(|document| (document.id.clone(), document)).collect())
@@ -181,6 +182,10 @@ fn list_adoption_rows(keys: &LookupKeys, view: &RowView, record: &Record) -> Vec
     let explained = [hash_text(source), hash_label_identity(source), hash_label_identity(&sha256)];
     let explained = explained.into_iter().flat_map(|first| view.iter_fingerprint_rows(first));
     let mut rows = Vec::from_iter(explained.map(|row| build_removal(row.key)));
+    let times = view.iter_fingerprint_rows(hash_time_identity(&sha256));
+    let own_times =
+        times.filter(|row| decode_fingerprint(row)[1] as u32 == hash_text(source) as u32);
+    rows.extend(own_times.map(|row| build_removal(row.key)));
     let stored = view.get_entry(&entry.key).filter(|stored| stored.document.is_some());
     entry.state = stored.as_ref().map(|stored| stored.state).unwrap_or_default();
     if stored.as_ref() != Some(&entry) {

@@ -10,4 +10,4 @@ mod registry;
 mod restore;
 mod view;
 
-pub use view::{FileEntries, RecordedFile};
+pub use view::{EntrySource, FileEntries, RecordedFile};

@@ -43,6 +43,9 @@ impl Client {
     /// Adds the `files` of a backup whose documents are stored. An entry that had a document replaces
     /// the cluster's, as that document did.
     pub async fn restore_files(&self, files: Vec<RecordedFile>, step: &Attempt) -> Result<()> {
+        if files.is_empty() {
+            return Ok(());
+        }
         let entries =
             Vec::from_iter(files.into_iter().map(|RecordedFile { entry, document_id }| {
                 let FileEntry { key, state, label_hashes, .. } = entry;

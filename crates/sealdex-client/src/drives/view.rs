@@ -5,6 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use sealdex_api::{Drive, EntryKey, FileEntry};
 use sealdex_scheme::keys::DocumentHash;
+use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Cluster, run_concurrently};
 use crate::file_entry::{
@@ -15,8 +16,8 @@ use crate::record::Record;
 use crate::snapshot::{CatalogView, RowView, Snapshot, TailRows};
 use crate::{Error, Result};
 
-/// An entry, with the ID of its document if a document has that ID.
-#[derive(Clone, Debug, PartialEq)]
+/// An entry, with the ID of its document if a document has that ID. Backups store this.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecordedFile {
     /// The entry.
     pub entry: FileEntry,
@@ -26,15 +27,15 @@ pub struct RecordedFile {
 
 /// The parts of a snapshot from which [`FileEntries`] are loaded once it is unlocked.
 #[derive(Clone)]
-pub(crate) struct EntrySource {
+pub struct EntrySource {
     cluster: Arc<Cluster>,
-    pub catalog: Arc<CatalogView>,
-    pub tail_records: Arc<HashMap<DocumentHash, Option<Record>>>,
+    pub(super) catalog: Arc<CatalogView>,
+    pub(super) tail_records: Arc<HashMap<DocumentHash, Option<Record>>>,
     tail_rows: TailRows,
 }
 
 impl EntrySource {
-    pub fn capture(cluster: &Arc<Cluster>, snapshot: &Snapshot) -> Self {
+    pub(crate) fn capture(cluster: &Arc<Cluster>, snapshot: &Snapshot) -> Self {
         let versions = snapshot.tail.versions.0.iter();
         Self {
             cluster: cluster.clone(),
@@ -46,6 +47,7 @@ impl EntrySource {
         }
     }
 
+    /// Loads the tables of the snapshot.
     pub async fn load_entries(self) -> Result<FileEntries> {
         let rows = self.tail_rows.load_view(&self.cluster, &self.catalog.row_runs).await?;
         let loads = self.catalog.runs.iter().map(|run| run.load_table(&self.cluster));

@@ -45,6 +45,7 @@ mod restores;
 mod resumed_imports;
 mod retries;
 mod rollback_evidence;
+mod rows;
 mod run_formats;
 mod safe_losses;
 mod scan_limits;

@@ -81,7 +81,7 @@ async fn scan_does_not_pin_the_objects_that_only_an_earlier_scan_keeps() {
     let object = store_shared_object(&client).await;
     let earlier_scan = client.0.cluster.open_session(Task::Scan).await.unwrap();
     merge_runs(&client, 0).await;
-    let (_, documents) = client.open_scan().await.unwrap();
+    let (.., documents) = client.open_scan().await.unwrap();
     assert!(has_object(&client, object));
     drop(earlier_scan);
     wait_until(async || !has_object(&client, object)).await;

@@ -242,6 +242,10 @@ impl Client {
         {
             resolution = Resolution::default();
         }
+        // A later write of one of its rows also supersedes a delayed update.
+        let row_hashes = rows.iter().map(LoggedOperation::get_hash);
+        let hashes = &Vec::from_iter(update.hashes.iter().copied().chain(row_hashes));
+        let update = &UpdateRequest { hashes, ..*update };
         operations.extend(rows);
         if operations.is_empty() {
             self.record_completion(round, digest).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use sealdex_api::{
     ContentDigest, EntryKey, FileEntry, FileFingerprint, FileQuery, FileState, FileStatus,
-    digest_path, hash_label_identity, hash_text,
+    digest_path, hash_label_identity, hash_text, hash_time_identity,
 };
 use sealdex_client::{EntryAttribute, FileEntries, RecordedFile};
 
@@ -83,7 +83,14 @@ impl Evidence {
         let content = ContentDigest::from_sha256(sha256);
         let build_key = |id_hash| EntryKey { path: Vec::new(), content, id_hash };
         let versions = self.entries.iter_fingerprint_keys(content.get_prefix()).map(build_key);
-        let released = self.describe_fingerprints(versions.collect(), sha256, build_key(0));
+        let mut versions = Vec::from_iter(versions);
+        // A deleted file lost its version if it moved, and another file took its path.
+        let time_key = hash_time_identity(sha256);
+        let mut times = self.entries.list_fingerprint_values(time_key).into_iter();
+        if versions.is_empty() && times.any(|value| value as u32 != hash_text("") as u32) {
+            versions.push(build_key(time_key));
+        }
+        let released = self.describe_fingerprints(versions, sha256, build_key(0));
         let matches = self.entries.iter_matches(EntryAttribute::Content(content.get_prefix()));
         self.select_distinct(
             matches.filter(|file| file.entry.key.content == content).chain(released),

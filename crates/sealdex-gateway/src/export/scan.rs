@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use sealdex_client::{Client, Error, SettingsSnapshot, StoredDocument};
+use sealdex_client::{Client, EntrySource, Error, SettingsSnapshot, StoredDocument};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,6 +20,8 @@ pub(crate) type ContentStream = BoxStream<'static, Result<Bytes, Error>>;
 /// A scan that runs in its own task. A slow HTTP client therefore pauses it only between two
 /// reads, never within one, where it would run into a timeout.
 pub(crate) struct DocumentScan {
+    /// Those of the same snapshot.
+    pub entries: EntrySource,
     documents: mpsc::Receiver<(StoredDocument, Option<ContentStream>)>,
     task: AbortOnDropHandle<Result<(), Error>>,
 }
@@ -42,7 +44,7 @@ impl DocumentScan {
         // An eighth is half of what remains beside a user who holds its whole share.
         permit.reserve_memory(memory_bytes.min(max_bytes / 8))?;
         let (sender, documents) = mpsc::channel(prefetch_count);
-        let (settings, mut scan) = client.open_scan().await?;
+        let (settings, entries, mut scan) = client.open_scan().await?;
         let task = tokio::spawn(async move {
             while let Some(document) = scan.try_next().await? {
                 let content =
@@ -51,7 +53,7 @@ impl DocumentScan {
             }
             Ok(())
         });
-        Ok((Self { documents, task: AbortOnDropHandle::new(task) }, settings))
+        Ok((Self { entries, documents, task: AbortOnDropHandle::new(task) }, settings))
     }
 
     /// Returns `None` only if the whole snapshot was read. Do not call it again after that.

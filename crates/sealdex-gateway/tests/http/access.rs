@@ -42,6 +42,12 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                 "list_directory_rules" | "create_directory_rule" | "find_directory_labels" => {
                     &[&reader]
                 }
+                "list_drives"
+                | "find_drives"
+                | "put_drive"
+                | "list_file_entries"
+                | "find_file_entries"
+                | "commit_file_entries" => &[&reader],
                 "find_added_files" | "find_applied_keys" | "insert_added_files"
                 | "remove_added_files" => &[&reader],
                 _ => &[&reader, &writer],

@@ -30,9 +30,12 @@ const UNCHANGING_OPERATIONS: &[&str] = &[
     "find_added_files",
     "find_applied_keys",
     "find_directory_labels",
+    "find_drives",
+    "find_file_entries",
     "find_readable_documents",
     "get_import_buckets",
     "get_text",
+    "list_file_entries",
     "search_documents",
     "search_many",
     "start_key_rotation",
@@ -208,7 +211,20 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
     let [insert_file, remove_file] = ["insert", "remove"].map(|change| {
         create_call(&format!("POST /v1/added-files/{change}"), describe_added_file())
     });
+    let [first_drive, second_drive] = [1, 2].map(|count| {
+        create_call("POST /v1/drives", json!({"name": "host:/", "sync_count": count}))
+    });
+    let (path, content) = ([1], "0".repeat(32));
+    let [skip_file, remove_entry] = [
+        json!({"op": "skip", "path": path, "content": content, "label_hashes": [], "state": {}}),
+        json!({"op": "remove", "key": {"path": path, "content": content, "id_hash": 0}}),
+    ]
+    .map(|operation| {
+        create_call("POST /v1/file-entries/commit", json!({"operations": [operation]}))
+    });
     scenarios.extend([
+        create_scenario("put_drive", &first_drive, &[&second_drive]),
+        create_scenario("commit_file_entries", &skip_file, &[&remove_entry]),
         create_scenario("insert_added_files", &insert_file, &[&remove_file]),
         create_scenario("remove_added_files", &remove_file, &[&insert_file]),
         create_scenario("restore_backup", &restore, &Vec::from_iter(&removals)),
@@ -341,6 +357,9 @@ async fn read_state(api: &Api, person: &Api) -> (BTreeMap<String, Value>, Vec<Va
             api.request(&format!("GET /v1/{name}")).send().await.unwrap().json().await.unwrap(),
         );
     }
+    listings.push(api.request("GET /v1/drives").expect_json().await);
+    let all_entries = json!({"prefix": [], "limit": 10});
+    listings.push(api.request("POST /v1/file-entries/list").json(&all_entries).expect_json().await);
     listings.push(
         api.request("POST /v1/added-files/find").json(&describe_added_file()).expect_json().await,
     );
