@@ -67,7 +67,7 @@ pub(crate) enum Entry {
     Format3Hold(sealdex_client::Format3Hold),
     /// What had been revoked or released. Format 2 lacks this.
     Tombstones(Vec<sealdex_client::Tombstone>),
-    /// Some of the fingerprints in one bucket of the added files. The buckets ascend.
+    /// Some of the fingerprints that preceded file entries, after a bucket that is now ignored.
     AddedFiles(u8, Vec<[u8; 16]>),
     /// See [`ChainPosition::chain_id`]. Only the manifest has this.
     ChainId(u128),
@@ -79,6 +79,9 @@ pub(crate) enum Entry {
     Origin(sealdex_client::Tombstone),
     /// The cluster's time zone, if one is set.
     TimeZone(sealdex_text::TimeZone),
+    Drive(sealdex_api::Drive),
+    /// Some file entries. Every backup has all of them.
+    Files(Vec<sealdex_client::RecordedFile>),
 }
 
 /// The relation of a backup to its bases.

@@ -1,16 +1,13 @@
 //! Restores what a backup has besides documents: protections before them, and access after them.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Read, Seek, Write};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use sealdex_client::{
-    Attempt, Hold, HoldExemption, RESTORED_SUFFIX, SetChange, SingleSteps, Tombstone,
-};
-use tempfile::SpooledTempFile;
+use sealdex_client::{Attempt, Hold, HoldExemption, RESTORED_SUFFIX, SingleSteps, Tombstone};
 
 use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore, RestoreOutcome, StoredWall};
-use crate::backup::format::{Entry, FRAME_BYTES, build_error};
+use crate::backup::drives::SpooledDrives;
+use crate::backup::format::{Entry, build_error};
 use crate::context::GatewayState;
 use crate::error::ApiError;
 
@@ -25,9 +22,7 @@ pub(crate) struct RestoredSettings {
     holds: Vec<Hold>,
     time_zone: Option<sealdex_text::TimeZone>,
     directory_entries: Vec<DirectoryEntry>,
-    /// The fingerprints of the added files, in the order of their buckets.
-    fingerprints: SpooledTempFile,
-    bucket_lengths: BTreeMap<u8, usize>,
+    drives: SpooledDrives,
     has_pending_protections: bool,
     /// See [`sealdex_client::RestoredHolds::exemptions`].
     pub hold_exemptions: Vec<HoldExemption>,
@@ -40,8 +35,7 @@ pub(crate) struct RestoredSettings {
 impl RestoredSettings {
     pub fn new(state: Arc<GatewayState>, steps: SingleSteps) -> Self {
         Self {
-            fingerprints: SpooledTempFile::new_in(FRAME_BYTES, state.prepare_spool_directory()),
-            bucket_lengths: BTreeMap::new(),
+            drives: SpooledDrives::new(&state),
             state,
             step: steps.get_repeatable_step().clone(),
             wall_steps: steps,
@@ -74,11 +68,8 @@ impl RestoredSettings {
             Entry::Directory(json) => {
                 self.directory_entries.push(serde_json::from_str(&json).map_err(build_error)?);
             }
-            Entry::AddedFiles(bucket, fingerprints) => {
-                *self.bucket_lengths.entry(bucket).or_default() += fingerprints.len();
-                self.fingerprints
-                    .write_all(fingerprints.as_flattened())
-                    .map_err(ApiError::from_spool_error)?;
+            Entry::Drive(_) | Entry::Files(_) | Entry::AddedFiles(..) => {
+                self.drives.add_entry(&entry)?;
                 return Ok(None);
             }
             entry => {
@@ -138,21 +129,10 @@ impl RestoredSettings {
     }
 
     /// Call this once the documents are published, or their files would count as deleted.
-    pub async fn install_added_files(&mut self) -> Result<(), ApiError> {
-        self.fingerprints.rewind().map_err(ApiError::from_spool_error)?;
-        for (bucket, length) in std::mem::take(&mut self.bucket_lengths) {
-            let mut fingerprints = vec![[0; 16]; length];
-            self.fingerprints
-                .read_exact(fingerprints.as_flattened_mut())
-                .map_err(ApiError::from_spool_error)?;
-            self.has_changes = true;
-            let client = &self.state.client;
-            let result = client
-                .update_added_files(bucket, SetChange::Insert, &fingerprints, &self.step)
-                .await;
-            self.ignore_error_after_retry(result.map_err(Into::into)).await?;
-        }
-        Ok(())
+    pub async fn install_drives(&mut self) -> Result<(), ApiError> {
+        self.has_changes |= !self.drives.is_empty();
+        let result = self.drives.install_entries(&self.state.client, &self.step).await;
+        self.ignore_error_after_retry(result).await
     }
 
     async fn install_protections(&mut self) -> Result<(), ApiError> {

@@ -7,6 +7,7 @@ use sealdex_scheme::keys::MasterKey;
 
 use crate::access::{DirectoryEntry, DirectoryStore, list_snapshot_entries};
 use crate::backup::base::BackupBase;
+use crate::backup::drives::write_drives;
 use crate::backup::format::{
     BASE_KEY_ERROR, BackupReader, BackupWriter, ChainPosition, Entry, EntryKind, FRAME_BYTES,
     build_error,
@@ -72,6 +73,7 @@ async fn stream_backup(
     if base_key.is_some_and(|base_key| base_key.as_bytes() != master_key.as_bytes()) {
         return Err(build_error(BASE_KEY_ERROR));
     }
+    let user = context.get_user_share();
     let produce = async move |mut writer: BodyWriter| {
         let mut backup = BackupWriter::start(&master_key, &mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
@@ -94,13 +96,10 @@ async fn stream_backup(
             backup.write_entry(&Entry::Directory(json), &mut writer.buffer);
             writer.flush_if_full().await?;
         }
-        for bucket in 0..=u8::MAX {
-            let files = state.client.get_scanned_added_files(&settings, bucket).await?;
-            for chunk in Vec::from_iter(files).chunks(VERSIONS_PER_ENTRY) {
-                backup.write_entry(&Entry::AddedFiles(bucket, chunk.to_vec()), &mut writer.buffer);
-                writer.flush_if_full().await?;
-            }
-        }
+        let entries = scan.entries.clone().load_entries().await?;
+        write_drives((&state.client, &user), (&settings, &entries), &mut backup, &mut writer)
+            .await?;
+        drop(entries);
         while let Some((document, content)) = scan.next_document().await? {
             let version = document.compute_version_hash();
             manifest.add_versions(&[version]).await?;

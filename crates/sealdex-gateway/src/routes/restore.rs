@@ -148,7 +148,7 @@ impl Restore {
         }
         if self.importer.publish_documents().await? {
             self.quarantine.record_origin(&self.settings.step).await?;
-            self.settings.install_added_files().await?;
+            self.settings.install_drives().await?;
             self.settings.install_access().await?;
         }
         Ok(())

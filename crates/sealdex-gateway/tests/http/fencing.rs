@@ -24,6 +24,7 @@ use crate::provider::{sign_in, start_provider};
 /// The operations, other than `GET`, that change nothing which a user can read.
 const UNCHANGING_OPERATIONS: &[&str] = &[
     "accept_loss",
+    "check_labels",
     "compact_cluster",
     "create_incremental_backup",
     "export_by_query",

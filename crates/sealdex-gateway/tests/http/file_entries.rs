@@ -45,11 +45,11 @@ impl Api {
             .await;
     }
 
-    /// Follows the pages of two entries each.
+    /// Follows the pages, which are short at first.
     pub async fn list_entries(&self) -> Vec<FileEntry> {
         let (mut entries, mut after) = (Vec::new(), None);
         loop {
-            let body = json!({ "prefix": digest_path(ROOT), "after": after, "limit": 2 });
+            let body = json!({ "prefix": digest_path(ROOT), "after": after, "limit": 2 + entries.len() / 8 });
             let page = self.request("POST /v1/file-entries/list").json(&body).expect_json().await;
             let page: ListEntriesResponse = serde_json::from_value(page).unwrap();
             assert!(

@@ -74,27 +74,44 @@ async fn restore_revives_nothing_that_an_admin_removed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn added_files_are_restored_only_with_their_documents() {
+async fn drives_and_file_entries_are_restored_only_with_their_documents() {
     let (_source_system, source) = start_single_server().await;
-    let buckets = [(3, 0..2), (200, 2..300)].map(|(bucket, numbers)| {
-        let fingerprints = Vec::from_iter(numbers.map(|number| format!("{number:032}")));
-        json!({"bucket": bucket, "fingerprints": fingerprints})
-    });
-    for files in &buckets {
-        source.request("POST /v1/added-files/insert").json(files).expect_json().await;
+    source.request("POST /v1/drives").json(&json!({"name": "host:/drive/"})).expect_json().await;
+    for name in ["kept", "deleted", "retired"] {
+        source.add_file(name, name, "matter:1").await;
     }
-    source.put_document("a", json!({"text": "lease"})).await;
+    source.delete_file("deleted").await;
+    let skips = (0..600).map(|number| {
+        let path = sealdex_api::digest_path(&format!("host:/drive/{number}"));
+        json!({"op": "skip", "path": path, "content": "0".repeat(32), "label_hashes": [], "state": {}})
+    });
+    let operations = skips.chain([source.build_delete("retired").await]);
+    source.commit_entries(operations.collect()).expect_json().await;
     let backup = source.request("GET /v1/backup").expect_bytes().await;
+    let read_state = async |api: &Api| {
+        (api.list_entries().await, api.request("GET /v1/drives").expect_json().await)
+    };
 
     let (_system, target) = start_single_server().await;
-    let find_files = |files| target.request("POST /v1/added-files/find").json(files).expect_json();
     let truncated = backup[..backup.len() - 40].to_vec();
     target.request("POST /v1/restore").body(truncated).expect_error(400, "truncated").await;
-    assert_eq!(find_files(&buckets[0]).await["fingerprints"], json!([]));
+    assert_eq!(read_state(&target).await, (Vec::new(), json!({"drives": []})));
     restore_backup(&target, &backup).await;
-    for files in &buckets {
-        assert_eq!(&find_files(files).await, files);
-    }
+    let expected = read_state(&source).await;
+    assert_eq!(expected.0.iter().filter(|entry| entry.has_document).count(), 1);
+    assert!(expected.0.len() == 603 && read_state(&target).await == expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn version_that_a_restore_replaces_does_not_count_as_deleted() {
+    let (_system, api) = start_single_server().await;
+    api.add_file("memo.txt", "first", "").await;
+    let backup = api.request("GET /v1/backup").expect_bytes().await;
+    api.add_file("memo.txt", "second", "").await;
+    restore_backup(&api, &backup).await;
+    let entries = api.list_entries().await;
+    assert_eq!(entries.iter().filter(|entry| entry.has_document).count(), 1);
+    api.put_file("memo.txt", "second", "", json!({"is_sync": true})).expect_json().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
