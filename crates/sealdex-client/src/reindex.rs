@@ -2,12 +2,14 @@
 //! parsers are not part of this library.
 
 use foldhash::HashMap;
-use sealdex_text::ExtractedText;
+use sealdex_protocol::codec;
+use sealdex_text::previous_version::FIRST_ACTIVE_VERSION;
 use sealdex_text::query::Query;
+use sealdex_text::{ANALYZER_VERSION, ExtractedText};
 
 use crate::cluster::run_blocking;
 use crate::record::Record;
-use crate::snapshot::LoggedOperation;
+use crate::snapshot::{ACTIVE_ANALYZER_SETTING, LoggedOperation, get_active_analyzer};
 use crate::update::{Dependency, Records, UpdateRequest};
 use crate::{Client, Restriction, Result, SearchRequest, SearchResults, StoredDocument};
 
@@ -34,13 +36,46 @@ impl Client {
         self.0.snapshots.lock_cached_snapshot().await.get_outdated_version()
     }
 
-    /// Returns the IDs of up to `limit` outdated documents.
+    /// Returns the IDs of up to `limit` outdated documents that can be indexed again now.
     pub async fn list_outdated_ids(&self, limit: usize) -> Result<Vec<String>> {
-        self.search_outdated(limit).await?.collect_ids().await
+        // The rewrite of a run shows which of its documents of the active version have to be read.
+        let has_previous_runs = self.0.snapshots.load_migration_state().await?.has_previous_runs;
+        let version = if has_previous_runs { FIRST_ACTIVE_VERSION } else { ANALYZER_VERSION };
+        self.search_documents_before(version, limit).await?.collect_ids().await
+    }
+
+    /// Returns the analyzer version by which queries, walls and holds are decided.
+    pub fn get_active_analyzer(&self) -> u8 {
+        get_active_analyzer(&self.0.cluster)
+    }
+
+    /// Makes the current analyzer version the active one, unless a document lacks its terms. Returns
+    /// whether it is active.
+    pub async fn activate_current_analyzer(&self) -> Result<bool> {
+        let state = self.0.snapshots.load_migration_state().await?;
+        let setting_version = self.get_setting_version(ACTIVE_ANALYZER_SETTING);
+        if self.get_active_analyzer() >= ANALYZER_VERSION {
+            return Ok(true);
+        }
+        if state.min_analyzer_version < ANALYZER_VERSION
+            && self.search_outdated(1).await?.count() > 0
+        {
+            return Ok(false);
+        }
+        self.put_setting(
+            ACTIVE_ANALYZER_SETTING,
+            setting_version,
+            &codec::encode(&ANALYZER_VERSION),
+        )
+        .await
     }
 
     pub(crate) async fn search_outdated(&self, limit: usize) -> Result<SearchResults> {
-        let query = Some(Query::select_outdated_documents());
+        self.search_documents_before(ANALYZER_VERSION, limit).await
+    }
+
+    async fn search_documents_before(&self, version: u8, limit: usize) -> Result<SearchResults> {
+        let query = Some(Query::select_documents_before(version));
         let request = SearchRequest { query, limit: Some(limit), ..SearchRequest::default() };
         self.search(request).await
     }

@@ -5,12 +5,18 @@ use foldhash::HashSet;
 
 use crate::PART_SEPARATOR;
 use crate::amount::is_currency_symbol;
+use crate::analyzer::ANALYZER_VERSION;
 use crate::fold::is_unspaced;
-use crate::query::Query;
+use crate::query::{Condition, Query};
 use crate::stream::{Symbol, iter_symbols};
-use crate::term::{HAS_MEMBERS, HAS_PREVIOUS_ANALYSIS, IS_OUTDATED, can_be_word, is_extracted};
+use crate::term::{
+    HAS_ANALYSIS_5, HAS_MEMBERS, HAS_OCR, HAS_PREVIOUS_ANALYSIS, HAS_TEXT, IS_OUTDATED,
+    can_be_word, is_extracted, is_range_term, is_subject_or_copy,
+};
 use crate::tokenizer::is_single_letter;
 
+/// The oldest version whose documents are searched while they wait to be indexed again.
+pub const FIRST_ACTIVE_VERSION: u8 = 4;
 /// The version that did not join abbreviations with spaces, such as `U. S. C.`.
 pub const PREVIOUS_ANALYZER_VERSION: u8 = 2;
 const MAX_ABBREVIATION_LETTERS: usize = 6;
@@ -69,20 +75,48 @@ pub fn may_be_artifact(word: &str) -> bool {
 impl Query {
     /// Returns the query for the documents that are waiting to be indexed again.
     pub fn select_outdated_documents() -> Self {
-        Self::any([IS_OUTDATED, HAS_PREVIOUS_ANALYSIS].map(Self::from_term))
+        Self::select_documents_before(ANALYZER_VERSION)
     }
 
-    /// Returns a query for the documents that match `self`, or may do so once they are reindexed.
-    pub fn include_outdated_documents(&self) -> Self {
-        Self::any([self.clone(), self.select_affected_documents()])
+    /// Returns the query for the texts and files that lack the terms of `analyzer_version`, which is
+    /// at least [`FIRST_ACTIVE_VERSION`].
+    pub fn select_documents_before(analyzer_version: u8) -> Self {
+        match analyzer_version {
+            ..=FIRST_ACTIVE_VERSION => {
+                Self::any([IS_OUTDATED, HAS_PREVIOUS_ANALYSIS].map(Self::from_term))
+            }
+            _ => Self::all([Self::from_term(HAS_TEXT), !Self::from_term(HAS_ANALYSIS_5)]),
+        }
     }
 
-    /// Returns the query for the outdated documents that may match `self` once they are reindexed.
-    pub fn select_affected_documents(&self) -> Self {
-        Self::all([
-            Self::select_outdated_documents(),
-            self.remove_leaves(Self::depends_on_analysis),
-        ])
+    /// Returns a query for the documents that match `self`, or may do so once they have the terms of
+    /// `analyzer_version`.
+    pub fn include_documents_before(&self, analyzer_version: u8) -> Self {
+        let possible = self.remove_leaves(Self::depends_on_analysis);
+        let affected = Self::all([Self::select_documents_before(analyzer_version), possible]);
+        Self::any([self.clone(), affected])
+    }
+
+    /// Returns the first analyzer version that can be active and has the terms of this query, or 0 if
+    /// it has only labels.
+    pub fn get_min_analyzer(&self) -> u8 {
+        let is_new_term = |term: &str| term == HAS_OCR || is_subject_or_copy(term);
+        let is_new_leaf = |leaf: &Self| match leaf {
+            Self::Term(term) | Self::Prefix(term) => is_new_term(term),
+            Self::Check(check) => matches!(&check.0, Condition::Pattern(pattern)
+                if pattern.has_leaf(&|leaf| leaf.get_term().is_some_and(|term| is_new_term(term)))),
+            _ => false,
+        };
+        match self.has_leaf(Self::depends_on_analysis) {
+            false => 0,
+            true if self.has_leaf(is_new_leaf) => 5,
+            true => FIRST_ACTIVE_VERSION,
+        }
+    }
+
+    /// Whether the query has a term that record format 4 derives from labels, which earlier runs lack.
+    pub fn needs_current_runs(&self) -> bool {
+        self.has_leaf(|leaf| matches!(leaf, Self::Term(term) if is_range_term(term)))
     }
 
     /// Whether reindexing can change the value of this leaf.

@@ -26,7 +26,10 @@ pub const HAS_FOREIGN_DATES: &str = "M:foreign-dates";
 pub const HAS_MEMBERS: &str = "M:members";
 /// One of its labels is no date, but has a [variant](crate::list_label_variants) that is one.
 pub const HAS_VARIANT_DATE: &str = "M:variant-date";
-/// An [earlier version](crate::previous_version) of the analyzer indexed the content with positions.
+/// The document has the terms of analyzer 5. A later version adds its own marker, so no run has to be
+/// rewritten to find the documents that lack it.
+pub const HAS_ANALYSIS_5: &str = "M:analyzer-5";
+/// A [version](crate::previous_version) of the analyzer before 4 indexed the content with positions.
 pub const HAS_PREVIOUS_ANALYSIS: &str = "M:previous-analyzer";
 /// Only the words of the document's content are known, without positions or fields.
 pub const IS_OUTDATED: &str = "M:outdated";
@@ -96,6 +99,11 @@ pub fn is_label_only(term: &str) -> bool {
 /// Whether `term` is a word of a sender, a recipient or a subject.
 pub fn is_mail_word(term: &str) -> bool {
     term.starts_with(FIELD_TAGS) && !term.starts_with('N')
+}
+
+/// Whether `term` is a word of `subject:`, `cc:` or `bcc:`.
+pub(crate) fn is_subject_or_copy(term: &str) -> bool {
+    term.starts_with(['J', 'D', 'E'])
 }
 
 /// Returns the term of the documents whose dates without a zone are read in `time_zone`.

@@ -129,7 +129,7 @@ impl Client {
             let labeled = whole.replace_relation(Some(Relation::for_new_container()));
             let is_inherited = |query: &_| {
                 let is_covered = match whole.get_analyzer_version() {
-                    0 => whole.may_match(query),
+                    0 => whole.may_match(query, sealdex_text::ANALYZER_VERSION),
                     _ => whole.is_covered_by(query),
                 };
                 is_covered && !labeled.is_covered_by(query)

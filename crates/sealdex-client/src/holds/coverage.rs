@@ -57,8 +57,10 @@ impl CoverageCache {
     ) {
         if holds.is_empty() {
             *ordinals = OrdinalSet::default();
-        } else if let Some(index) =
-            run.get_resident_index().filter(|_| !run.descriptor.format.has_outdated_records())
+        } else if !run.has_current_format() && holds.union.needs_current_runs() {
+            return;
+        } else if let Some(index) = run.get_resident_index()
+            && run.descriptor.format.get_min_analyzer() >= holds.get_required_analyzer()
         {
             retain_possible(holds.get_formula(&snapshots.cluster.keys), index, ordinals, true);
         }
@@ -98,7 +100,7 @@ impl CoverageCache {
             let run = &catalog.runs[index].run;
             run.has_segment() && !searches.by_run.contains_key(&run.id)
         }));
-        let query = holds.union.clone();
+        let query = (holds.union.clone(), holds.get_required_analyzer());
         let task = find_candidates(snapshots.clone(), query, catalog.clone(), run_indexes.clone());
         let task = AbortOnDropHandle::new(get_large_runtime().spawn(task));
         let result = task.map(|result| result.ok().flatten()).boxed().shared();
@@ -117,13 +119,13 @@ impl Search {
 
 async fn find_candidates(
     snapshots: Arc<Snapshots>,
-    mut query: Query,
+    (mut query, analyzer_version): (Query, u8),
     catalog: Arc<CatalogView>,
     run_indexes: Vec<usize>,
 ) -> Option<Candidates> {
     let runs = Vec::from_iter(run_indexes.iter().map(|&index| &catalog.runs[index]));
-    if runs.iter().any(|run| run.descriptor.format.has_outdated_records()) {
-        query = query.include_outdated_documents();
+    if runs.iter().any(|run| run.descriptor.format.get_min_analyzer() < analyzer_version) {
+        query = query.include_documents_before(analyzer_version);
     }
     if query.check_prefix_lengths(catalog.stored_document_count).is_err() {
         // The words and prefixes of each pattern remain.

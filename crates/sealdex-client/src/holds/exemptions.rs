@@ -133,8 +133,9 @@ impl Client {
                 .map(|ordinal| run.read_record(cluster, ordinal, Lane::Bulk))
                 .buffer_unordered(MAX_CONCURRENT_READS);
             while let Some(record) = records.try_next().await? {
-                let covering =
-                    single_holds.iter().filter(|(_, hold)| record.may_match(&hold.union));
+                let covering = single_holds
+                    .iter()
+                    .filter(|(_, hold)| record.may_match(&hold.union, hold.active_analyzer));
                 let hold_ids = Vec::from_iter(covering.map(|&(id, _)| id));
                 if !hold_ids.is_empty() {
                     groups.entry(hold_ids).or_default().insert(hash_version(&record));

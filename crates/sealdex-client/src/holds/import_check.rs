@@ -96,7 +96,9 @@ impl BindingHolds<'_> {
         for &index in &indexes {
             holds.retain(|hold| !self.exemptions[index].hold_ids.contains(&hold.get_tombstone()));
         }
-        let subset = Arc::new(HoldTable::from_holds(&holds, self.all.version)?);
+        let mut subset = HoldTable::from_holds(&holds, self.all.version)?;
+        subset.active_analyzer = self.all.active_analyzer;
+        let subset = Arc::new(subset);
         subsets.insert(indexes, subset.clone());
         Ok(subset)
     }

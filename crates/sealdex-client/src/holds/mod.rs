@@ -94,6 +94,9 @@ impl Client {
                 return Ok(existing.clone());
             }
             check_new_query(&hold.query, &query)?;
+            // It covers documents by the active analysis, and reindexing must take none out of it.
+            let analyzer_version = hold.analyzer_version.min(table.active_analyzer);
+            let hold = Hold { analyzer_version, ..hold.clone() };
             let holds = [&table.holds[..], std::slice::from_ref(&hold)].concat();
             let table_bytes = encode_holds(&holds).len();
             check_limit("the table of all holds", table_bytes, MAX_HOLD_TABLE_BYTES)?;

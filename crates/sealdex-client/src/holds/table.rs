@@ -7,6 +7,7 @@ use sealdex_protocol::proposal::SettingVersion;
 use sealdex_protocol::state::StoredSetting;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::search::Formula;
+use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::list_covering_terms;
 use sealdex_text::query::{Grammar, Query};
 use sealdex_text::term::{HAS_WARNING, is_label_only};
@@ -19,6 +20,7 @@ use crate::error::{Error, Result};
 use crate::formula::{Condition, convert_query};
 use crate::record::{HoldId, Record, assume_further_content};
 use crate::settings::{Setting, decrypt_setting, get_setting};
+use crate::snapshot::get_active_analyzer;
 
 pub(crate) struct HoldTable {
     pub(super) version: u64,
@@ -32,6 +34,10 @@ pub(crate) struct HoldTable {
     pub kept: KeptHolds,
     /// The disjunction of `covering_queries`.
     pub(super) union: Query,
+    /// The result of [`Query::get_min_analyzer`] for `union`.
+    min_analyzer: u8,
+    /// The latest version, which relies on no earlier analysis, unless a [`HoldCache`] has loaded the table.
+    pub(super) active_analyzer: u8,
     formula: OnceLock<Formula<Condition>>,
 }
 
@@ -44,12 +50,15 @@ impl HoldCache {
     pub fn load_table(&self, cluster: &Cluster) -> Result<Arc<HoldTable>> {
         let version = cluster.read_state(|state| state.get_setting_version(HOLDS_SETTING));
         let mut cached = self.0.lock();
-        match &*cached {
-            Some(table) if table.version >= version => Ok(table.clone()),
-            _ => Ok(cached
-                .insert(Arc::new(HoldTable::parse(get_setting(cluster, HOLDS_SETTING)?)?))
-                .clone()),
+        let is_current = |table: &&Arc<HoldTable>| {
+            table.version >= version
+                && (table.active_analyzer == ANALYZER_VERSION
+                    || table.active_analyzer == get_active_analyzer(cluster))
+        };
+        if let Some(table) = cached.as_ref().filter(is_current) {
+            return Ok(table.clone());
         }
+        Ok(cached.insert(HoldTable::load(cluster, get_setting(cluster, HOLDS_SETTING)?)?).clone())
     }
 
     /// Returns the table in `stored`, which is the setting of an earlier state.
@@ -62,12 +71,18 @@ impl HoldCache {
         if let Some(table) = cached.as_ref().filter(|table| table.version == stored.version) {
             return Ok(table.clone());
         }
-        let table = HoldTable::parse(Some(decrypt_setting(cluster, HOLDS_SETTING, stored)?))?;
-        Ok(cached.insert(Arc::new(table)).clone())
+        let table =
+            HoldTable::load(cluster, Some(decrypt_setting(cluster, HOLDS_SETTING, stored)?))?;
+        Ok(cached.insert(table).clone())
     }
 }
 
 impl HoldTable {
+    fn load(cluster: &Cluster, setting: Option<Setting>) -> Result<Arc<Self>> {
+        let active_analyzer = get_active_analyzer(cluster);
+        Ok(Arc::new(Self { active_analyzer, ..Self::parse(setting)? }))
+    }
+
     pub(super) fn parse(setting: Option<Setting>) -> Result<Self> {
         let (version, holds) = match setting {
             Some(setting) => (setting.version, decode_holds(&setting.value)?),
@@ -87,11 +102,13 @@ impl HoldTable {
         Ok(Self {
             version,
             holds,
+            min_analyzer: covering_queries.iter().map(Query::get_min_analyzer).max().unwrap_or(0),
             union: Query::any(covering_queries.clone()),
             queries,
             variant_queries,
             covering_queries,
             kept,
+            active_analyzer: ANALYZER_VERSION,
             formula: OnceLock::new(),
         })
     }
@@ -115,7 +132,7 @@ impl HoldTable {
     pub fn select_candidates(&self) -> Query {
         let is_pattern =
             |leaf: &Query| matches!(leaf, Query::Check(_) | Query::Prefix(_) | Query::Date(_));
-        self.union.include_outdated_documents().remove_leaves(is_pattern)
+        self.union.include_documents_before(self.get_required_analyzer()).remove_leaves(is_pattern)
     }
 
     /// Returns the IDs of the holds whose covering query satisfies `predicate`.
@@ -135,9 +152,19 @@ impl HoldTable {
         self.formula.get_or_init(|| convert_query(keys, &self.union))
     }
 
+    /// Returns the analyzer version without which a document may be covered, or 0 if labels decide.
+    pub(super) fn get_required_analyzer(&self) -> u8 {
+        match self.min_analyzer {
+            0 => 0,
+            version => version.max(self.active_analyzer),
+        }
+    }
+
     /// Whether a hold covers `record`.
     fn covers_record(&self, record: &Record) -> bool {
-        !self.is_empty() && record.may_match(&self.union) && !record.get_role().is_deleted()
+        !self.is_empty()
+            && record.may_match(&self.union, self.active_analyzer)
+            && !record.get_role().is_deleted()
     }
 
     /// Fails unless each hold that covers `old` also covers `new`, with the same content.
@@ -149,8 +176,11 @@ impl HoldTable {
             |new: &&Record| new.hash_content() == old.hash_content() && !new.conceals_content(old);
         let new = new.filter(has_content).map(Record::upgrade);
         // An outdated file may match any word, but its next analysis need not restore one that it lacks.
+        let may_match = |record: &Record, query: &_| record.may_match(query, self.active_analyzer);
+        let tests: [&dyn Fn(&Record, &Query) -> bool; 2] =
+            [&may_match, &Record::matches_without_extra_steps];
         let is_violated = |query: &Query| {
-            [Record::may_match, Record::matches_without_extra_steps].iter().any(|matches| {
+            tests.iter().any(|matches| {
                 matches(old, query) && !new.as_ref().is_some_and(|new| matches(new, query))
             })
         };

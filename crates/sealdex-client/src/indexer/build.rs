@@ -10,6 +10,7 @@ use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{BuildOptions, SegmentSource, SourceText, build_segment};
+use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::DocumentDate;
 
 use super::contents::{Repacking, RunRecords, pack_contents};
@@ -202,6 +203,10 @@ impl Indexer {
             })
             .await?;
         let records = Vec::from_iter(located.0.iter().map(|(record, _)| record.clone()));
+        let outdated = records.iter().filter(|hashed| hashed.record.is_outdated());
+        let min_analyzer_version = outdated
+            .map(|hashed| hashed.record.get_analyzer_version())
+            .fold(ANALYZER_VERSION, u8::min);
         let locations = located.0.iter().map(|&(_, location)| location);
         let table_entries = locations.zip(date_stamps).collect();
         let write_data = async move {
@@ -227,7 +232,7 @@ impl Indexer {
         let ((data, data_uploads), segment) = tokio::try_join!(write_data, write_segment)?;
         objects.extend(data.iter_objects());
         uploads.extend(data_uploads);
-        let format = RunFormat::Segment8(sections);
+        let format = RunFormat::Segment8(sections, min_analyzer_version);
         let descriptor =
             RunDescriptor { document_count, pair_count, data, has_foreign_content, purged, format };
         Ok(BuiltRun { id, shard, descriptor, segment, records, table_entries, objects, uploads })
@@ -264,7 +269,7 @@ impl Indexer {
         let mut data = writer.append_bytes(&table).await?;
         run.uploads.extend(writer.finish_uploads().await?);
         run.objects.extend(data.iter_objects());
-        let RunFormat::Segment8(sections) = &mut run.descriptor.format else {
+        let RunFormat::Segment8(sections, _) = &mut run.descriptor.format else {
             unreachable!("a built run has the current format")
         };
         data.append_extents(run.descriptor.data.slice(sections.table_bytes, u64::MAX));

@@ -8,11 +8,11 @@ use foldhash::{HashSet, HashSetExt};
 use sealdex_protocol::codec;
 use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_DOCUMENT_KEYWORDS, MAX_FILE_NAME_BYTES};
 use sealdex_text::previous_version::{
-    PREVIOUS_ANALYZER_VERSION, is_rebuilt_text, list_possible_abbreviations,
+    FIRST_ACTIVE_VERSION, PREVIOUS_ANALYZER_VERSION, is_rebuilt_text, list_possible_abbreviations,
 };
 use sealdex_text::query::Query;
 use sealdex_text::term;
-use sealdex_text::{ANALYZER_VERSION, DocumentDate, MailFields, remove_label_quotes};
+use sealdex_text::{DocumentDate, MailFields, remove_label_quotes};
 use sealdex_text::{
     build_variant_term, list_deniable_labels, list_label_variants, list_range_terms,
     may_have_range_terms, may_have_variants,
@@ -22,6 +22,7 @@ use super::analysis::Analysis;
 use super::escaped_words::escape_word;
 use super::layout::{
     ContentLocation, Details, FIRST_FORMAT_WITH_DETAILS, HoldId, RECORD_FORMAT, Record,
+    get_equivalent_version,
 };
 use crate::document::{Body, BodyKind, Content, ContentSource, Document, StoredAnalysis};
 use crate::document::{hash_content, validate_id, validate_keyword};
@@ -215,7 +216,7 @@ impl<'a> Parts<'a> {
             relation.sanitize()?;
         }
         let mut parts = Parts { words, details: self.details.replace_analysis(details), ..self };
-        if parts.kind != BodyKind::Text || parts.details.analyzer_version != ANALYZER_VERSION {
+        if parts.kind != BodyKind::Text || parts.details.analyzer_version < FIRST_ACTIVE_VERSION {
             return Ok(parts.encode());
         }
         // No writer can store a text that its own words do not find.
@@ -229,6 +230,8 @@ impl<'a> Parts<'a> {
     }
 
     pub fn encode(mut self) -> Record {
+        self.details.analyzer_version =
+            get_equivalent_version(self.details.analyzer_version, || self.kind.clone());
         let labels = &self.details.labels;
         let mut terms = PackedTerms::with_capacity(labels.len() + self.words.len());
         let mut details = Vec::new();
@@ -332,7 +335,8 @@ impl<'a> Parts<'a> {
                 || has_unknown_members(&self.kind, details.analyzer_version))
             .then_some(term::HAS_MEMBERS),
             is_outdated.then_some(term::IS_OUTDATED),
-            (1..ANALYZER_VERSION)
+            (has_text && details.analyzer_version >= 5).then_some(term::HAS_ANALYSIS_5),
+            (1..FIRST_ACTIVE_VERSION)
                 .contains(&details.analyzer_version)
                 .then_some(term::HAS_PREVIOUS_ANALYSIS),
         ];

@@ -215,9 +215,10 @@ impl Record {
             && !self.get_role().is_hidden()
     }
 
-    /// Returns [`Details::analyzer_version`] without decoding the other details.
+    /// Returns the latest analyzer version that gives this record's terms.
     pub fn get_analyzer_version(&self) -> u8 {
-        split_details(&mut &self.0[..]).expect(WELL_FORMED).first().copied().unwrap_or(0)
+        let details = split_details(&mut &self.0[..]).expect(WELL_FORMED);
+        get_equivalent_version(details.first().copied().unwrap_or(0), || self.get_kind())
     }
 
     /// Returns the offset of `keyword`, which must be a slice from this record's header.
@@ -293,6 +294,14 @@ impl Record {
         let kind = codec::decode_next(&mut rest).expect(WELL_FORMED);
         (kind, self.0.len() - rest.len())
     }
+}
+
+/// Analyzer 5 differs from 4 only in what it takes from files, so no text is indexed again.
+pub(super) fn get_equivalent_version(
+    analyzer_version: u8,
+    get_kind: impl FnOnce() -> BodyKind,
+) -> u8 {
+    if analyzer_version == 4 && get_kind() == BodyKind::Text { 5 } else { analyzer_version }
 }
 
 /// Advances `record` past its header and details, and returns the encoded details.

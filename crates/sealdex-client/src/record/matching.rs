@@ -13,9 +13,11 @@ use crate::error::{Error, Result};
 const MAX_LINEAR_SEARCHES: usize = 8;
 
 impl Record {
-    /// Like [`Self::is_covered_by`], but also true if the match is unknown until it is indexed again.
-    pub fn may_match(&self, query: &Query) -> bool {
-        match self.is_outdated() {
+    /// Like [`Self::is_covered_by`], but also true if this record lacks the terms of `active_analyzer`
+    /// or of a field in `query`, and may match once it has them.
+    pub fn may_match(&self, query: &Query, active_analyzer: u8) -> bool {
+        let get_required = || query.get_min_analyzer().max(active_analyzer);
+        match self.is_outdated() && self.get_analyzer_version() < get_required() {
             true => self.is_covered_by(&query.remove_leaves(Query::depends_on_analysis)),
             false => self.is_covered_by(query),
         }

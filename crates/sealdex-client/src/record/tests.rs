@@ -417,7 +417,7 @@ fn variants_that_format_2_indexed_as_labels_remain_only_for_walls() {
     assert_matches(&record, "public;\"adverse client:acme\"", "client:acme");
     assert!(is_denied(&record, "client:acme") && record.upgrade().is_outdated());
     assert!(record.matches(&Query::select_outdated_documents()));
-    assert!(record.may_match(&parse_query("lease").unwrap()));
+    assert!(record.may_match(&parse_query("lease").unwrap(), sealdex_text::ANALYZER_VERSION));
     for (required, expected) in [(label, true), ("client:acme", false), ("public", false)] {
         let restriction = Restriction::new(&[required.into()], &[]).unwrap();
         assert_eq!(restriction.allows_record(&record), expected, "{required}");

@@ -13,6 +13,7 @@ use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::Formula;
+use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::query::{ExtraSteps, Grammar, Query};
 use sealdex_text::term::is_range_term;
 
@@ -46,8 +47,10 @@ struct Rule {
     /// What `required` and `granted` demand.
     requirement: OnceLock<Formula<Condition>>,
     walls: OnceLock<RuleWalls>,
-    /// See [`Restriction::depends_on_analysis`].
-    depends_on_analysis: OnceLock<bool>,
+    /// See [`Restriction::set_active_analyzer`].
+    active_analyzer: Option<u8>,
+    /// See [`Restriction::get_min_analyzer`].
+    min_analyzer: OnceLock<u8>,
     /// See [`Restriction::load_decision`].
     decisions: OnceLock<Arc<Cache<(RunId, u32), bool>>>,
 }
@@ -115,7 +118,7 @@ impl Restriction {
     fn get_rule_mut(&mut self) -> &mut Rule {
         let rule = Arc::make_mut(self.0.get_or_insert_default());
         rule.walls.take();
-        rule.depends_on_analysis.take();
+        rule.min_analyzer.take();
         rule.requirement.take();
         rule.decisions.take();
         rule
@@ -249,10 +252,29 @@ impl Restriction {
         self.iter_denied_sets().flat_map(KeywordSet::get_queries)
     }
 
-    /// Whether reindexing can hide a document, because a word, a phrase or a field is denied.
-    pub(crate) fn depends_on_analysis(&self) -> bool {
-        let compute = || self.iter_denied().any(|query| query.has_leaf(Query::depends_on_analysis));
-        self.0.as_ref().is_some_and(|rule| *rule.depends_on_analysis.get_or_init(compute))
+    /// Returns the greatest [`Query::get_min_analyzer`] of the denied queries. Unless it is 0,
+    /// reindexing can hide a document.
+    pub(crate) fn get_min_analyzer(&self) -> u8 {
+        let compute = || self.iter_denied().map(Query::get_min_analyzer).max().unwrap_or(0);
+        self.0.as_ref().map_or(0, |rule| *rule.min_analyzer.get_or_init(compute))
+    }
+
+    /// Whether a denied query has a term that the runs of the previous release lack.
+    pub(crate) fn needs_current_runs(&self) -> bool {
+        self.iter_denied().any(Query::needs_current_runs)
+    }
+
+    /// Lets denied words be decided by the analysis of `version`, which is a result of
+    /// [`Client::get_active_analyzer`](crate::Client::get_active_analyzer). By default, gets and
+    /// updates wait for the latest analysis.
+    pub fn set_active_analyzer(&mut self, version: u8) {
+        if self.get_active_analyzer() != version && self.get_min_analyzer() > 0 {
+            self.get_rule_mut().active_analyzer = Some(version);
+        }
+    }
+
+    fn get_active_analyzer(&self) -> u8 {
+        self.0.as_ref().and_then(|rule| rule.active_analyzer).unwrap_or(ANALYZER_VERSION)
     }
 
     /// Like [`Self::allows_record`], but fails if `record` is allowed only by an outdated analysis.
@@ -260,8 +282,8 @@ impl Restriction {
         let is_allowed = self.allows_record(record);
         if is_allowed
             && record.is_outdated()
-            && self.depends_on_analysis()
-            && self.iter_denied().any(|query| record.may_match(query))
+            && self.get_min_analyzer() > 0
+            && self.iter_denied().any(|query| record.may_match(query, self.get_active_analyzer()))
         {
             let reason =
                 "a denied word may hide a document that is being indexed again; retry later";
@@ -342,9 +364,10 @@ impl Restriction {
         let Some(index) = index else { return false };
         let requirement =
             rule.requirement.get_or_init(|| convert_query(keys, &Query::all(self.iter_required())));
-        let outdated = || convert_query(keys, &Query::select_outdated_documents());
+        let required = self.get_min_analyzer().max(self.get_active_analyzer());
+        let outdated = || convert_query(keys, &Query::select_documents_before(required));
         is_certain(requirement, index, old, true)
-            && (!self.depends_on_analysis() || is_certain(&outdated(), index, old, false))
+            && (self.get_min_analyzer() == 0 || is_certain(&outdated(), index, old, false))
             && self.get_walls(keys).iter().all(|wall| is_certain(&wall.formula, index, old, false))
             && rule
                 .protected_labels

@@ -42,7 +42,7 @@ async fn run_step(
     searches: Vec<Arc<PreparedSearch>>,
 ) -> impl Stream<Item = Result<SearchResults>> {
     let mut outcomes = Vec::from_iter(searches.iter().map(|_| Ok(None)));
-    let epoch = client.0.snapshots.get_current_epoch();
+    let epoch = client.0.snapshots.get_migration_epoch();
     // Servers see the order within a batch, and the caller's order is often that of the keywords.
     let mut indexes =
         Vec::from_iter((0..searches.len()).filter(|&index| searches[index].is_batchable));

@@ -61,7 +61,7 @@ impl Client {
 
     async fn run_prepared_search(&self, search: PreparedSearch) -> Result<SearchResults> {
         let search = Arc::new(search);
-        let epoch = self.0.snapshots.get_current_epoch();
+        let epoch = self.0.snapshots.get_migration_epoch();
         let first_attempt = self.0.searcher.run_search(&search);
         outdated::search_current_documents(self, &search, epoch, first_attempt).await
     }

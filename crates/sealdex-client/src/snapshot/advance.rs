@@ -7,6 +7,7 @@ use sealdex_protocol::RunId;
 use sealdex_protocol::state::ClusterState;
 use sealdex_scheme::keys::DocumentHash;
 
+use super::migration::MigrationState;
 use super::refusals::get_refusals;
 use super::tail::Tail;
 use super::{CatalogView, LoggedOperation, LoggedUpdate};
@@ -32,7 +33,14 @@ impl Snapshot {
         let runs =
             self.catalog.runs.iter().filter(|run| run.descriptor.format.has_outdated_records());
         let run_ids = runs.map(|run| u128::from_le_bytes(run.run.id.0) as u64);
-        run_ids.chain(self.tail.last_outdated_index).reduce(u64::wrapping_add)
+        run_ids.chain(self.tail.last_outdated_indexes.values().copied()).reduce(u64::wrapping_add)
+    }
+
+    pub(super) fn get_migration_state(&self) -> MigrationState {
+        let sealed = self.catalog.migration_state;
+        let tail_version = self.tail.last_outdated_indexes.keys().next().copied();
+        let min_analyzer_version = sealed.min_analyzer_version.min(tail_version.unwrap_or(u8::MAX));
+        MigrationState { min_analyzer_version, ..sealed }
     }
 
     /// Whether the update at `index`, which this snapshot includes, was refused.

@@ -9,9 +9,11 @@ use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
 use sealdex_scheme::keys::{KeywordDigest, Purpose};
 use sealdex_scheme::resident::ResidentIndex;
+use sealdex_text::ANALYZER_VERSION;
 use sealdex_transport::Lane;
 
 use super::deletions::DeletionDelta;
+use super::migration::MigrationState;
 use super::run::{MAX_CONCURRENT_LOADS, RunFormat, RunView};
 use super::table_store::TableStore;
 use crate::cluster::{Cluster, run_blocking, run_concurrently};
@@ -30,6 +32,7 @@ pub(crate) struct CatalogView {
     pub stored_document_count: u64,
     /// The greatest depth of the shard of a run with a segment.
     pub leaf_depth: u8,
+    pub(super) migration_state: MigrationState,
     /// The runs from which counts are estimated.
     sample_indexes: Vec<usize>,
     is_loaded: AtomicBool,
@@ -71,7 +74,15 @@ impl CatalogView {
             run.has_segment()
                 && run.shard.prefix >> run.shard.depth.saturating_sub(SAMPLE_DEPTH) == 0
         }));
+        let formats = runs.iter().map(|run| run.descriptor.format);
+        let migration_state = MigrationState {
+            min_analyzer_version: formats
+                .map(RunFormat::get_min_analyzer)
+                .fold(ANALYZER_VERSION, u8::min),
+            has_previous_runs: !runs.iter().all(RunView::has_current_format),
+        };
         let mut view = Self {
+            migration_state,
             source,
             runs,
             row_runs,

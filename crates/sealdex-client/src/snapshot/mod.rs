@@ -1,5 +1,6 @@
 //! The decrypted state at one log index: runs, deletion sets and the tail.
 
+mod active_analyzer;
 mod advance;
 mod catalog;
 mod date_stamps;
@@ -7,6 +8,7 @@ mod deletions;
 mod disk_cache;
 mod keystream;
 mod lookup;
+mod migration;
 mod own_updates;
 mod refusals;
 mod row_table;
@@ -25,12 +27,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+pub(crate) use active_analyzer::{ACTIVE_ANALYZER_SETTING, get_active_analyzer};
 pub(crate) use advance::Snapshot;
 use advance::can_keep_catalog;
 pub(crate) use catalog::CatalogView;
 pub(crate) use date_stamps::{DateStamp, UpdatedDates};
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals, find_replaced_versions};
+use migration::MigrationTracker;
+pub(crate) use migration::{MigrationEpoch, MigrationState};
 pub(crate) use own_updates::{OwnUpdates, load_updates};
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use row_table::{Row, RowTable, RowTerm, RowVersion, hash_row_key, retain_latest_rows};
@@ -71,8 +76,7 @@ pub(crate) struct Snapshots {
     cached_catalog: parking_lot::Mutex<Arc<CatalogView>>,
     /// The lowest catalog version that a snapshot may keep.
     required_version: AtomicU64,
-    /// Counts the changes between snapshots without and with outdated documents.
-    outdated_change_count: AtomicU64,
+    migration: MigrationTracker,
     /// Held while the changes to `current` are loaded and applied.
     pub advancing: Mutex<()>,
     /// Never held across I/O.
@@ -94,7 +98,7 @@ impl Snapshots {
             loaded_catalog: Mutex::default(),
             cached_catalog: parking_lot::Mutex::default(),
             required_version: AtomicU64::new(0),
-            outdated_change_count: AtomicU64::new(0),
+            migration: MigrationTracker::default(),
             advancing: Mutex::default(),
             current: RwLock::default(),
         }
@@ -114,17 +118,23 @@ impl Snapshots {
         });
     }
 
-    /// Returns `None` if the last snapshot may have outdated documents. If two calls return the same
-    /// number, no snapshot between them had any.
-    pub fn get_current_epoch(&self) -> Option<u64> {
-        Some(self.outdated_change_count.load(Ordering::Acquire)).filter(|count| count % 2 == 0)
+    /// Returns the epoch of the last snapshot.
+    pub fn get_migration_epoch(&self) -> MigrationEpoch {
+        self.migration.get_epoch()
+    }
+
+    /// Returns the state of a snapshot that includes every acknowledged update.
+    pub async fn load_migration_state(self: &Arc<Self>) -> Result<MigrationState> {
+        self.retry_read(|| async {
+            self.cluster.run_barrier().await?;
+            Ok(self.lock_snapshot().await?.get_migration_state())
+        })
+        .await
     }
 
     /// Call this with each new `snapshot`, before a search can read it.
     pub(super) fn update_epoch(&self, snapshot: &Snapshot) {
-        if snapshot.get_outdated_version().is_some() == self.get_current_epoch().is_some() {
-            self.outdated_change_count.fetch_add(1, Ordering::Release);
-        }
+        self.migration.record_state(snapshot.get_migration_state());
     }
 
     /// Returns the catalog of the last snapshot, which may be out of date.

@@ -10,6 +10,7 @@ use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::segment::{SegmentReader, TextIndex};
+use sealdex_text::ANALYZER_VERSION;
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -46,8 +47,8 @@ pub(crate) struct RunDescriptor {
     pub format: RunFormat,
 }
 
-/// Named by the format of the run's segment. A merge rewrites a run of an earlier one, and searches
-/// fail until then.
+/// Named by the format of the run's segment. A merge rewrites a run of an earlier one. Until then it
+/// is searched as it is, unless [`RunView::is_outdated`].
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RunFormat {
     /// The data starts with the document hashes.
@@ -57,7 +58,8 @@ pub(crate) enum RunFormat {
     Segment7Record2(RunSections),
     /// Its index has the terms of record format 3.
     Segment8Record3(RunSections),
-    Segment8(RunSections),
+    /// Has the lowest analyzer version of any text or file.
+    Segment8(RunSections, u8),
     /// The data is a [`RowTable`], and the run has no documents.
     Rows,
 }
@@ -101,7 +103,7 @@ impl RunDescriptor {
         match self.format {
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
-            | RunFormat::Segment8(sections) => sections.key_epoch,
+            | RunFormat::Segment8(sections, _) => sections.key_epoch,
             RunFormat::Segment5 | RunFormat::Segment6(_) | RunFormat::Rows => 0,
         }
     }
@@ -111,7 +113,7 @@ impl RunDescriptor {
         match self.format {
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
-            | RunFormat::Segment8(sections) => sections.weighted_pair_count,
+            | RunFormat::Segment8(sections, _) => sections.weighted_pair_count,
             RunFormat::Segment5 | RunFormat::Segment6(_) | RunFormat::Rows => self.pair_count,
         }
     }
@@ -124,12 +126,21 @@ impl RunFormat {
             Self::Segment6(sections) => Some(sections.table_bytes),
             Self::Segment7Record2(sections)
             | Self::Segment8Record3(sections)
-            | Self::Segment8(sections) => Some(sections.table_bytes),
+            | Self::Segment8(sections, _) => Some(sections.table_bytes),
+        }
+    }
+
+    /// Returns a lower bound of the analyzer versions of the run's texts and files.
+    pub fn get_min_analyzer(self) -> u8 {
+        match self {
+            Self::Segment8(_, version) => version,
+            Self::Segment8Record3(RunSections { outdated_record_count: 0, .. }) => 4,
+            _ => 0,
         }
     }
 
     pub fn has_outdated_records(self) -> bool {
-        !matches!(self, Self::Segment8(RunSections { outdated_record_count: 0, .. }))
+        self.get_min_analyzer() < ANALYZER_VERSION
     }
 }
 
@@ -213,12 +224,18 @@ impl RunView {
         })
     }
 
+    /// Whether searches fail until a merge has rewritten the run.
     pub fn is_outdated(&self) -> bool {
-        !matches!(self.descriptor.format, RunFormat::Segment8(_))
+        !self.has_current_format()
+            && !matches!(self.descriptor.format, RunFormat::Segment8Record3(_))
     }
 
-    /// Returns `None` until the index is loaded, and for an outdated run, whose index lacks the terms
-    /// that [`Record::upgrade`] derives.
+    /// Whether the index has every term that [`Record::upgrade`] derives.
+    pub fn has_current_format(&self) -> bool {
+        matches!(self.descriptor.format, RunFormat::Segment8(..))
+    }
+
+    /// Returns `None` until the index is loaded, and for an outdated run.
     pub fn get_resident_index(&self) -> Option<&ResidentIndex> {
         Some(&self.index.get().filter(|_| !self.is_outdated())?.resident)
     }
@@ -437,7 +454,7 @@ impl RunView {
             RunFormat::Rows => self.descriptor.data.get_length(),
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
-            | RunFormat::Segment8(sections) => sections.table_bytes,
+            | RunFormat::Segment8(sections, _) => sections.table_bytes,
         }
     }
 

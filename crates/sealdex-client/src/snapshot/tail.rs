@@ -3,6 +3,7 @@
 use foldhash::fast::RandomState;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
+use std::collections::BTreeMap;
 
 use super::date_stamps::UpdatedDates;
 use super::rows::TailRows;
@@ -22,8 +23,8 @@ pub(crate) struct Tail {
     /// Together they hold every put of `updates`, in order. None is empty.
     indexes: Vec<TailIndex>,
     hasher: RandomState,
-    /// The index of the last of `updates` that puts an outdated document.
-    pub(super) last_outdated_index: Option<u64>,
+    /// For each earlier analyzer version, the index of the last of `updates` that puts a document of it.
+    pub(super) last_outdated_indexes: BTreeMap<u8, u64>,
 }
 
 impl Tail {
@@ -35,7 +36,7 @@ impl Tail {
                 let Some(record) = &operation.record else { continue };
                 let put = Put::new(log_index, operation.get_hash(), record);
                 if record.is_outdated() {
-                    self.last_outdated_index = Some(log_index);
+                    self.last_outdated_indexes.insert(record.get_analyzer_version(), log_index);
                 }
                 let put_weight = put.get_weight();
                 if weight + put_weight > MAX_INDEX_WEIGHT {
@@ -66,7 +67,7 @@ impl Tail {
     pub(super) fn remove_sealed(&mut self, sealed_count: usize) {
         let sealed_updates = Vec::from_iter(self.updates.drain(..sealed_count));
         let Some(&(sealed_index, _)) = sealed_updates.last() else { return };
-        self.last_outdated_index.take_if(|log_index| *log_index <= sealed_index);
+        self.last_outdated_indexes.retain(|_, log_index| *log_index > sealed_index);
         self.rows.remove_sealed(sealed_index);
         self.versions.0.retain(|_, (log_index, _)| *log_index > sealed_index);
         let is_sealed = |put: &Put| put.log_index <= sealed_index;

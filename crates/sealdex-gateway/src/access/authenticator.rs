@@ -133,6 +133,8 @@ impl CallerAuthenticator {
                 if let Some(old) = outdated.filter(|old| old.restriction == caller.restriction) {
                     caller.restriction = old.restriction.clone();
                 }
+                // Its switch is a write to a setting, so it outdates the cached callers.
+                caller.restriction.set_active_analyzer(self.client.get_active_analyzer());
                 let caller = Arc::new(caller);
                 let mut callers = self.cached_callers.write();
                 if callers.len() >= MAX_CACHED_CALLERS {

@@ -12,8 +12,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use sealdex_client::{BodyKind, Reindexing, StoredDocument};
-use sealdex_text::ExtractedText;
 use sealdex_text::limits::{MAX_OVERFLOW_BYTES, MAX_TEXT_BYTES};
+use sealdex_text::{ANALYZER_VERSION, ExtractedText};
 use sealdex_transport::priority::get_core_count;
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
@@ -46,15 +46,23 @@ enum ReindexError {
 }
 
 pub(crate) async fn run_reindexer(state: Arc<GatewayState>) -> Infallible {
+    // The outdated version of the last pass that found no document.
     let mut finished_version = None;
     loop {
         let version = state.client.get_outdated_version().await;
-        if version.is_none() || version == finished_version {
+        if Some(version) == finished_version {
             sleep(POLL_INTERVAL).await;
             continue;
         }
-        match run_pass(&state).await {
-            Ok(0) => finished_version = version,
+        let pass = async {
+            let document_count = if version.is_some() { run_pass(&state).await? } else { 0 };
+            if document_count == 0 && state.client.get_active_analyzer() < ANALYZER_VERSION {
+                state.client.activate_current_analyzer().await?;
+            }
+            Ok::<_, ReindexError>(document_count)
+        };
+        match pass.await {
+            Ok(0) => finished_version = Some(version),
             Ok(document_count) => tracing::info!(document_count, "indexed documents again"),
             Err(error) => {
                 tracing::warn!(%error, "failed to index documents again");

@@ -2,6 +2,7 @@
 //! which must never be regenerated with a later binary.
 
 mod containers;
+mod background_migration;
 mod fixture;
 mod fourth_release;
 mod grammars;
