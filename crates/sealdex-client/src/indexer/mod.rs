@@ -127,6 +127,7 @@ impl Indexer {
                         * (stored - deleted)
                         / stored,
                     needs_rewrite: deleted * 4 > stored
+                        || !view.has_current_format()
                         || ((is_overdue || needs_compaction) && may_have_garbage()),
                     needs_compaction,
                 }

@@ -32,9 +32,9 @@ fn only_new_features_wait_for_the_migration() {
     fixture.run_command(&["add", "new.eml", "--keyword=kind:new"]);
     assert_eq!(search_ids(&fixture, &["kind:new", "subject:tax"]), ["new.eml"]);
 
+    let search = ["search", "subject:tax", NO_RETRY];
     std::thread::scope(|scope| {
-        let search = ["search", "subject:tax", NO_RETRY];
-        scope.spawn(|| fixture.assert_failure(&{ search }, "subject:, cc:, bcc: and has:ocr"));
+        scope.spawn(|| fixture.assert_failure(&search, "subject:, cc:, bcc: and has:ocr"));
         let deletion = ["delete", "--query=rate:10..20", "--expected-count=0", NO_RETRY];
         fixture.assert_failure(&deletion, "rewritten after an upgrade");
     });
