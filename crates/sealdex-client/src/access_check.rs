@@ -28,13 +28,11 @@ impl Client {
             }
             for (hash, (run, ordinal)) in catalog.find_live_documents(cluster, sealed).await? {
                 let ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
-                let index = run.get_resident_index();
                 let read_decision = async {
                     restriction.decide_access(&run.read_record(cluster, ordinal, Lane::Bulk).await?)
                 };
-                let is_allowed =
-                    restriction.certainly_allows(&cluster.keys, index, &ordinals, None)
-                        || restriction.load_decision((run.run.id, ordinal), read_decision).await?;
+                let is_allowed = restriction.certainly_allows(&cluster.keys, run, &ordinals, None)
+                    || restriction.load_decision((run.run.id, ordinal), read_decision).await?;
                 allowed.extend(is_allowed.then_some(hash));
             }
             Ok(allowed)

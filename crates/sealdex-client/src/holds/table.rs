@@ -176,13 +176,12 @@ impl HoldTable {
             |new: &&Record| new.hash_content() == old.hash_content() && !new.conceals_content(old);
         let new = new.filter(has_content).map(Record::upgrade);
         // An outdated file may match any word, but its next analysis need not restore one that it lacks.
-        let may_match = |record: &Record, query: &_| record.may_match(query, self.active_analyzer);
-        let tests: [&dyn Fn(&Record, &Query) -> bool; 2] =
-            [&may_match, &Record::matches_without_extra_steps];
         let is_violated = |query: &Query| {
-            tests.iter().any(|matches| {
-                matches(old, query) && !new.as_ref().is_some_and(|new| matches(new, query))
-            })
+            let is_lost = |matches: &dyn Fn(&Record) -> bool| {
+                matches(old) && !new.as_ref().is_some_and(matches)
+            };
+            is_lost(&|record| record.may_match(query, self.active_analyzer))
+                || is_lost(&|record| record.matches_without_extra_steps(query))
         };
         // A document with a warning stays covered without an indexed word, but searches would lose it.
         let index = (0..self.holds.len()).find(|&index| {

@@ -11,7 +11,6 @@ use quick_cache::sync::Cache;
 use sealdex_protocol::RunId;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
-use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::Formula;
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::query::{ExtraSteps, Grammar, Query};
@@ -24,6 +23,7 @@ use self::wall_labels::is_certain;
 use crate::formula::{Condition, Wall, convert_query};
 use crate::holds::HoldTable;
 use crate::record::Record;
+use crate::snapshot::RunView;
 use crate::{Error, Result};
 
 /// Enough for the documents that one caller has on several pages.
@@ -351,17 +351,18 @@ impl Restriction {
         }
     }
 
-    /// Whether `index` shows that [`Self::check_replacement`] has the same result without the record of
+    /// Whether the resident index of `run` shows that [`Self::check_replacement`] has the same result without the record of
     /// the document in `old`, unless `new` erases its protected content.
     pub(crate) fn certainly_allows(
         &self,
         keys: &LookupKeys,
-        index: Option<&ResidentIndex>,
+        run: &RunView,
         old: &OrdinalSet,
         new: Option<&Record>,
     ) -> bool {
         let Some(rule) = &self.0 else { return true };
-        let Some(index) = index else { return false };
+        let has_terms = run.has_current_format() || !self.needs_current_runs();
+        let Some(index) = run.get_resident_index().filter(|_| has_terms) else { return false };
         let requirement =
             rule.requirement.get_or_init(|| convert_query(keys, &Query::all(self.iter_required())));
         let required = self.get_min_analyzer().max(self.get_active_analyzer());

@@ -56,7 +56,7 @@ fn get_required_analyzer(client: &Client, search: &PreparedSearch) -> u8 {
 
 /// A search may find a label as the previous release did, but no wall or change may rely on that.
 fn needs_current_runs(search: &PreparedSearch) -> bool {
-    (search.keeps_matches && search.query.needs_current_runs())
+    (search.requires_current_runs && search.query.needs_current_runs())
         || search.restriction.needs_current_runs()
 }
 

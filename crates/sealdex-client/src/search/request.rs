@@ -42,6 +42,9 @@ pub struct SearchRequest {
     /// Whether whole words are searched among those that an older version read from a file, instead
     /// of waiting until the file is indexed again.
     pub allow_outdated: bool,
+    /// Whether a range or a date waits for the rewrite of the previous release's runs, in which it has
+    /// that release's meaning. Set it before changing or exporting the matches.
+    pub requires_current_runs: bool,
     /// Whether to record what the servers receive, for [`SearchResults::trace`](crate::SearchResults).
     pub trace: bool,
     /// An expensive search holds one of these while it runs, which limits those of one user.
@@ -57,6 +60,7 @@ pub(super) struct PreparedSearch {
     /// `None` for all IDs, in any order.
     pub page: Option<Page>,
     pub allows_outdated: bool,
+    pub requires_current_runs: bool,
     /// Whether the shape of the search, which servers see anyway, lets it join a batch.
     pub is_batchable: bool,
     pub is_traced: bool,
@@ -119,6 +123,7 @@ impl PreparedSearch {
                 skip_count: request.skip_count,
             }),
             allows_outdated: request.allow_outdated,
+            requires_current_runs: request.requires_current_runs,
             is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS && !request.trace,
             is_traced: request.trace,
             keeps_matches: false,

@@ -27,7 +27,7 @@ impl Client {
                     index.find_sample_ordinal(keyword).is_some_and(|ordinal| {
                         let sample = OrdinalSet::from_ordinals(&[ordinal], index.document_count());
                         !hidden.contains(ordinal as usize)
-                            && restriction.certainly_allows(keys, Some(index), &sample, None)
+                            && restriction.certainly_allows(keys, run, &sample, None)
                     })
                 })
             })

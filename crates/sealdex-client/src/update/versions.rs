@@ -105,7 +105,7 @@ impl Client {
                 && related.as_ref().is_none_or(|related| !related.may_match(run, ordinal))
                 && !(restriction.may_erase_protected_content(new)
                     && may_have_content(&content, run, ordinal))
-                && restriction.certainly_allows(keys, run.get_resident_index(), &ordinals, new)
+                && restriction.certainly_allows(keys, run, &ordinals, new)
             {
                 let coverage = &self.0.indexer.hold_coverage;
                 coverage

@@ -33,6 +33,7 @@ pub(crate) fn build_search_request(
         sort: body.sort.map_or(SortOrder::Hash, |SortKey::Date| SortOrder::Date),
         skip_count: body.count == Some(false),
         allow_outdated: body.allow_outdated.unwrap_or_default(),
+        requires_current_runs: false,
         trace: body.trace.unwrap_or_default(),
         caller_permits: None,
     };
