@@ -31,9 +31,11 @@ pub struct ClusterStatus {
     pub leader: Option<u16>,
     /// The number of commands in the log so far.
     pub log_index: u64,
+    /// The version of the commands and formats in use. An older process cannot connect.
+    pub cluster_version: u32,
     /// Documents that a search can find. `None` if this client cannot count the latest updates.
     pub document_count: Option<u64>,
-    /// Documents that wait to be indexed again. `None` if there may be some, but searches fail or wait.
+    /// Documents that wait to be indexed again, or whose segment waits to be rewritten. `None` if there may be some, but searches fail or wait.
     pub outdated_document_count: Option<u64>,
     /// Keyword-document pairs in segments, those of deleted documents included.
     pub pair_count: u64,
@@ -167,7 +169,12 @@ impl Client {
                 if !may_be_outdated {
                     return Some(0);
                 }
-                Some(timeout(STATUS_TIMEOUT / 2, self.search_outdated(0)).await.ok()?.ok()?.count())
+                let results =
+                    timeout(STATUS_TIMEOUT / 2, self.search_outdated(0)).await.ok()?.ok()?;
+                let previous_runs = catalog.runs.iter().filter(|run| !run.has_current_format());
+                let unwritten_count =
+                    previous_runs.map(|run| u64::from(run.descriptor.document_count)).sum();
+                Some(results.count().max(unwritten_count))
             });
         let gateways = list_gateways(&membership, &statuses, cluster);
         let unreachable_gateway_count = gateways
@@ -204,6 +211,7 @@ impl Client {
             ClusterStatus {
                 leader,
                 log_index: state.index,
+                cluster_version: state.version.0,
                 document_count: document_count.filter(|_| has_leader && is_current),
                 outdated_document_count,
                 pair_count: catalog.runs.iter().map(|run| run.descriptor.pair_count).sum(),

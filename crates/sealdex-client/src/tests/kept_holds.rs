@@ -9,6 +9,7 @@ use super::*;
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_a_hold_under_an_earlier_analyzer_keeps_a_document_that_no_longer_matches() {
     let (_servers, client) = start_cluster(1).await;
+    assert!(client.activate_current_analyzer().await.unwrap());
     let stored_holds = vec![(["earlier", "client:a lease NOT draft", "", ""], false)];
     let value = sealdex_protocol::codec::encode(&(2u8, stored_holds));
     let begin_attempt = || client.begin_attempt(None, None);
@@ -62,6 +63,7 @@ async fn only_a_hold_under_an_earlier_analyzer_keeps_a_document_that_no_longer_m
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn holds_of_format_3_get_the_analyzer_version_of_their_release() {
     let (_servers, client) = start_cluster(1).await;
+    assert!(client.activate_current_analyzer().await.unwrap());
     let stored_holds = [0u8, 1, 2].map(|index| (index.to_string(), "lease", "", "", index));
     let value = sealdex_protocol::codec::encode(&(3u8, &stored_holds[..]));
     let begin_attempt = || client.begin_attempt(None, None);
@@ -74,4 +76,12 @@ async fn holds_of_format_3_get_the_analyzer_version_of_their_release() {
         Vec::from_iter(holds.iter().map(|hold| (hold.grammar, hold.analyzer_version))),
         [(Grammar::V3, 3), (Grammar::V2, 2), (Grammar::V4, 4), (Grammar::V5, ANALYZER_VERSION)]
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hold_that_precedes_the_switch_records_the_active_analyzer() {
+    let (_servers, client) = start_cluster(1).await;
+    let hold = Hold { name: "early".into(), query: "lease".into(), ..Hold::default() };
+    client.add_hold(hold, &client.begin_attempt(None, None)).await.unwrap();
+    assert_eq!(client.list_holds().await.unwrap()[0].analyzer_version, ANALYZER_VERSION - 1);
 }

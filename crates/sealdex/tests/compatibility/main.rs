@@ -1,8 +1,8 @@
 //! Opens what each release stored. `scripts/create_fixture.py` made the fixtures,
 //! which must never be regenerated with a later binary.
 
-mod containers;
 mod background_migration;
+mod containers;
 mod fixture;
 mod fourth_release;
 mod grammars;
