@@ -8,7 +8,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-UNTRUSTED_CRATES = {"process", "protocol", "segment", "server", "storage", "transport"}
+UNTRUSTED_CRATES = {"disk", "process", "protocol", "segment", "server", "storage", "transport"}
 USE_DECLARATION = re.compile(r"^(?:pub(?:\(\w+\))? )?use ([^;]+);", re.MULTILINE)
 
 ModulePath = tuple[str, ...]

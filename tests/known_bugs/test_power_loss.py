@@ -23,6 +23,11 @@ def cluster(start_cluster, directory, monkeypatch):
     return start_cluster(1, settings=SMALL_SEGMENTS)
 
 
+def read_inode(path):
+    output = subprocess.check_output(["stat", "-c", "%i-%.9W", path], text=True)
+    return output.strip().replace(",", ".")
+
+
 def read_synced(cluster, inode):
     path = cluster.directory.parent / f"synced/{inode}"
     return path.read_bytes() if path.exists() else b""
@@ -46,11 +51,7 @@ def cut_power(cluster, monkeypatch):
     monkeypatch.delenv("LD_PRELOAD")
     for process in processes:
         path = Path(process["data_dir"])
-        inode = (
-            subprocess.check_output(["stat", "-c", "%i-%.9W", path], text=True)
-            .strip()
-            .replace(",", ".")
-        )
+        inode = read_inode(path)
         shutil.rmtree(path)
         write_synced_directory(cluster, inode, path)
 
@@ -92,6 +93,20 @@ def test_audit_record_of_an_answered_search_survives(cluster, monkeypatch):
     cut_power(cluster, monkeypatch)
     paths = Path(cluster.gateway["data_dir"]).glob("audit/*")
     assert any("lastrequest" in path.read_text() for path in paths)
+
+
+def test_addresses_of_the_members_survive(cluster, monkeypatch):
+    path = Path(cluster.gateway["data_dir"]) / "head.members"
+    # A first start syncs the directory for other files.
+    cluster.kill_process(cluster.gateway)
+    path.unlink(missing_ok=True)
+    cluster.restart_process(cluster.gateway)
+    assert wait_until(path.exists)
+    entry, directory_inode = f"{read_inode(path)} 0 head.members\n", read_inode(path.parent)
+    assert wait_until(lambda: entry in read_synced(cluster, directory_inode).decode())
+    content = path.read_bytes()
+    cut_power(cluster, monkeypatch)
+    assert path.read_bytes() == content
 
 
 @pytest.mark.parametrize("is_finished", [False, True])

@@ -6,9 +6,10 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use sealdex_disk::{IfExists, commit_file};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::{NamedTempFile, PersistError};
+use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 const FORMAT_VERSION: u32 = 1;
@@ -50,7 +51,7 @@ pub fn write_json_file(path: &Path, content: &impl Serialize) -> Result<()> {
 
 /// Like [`write_json_file`], but fails if `path` exists.
 pub fn create_json_file(path: &Path, content: &impl Serialize) -> Result<()> {
-    persist_file(path, &encode_json_file(content)?, |file| file.persist_noclobber(path))
+    persist_file(path, &encode_json_file(content)?, IfExists::Fail)
 }
 
 fn encode_json_file(content: &impl Serialize) -> Result<Zeroizing<Vec<u8>>> {
@@ -62,23 +63,14 @@ fn encode_json_file(content: &impl Serialize) -> Result<Zeroizing<Vec<u8>>> {
 
 /// Replaces `path` atomically and durably with a file of mode 0600.
 pub fn write_private_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    persist_file(path, bytes, |file| file.persist(path))
+    persist_file(path, bytes, IfExists::Replace)
 }
 
-fn persist_file(
-    path: &Path,
-    bytes: &[u8],
-    rename_file: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
-) -> Result<()> {
-    // The parent of a bare file name is the empty path, which cannot be opened.
-    let directory =
-        &Path::new(".").join(path.parent().context("the path has no parent directory")?);
+fn persist_file(path: &Path, bytes: &[u8], if_exists: IfExists) -> Result<()> {
     let write_file = || {
-        let mut file = NamedTempFile::new_in(directory)?;
+        let mut file = NamedTempFile::new_in(path.with_file_name("."))?;
         file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        rename_file(file)?;
-        File::open(directory)?.sync_all()
+        commit_file(file, path, if_exists)
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }

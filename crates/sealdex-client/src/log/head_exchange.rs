@@ -21,6 +21,7 @@ use tokio::fs;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::heads::{GatewayHead, MissingDeposit};
+use super::member_file::write_file;
 use super::peers::{HeadTransport, LinkProgress, PeerLink};
 use crate::Result;
 use crate::cluster::Cluster;
@@ -68,7 +69,8 @@ impl Cluster {
         self.spawn_task(async move {
             loop {
                 let urls = cluster.format_peer_urls(&cluster.get_membership());
-                if urls != stored_urls && fs::write(&urls_path, &urls).await.is_ok() {
+                if urls != stored_urls && write_file(&urls_path, urls.clone().into()).await.is_ok()
+                {
                     stored_urls = urls;
                 }
                 sleep(IDLE_INTERVAL).await;

@@ -4,9 +4,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use sealdex_disk::replace_file;
 use sealdex_protocol::{ServerAddress, codec};
 use tokio::fs;
-use tokio::io::AsyncWriteExt;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, POLL_INTERVAL};
@@ -22,7 +23,7 @@ impl Cluster {
         let mut stored = self.log.stored_members.clone();
         loop {
             let members = self.list_members();
-            if members != stored && write_member_file(&path, &members).await.is_ok() {
+            if members != stored && write_file(&path, codec::encode(&members)).await.is_ok() {
                 stored = members;
             }
             sleep(POLL_INTERVAL).await;
@@ -38,11 +39,8 @@ impl Cluster {
     }
 }
 
-async fn write_member_file(path: &Path, members: &[ServerAddress]) -> io::Result<()> {
-    let temporary_path = path.with_added_extension("new");
-    let mut file = fs::File::create(&temporary_path).await?;
-    file.write_all(&codec::encode(members)).await?;
-    file.flush().await?;
-    file.sync_all().await?;
-    fs::rename(temporary_path, path).await
+/// Calls [`replace_file`] on a blocking thread.
+pub(super) async fn write_file(path: &Path, bytes: Vec<u8>) -> io::Result<()> {
+    let path = path.to_owned();
+    spawn_blocking(move || replace_file(&path, &[&bytes])).await?
 }

@@ -7,14 +7,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use sealdex_api::{ExportByQueryBody, MANIFEST_FILE_NAME};
+use sealdex_disk::sync_path;
 use serde_json::json;
 use walkdir::WalkDir;
 use zip::ZipArchive;
 
 use super::GatewayClient;
 use super::download::{
-    Download, EndMarker, RequestBody, cancel_on_interrupt, download_chunks, synchronize_path,
-    write_download,
+    Download, EndMarker, RequestBody, cancel_on_interrupt, download_chunks, write_download,
 };
 use super::output::{format_count, start_progress};
 
@@ -57,10 +57,10 @@ pub(super) async fn export_matches(
         fs::set_permissions(&directory, metadata.permissions()).with_context(context)?;
     }
     for entry in WalkDir::new(&directory) {
-        synchronize_path(entry.with_context(context)?.path()).with_context(context)?;
+        sync_path(entry.with_context(context)?.path()).with_context(context)?;
     }
     fs::rename(&directory, &target).with_context(context)?;
-    synchronize_path(parent).with_context(context)?;
+    sync_path(parent).with_context(context)?;
     progress.finish_and_clear();
     let files = format_count(archive.len() as u64 - 1, "file");
     eprintln!("Wrote {files} and {MANIFEST_FILE_NAME} to {name} in {:.1?}.", progress.elapsed());

@@ -10,6 +10,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use indicatif::HumanBytes;
 use reqwest::{Body, Method, RequestBuilder};
 use sealdex_api::{BACKUP_TRAILER_BYTES, decode_backup_trailer};
+use sealdex_disk::{IfExists, commit_file};
 use sealdex_process::is_hangup_fatal;
 use tempfile::NamedTempFile;
 use tokio::io::AsyncSeekExt;
@@ -116,11 +117,9 @@ pub(super) async fn write_download(download: &Download<'_>, destination: &Path) 
             file.write_all(&chunk).with_context(context)
         })
         .await?;
-        file.as_file().sync_all().with_context(context)?;
-        file.persist(&target).map(drop).with_context(context)
+        commit_file(file, &target, IfExists::Replace).with_context(context)
     };
     cancel_on_interrupt(write_file).await?;
-    synchronize_path(directory).with_context(context)?;
     progress.finish_and_clear();
     let (size, elapsed) = (HumanBytes(progress.position()), progress.elapsed());
     eprintln!("Wrote {size} to {} in {elapsed:.1?}.", destination.display());
@@ -137,11 +136,6 @@ fn find_descriptor(path: &Path) -> Option<u32> {
             link.parent().and_then(|parent| parent.canonicalize().ok()).as_ref() == Some(&directory)
         })?;
     link.file_name()?.to_str()?.parse().ok()
-}
-
-/// Makes the content of a file, or the entries of a directory, durable.
-pub(super) fn synchronize_path(path: &Path) -> std::io::Result<()> {
-    File::open(path)?.sync_all()
 }
 
 pub(super) async fn download_chunks(

@@ -1,12 +1,14 @@
 //! Files that are replaced atomically: magic, version, payload, and a CRC-64 of those three.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use nix::errno::Errno;
+use sealdex_disk::replace_file;
+pub(super) use sealdex_disk::sync_parent;
 use sealdex_protocol::codec;
 use serde::de::DeserializeOwned;
 
@@ -48,17 +50,7 @@ pub(in crate::log) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> io:
 /// Replaces the file at `path`, durably.
 pub(crate) fn write_file(path: &Path, payload: &[u8]) -> io::Result<()> {
     let header = [MAGIC.as_slice(), &[VERSION]].concat();
-    let temporary_path = path.with_extension("new");
-    let result = File::create(&temporary_path).and_then(|mut file| {
-        file.write_all(&header)?;
-        file.write_all(payload)?;
-        file.write_all(&compute_checksum(&header, payload))?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, path)
-    });
-    // A partial file would occupy the space that a full disk needs for log entries.
-    result.inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-    sync_parent(path)
+    replace_file(path, &[&header, payload, &compute_checksum(&header, payload)])
 }
 
 /// Returns the payload of the file at `path`.
@@ -104,10 +96,6 @@ fn read_versioned_file(path: &Path) -> io::Result<(u8, Bytes)> {
         Some((version, payload)) => Ok((version, bytes.slice_ref(payload))),
         None => Err(create_corruption_error(format!("checksum mismatch in {}", path.display()))),
     }
-}
-
-pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(path.with_file_name("."))?.sync_all()
 }
 
 /// Makes the removal of a file that does not exist a success.
