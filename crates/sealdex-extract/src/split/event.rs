@@ -11,8 +11,9 @@ pub(crate) enum SplitEvent {
     /// The next bytes of the current member.
     #[serde(serialize_with = "serialize_base64", deserialize_with = "deserialize_base64")]
     Chunk(Vec<u8>),
-    /// `path` starts with those of nested containers, and need not be unique.
-    MemberEnd { path: String, warning: Option<String> },
+    /// `path` starts with those of nested containers, and need not be unique. `guessed_path` is
+    /// the member's own path in another code page.
+    MemberEnd { path: String, guessed_path: Option<String>, warning: Option<String> },
     /// Why a container was not read to its end.
     UnreadMembers(String),
     /// The local disk failed.

@@ -14,17 +14,16 @@ pub(super) struct MemberKeys {
 }
 
 impl MemberKeys {
-    /// Returns the key and the file name of the next member. Later members with one `path` get a
+    /// Returns the key of the next member. Later members with one `path` get a
     /// number: `a.txt`, `a (2).txt`.
-    pub(super) fn assign_key(&mut self, path: &str) -> (String, String) {
+    pub(super) fn assign_key(&mut self, path: &str) -> String {
         let path = normalize_path(path);
-        let file_name = path.rsplit('/').next().unwrap_or_default();
         let shortened_path = shorten_text(&path, MAX_PATH_BYTES);
         let name_offset = shortened_path.rfind('/').map_or(0, |offset| offset + 1);
         let extension_offset = shortened_path.rfind('.').filter(|&offset| offset > name_offset);
         let (stem, extension) =
             shortened_path.split_at(extension_offset.unwrap_or(shortened_path.len()));
-        let key = loop {
+        loop {
             let number = self.count_request(&shortened_path);
             if number == 1 {
                 break shortened_path;
@@ -33,8 +32,7 @@ impl MemberKeys {
             if self.count_request(&numbered_path) == 1 {
                 break numbered_path;
             }
-        };
-        (key, shorten_text(file_name, MAX_FILE_NAME_BYTES))
+        }
     }
 
     fn count_request(&mut self, key: &str) -> u32 {
@@ -43,6 +41,10 @@ impl MemberKeys {
         *count += 1;
         *count
     }
+}
+
+pub(super) fn get_file_name(path: &str) -> String {
+    shorten_text(normalize_path(path).rsplit('/').next().unwrap_or_default(), MAX_FILE_NAME_BYTES)
 }
 
 /// Removes what a URL or an exported archive would interpret. Old programs separate with `\`.

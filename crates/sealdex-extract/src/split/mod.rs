@@ -16,7 +16,7 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 
 use self::event::SplitEvent;
-use self::keys::MemberKeys;
+use self::keys::{MemberKeys, get_file_name};
 use crate::error::{ExtractError, Result};
 use crate::format::Format;
 use crate::limits::{
@@ -38,7 +38,7 @@ pub struct ContainerMember {
     pub content: NamedTempFile,
     /// The length of `content`.
     pub size_bytes: u64,
-    /// Why `content` is empty or only a prefix. It may quote the file, so do not log it.
+    /// Why `content` is empty or only a prefix, or `file_name` is a guess. It may quote the file, so do not log it.
     pub warning: Option<String>,
 }
 
@@ -158,7 +158,9 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
         match event {
             SplitEvent::Container => self.is_container = true,
             SplitEvent::Chunk(bytes) => self.append_chunk(&bytes)?,
-            SplitEvent::MemberEnd { path, warning } => self.end_member(&path, warning)?,
+            SplitEvent::MemberEnd { path, guessed_path, warning } => {
+                self.end_member(&path, guessed_path, warning)?
+            }
             SplitEvent::UnreadMembers(reason) | SplitEvent::Interruption(reason) => {
                 self.warnings.extend((self.warnings.len() < MAX_WARNINGS).then_some(reason));
             }
@@ -185,12 +187,18 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
         self.content.insert(content).write_all(bytes).map_err(ExtractError::from_interruption)
     }
 
-    fn end_member(&mut self, path: &str, warning: Option<String>) -> Result {
+    fn end_member(
+        &mut self,
+        path: &str,
+        guessed_path: Option<String>,
+        warning: Option<String>,
+    ) -> Result {
         if self.member_count == MAX_CONTAINER_MEMBERS {
             return Err(ExtractError::TooManyMembers);
         }
         self.member_count += 1;
-        let (key, file_name) = self.keys.assign_key(path);
+        let key = self.keys.assign_key(path);
+        let file_name = get_file_name(guessed_path.as_deref().unwrap_or(path));
         let (content, size_bytes) = (self.take_content()?, std::mem::take(&mut self.size_bytes));
         let member = ContainerMember { key, file_name, content, size_bytes, warning };
         (self.consume_member)(member).continue_value().ok_or(ExtractError::Cancelled)

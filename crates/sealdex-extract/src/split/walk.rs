@@ -18,8 +18,9 @@ use crate::limits::{MAX_FILE_BYTES, MAX_NESTING_DEPTH};
 use crate::mail::series::find_second_message;
 use crate::office::package::{detect_format, open_member};
 use crate::output::read_limited;
-use crate::plain_text::normalize_lines;
+use crate::plain_text::{decode_file, normalize_lines};
 
+const LEGACY_NAME_WARNING: &str = "its name is in an undeclared code page, and may be misread";
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Enough of a gzip file to decompress [`HEAD_BYTES`].
 const PEEKED_BYTES: u64 = 64 << 10;
@@ -31,7 +32,8 @@ pub(crate) fn walk_container(
     sink: &mut dyn FnMut(SplitEvent) -> Result,
 ) -> Result {
     let mut input = BufReader::new(MonitoredInput::new(file));
-    let mut walker = Walker { sink, sink_error: None, is_container: false, depth: 0 };
+    let mut walker =
+        Walker { sink, sink_error: None, is_container: false, depth: 0, guessed_path: None };
     let result = match format {
         Format::Zip => walker.walk_zip(&mut input, "").map(drop),
         _ => walker.walk_stream(&mut input, format, ""),
@@ -49,6 +51,8 @@ struct Walker<'a> {
     sink_error: Option<ExtractError>,
     is_container: bool,
     depth: usize,
+    /// The path of the current member of an archive in its likely code page, if it declares none.
+    guessed_path: Option<String>,
 }
 
 impl Walker<'_> {
@@ -63,6 +67,7 @@ impl Walker<'_> {
     }
 
     fn begin_container(&mut self) -> Result {
+        self.guessed_path = None;
         if !std::mem::replace(&mut self.is_container, true) {
             self.send_event(SplitEvent::Container);
         }
@@ -97,8 +102,10 @@ impl Walker<'_> {
         if input.limit() == 0 && input.into_inner().read(&mut [0]).is_ok_and(|count| count > 0) {
             result = Err(ExtractError::TooLarge { limit_bytes: MAX_FILE_BYTES });
         }
-        let warning = result.err().map(|error| error.to_string());
-        self.send_event(SplitEvent::MemberEnd { path: path.to_owned(), warning });
+        let guessed_path = self.guessed_path.take();
+        let name_warning = guessed_path.as_ref().map(|_| LEGACY_NAME_WARNING.to_owned());
+        let warning = result.err().map(|error| error.to_string()).or(name_warning);
+        self.send_event(SplitEvent::MemberEnd { path: path.to_owned(), guessed_path, warning });
         self.check_sink()
     }
 
@@ -186,8 +193,17 @@ impl Walker<'_> {
     }
 
     fn walk_archive(&mut self, mut archive: ZipArchive<impl Read + Seek>, path: &str) -> Result {
-        let (names, _) = list_member_names(&mut archive)?;
-        for (index, name) in names.iter().enumerate().filter(|(_, name)| is_user_file(name)) {
+        let (names, legacy_names) = list_member_names(&mut archive)?;
+        // All names together give the better guess. It changes with them, so it is in no key.
+        let guessed_names = decode_file(&legacy_names)?;
+        let mut guessed_names = guessed_names.lines();
+        for (index, name) in names.iter().enumerate() {
+            let is_legacy =
+                archive.by_index_data(index).is_ok_and(|entry| entry.name_raw() != name.as_bytes());
+            self.guessed_path = is_legacy.then(|| guessed_names.next().unwrap_or(name).to_owned());
+            if !is_user_file(name) {
+                continue;
+            }
             let member_path = join_path(path, name);
             let member_result = match open_member(&mut archive, index) {
                 Ok(mut member) => self.walk_member(&mut member, &member_path),

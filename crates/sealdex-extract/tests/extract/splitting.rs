@@ -156,3 +156,23 @@ fn damage_is_reported() {
     assert!((1..2000).contains(&members.len()));
     assert!(!summary.is_complete && summary.warning.unwrap().contains("damaged mailbox"));
 }
+
+#[test]
+fn a_name_in_an_undeclared_code_page_is_guessed_with_a_warning() {
+    let name = "Договор аренды склада.txt";
+    let encoded = encoding_rs::IBM866.encode(name).0;
+    let placeholder = "x".repeat(encoded.len());
+    let mut archive = build_zip(&[(&placeholder, "one"), ("b.txt", "two")]);
+    while let Some(offset) = memchr::memmem::find(&archive, placeholder.as_bytes()) {
+        archive[offset..][..encoded.len()].copy_from_slice(&encoded);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let (path, mut members) = (directory.path().join("input"), Vec::new());
+    std::fs::write(&path, archive).unwrap();
+    split_container(&path, "a.zip", &ExtractOptions::default(), directory.path(), |member| {
+        members.push((member.file_name, member.warning.is_some()));
+        ControlFlow::Continue(())
+    })
+    .unwrap();
+    assert_eq!(members, [(name.to_owned(), true), ("b.txt".to_owned(), false)]);
+}
