@@ -85,7 +85,7 @@ impl Cluster {
                 |server: &Value| server["reachable"] == true && server["state"] == "active";
             let gateways = status["gateways"].as_array().into_iter().flatten();
             let is_healthy =
-                gateways.filter(|own| own["current"] == true).all(|own| own["witness"] == true)
+                gateways.filter(|own| own["current"] == true).all(|own| own["witness"] != false)
                     && servers.len() == self.members.len()
                     && servers.iter().all(is_serving)
                     && status["membership_change_pending"] == false

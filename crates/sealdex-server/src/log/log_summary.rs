@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use super::replica::Replica;
 use super::types::{Configuration, to_entry_id};
+use super::wire;
 
 /// How far one log knows the membership.
 #[derive(Serialize, Deserialize)]
 pub(super) struct LogSummary {
     /// The latest configuration in the log.
+    #[serde(with = "wire")]
     pub configuration: Configuration,
     /// The highest server number in the state and in the entries that are not applied yet.
     highest_number: u16,

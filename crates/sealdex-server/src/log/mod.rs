@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `disk` | identity file, snapshot file, write-ahead log |
 //! | `machine` | applies entries to the [`ClusterState`](sealdex_protocol::state::ClusterState) |
-//! | `rpc`, `network` | messages between servers, and openraft's use of them |
+//! | `rpc`, `wire`, `network` | messages between servers, and openraft's use of them |
 //! | `admission` | which certificates may call this server |
 //! | `local_log`, `lifecycle`, `incarnation`, `requests` | the start of each incarnation, and what is answered meanwhile |
 //! | `replica` | one incarnation's Raft node with its background tasks |
@@ -48,6 +48,9 @@ mod scrubbing;
 mod tests;
 mod truncation;
 mod types;
+mod wire;
+#[cfg(test)]
+mod wire_tests;
 
 pub use disk::format_data_directory;
 pub(crate) use disk::{

@@ -19,12 +19,12 @@ use parking_lot::Mutex;
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::message::ServerError;
 use sealdex_transport::{CallError, Connections};
-use serde::de::DeserializeOwned;
 
 use super::disk::LogStore;
 use super::peer_write_counts::PeerWriteCounts;
-use super::rpc::{AppendRefusal, Message, NodeWriteCount, RaftCall};
+use super::rpc::{Message, NodeWriteCount, RaftCall};
 use super::types::{NodeId, RaftSnapshot, Types, Vote};
+use super::wire::{RaftReply, WireFormat};
 
 /// What the clients of all peers share.
 pub(super) struct Network {
@@ -84,10 +84,7 @@ pub(super) struct PeerClient {
 }
 
 impl PeerClient {
-    async fn send_call<T: DeserializeOwned>(
-        &self,
-        call: RaftCall,
-    ) -> Result<T, Unreachable<Types>> {
+    async fn send_call<T: WireFormat>(&self, call: RaftCall) -> Result<T, Unreachable<Types>> {
         let Self { network, node, address, .. } = self;
         let sender =
             NodeWriteCount { node: network.node, write_count: network.store.get_write_count() };
@@ -100,7 +97,8 @@ impl PeerClient {
             network.full_nodes.lock().insert(*node);
             network.reply_times.lock().insert(*node, Instant::now());
         }
-        let (write_count, response) = result.map_err(|error| Unreachable::new(&error))?;
+        let RaftReply { write_count, response } =
+            result.map_err(|error| Unreachable::new(&error))?;
         network.full_nodes.lock().remove(node);
         network.evidence.record_count(*node, write_count);
         network.reply_times.lock().insert(*node, Instant::now());
@@ -147,8 +145,7 @@ impl RaftNetworkV2<Types> for PeerClient {
             self.send_call::<()>(RaftCall::Probe).await?;
             return Err(Unreachable::from_string("no quorum answers this leader").into());
         }
-        let result: Result<_, AppendRefusal> = self.send_call(RaftCall::Append(request)).await?;
-        Ok(result.map_err(Into::into))
+        Ok(self.send_call(RaftCall::Append(request)).await?)
     }
 
     async fn vote(

@@ -14,7 +14,6 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::recovery::RecoveryWait;
 use sealdex_protocol::{EntryId, KeyFingerprint, ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
-use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -27,11 +26,12 @@ use super::proposal_queue::ProposalQueue;
 use super::recovery::gateway_heads::GatewayHeads;
 use super::recovery::required_log::RequiredLog;
 use super::removal_check::RemovalCheck;
-use super::rpc::{AppendRefusal, NodeWriteCount, RaftCall};
+use super::rpc::{NodeWriteCount, RaftCall};
 use super::types::{
     Configuration, LogId, Metrics, NodeId, RaftSnapshot, Types, Vote, to_entry_id, to_node_id,
     to_server_id,
 };
+use super::wire::{RaftReply, WireFormat};
 use crate::LogOptions;
 
 const SKIPPED_TERMS: u64 = 1 << 20;
@@ -399,7 +399,7 @@ impl Replica {
                 }
                 // The leader sends nothing while it waits for this server's fsync.
                 is_contact.then(|| self.timer.restart());
-                self.encode_reply(result.map(|result| result.map_err(AppendRefusal::from)))
+                self.encode_reply(result)
             }
             RaftCall::Probe => self.encode_reply(Ok::<_, ServerError>(())),
             RaftCall::PreVote(request) => {
@@ -453,11 +453,11 @@ impl Replica {
 
     fn encode_reply(
         &self,
-        result: Result<impl Serialize, impl ToString>,
+        result: Result<impl WireFormat, impl ToString>,
     ) -> Result<Vec<u8>, ServerError> {
         let response =
             result.map_err(|error| ServerError::Internal { reason: error.to_string() })?;
-        Ok(codec::encode(&(self.store.get_write_count(), response)))
+        Ok(codec::encode(&RaftReply { write_count: self.store.get_write_count(), response }))
     }
 }
 

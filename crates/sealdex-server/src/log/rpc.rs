@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::raft::{
-    AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest,
-};
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::recovery::Challenge;
@@ -15,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::types::{LogId, NodeId, SnapshotMeta, Types, Vote};
+use super::wire;
 
 const VERSION: u8 = 2;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -25,7 +24,7 @@ const MIN_BYTES_PER_SECOND: f64 = 1e6;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message {
-    /// The reply is the receiver's write count and openraft's response.
+    /// The reply is a [`RaftReply`](wire::RaftReply) with openraft's response.
     Raft { sender: NodeWriteCount, receiver: NodeWriteCount, call: RaftCall },
     /// The reply is a [`Report`](super::recovery::reports::Report) about the sender, or
     /// `None` if the receiver's log is missing, corrupt or stale.
@@ -37,7 +36,11 @@ pub(super) enum Message {
     /// Gives the sender's address to a member that does not answer its calls. The reply is `()`.
     Announce { address: ServerAddress, is_leader: bool },
     /// The reply is a [`RelayReply`](super::entry_relay::RelayReply) with what follows `applied`.
-    GetCommittedEntries { applied: Option<LogId>, accepts_snapshot: bool },
+    GetCommittedEntries {
+        #[serde(with = "wire")]
+        applied: Option<LogId>,
+        accepts_snapshot: bool,
+    },
 }
 
 /// The server that asks for a report.
@@ -59,48 +62,21 @@ pub(super) struct NodeWriteCount {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum RaftCall {
-    Append(AppendEntriesRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    Vote(VoteRequest<Types>),
-    TransferLeader(TransferLeaderRequest<Types>),
+    Append(#[serde(with = "wire")] AppendEntriesRequest<Types>),
+    PreVote(#[serde(with = "wire")] VoteRequest<Types>),
+    Vote(#[serde(with = "wire")] VoteRequest<Types>),
+    TransferLeader(#[serde(with = "wire")] TransferLeaderRequest<Types>),
     InstallSnapshot {
+        #[serde(with = "wire")]
         vote: Vote,
+        #[serde(with = "wire")]
         meta: SnapshotMeta,
         snapshot: Bytes,
     },
     /// Replaces the `Append` of an isolated leader. It does not postpone the receiver's election.
     Probe,
     /// The response says whether this is the last vote that the receiver's process has granted.
-    ConfirmVote(Vote),
-}
-
-/// The encoding of [`AppendError`].
-#[derive(Serialize, Deserialize)]
-pub(super) enum AppendRefusal {
-    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
-    HigherVote(Vote),
-}
-
-impl From<AppendError<Types>> for AppendRefusal {
-    fn from(error: AppendError<Types>) -> Self {
-        match error {
-            AppendError::Conflict { log_id, hint } => {
-                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
-            }
-            AppendError::HigherVote(vote) => Self::HigherVote(vote),
-        }
-    }
-}
-
-impl From<AppendRefusal> for AppendError<Types> {
-    fn from(refusal: AppendRefusal) -> Self {
-        match refusal {
-            AppendRefusal::Conflict { log_id, hint } => {
-                Self::Conflict { log_id, hint: hint.map(ConflictHint::new) }
-            }
-            AppendRefusal::HigherVote(vote) => Self::HigherVote(vote),
-        }
-    }
+    ConfirmVote(#[serde(with = "wire")] Vote),
 }
 
 impl Message {

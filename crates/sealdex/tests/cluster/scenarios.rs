@@ -29,6 +29,11 @@ async fn longer_log_and_received_head_each_prevent_a_rollback() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lagging_gateway_and_accepted_loss_lose_no_update() -> Result<()> {
+    check_scenarios(3, &[Scenario::LaggingGateway, Scenario::AcceptedLoss]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn errors_of_the_head_file_hide_no_rollback() -> Result<()> {
     check_scenarios(1, &[Scenario::UnreadableHead, Scenario::UnwritableHead]).await
 }
