@@ -153,6 +153,12 @@ def test_key_rotation_needs_a_next_key(client: Client) -> None:
     assert client.get_status()["master_key"]["epoch"] == 0
 
 
+def test_healthy_cluster_has_no_loss_to_accept(client: Client) -> None:
+    assert client.get_status()["waiting_servers"] == []
+    accepted = client.accept_loss()
+    assert (accepted["servers"], accepted["heads_discarded"]) == ([], False)
+
+
 def test_text_says_whether_it_is_truncated(client: Client) -> None:
     for text, is_truncated in [("A short text.", False), ("A long text. " * 400_000, True)]:
         client.put_document("readable", text=text)

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sealdex_protocol::codec;
@@ -21,13 +22,16 @@ use super::types::{LogId, SnapshotMeta};
 /// Every version of the file has this size, so that a write replaces all of the previous one.
 const PAYLOAD_BYTES: usize = 120;
 
+/// A leader that is refused tries again much sooner, so after this time it is gone.
+const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
+
 /// The file with the [`Position`] of a recent change. It is never synced: any earlier version is true too.
 pub(super) struct AppliedMarker {
     path: PathBuf,
     /// What the file held at the start.
     pub stored: Position,
-    /// The applied index, if the last leader was refused.
-    refused_index: Mutex<Option<u64>>,
+    /// The applied index and the time of the last refusal, unless a leader has been followed since.
+    refusal: Mutex<Option<(u64, Instant)>>,
 }
 
 impl AppliedMarker {
@@ -37,7 +41,7 @@ impl AppliedMarker {
         let stored = bytes.split_last_chunk().and_then(|(payload, checksum)| {
             codec::decode(payload).ok().filter(|_| *checksum == compute_checksum(&[], payload))
         });
-        Self { path, stored: stored.unwrap_or_default(), refused_index: Mutex::default() }
+        Self { path, stored: stored.unwrap_or_default(), refusal: Mutex::default() }
     }
 
     /// Blocks.
@@ -103,21 +107,22 @@ impl AppliedMarker {
             "this server has applied commands up to index {index} that the leader lacks, so the \
              cluster has lost updates. `sealdex node accept-loss` discards this server's log"
         );
-        if self.refused_index.lock().replace(index).is_none() {
+        if self.refusal.lock().replace((index, Instant::now())).is_none() {
             tracing::error!("{reason}");
         }
         ServerError::NotReady { reason }
     }
 
-    /// Returns the applied index if a leader was refused, and none has been followed since.
+    /// Returns the applied index while a leader is being refused.
     pub fn get_refused_index(&self) -> Option<u64> {
-        *self.refused_index.lock()
+        let (index, time) = (*self.refusal.lock())?;
+        (time.elapsed() < REFUSAL_PERIOD).then_some(index)
     }
 
     /// Records that the log matches the current leader's up to `log_id`.
     pub fn record_match(&self, machine: &StateMachine, log_id: Option<LogId>) {
         if self.get_refused_index().is_some() && log_id >= self.get_position(machine).log_id {
-            *self.refused_index.lock() = None;
+            *self.refusal.lock() = None;
         }
     }
 }

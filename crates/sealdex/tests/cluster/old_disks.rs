@@ -215,6 +215,17 @@ async fn old_disk_does_not_forget_a_gateway_that_registered_later() -> Result<()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn admin_registers_a_new_gateway_after_the_loss_of_a_server_and_all_gateways() -> Result<()> {
+    let mut cluster = start_with_letter().await?;
+    kill_nodes(&mut cluster, &[Server(3), Gateway(1), Gateway(2)])?;
+    cluster.add_gateway()?;
+    let gateway = cluster.gateways[2].clone();
+    assert_eq!(count_letters(&gateway).await?, 1);
+    assert!(cluster.accept_loss(3)?.contains("This gateway registers without the others"));
+    delete_letter(&gateway).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cluster_restarts_unaided_without_one_server_or_without_one_gateway() -> Result<()> {
     let mut cluster = start_with_letter().await?;
     let nodes = cluster.list_nodes();
@@ -253,6 +264,29 @@ async fn majority_restarts_with_one_gateway_that_lost_its_disk_once_an_admin_agr
     assert_eq!(count_letters(&gateway).await?, 1);
     delete_letter(&gateway).await?;
     assert!(cluster.accept_loss(1)?.contains("Nothing waits"));
+    Ok(())
+}
+
+/// A bare majority of seven acknowledges the deletion. Two of those and the gateways' disks are lost,
+/// one loses its last write, and the fourth keeps running.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accepted_loss_keeps_the_update_of_a_reachable_server() -> Result<()> {
+    let mut cluster = Cluster::start(build_options(7)).await?;
+    let gateway = cluster.gateways[0].clone();
+    import_documents(&gateway, [json!({"id": "letter", "text": "lease"})].into_iter()).await?;
+    let leader_number = cluster.find_leader().await?;
+    let [leader, lagging @ .., restored, lost, _intact] =
+        [0, 1, 2, 3, 4, 5, 6].map(|offset| Server((leader_number - 1 + offset) % 7 + 1));
+    kill_nodes(&mut cluster, &lagging)?;
+    copy_disk(&mut cluster, restored)?;
+    delete_letter(&gateway).await?;
+    kill_nodes(&mut cluster, &[leader, restored, lost, Gateway(1), Gateway(2)])?;
+    cluster.get_node(Gateway(1)).disk.erase_files()?;
+    cluster.get_node(restored).disk.restore_copy()?;
+    start_nodes(&mut cluster, &[&lagging[..], &[restored, Gateway(1)]].concat())?;
+    wait_for_status_text(&gateway, "cannot rule out that its disk is old").await?;
+    cluster.accept_loss(1)?;
+    assert_eq!(count_letters(&gateway).await?, 0);
     Ok(())
 }
 
