@@ -306,7 +306,7 @@ class Client:
         return dict(self._transport.send_request("GET", "/v1/status"))
 
     def accept_loss(self) -> dict[str, Any]:
-        """Continue without those whom `waiting_servers` in the status names, which can lose updates."""
+        """End the waits under `waiting_servers` in the status, which can lose updates."""
         return dict(self._transport.send_request("POST", "/v1/accept-loss"))
 
     def start_key_rotation(self) -> dict[str, Any]:

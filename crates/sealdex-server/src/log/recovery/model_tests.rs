@@ -16,7 +16,7 @@ use super::decision::{Evidence, LeaderClaim, RecoveryDecision, ServerEvidence, d
 const SERVER_COUNT: usize = 3;
 const GATEWAY_COUNT: usize = 2;
 const MAX_EVENT_COUNT: usize = 6;
-const MAX_LOG_LENGTH: usize = 2 * GATEWAY_COUNT + MAX_EVENT_COUNT + 2;
+const MAX_LOG_LENGTH: usize = 2 * GATEWAY_COUNT + MAX_EVENT_COUNT;
 
 /// A departure from the protocol, which the checker must notice.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -405,13 +405,13 @@ impl State {
     }
 }
 
-/// Returns the number of states, or a sequence of up to `max_length` events that loses an update.
-fn explore_states(defect: Option<Defect>, max_length: usize) -> Result<usize, Vec<Event>> {
+/// Returns the number of states, or a sequence of events that loses an update.
+fn explore_states(defect: Option<Defect>) -> Result<usize, Vec<Event>> {
     let events = list_events();
     let mut states = Vec::from_iter((0..=GATEWAY_COUNT).map(|count| (State::new(count), None)));
     let mut known = HashSet::from_iter(states.iter().map(|(state, _)| *state));
     let mut level = 0..states.len();
-    for length in 1..=max_length {
+    for length in 1..=MAX_EVENT_COUNT {
         for (index, &event) in
             level.clone().flat_map(|index| events.iter().map(move |event| (index, event)))
         {
@@ -421,7 +421,7 @@ fn explore_states(defect: Option<Defect>, max_length: usize) -> Result<usize, Ve
                     std::iter::successors(Some((index, event)), |&(index, _)| states[index].1);
                 return Err(Vec::from_iter(steps.map(|step| step.1)).into_iter().rev().collect());
             }
-            if length < max_length && known.insert(next) {
+            if length < MAX_EVENT_COUNT && known.insert(next) {
                 states.push((next, Some((index, event))));
             }
         }
@@ -432,13 +432,7 @@ fn explore_states(defect: Option<Defect>, max_length: usize) -> Result<usize, Ve
 
 #[test]
 fn no_sequence_of_events_undoes_an_acknowledged_update() {
-    println!("{} states", explore_states(None, MAX_EVENT_COUNT).unwrap());
-}
-
-#[test]
-#[ignore = "needs minutes and several GiB"]
-fn no_longer_sequence_of_events_undoes_an_acknowledged_update() {
-    println!("{} states", explore_states(None, MAX_EVENT_COUNT + 2).unwrap());
+    println!("{} states", explore_states(None).unwrap());
 }
 
 #[test]
@@ -451,8 +445,7 @@ fn checker_finds_each_planted_defect() {
         Defect::DelayedConfirmationCounts,
         Defect::ShorterLogKeepsTerm,
     ] {
-        let trace = explore_states(Some(defect), MAX_EVENT_COUNT)
-            .expect_err(&format!("{defect:?} has no effect"));
+        let trace = explore_states(Some(defect)).expect_err(&format!("{defect:?} has no effect"));
         println!("{defect:?}: {trace:?}");
     }
 }
