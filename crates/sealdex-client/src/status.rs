@@ -37,6 +37,8 @@ pub struct ClusterStatus {
     pub document_count: Option<u64>,
     /// Documents that wait to be indexed again, or whose segment waits to be rewritten. `None` if there may be some, but searches fail or wait.
     pub outdated_document_count: Option<u64>,
+    /// Mailboxes and archives whose members are not all stored yet. `None` if searches fail or wait.
+    pub unexpanded_container_count: Option<u64>,
     /// Keyword-document pairs in segments, those of deleted documents included.
     pub pair_count: u64,
     /// Documents whose last update is not sealed yet.
@@ -164,8 +166,9 @@ impl Client {
         let heads = join_all(members.clone().map(|member| cluster.has_applied(member, head)));
         let recovery = self.get_recovery();
         let waits = recovery.list_waiting_servers();
-        let (statuses, heads, waiting_servers, outdated_document_count) =
-            tokio::join!(statuses, heads, waits, async {
+        let containers = timeout(STATUS_TIMEOUT / 2, self.count_unexpanded_containers());
+        let (statuses, heads, waiting_servers, container_count, outdated_document_count) =
+            tokio::join!(statuses, heads, waits, containers, async {
                 if !may_be_outdated {
                     return Some(0);
                 }
@@ -214,6 +217,7 @@ impl Client {
                 cluster_version: state.version.0,
                 document_count: document_count.filter(|_| has_leader && is_current),
                 outdated_document_count,
+                unexpanded_container_count: container_count.ok().and_then(Result::ok),
                 pair_count: catalog.runs.iter().map(|run| run.descriptor.pair_count).sum(),
                 tail_operations,
                 segment_count: catalog.source.iter_segment_runs().count(),

@@ -216,7 +216,7 @@ impl Client {
     }
 }
 
-fn build_request(query: Query, restriction: &Restriction) -> SearchRequest {
+pub(super) fn build_request(query: Query, restriction: &Restriction) -> SearchRequest {
     SearchRequest {
         query: Some(query),
         restriction: restriction.clone(),

@@ -4,10 +4,11 @@ use sealdex_protocol::command::Task;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_text::query::Query;
 
-use super::queries::select_stored_containers;
+use super::access::build_request;
+use super::queries::{select_stored_containers, select_unexpanded_containers};
 use crate::formula::{convert_query, retain_possible};
 use crate::record::relation::HAS_PENDING_CHANGE;
-use crate::{Client, Result};
+use crate::{Client, Restriction, Result, SearchRequest};
 
 impl Client {
     /// Returns the IDs of the containers of an earlier release whose expansion has not begun.
@@ -18,6 +19,14 @@ impl Client {
     /// Returns the IDs of the containers that have a pending change.
     pub async fn list_changing_containers(&self) -> Result<Vec<String>> {
         self.list_unfinished_ids(Query::from_term(HAS_PENDING_CHANGE)).await
+    }
+
+    pub(crate) async fn count_unexpanded_containers(&self) -> Result<u64> {
+        if !self.may_have_unfinished_containers(true).await? {
+            return Ok(0);
+        }
+        let request = build_request(select_unexpanded_containers(), &Restriction::default());
+        Ok(self.search(SearchRequest { limit: Some(0), ..request }).await?.count())
     }
 
     /// Returns a value that differs after each batch of the pending change of `id`, if it has one.

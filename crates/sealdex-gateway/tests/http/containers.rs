@@ -359,10 +359,13 @@ async fn interrupted_split_is_refused_by_queries_and_then_finished() {
     }
     let unrelated = json!({"query": "client:beta first", "dry_run": true});
     api.request("POST /v1/delete-by-query").json(&unrelated).expect_json().await;
+    let get_status = async || api.request("GET /v1/status").expect_json().await;
+    wait_until(async || get_status().await["unexpanded_container_count"] == 1).await;
     drop(importer);
     let get_container = async || api.request_document("GET", "a.mbox", "").expect_json().await;
     wait_until(async || get_container().await["container"] == "complete").await;
     assert_eq!(api.search_ids("client:acme").await.len(), 2);
+    wait_until(async || get_status().await["unexpanded_container_count"] == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

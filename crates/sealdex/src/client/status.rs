@@ -113,6 +113,11 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
         };
         rows.push(["Reindexing".to_owned(), text]);
     }
+    if status["unexpanded_container_count"].as_u64().is_some_and(|remaining| remaining > 0) {
+        let remaining = count(&status["unexpanded_container_count"], "container");
+        let text = format!("{remaining} left; deletions and exports by query may wait for them");
+        rows.push(["Expanding".to_owned(), text]);
+    }
     let mut task_counts = std::collections::BTreeMap::<_, usize>::new();
     for task in status["active_tasks"].as_array().into_iter().flatten() {
         *task_counts.entry(format_value(task)).or_default() += 1;
