@@ -140,7 +140,7 @@ export async function fetchDocument(id, signal) {
 
 /** Calls `sendAttempt` with one `Idempotency-Key` until it succeeds or is refused. An error says
  * nothing about an earlier attempt, so after an ambiguous one it throws `UnknownOutcomeError`.
- * @param {(headers: Record<string, string>) => Promise<unknown>} sendAttempt */
+ * @template T @param {(headers: Record<string, string>) => Promise<T>} sendAttempt */
 export async function retryUpdate(sendAttempt) {
   const headers = { "Idempotency-Key": generateId(), [LOG_INDEX_HEADER]: logIndex };
   let mayHaveApplied = false;
