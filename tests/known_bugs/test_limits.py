@@ -226,7 +226,6 @@ def test_too_many_directory_labels_are_refused(cluster):
             for index in range(8000)
         ],
         "labels": [],
-        "label_hashes": [],
     }
     assert cluster.get_status_code("POST", "/v1/directory-labels", body) == 413
 

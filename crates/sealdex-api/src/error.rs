@@ -33,6 +33,7 @@ pub enum ErrorCode {
     OnHold,
     CountMismatch,
     JobEnded,
+    RouteRemoved,
     PreconditionFailed,
     StaleLogIndex,
     TooLarge,

@@ -30,7 +30,6 @@
 //! ```
 
 mod access_check;
-mod added_files;
 mod arrival;
 mod attempt;
 mod client;
@@ -71,7 +70,6 @@ mod tombstones;
 mod update;
 mod verify;
 
-pub use added_files::SetChange;
 pub use arrival::Arrival;
 pub use attempt::{Attempt, NextStep, RequestDigest};
 pub use client::{Client, GatewayOptions, StartingGateway};

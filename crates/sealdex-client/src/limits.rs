@@ -11,9 +11,5 @@ pub(crate) const MAX_TEXT_TERMS: usize = 4 * MAX_DOCUMENT_KEYWORDS;
 /// Distinct terms of an exported document, which has kept those of each earlier analyzer.
 pub(crate) const MAX_STORED_WORDS: usize = 2 * MAX_TEXT_TERMS;
 
-/// Bytes of one of the 256 buckets of added files. A file takes 64 bytes, and 64 for each label.
-pub(crate) const MAX_ADDED_FILE_BUCKET_BYTES: usize = 64 << 20;
-/// A larger bucket is stored in objects instead of the replicated state.
-pub(crate) const MAX_INLINE_ADDED_FILE_BYTES: usize = 2 << 10;
 /// Words, labels and range values in the queries of all holds. Only a new hold is checked.
 pub(crate) const MAX_HOLD_TABLE_TERMS: usize = 200_000;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use bytes::Bytes;
-use sealdex_api::{LOG_INDEX_HEADER, SHARED_KEY_PREFIX};
+use sealdex_api::LOG_INDEX_HEADER;
 use sealdex_client::{Arrival, Attempt, Client, Importer, JobKind, SearchRequest};
 use sealdex_extract::ExtractOptions;
 use sealdex_text::query::Query;
@@ -147,28 +147,15 @@ impl RequestContext {
         Ok(())
     }
 
-    /// Returns the request's `Idempotency-Key`, scoped to the caller unless it is a shared one.
+    /// Returns the request's `Idempotency-Key`, scoped to the caller.
     pub fn read_idempotency_key(&self, request: &Request) -> Result<Option<String>, ApiError> {
-        let header = request.headers().get("idempotency-key");
-        header.map(|key| self.resolve_idempotency_key(key.as_bytes())).transpose()
-    }
-
-    /// Returns what identifies the caller's request with `key` in the cluster.
-    pub fn resolve_idempotency_key(&self, key: &[u8]) -> Result<String, ApiError> {
+        let Some(key) = request.headers().get("idempotency-key") else { return Ok(None) };
         if key.is_empty() {
             Err(ApiError::invalid_input("Idempotency-Key must not be empty"))
         } else if key.len() > MAX_IDEMPOTENCY_KEY_BYTES {
             Err(ApiError::too_large("Idempotency-Key", MAX_IDEMPOTENCY_KEY_BYTES))
-        } else if !key.starts_with(SHARED_KEY_PREFIX.as_bytes()) {
-            Ok(self.caller.scope_idempotency_key(key))
-        } else if self.caller.may_share_keys() {
-            Ok(String::from_utf8_lossy(key).into_owned())
         } else {
-            let message = format!(
-                "an Idempotency-Key that starts with {SHARED_KEY_PREFIX:?} is only for the updates \
-                 of a writer without a wall, a grant, require or deny"
-            );
-            Err(ApiError::new(ErrorCode::Forbidden, message))
+            Ok(Some(self.caller.scope_idempotency_key(key.as_bytes())))
         }
     }
 

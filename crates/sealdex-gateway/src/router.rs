@@ -28,7 +28,7 @@ use crate::pending_read::PendingRead;
 use crate::request::read_query_parameters;
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
-use crate::routes::{cluster, openapi, sign_in, web};
+use crate::routes::{cluster, drives, openapi, sign_in, web};
 
 /// Turns requests into responses.
 #[derive(Clone)]
@@ -77,6 +77,7 @@ fn build_router(state: &Arc<GatewayState>) -> Router {
         .route("/v1/sign-on/start", get(sign_in::start_sign_in))
         .route("/v1/sign-on/callback", get(sign_in::finish_sign_in))
         .route("/v1/sign-out", post(sign_in::sign_out))
+        .route("/v1/added-files/{operation}", post(drives::reject_added_files))
         .route(HEAD_PATH, post(answer_head_message))
         .route("/openapi.json", get(openapi::get_openapi));
     for &endpoint in ENDPOINTS {

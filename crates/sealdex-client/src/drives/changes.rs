@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use sealdex_api::{EntryKey, EntryOperation, FileFingerprint, FileState, FileStatus, PutEntry};
+use sealdex_api::{
+    EntryKey, EntryOperation, FileState, FileStatus, LABEL_MARKER, PutEntry, hash_time_identity,
+};
 use sealdex_protocol::codec;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 
@@ -32,6 +34,8 @@ impl Client {
         let (hash, record) = (batch.operations[0].get_hash(), batch.operations[0].record.as_ref());
         let version = record.map(Record::compute_version).unwrap_or_default();
         let new = StoredEntry { state: entry.state, ..describe_file(&keys, record)? };
+        let sha256 = record.and_then(|record| record.get_details()?.content_hash).map(hex::encode);
+        let time_key = hash_time_identity(&sha256.unwrap_or_default());
         let condition = Some((id.clone(), condition));
         let writer: RowWriter = Arc::new(move |view, records, _| {
             let old = records.get(&hash);
@@ -45,6 +49,8 @@ impl Client {
             }
             let mut rows = list_detachments(view, &new);
             rows.extend(entry.removes.iter().flat_map(|key| list_removals(view, key)));
+            // These bytes are stored now, so what an earlier release saw of them is no deletion.
+            rows.extend(view.iter_fingerprint_rows(time_key).map(|row| build_removal(row.key)));
             let replaced = old.and_then(|old| StoredEntry::from_record(&keys, old));
             rows.extend(replaced.map(|replaced| build_removal(encode_entry_key(&replaced.key))));
             rows.push(new.to_row());
@@ -223,7 +229,7 @@ fn list_removals(view: &RowView, key: &EntryKey) -> Vec<Row> {
     let has_fingerprint = |second| view.get_row(&build_fingerprint_row([key.id_hash, second]).key);
     let rows = match view.get_row(&encode_entry_key(key)) {
         Some(row) => vec![row],
-        None if has_fingerprint(FileFingerprint::LABEL_MARKER).is_some() => {
+        None if has_fingerprint(LABEL_MARKER).is_some() => {
             view.iter_fingerprint_rows(key.id_hash).collect()
         }
         None => Vec::from_iter(has_fingerprint(key.content.get_prefix())),

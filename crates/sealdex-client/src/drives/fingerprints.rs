@@ -60,7 +60,7 @@ impl Client {
         self.0.cluster.load_payload(Purpose::Setting, &associated, &setting.value, Lane::Bulk).await
     }
 
-    pub(super) fn build_fingerprint_setting_name(&self, bucket: u8) -> String {
+    pub(crate) fn build_fingerprint_setting_name(&self, bucket: u8) -> String {
         format!("added-files/{:016x}", self.hash_setting_key(&[bucket]))
     }
 }

@@ -15,6 +15,7 @@ use sealdex_scheme::keys::Purpose;
 use sealdex_testkit::Interceptor;
 use sealdex_transport::Lane;
 
+use super::fingerprints::store_released_fingerprints;
 use super::jobs::{RunningImport, change_documents, check_documents, store_labeled_documents};
 use super::*;
 use crate::attempt::proposal::Maintenance;
@@ -76,8 +77,7 @@ async fn every_kind_of_data_survives_two_rotations_and_needs_only_the_last_key()
     client.put_document(create_text("unsealed", 200_000)).await.unwrap();
     client.put_setting("name", 0, b"value").await.unwrap();
     let fingerprints = Vec::from_iter((0..10_000_u128).map(u128::to_be_bytes));
-    let attempt = client.begin_attempt(None, None);
-    client.update_added_files(7, SetChange::Insert, &fingerprints, &attempt).await.unwrap();
+    store_released_fingerprints(&client, 7, &fingerprints).await;
     let delete_once = async |client: &Client| {
         let attempt = client.begin_attempt(Some("delete"), None);
         let operations = vec![Operation::Delete("d1".into())];
@@ -112,7 +112,10 @@ async fn every_kind_of_data_survives_two_rotations_and_needs_only_the_last_key()
         let mut page = client.search(request.clone()).await.unwrap();
         assert_eq!(page.collect_ids().await.unwrap().len(), 99);
         assert_eq!(client.get_setting("name").unwrap().unwrap().value, b"value");
-        assert!(client.get_added_files(7).await.unwrap().into_iter().eq(fingerprints.clone()));
+        let (settings, entries, _scan) = client.open_scan().await.unwrap();
+        let entries = entries.load_entries().await.unwrap();
+        let stored = client.list_unconverted_fingerprints(&settings, &entries, 7).await.unwrap();
+        assert_eq!(stored, fingerprints);
         assert!(client.verify().await.unwrap().problems.is_empty());
     }
     let client = connect_with_keys(&servers, &[3, 1]).await.unwrap();

@@ -11,6 +11,7 @@ mod deletes_during_imports;
 mod early_stopping;
 mod error_causes;
 mod false_files;
+mod fingerprints;
 mod full_tails;
 mod gateways;
 mod grown_clusters;

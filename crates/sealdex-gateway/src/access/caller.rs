@@ -127,13 +127,6 @@ impl Caller {
         Ok(())
     }
 
-    /// Whoever has a shared idempotency key can use it first, replay its request and ask for its
-    /// outcome, so only a caller who may change every document gets one.
-    pub fn may_share_keys(&self) -> bool {
-        self.kind == CallerKind::BuiltInKey
-            || self.permission == Permission::Write && self.restriction.is_empty()
-    }
-
     /// Fails if the new `key` could read documents that a wall hides from this caller.
     pub fn check_new_key(
         &self,

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use sealdex_api::{
-    ContentDigest, EntryKey, FileEntry, FileFingerprint, FileQuery, FileState, FileStatus,
-    digest_path, hash_label_identity, hash_text, hash_time_identity,
+    ContentDigest, EntryKey, FileEntry, FileQuery, FileState, FileStatus, LABEL_MARKER,
+    digest_path, hash_directory_identity, hash_label_identity, hash_text, hash_time_identity,
 };
 use sealdex_client::{EntryAttribute, FileEntries, RecordedFile};
 
@@ -122,9 +122,7 @@ impl Evidence {
             )
         };
         let Some(first) = entries.next() else {
-            let released = self
-                .entries
-                .list_fingerprint_values(hash_text(&format!("common labels of {directory}")));
+            let released = self.entries.list_fingerprint_values(hash_directory_identity(directory));
             return (!released.is_empty()).then(|| (list_names(released), false));
         };
         let get_subdirectory =
@@ -150,7 +148,7 @@ impl Evidence {
     ) -> Vec<RecordedFile> {
         let id_hash = hash_label_identity(identity);
         let mut label_hashes = self.entries.list_fingerprint_values(id_hash);
-        label_hashes.retain(|&hash| hash != FileFingerprint::LABEL_MARKER);
+        label_hashes.retain(|&hash| hash != LABEL_MARKER);
         let (keys, status) = match versions.is_empty() && !label_hashes.is_empty() {
             true => (vec![EntryKey { id_hash, ..label_key }], FileStatus::Retired),
             false => (versions, FileStatus::Present),

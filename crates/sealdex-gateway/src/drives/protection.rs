@@ -3,12 +3,10 @@
 //! The searches ignore the caller's restriction, because a writer behind a wall would otherwise find
 //! the walled directory empty.
 
-use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 
 use sealdex_api::{
-    DirectoryLabels, decode_day_hash, get_source_directory, hash_label, is_label_replaced,
-    iter_source_directories,
+    DirectoryLabels, get_source_directory, is_label_replaced, iter_source_directories,
 };
 use sealdex_client::{Client, KeywordSet, Restriction, SearchRequest, build_source_query};
 use sealdex_text::query::Query;
@@ -38,24 +36,6 @@ impl ProtectedLabels {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    /// Returns those of the hexadecimal `hashes` that are the [`hash_label`] of a protected label.
-    pub fn select_hashes(&self, mut hashes: Vec<String>) -> Vec<String> {
-        let is_protected = self.build_hash_filter();
-        hashes.retain(|hash| u64::from_str_radix(hash, 16).is_ok_and(&is_protected));
-        hashes
-    }
-
-    /// Returns a function that tells whether the value of a label's fingerprint is protected.
-    pub fn build_hash_filter(&self) -> impl Fn(u64) -> bool {
-        let protected = LazyCell::new(|| {
-            self.0.terms.iter().map(|label| hash_label(label)).collect::<HashSet<_>>()
-        });
-        move |hash| {
-            protected.contains(&hash)
-                || decode_day_hash(hash).is_some_and(|day| self.0.contains_day(day))
-        }
     }
 
     pub fn contains_label(&self, label: &str) -> bool {

@@ -48,8 +48,6 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                 | "list_file_entries"
                 | "find_file_entries"
                 | "commit_file_entries" => &[&reader],
-                "find_added_files" | "find_applied_keys" | "insert_added_files"
-                | "remove_added_files" => &[&reader],
                 _ => &[&reader, &writer],
             };
             anonymous.request(&route).expect_error(401, "Authorization").await;

@@ -42,7 +42,6 @@ async fn labels_of_directories_are_limited_and_charged() {
             "directories": Value::from_iter(directories),
             "rules": Value::from_iter(rules),
             "labels": [],
-            "label_hashes": [],
         }))
     };
     find_labels(1, 6000).expect_error(413, "labels that the rules give").await;

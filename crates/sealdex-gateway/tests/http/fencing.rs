@@ -28,8 +28,6 @@ const UNCHANGING_OPERATIONS: &[&str] = &[
     "compact_cluster",
     "create_incremental_backup",
     "export_by_query",
-    "find_added_files",
-    "find_applied_keys",
     "find_directory_labels",
     "find_drives",
     "find_file_entries",
@@ -209,9 +207,6 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
     let [tokyo, berlin] = ["Asia/Tokyo", "Europe/Berlin"]
         .map(|name| create_call("PUT /v1/time-zone", json!({"time_zone": name})));
     let revoke = create_call(&format!("DELETE /v1/gateways/{:032}?unlisted=true", 7), Value::Null);
-    let [insert_file, remove_file] = ["insert", "remove"].map(|change| {
-        create_call(&format!("POST /v1/added-files/{change}"), describe_added_file())
-    });
     let [first_drive, second_drive] = [1, 2].map(|count| {
         create_call("POST /v1/drives", json!({"name": "host:/", "sync_count": count}))
     });
@@ -226,8 +221,6 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
     scenarios.extend([
         create_scenario("put_drive", &first_drive, &[&second_drive]),
         create_scenario("commit_file_entries", &skip_file, &[&remove_entry]),
-        create_scenario("insert_added_files", &insert_file, &[&remove_file]),
-        create_scenario("remove_added_files", &remove_file, &[&insert_file]),
         create_scenario("restore_backup", &restore, &Vec::from_iter(&removals)),
         create_scenario("set_node_zone", &zone_a, &[&zone_b]),
         create_scenario("put_time_zone", &tokyo, &[&berlin]),
@@ -241,10 +234,6 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
         scenarios.push(Scenario { sender, sign_on: Some(put_provider.clone()), ..scenario });
     }
     scenarios
-}
-
-fn describe_added_file() -> Value {
-    json!({"bucket": 0, "fingerprints": [format!("{:032}", 1)]})
 }
 
 fn build_request(api: &Api, (route, body): &Call) -> RequestBuilder {
@@ -361,9 +350,6 @@ async fn read_state(api: &Api, person: &Api) -> (BTreeMap<String, Value>, Vec<Va
     listings.push(api.request("GET /v1/drives").expect_json().await);
     let all_entries = json!({"prefix": [], "limit": 10});
     listings.push(api.request("POST /v1/file-entries/list").json(&all_entries).expect_json().await);
-    listings.push(
-        api.request("POST /v1/added-files/find").json(&describe_added_file()).expect_json().await,
-    );
     (api.export_documents().await, listings)
 }
 

@@ -309,3 +309,12 @@ async fn documents_with_a_source_get_entries_however_they_arrive() {
     other.import_lines(api.export_documents().await.into_values()).expect_json().await;
     assert_eq!(other.list_entries().await, std::slice::from_ref(&found.entry));
 }
+
+#[tokio::test]
+async fn routes_of_fingerprints_are_gone() {
+    let (_system, api) = start_single_server().await;
+    for operation in ["find", "applied", "insert", "remove"] {
+        let request = api.request(&format!("POST /v1/added-files/{operation}")).json(&json!({}));
+        request.expect_error(410, "upgrade the `sealdex` command").await;
+    }
+}

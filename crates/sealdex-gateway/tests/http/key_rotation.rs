@@ -47,16 +47,17 @@ async fn access_rules_contents_and_retries_survive_two_rotations() {
             .put_document(id, json!({"keywords": [format!("matter:{id}")], "text": "lease"}))
             .await;
     }
+    admin.add_file("sealed.txt", "a file", "").await;
+    admin.delete_file("sealed.txt").await;
     admin.request("POST /v1/compact").expect_json().await;
     admin.request("DELETE /v1/documents/deleted").expect_json().await;
     admin.upload_file("unsealed.bin", &content, "lease").expect_json().await;
-    let added_files = json!({"bucket": 3, "fingerprints": Vec::from_iter((0..1000).map(|number| format!("{number:032}")))});
     for (route, body) in [
         ("PUT /v1/sign-on", start_provider().await),
         ("PUT /v1/groups/staff", json!({"scope": "read", "all_documents": true})),
         ("PUT /v1/walls/w", json!({"deny": ["matter:walled"], "people": ["ann"]})),
         ("POST /v1/holds", json!({"name": "h", "query": "matter:held"})),
-        ("POST /v1/added-files/insert", added_files.clone()),
+        ("POST /v1/drives", json!({"name": "host:/drive/"})),
     ] {
         admin.request(route).json(&body).expect_json().await;
     }
@@ -76,8 +77,9 @@ async fn access_rules_contents_and_retries_survive_two_rotations() {
         for name in ["holds", "api-keys", "groups", "walls", "sign-on", "people"] {
             replies.push(api.request(&format!("GET /v1/{name}")).expect_json().await);
         }
-        replies
-            .push(api.request("POST /v1/added-files/find").json(&added_files).expect_json().await);
+        let entries = api.list_entries().await;
+        assert_eq!(entries.len(), 1);
+        replies.extend([json!(entries), api.request("GET /v1/drives").expect_json().await]);
         (replies, api.export_documents().await)
     };
     let expected = read_state(&admin).await;
