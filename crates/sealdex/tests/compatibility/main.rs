@@ -3,6 +3,7 @@
 
 mod background_migration;
 mod containers;
+mod file_entries;
 mod fixture;
 mod fourth_release;
 mod grammars;
