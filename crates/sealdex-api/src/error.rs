@@ -33,7 +33,6 @@ pub enum ErrorCode {
     OnHold,
     CountMismatch,
     JobEnded,
-    RouteRemoved,
     PreconditionFailed,
     StaleLogIndex,
     TooLarge,

@@ -25,7 +25,7 @@ impl ApiError {
             | ErrorCode::IdempotencyKeyReused
             | ErrorCode::OnHold
             | ErrorCode::CountMismatch => StatusCode::CONFLICT,
-            ErrorCode::JobEnded | ErrorCode::RouteRemoved => StatusCode::GONE,
+            ErrorCode::JobEnded => StatusCode::GONE,
             ErrorCode::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             ErrorCode::StaleLogIndex => StatusCode::PRECONDITION_REQUIRED,
             ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,

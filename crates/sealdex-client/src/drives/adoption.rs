@@ -28,7 +28,7 @@ pub(super) struct Adoption {
     pub has_fingerprint_rows: bool,
     /// The documents of the catalog with this version have their entries.
     pub catalog_version: Option<u64>,
-    /// Counts the additions of fingerprints, each of which needs a new pass over all documents.
+    /// Counts the additions of fingerprints and of restored entries, each of which needs a new pass over all documents.
     pub generation: u64,
 }
 
@@ -42,10 +42,10 @@ impl Adoption {
         RowKind::Adoption.build_row(&[], &self)
     }
 
-    fn is_complete(entries: &FileEntries) -> bool {
+    /// Whether `entries` cover the documents that were imported up to the catalog's `import_version`.
+    fn is_complete(entries: &FileEntries, import_version: u64) -> bool {
         let adoption = Self::from_view(&entries.rows);
-        adoption.has_fingerprint_rows
-            && adoption.catalog_version >= Some(entries.source.catalog.source.import_version)
+        adoption.has_fingerprint_rows && adoption.catalog_version >= Some(import_version)
     }
 }
 
@@ -54,19 +54,20 @@ impl Client {
     /// missing ones, and fails with [`Error::Unavailable`] while that takes long.
     pub async fn load_file_entries(&self) -> Result<FileEntries> {
         let load = async {
-            loop {
-                let entries = self.load_written_entries().await?;
-                if Adoption::is_complete(&entries) {
-                    return Ok(entries);
-                }
+            let mut entries = self.load_written_entries().await?;
+            // Later imports do not count, so that a long one cannot starve the request.
+            let import_version = entries.source.catalog.source.import_version;
+            while !Adoption::is_complete(&entries, import_version) {
                 let guard = self.0.snapshots.adoption.clone().lock_owned().await;
                 let (client, (sender, receiver)) = (self.clone(), oneshot::channel());
                 self.0.cluster.spawn_task(async move {
-                    _ = sender.send(client.adopt_documents().await);
+                    _ = sender.send(client.adopt_documents(import_version).await);
                     drop(guard);
                 });
                 receiver.await??;
+                entries = self.load_written_entries().await?;
             }
+            Ok(entries)
         };
         let reason = "the file entries are being loaded or written; retry later".into();
         tokio::time::timeout(ADOPTION_TIMEOUT, load)
@@ -105,10 +106,10 @@ impl Client {
     }
 
     /// Several gateways may do this at once, and each step can be repeated.
-    async fn adopt_documents(&self) -> Result<()> {
+    async fn adopt_documents(&self, import_version: u64) -> Result<()> {
         let cluster = &self.0.cluster;
         let entries = self.load_written_entries().await?;
-        if Adoption::is_complete(&entries) {
+        if Adoption::is_complete(&entries, import_version) {
             return Ok(());
         } else if !Adoption::from_view(&entries.rows).has_fingerprint_rows {
             self.convert_fingerprint_settings().await?;

@@ -60,7 +60,12 @@ impl Client {
                     Vec::from_iter(view.get_entry(&entry.key).is_none().then(|| entry.to_row()))
                 }
             };
-            entries.iter().flat_map(list_rows).collect()
+            // The restore may have kept other labels, which the next adoption records.
+            entries
+                .iter()
+                .flat_map(list_rows)
+                .chain(list_fingerprint_rows(view, &[], false))
+                .collect()
         })
         .await
     }

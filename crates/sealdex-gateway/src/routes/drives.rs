@@ -1,6 +1,7 @@
 //! Directory rules, and the labels that a file in a directory gets and needs.
 
 use axum::extract::Request;
+use axum::http::StatusCode;
 use sealdex_api::{DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DirectoryRuleList};
 use sealdex_text::normalize_keyword;
 
@@ -92,7 +93,8 @@ pub(crate) async fn find_directory_labels(
 }
 
 /// Answers `/v1/added-files/*`, without which the `add` of an earlier release changes nothing.
-pub(crate) async fn reject_added_files() -> ApiError {
+/// That release prints the message only with a code that it knows.
+pub(crate) async fn reject_added_files() -> (StatusCode, ApiError) {
     let message = "this route has been replaced by /v1/file-entries; upgrade the `sealdex` command";
-    ApiError::new(ErrorCode::RouteRemoved, message)
+    (StatusCode::GONE, ApiError::new(ErrorCode::NotFound, message))
 }

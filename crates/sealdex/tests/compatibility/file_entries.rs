@@ -1,5 +1,5 @@
 //! The deletions and labels that the fingerprints of d5e956bc record. The drive is unpacked under
-//! another path than it had then, so only the bytes of its files are known.
+//! another path than it had then.
 
 use std::fs;
 
@@ -14,6 +14,15 @@ fn synchronize_drive(fixture: &Fixture) -> impl Fn(&str) -> Vec<String> {
         ids.sort();
         ids
     }
+}
+
+/// Gives the directory the name that it had, by which the paths of its files are known.
+fn attach_released_drive(fixture: &Fixture) {
+    let export = fixture.read_file("export.jsonl");
+    let start = export
+        .split("drive/notice.txt")
+        .find_map(|text| text.rsplit_once(r#""source":""#).filter(|(_, rest)| !rest.contains('"')));
+    fixture.run_command(&["drive", "attach", &format!("{}drive/", start.unwrap().1), "drive"]);
 }
 
 fn assert_deletions_hold(fixture: &Fixture) {
@@ -45,14 +54,18 @@ fn released_deletions_hold_after_the_upgrade() {
     fixture.start_processes();
     fixture.wait_for_gateway();
     fixture.run_command(&["backup", "unconverted.backup"]);
+    attach_released_drive(&fixture);
     assert_deletions_hold(&fixture);
 
     let deleted_id = "drive/clients/Acme/lease/deleted.txt";
-    fixture.run_command(&["add", deleted_id, "--allow-missing-labels"]);
+    fixture.run_command(&["add", deleted_id]);
     assert_eq!(synchronize_drive(&fixture)("whose document was deleted"), [deleted_id]);
 
     restore_into_new_cluster(&mut fixture, &["unconverted.backup"]);
-    assert_eq!(synchronize_drive(&fixture)("whose document was deleted"), [""; 0]);
+    attach_released_drive(&fixture);
+    let search_ids = synchronize_drive(&fixture);
+    assert_eq!(search_ids("whose document was deleted"), [""; 0]);
+    assert_eq!(search_ids("whose file was removed"), ["drive/returned.txt"]);
 }
 
 #[test]
@@ -61,5 +74,7 @@ fn released_deletions_hold_through_a_released_backup_and_a_new_one() {
     restore_into_new_cluster(&mut fixture, &["base.backup", "cluster.backup"]);
     fixture.run_command(&["backup", "converted.backup"]);
     restore_into_new_cluster(&mut fixture, &["converted.backup"]);
+    // As another drive, it shares only the bytes of its files with the released one.
+    fixture.run_command(&["drive", "attach", "--new", "drive"]);
     assert_deletions_hold(&fixture);
 }
