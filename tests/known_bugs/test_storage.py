@@ -16,6 +16,7 @@ from harness import (
     SMALL_SEGMENTS,
     check_behavior,
     kill_processes,
+    known_bug,
     list_processes_of,
     repeat_in_background,
     run_binary,
@@ -70,6 +71,33 @@ def test_delete_survives_old_disk_while_its_witnesses_are_down(cluster, director
     assert cluster.get_status_code("GET", "/v1/documents/memo") == 503
     cluster.restart_process(intact)
     assert wait_until(lambda: cluster.get_status_code("GET", "/v1/documents/memo") == 404)
+
+
+@known_bug("unacknowledged-update-blocks-server")
+def test_server_with_an_unacknowledged_update_rejoins(cluster, directory):
+    cluster.put_document("memo", "lease")
+    intact = cluster.servers[cluster.get_status()["leader"] - 1]
+    restored, lagging = (server for server in cluster.servers if server is not intact)
+    cluster.kill_process(lagging)
+    follower = psutil.Process(restored["pid"])
+    follower.suspend()
+    shutil.copytree(restored["data_dir"], directory / "old-disk")
+    # With a key, the gateway sends the put without a barrier. It commits after the gateway's exit.
+    request = ("PUT", "/v1/documents/other", {"text": "letter"})
+    cluster.get_status_code(*request, headers={"Idempotency-Key": "key"}, timeout=0.3)
+    cluster.kill_process(cluster.gateway)
+    follower.resume()
+    time.sleep(2)
+    cluster.kill_process(intact)
+    cluster.erase_disk(restored, directory / "old-disk")
+    for process in [restored, lagging, cluster.gateway]:
+        cluster.restart_process(process)
+    assert wait_until(lambda: cluster.get_status_code("GET", "/v1/documents/other") == 404)
+    for _ in range(40):
+        cluster.put_document("later", "lease")
+    cluster.restart_process(intact)
+    has_rejoined = wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == 1, 15)
+    check_behavior(has_rejoined, cluster.get_status()["waiting_servers"])
 
 
 def test_server_is_added_while_another_has_a_full_disk(start_cluster):

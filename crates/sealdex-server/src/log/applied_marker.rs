@@ -2,7 +2,7 @@
 //!
 //! Raft takes the entries of a restarted server for uncommitted, and lets a leader replace them. If an
 //! admin has let an old disk help to elect that leader, they can be the last copy
-//! of acknowledged updates.
+//! of acknowledged updates. The server cannot tell those from updates that no gateway has seen.
 
 use std::cmp::Ordering;
 use std::fs::{self, File};
@@ -105,7 +105,7 @@ impl AppliedMarker {
         let index = self.get_position(machine).head.index;
         let reason = format!(
             "this server has applied commands up to index {index} that the leader lacks, so the \
-             cluster has lost updates. `sealdex node accept-loss` discards this server's log"
+             cluster may have lost acknowledged updates. `sealdex node accept-loss` discards this server's log"
         );
         if self.refusal.lock().replace((index, Instant::now())).is_none() {
             tracing::error!("{reason}");

@@ -1,0 +1,14 @@
+# A server refuses the leader for an update that was never acknowledged
+
+Found by a model tester.
+
+**How it shows.** Two servers of three apply a put that no gateway sees. One loses that write, the other is down, and the cluster resumes
+correctly on the gateways' heads. The returning server refuses the leader, and counts as lost until an admin runs `sealdex node accept-loss`.
+
+**Cause.** `log/applied` protects every applied update, because a server does not learn which ones were acknowledged.
+
+**Why it stays.** Following the leader would be right within the [claim](../../../docs/internals/consistency.md#a-servers-start). But if a gateway's disk
+was old too, this server has the last copy, and its refusal is the only sign. Not tried: a gateway could let the server rejoin if none of its
+deposited heads is missing from the log. Deposits lag by up to 7 s, so that would give up the sign for the newest updates.
+
+**Test.** `test_server_with_an_unacknowledged_update_rejoins` in `tests/known_bugs/test_storage.py`, marked as expected to fail.
