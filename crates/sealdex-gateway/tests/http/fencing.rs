@@ -76,6 +76,16 @@ enum Wait {
     Barrier,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum RetryTiming {
+    Immediate,
+    /// The retry's gateway is cut off from the servers for its first [`DELAY`].
+    Slow,
+    /// The log forgets every command before the retry, and again before the first attempt continues.
+    BeyondWindow,
+}
+
+const SMALL_WINDOW: u64 = 64;
 /// Longer than any wait that a gateway may overlook.
 const DELAY: Duration = Duration::from_millis(100);
 
@@ -432,15 +442,21 @@ impl Scenario {
         assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
     }
 
-    /// Returns `false` if the request ends before it reaches `point`. With `is_retry_slow`, the
-    /// retry's gateway is cut off from the servers for its first [`DELAY`].
-    async fn check_pause(&self, point: usize, key: Option<&str>, is_retry_slow: bool) -> bool {
+    /// Returns `false` if the request ends before it reaches `point`.
+    async fn check_pause(&self, point: usize, key: Option<&str>, timing: RetryTiming) -> bool {
         let case = format!("{} at point {point} with the key {key:?}", self.request.0);
         let system = TestSystem::start(1).await;
         let paused = system.start_gateway_with(build_config(&system, "paused")).await;
-        let config = build_config(&system, "other");
+        let mut config = build_config(&system, "other");
+        let is_window_small = timing == RetryTiming::BeyondWindow;
+        config.client.indexer.deduplication_window = is_window_small.then_some(SMALL_WINDOW);
         let identity = config.client.tls.clone();
         let admin = system.start_gateway_with(config).await;
+        let overflow_window = async || {
+            for _ in 0..SMALL_WINDOW {
+                admin.request("DELETE /v1/documents/absent").expect_json().await;
+            }
+        };
         let other = self.create_sender(&admin).await;
         let paused = paused.with_key(&other.key);
         let build_attempt = |api, call| {
@@ -460,6 +476,9 @@ impl Scenario {
             return false;
         }
 
+        if is_window_small {
+            overflow_window().await;
+        }
         let mut retry = self.request.clone();
         if self.operation == "delete_by_query" && key.is_none() {
             let remaining_count = admin.search_ids("all").await.len();
@@ -471,7 +490,7 @@ impl Scenario {
             (response.status().as_u16(), response.text().await.unwrap())
         };
         let delay_retry = async {
-            if is_retry_slow {
+            if timing == RetryTiming::Slow {
                 system.cluster.set_refused_gateway(Some(&identity));
                 tokio::time::sleep(DELAY).await;
                 system.cluster.set_refused_gateway(None);
@@ -493,6 +512,9 @@ impl Scenario {
         let statuses: &[u16] = if must_succeed { &[200] } else { &[200, 400, 401, 404, 409] };
         assert!(statuses.contains(&status), "the retry of {case} got {status}: {text}");
         let person = self.undo_request(&admin, false).await;
+        if is_window_small {
+            overflow_window().await;
+        }
         let expected = read_state(&admin, &person).await;
         let expected_index = breakpoint.state.lock().last_change_index;
 
@@ -528,11 +550,27 @@ async fn no_route_applies_after_its_retry() {
     let cases = scenarios.iter().flat_map(|scenario| [(scenario, Some("key")), (scenario, None)]);
     let check_all_points = async |(scenario, key): (&Scenario, _)| {
         let mut point = 0;
-        while scenario.check_pause(point, key, false).await {
+        while scenario.check_pause(point, key, RetryTiming::Immediate).await {
             point += 1;
         }
     };
     futures::stream::iter(cases).for_each_concurrent(4, check_all_points).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn job_is_resumed_from_every_commit_after_the_log_has_forgotten_it() {
+    let unused_port = ReservedPort::reserve_any().unwrap();
+    let mut scenarios = list_administration_scenarios(&unused_port).await;
+    scenarios.extend(list_document_scenarios());
+    let jobs = ["import_documents", "restore_backup", "update_by_query", "delete_by_query"];
+    scenarios.retain(|scenario| jobs.contains(&scenario.operation));
+    let check_all_points = async |scenario: &Scenario| {
+        let mut point = 0;
+        while scenario.check_pause(point, Some("key"), RetryTiming::BeyondWindow).await {
+            point += 1;
+        }
+    };
+    futures::stream::iter(&scenarios).for_each_concurrent(4, check_all_points).await;
 }
 
 /// A loaded machine can cause these schedules in [`no_route_applies_after_its_retry`].
@@ -542,7 +580,7 @@ async fn restore_does_not_apply_after_a_slow_retry_without_a_key() {
     let scenarios = list_administration_scenarios(&unused_port).await;
     let restore = scenarios.iter().find(|scenario| scenario.operation == "restore_backup").unwrap();
     let mut point = 1;
-    while restore.check_pause(point, None, true).await {
+    while restore.check_pause(point, None, RetryTiming::Slow).await {
         point += 2;
     }
 }
