@@ -8,7 +8,7 @@ deduplication window for them. After 262,144 commands the steps were gone, and "
 Three earlier fixes had each repaired one case of that inference. The 128 bits also had one bit for "some line was skipped",
 which made a valid retry get 400.
 
-The options below were compared by reasoning and by tests, not by timing.
+Only the chosen options were built.
 
 ## Where progress lives
 
@@ -36,6 +36,8 @@ step that can be refused, and seals keep the refusal while a job names its index
 Claims exist for background jobs, whose workers must not duplicate work.
 
 A change by query used to apply the 16 pieces of a refused batch concurrently. One cursor needs them in order, so they are now serial.
+Relabeling 10,000 documents beside about 370 puts a second to 200 of them took 1.8, 1.8 and 2.7 s, against 0.8, 0.8 and 0.5 s before (alternated; development
+build against the release, on an overloaded machine). Without those puts it took 0.3 to 0.4 s, against 0.2 to 0.4 s.
 
 ## Writes between attempts
 
@@ -59,6 +61,11 @@ exceed the limit by itself. The first test of an abandoned job hung: `compact` w
 | Trust the retry's own content check | if the document has lost its content since, a line that was never stored is acknowledged |
 | A digest of the skipped lines | refuses a valid retry after a concurrent put |
 | **Their line numbers, as runs (chosen)** | an input with over 16,384 separate runs that are pending at once is refused |
+
+## What a window of 64 commands showed
+
+A restore and a change by query searched the window for an equal request under another key, so they failed whenever it passed between two checks. They now search the
+ended jobs. And a gateway that found its own command already evicted took the honest leader for a liar. It now reports an unknown outcome.
 
 ## What stayed
 

@@ -81,7 +81,11 @@ impl Cluster {
                     reason: "no majority confirmed the commit".into(),
                 });
             };
-            if let Some(index) = found {
+            // An honest leader's command can have left the window while this client was paused.
+            if found == Err(Rejection::Expired) {
+                return Err(Error::OutcomeUnknown { reason: Rejection::Expired.to_string() });
+            }
+            if let Ok(Some(index)) = found {
                 // Other commands may be lost until a request or a deletion of files depends on them.
                 match proposal.is_request() || is_key_rotation(proposal.get_proposal()) {
                     true => self.record_acknowledgment(index).await?,
@@ -193,9 +197,9 @@ impl Cluster {
         &self,
         proposal: &Proposal,
         claimed_index: u64,
-    ) -> Option<u64> {
+    ) -> Result<Option<u64>, Rejection> {
         while self.wait_for_index(claimed_index).await.is_err() {}
-        self.log.replica.read().find_gateway_index(proposal).ok()?
+        self.log.replica.read().find_gateway_index(proposal)
     }
 
     /// Returns the leader's `refusal` of `proposal` once it is final, or the index at which the

@@ -85,7 +85,9 @@ impl Cluster {
         let Ok(Ok(claim)) = self.send_proposal(&proposal, false, deadline).await else {
             return false;
         };
-        self.find_proposal(proposal.get_proposal(), claim.index).await.is_some()
+        self.find_proposal(proposal.get_proposal(), claim.index)
+            .await
+            .is_ok_and(|index| index.is_some())
     }
 
     async fn wait_for_all_servers(&self, index: u64) {

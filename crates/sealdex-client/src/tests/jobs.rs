@@ -2,8 +2,10 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use sealdex_protocol::command::Command;
 use sealdex_protocol::job::JobOutcome;
 use sealdex_protocol::limits::{MAX_ENDED_JOBS, MAX_MATCH_BATCH_DOCUMENTS};
+use sealdex_protocol::message::Request;
 use sealdex_text::query::parse_query;
 
 use super::*;
@@ -342,4 +344,25 @@ async fn change_by_query_undoes_nothing_that_followed_an_equal_one_under_another
         assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
     }
     assert_eq!(search_ids(&client, "all").await, ["a"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leader_is_not_blamed_for_a_reply_that_arrives_after_the_window() {
+    let (servers, client) = start_with_small_window().await;
+    let (other, runtime) = (client.clone(), tokio::runtime::Handle::current());
+    let intercept_request = move |request: &mut Request| -> sealdex_testkit::ResultEditor {
+        let is_update = matches!(request,
+            Request::Propose(proposal) if matches!(*proposal.command, Command::Update(_)));
+        let (other, runtime) = (other.clone(), runtime.clone());
+        Box::new(move |result| {
+            if is_update && result.is_ok() {
+                tokio::task::block_in_place(|| runtime.block_on(overflow_window(&other)));
+            }
+        })
+    };
+    servers.set_interceptor(0, Some(std::sync::Arc::new(intercept_request)));
+    let result = client.delete_document("a").await;
+    servers.set_interceptor(0, None);
+    assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+    assert!(client.0.cluster.get_failed_checks(1).is_none());
 }

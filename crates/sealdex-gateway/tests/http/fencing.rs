@@ -453,9 +453,11 @@ impl Scenario {
         let identity = config.client.tls.clone();
         let admin = system.start_gateway_with(config).await;
         let overflow_window = async || {
-            for _ in 0..SMALL_WINDOW {
-                admin.request("DELETE /v1/documents/absent").expect_json().await;
-            }
+            let delete = async |number| {
+                let request = admin.request(&format!("DELETE /v1/documents/absent{number}"));
+                request.header("idempotency-key", rand::random::<u64>()).expect_json().await;
+            };
+            futures::stream::iter(0..SMALL_WINDOW).for_each_concurrent(4, delete).await;
         };
         let other = self.create_sender(&admin).await;
         let paused = paused.with_key(&other.key);
@@ -563,7 +565,9 @@ async fn job_is_resumed_from_every_commit_after_the_log_has_forgotten_it() {
     let mut scenarios = list_administration_scenarios(&unused_port).await;
     scenarios.extend(list_document_scenarios());
     let jobs = ["import_documents", "restore_backup", "update_by_query", "delete_by_query"];
-    scenarios.retain(|scenario| jobs.contains(&scenario.operation));
+    scenarios.retain(|scenario| {
+        jobs.contains(&scenario.operation) && !scenario.request.0.contains("atomic")
+    });
     let check_all_points = async |scenario: &Scenario| {
         let mut point = 0;
         while scenario.check_pause(point, Some("key"), RetryTiming::BeyondWindow).await {

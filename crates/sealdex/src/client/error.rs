@@ -137,6 +137,9 @@ impl RequestError {
             }
             ErrorCode::Corrupt => "run `sealdex verify`",
             ErrorCode::OnHold => "an admin can see the holds with `sealdex hold list`",
+            ErrorCode::JobEnded => {
+                "run the command again to apply all of it; see `sealdex job list --all`"
+            }
             ErrorCode::CountMismatch => {
                 "nothing was deleted; check the matches with `sealdex search`"
             }

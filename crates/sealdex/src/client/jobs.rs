@@ -52,7 +52,10 @@ pub(super) async fn run_job_command(arguments: JobArguments) -> Result<()> {
             let path = format!("/v1/jobs/{id}/cancel");
             let job: JobResponse =
                 serde_json::from_value(gateway.request_json(Method::POST, &path, None).await?)?;
-            ensure!(job.status != "finished", "job {id} had finished, so all of it has applied");
+            ensure!(
+                job.status != "finished",
+                "job {id} had finished, so all of it has applied\nhint: `sealdex job list` shows the open jobs"
+            );
             if arguments.json {
                 return print_json(&json!(job));
             }
