@@ -267,6 +267,7 @@ struct BreakpointState {
     is_resumed: bool,
     /// The index of the last command that changed what a user can read.
     last_change_index: u64,
+    last_change: Option<Arc<Command>>,
 }
 
 impl Breakpoint {
@@ -298,11 +299,13 @@ impl Breakpoint {
         }
         let number = state.commits.iter().position(|other| *other == commit).unwrap();
         drop(state);
+        let command = proposal.command.clone();
         self.pass_point(2 * number);
         Box::new(move |result| {
             if let (true, Ok(Response::Committed { index, .. })) = (is_change, result) {
                 let mut state = self.state.lock();
                 state.last_change_index = state.last_change_index.max(*index);
+                state.last_change = Some(command);
             }
             self.pass_point(2 * number + 1);
         })
@@ -525,7 +528,11 @@ impl Scenario {
         assert_ne!(status, 500, "{case}");
         assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
         let has_committed = breakpoint.state.lock().last_change_index > expected_index;
-        assert!(!(key.is_some() && has_committed), "{case} committed after its retry");
+        assert!(
+            !(key.is_some() && has_committed),
+            "{case} committed {:?} after its retry",
+            breakpoint.state.lock().last_change
+        );
         true
     }
 }

@@ -15,11 +15,11 @@ fn interrupted_import_is_listed_and_canceled() {
     cluster.run_command(&format!("job cancel {}", finished["id"])).assert_failure(&["finished"]);
     cluster.run_command("job cancel 1").assert_failure(&["no job has the ID 1"]);
 
-    // A restricted key imports in batches, and the second one fails on the hidden document.
+    // A restricted key imports this many lines in batches, and the last one fails on the hidden document.
     cluster.run_command("label a --add a:b").assert_success();
     let key =
         cluster.run_command("api-key create writer --scope write --deny a:b").assert_success();
-    let ids = (0..1000).map(|number| number.to_string()).chain(["a".into()]);
+    let ids = (0..11_000).map(|number| number.to_string()).chain(["a".into()]);
     cluster.write_file(
         "lines.jsonl",
         String::from_iter(ids.map(|id| json!({"id": id}).to_string() + "\n")),
@@ -28,7 +28,7 @@ fn interrupted_import_is_listed_and_canceled() {
     cluster.run_command(&import).assert_failure(&["outside"]);
     let table = cluster.run_command("job list").assert_success();
     let row = Vec::from_iter(table.lines().nth(1).unwrap().split_whitespace());
-    assert_eq!([row[1], row[3], row[5]], ["import", "1000", "writer"]);
+    assert_eq!([row[1], row[3], row[5]], ["import", "11000", "writer"]);
     let output = cluster.run_command(&format!("job cancel {}", row[0])).assert_success();
     assert!(output.contains("is canceled"), "{output}");
     assert_eq!(cluster.get_json("job list --json")["jobs"], json!([]));

@@ -106,7 +106,9 @@ impl Client {
         let cluster = &self.0.cluster;
         let import = ImportJob::begin(self, &attempt, kind).await?;
         // The tail overrides every run, so updates that precede the import must leave it first.
-        self.seal().await.map_err(Error::into_unapplied)?;
+        if !import.job.is_finished().await? {
+            self.seal().await.map_err(Error::into_unapplied)?;
+        }
         Ok(Importer {
             indexer: self.0.indexer.clone(),
             import,
