@@ -149,7 +149,7 @@ pub struct FindEntriesResponse {
     /// The entries with one of `keys`, or with the path, the ID or the bytes of a file. Also those
     /// with its name or its birth time that lack a document or have a protected label. Beyond 64 of
     /// one kind, only those that differ in their state or their protected labels. What an earlier
-    /// release recorded about the bytes or the name of a file has an empty path.
+    /// release recorded about the bytes of a file has an empty path, and about its name only that name.
     pub entries: Vec<FoundEntry>,
     /// The documents with the IDs of the files, with or without an entry.
     pub documents: Vec<EntryDocument>,
@@ -178,7 +178,8 @@ pub struct EntryDocument {
 pub struct ProtectedLabel {
     /// One of [`FileEntry::label_hashes`].
     pub hash: u64,
-    /// The document's spelling, or else that of the wall or the hold, unless it names a period.
+    /// The document's spelling, or else that of the wall or the hold, unless that names a period or the
+    /// label is unknown.
     pub name: Option<String>,
 }
 

@@ -50,6 +50,9 @@ the pass removes those that a document explains. What remains under a file's sou
   showed a drive's registration that applied after its retry. It now includes the rows.
 - The version fingerprint seemed to record every deletion. The earlier release removed it when another file took the path of a deleted
   one that had moved, so the fingerprints of modification times count too.
+- The recorded labels of a deleted file seemed enough. A model tester labelled a document after its last `add`, and edited and moved another
+  before the first synchronization; both were stored outside their wall. So a released deletion counts as having an unknown protected label, and the
+  fingerprints of names give their labels.
 - The plan was to add a digest of the content to every run table, so that a listing is exact. A listing only needs to know that the ID exists,
   and the lookup of a changed file reads the record anyway.
 

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use sealdex_api::{FileStatus, hash_label_identity, hash_text, hash_time_identity};
+use sealdex_api::{
+    FileStatus, hash_label_identity, hash_text, hash_time_identity, iter_name_identities,
+};
 use sealdex_protocol::command::Task;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use serde::{Deserialize, Serialize};
@@ -183,10 +185,12 @@ fn list_adoption_rows(keys: &LookupKeys, view: &RowView, record: &Record) -> Vec
     let explained = [hash_text(source), hash_label_identity(source), hash_label_identity(&sha256)];
     let explained = explained.into_iter().flat_map(|first| view.iter_fingerprint_rows(first));
     let mut rows = Vec::from_iter(explained.map(|row| build_removal(row.key)));
-    let times = view.iter_fingerprint_rows(hash_time_identity(&sha256));
-    let own_times =
-        times.filter(|row| decode_fingerprint(row)[1] as u32 == hash_text(source) as u32);
-    rows.extend(own_times.map(|row| build_removal(row.key)));
+    let origins = iter_name_identities(source).map(|(first, _)| first);
+    let shared = origins
+        .chain([hash_time_identity(&sha256)])
+        .flat_map(|first| view.iter_fingerprint_rows(first));
+    let own = shared.filter(|row| decode_fingerprint(row)[1] as u32 == hash_text(source) as u32);
+    rows.extend(own.map(|row| build_removal(row.key)));
     let stored = view.get_entry(&entry.key).filter(|stored| stored.document.is_some());
     entry.state = stored.as_ref().map(|stored| stored.state).unwrap_or_default();
     if stored.as_ref() != Some(&entry) {

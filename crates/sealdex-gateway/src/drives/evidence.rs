@@ -6,6 +6,7 @@ use std::sync::Arc;
 use sealdex_api::{
     ContentDigest, EntryKey, FileEntry, FileQuery, FileState, FileStatus, LABEL_MARKER,
     digest_path, hash_directory_identity, hash_label_identity, hash_text, hash_time_identity,
+    iter_name_identities,
 };
 use sealdex_client::{EntryAttribute, FileEntries, RecordedFile};
 
@@ -53,6 +54,7 @@ impl Evidence {
             if contents.insert(&file.sha256) {
                 found.extend(self.list_by_content(&file.sha256));
             }
+            found.extend(self.list_released_names(&file.source));
             attributes.extend(digest_path(&file.source).pop().map(EntryAttribute::Name));
             attributes.insert(EntryAttribute::BirthTime(file.birth_time));
         }
@@ -70,9 +72,12 @@ impl Evidence {
             let content = if prefix == content.get_prefix() { content } else { known };
             EntryKey { path: path.clone(), content, id_hash }
         });
-        let label_key =
-            EntryKey { path: path.clone(), content: ContentDigest::default(), id_hash: 0 };
-        let released = self.describe_fingerprints(versions.collect(), &file.source, label_key);
+        let label_key = EntryKey {
+            path: path.clone(),
+            content: ContentDigest::default(),
+            id_hash: hash_label_identity(&file.source),
+        };
+        let released = self.describe_fingerprints(versions.collect(), label_key);
         self.entries.iter_path(&path).chain(released).collect()
     }
 
@@ -90,7 +95,7 @@ impl Evidence {
         if versions.is_empty() && times.any(|value| value as u32 != hash_text("") as u32) {
             versions.push(build_key(time_key));
         }
-        let released = self.describe_fingerprints(versions, sha256, build_key(0));
+        let released = self.describe_fingerprints(versions, build_key(hash_label_identity(sha256)));
         let matches = self.entries.iter_matches(EntryAttribute::Content(content.get_prefix()));
         self.select_distinct(
             matches.filter(|file| file.entry.key.content == content).chain(released),
@@ -138,20 +143,37 @@ impl Evidence {
         Some((list_names(common), subdirectory.is_some()))
     }
 
-    /// Returns the deleted `versions` with the labels that were recorded for `identity`. Without any
-    /// version, those labels get a retired entry like `label_key`.
+    /// Returns the labels of the other files with the name of `source` whose documents were deleted
+    /// under an earlier release. Of their paths, only that name is known.
+    fn list_released_names(&self, source: &str) -> impl Iterator<Item = RecordedFile> {
+        let identities = iter_name_identities(source).filter(|&(origin_key, _)| {
+            let mut origins = self.entries.list_fingerprint_values(origin_key).into_iter();
+            origins.any(|origin| origin as u32 != hash_text(source) as u32)
+        });
+        identities.flat_map(|(_, id_hash)| {
+            let path = Vec::from_iter(digest_path(source).pop());
+            self.describe_fingerprints(
+                Vec::new(),
+                EntryKey { path, content: ContentDigest::default(), id_hash },
+            )
+        })
+    }
+
+    /// Returns the deleted `versions` with the labels that were recorded under `label_key.id_hash`.
+    /// Without any version, those labels get a retired entry with `label_key`.
     fn describe_fingerprints(
         &self,
         versions: Vec<EntryKey>,
-        identity: &str,
         label_key: EntryKey,
     ) -> Vec<RecordedFile> {
-        let id_hash = hash_label_identity(identity);
-        let mut label_hashes = self.entries.list_fingerprint_values(id_hash);
+        let mut label_hashes = self.entries.list_fingerprint_values(label_key.id_hash);
         label_hashes.retain(|&hash| hash != LABEL_MARKER);
-        let (keys, status) = match versions.is_empty() && !label_hashes.is_empty() {
-            true => (vec![EntryKey { id_hash, ..label_key }], FileStatus::Retired),
-            false => (versions, FileStatus::Present),
+        let (keys, status) = if versions.is_empty() {
+            (Vec::from_iter((!label_hashes.is_empty()).then_some(label_key)), FileStatus::Retired)
+        } else {
+            label_hashes.push(LABEL_MARKER);
+            label_hashes.sort_unstable();
+            (versions, FileStatus::Present)
         };
         let state = FileState { status, ..FileState::default() };
         let describe =

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use sealdex_api::{ProtectedLabel, decode_day_hash, hash_label, hash_labels};
+use sealdex_api::{LABEL_MARKER, ProtectedLabel, decode_day_hash, hash_label, hash_labels};
 use sealdex_text::LabelSelection;
 use sealdex_text::term::is_internal;
 
@@ -22,7 +22,11 @@ impl ProtectedHashes {
             self.terms.contains_key(hash)
                 || decode_day_hash(*hash).is_some_and(|day| self.selection.contains_day(day))
         };
-        hashes.iter().copied().filter(is_protected).collect()
+        let selected = Vec::from_iter(hashes.iter().copied().filter(is_protected));
+        // The labels that an earlier release did not record may include a protected one.
+        let is_unknown =
+            selected.is_empty() && !self.selection.is_empty() && hashes.contains(&LABEL_MARKER);
+        if is_unknown { vec![LABEL_MARKER] } else { selected }
     }
 
     /// Returns the label of a wall or a hold that has `hash`. A period or a range has none.

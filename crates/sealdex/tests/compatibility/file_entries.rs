@@ -55,10 +55,15 @@ fn released_deletions_hold_after_the_upgrade() {
     fixture.wait_for_gateway();
     fixture.run_command(&["backup", "unconverted.backup"]);
     attach_released_drive(&fixture);
+    // The name of a deleted walled file is all that an edited version shares with it.
+    fs::write(fixture.get_path("drive/deleted.txt"), "An edited report.").unwrap();
     assert_deletions_hold(&fixture);
+    assert_eq!(fixture.run_command(&["search", "--query", "\"edited report\""]), "");
 
     let deleted_id = "drive/clients/Acme/lease/deleted.txt";
-    fixture.run_command(&["add", deleted_id]);
+    // It may have got a walled label after the release had recorded its labels.
+    fixture.assert_failure(&["add", deleted_id], "--allow-missing-labels");
+    fixture.run_command(&["add", deleted_id, "--allow-missing-labels"]);
     assert_eq!(synchronize_drive(&fixture)("whose document was deleted"), [deleted_id]);
 
     restore_into_new_cluster(&mut fixture, &["unconverted.backup"]);
