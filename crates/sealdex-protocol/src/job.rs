@@ -101,7 +101,7 @@ pub struct JobStep {
 pub struct SealedWrites {
     /// The session of the seal, which follows its updates.
     pub seal: SessionId,
-    /// The padded number of documents.
+    /// The padded number of documents, each counted once for every version that a write depended on.
     pub document_count: u64,
     pub writes: Envelope,
 }

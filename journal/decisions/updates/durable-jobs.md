@@ -48,11 +48,17 @@ Skipping the done lines is not enough: a delete of a document whose line was sti
 | Keep sealed updates in the state while a job is open | an abandoned job blocks the purge of their contents |
 | Refuse the retry after any write to a remaining document | reindexing would end most retries |
 | Omit every line whose document was written | a label change or a reindexing of the *old* version would drop the imported one, and the import would answer 200 |
-| **Seals record each written hash, with the version that the write depended on (chosen)** | 48 bytes a document, in objects |
+| **Seals record each written hash, with the version that the write depended on (chosen)** | 41 bytes for each document and version, in objects |
 
 The rule of deletes then covers puts and label changes too: a write wins if it would have replaced the line's version in the same way.
 A restricted caller's write counts as dependent, or it could suppress a walled line that it may not see. The puts of imports in batches are not recorded, or a large one would
 exceed the limit by itself. The first test of an abandoned job hung: `compact` waited for the objects of the recorded writes, which hold no content.
+
+A model tester then found three writes that saw the line's version and were undone nevertheless:
+
+- A seal kept only the first dependent write of a document, to hide how often one was written. It now keeps one for each version.
+- A restricted put did not read a version that the resident index showed to be allowed. It now does while a job tracks writes.
+- A restore compared its record after it had added the quarantine label. It now also compares the line's own version.
 
 ## The skipped lines
 

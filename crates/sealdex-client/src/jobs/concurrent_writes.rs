@@ -22,6 +22,9 @@ use crate::record::{Record, VersionId};
 use crate::snapshot::{OwnUpdates, Snapshots, load_updates};
 use crate::{Error, Result};
 
+/// The versions in the input of those records to which the import has added labels.
+pub(crate) type LineVersions = HashMap<DocumentHash, VersionId>;
+
 /// What decides which versions of a document a write would have replaced.
 #[derive(Clone)]
 struct LoggedWrite {
@@ -32,9 +35,10 @@ struct LoggedWrite {
 }
 
 impl LoggedWrite {
-    fn replaces_record(&self, record: &Record) -> bool {
-        self.version.is_none_or(|version| version == record.compute_version_id())
-            && self.holds.iter().all(|holds| holds.check_replacement(record, None).is_ok())
+    fn replaces_record(&self, record: &Record, line_version: Option<&VersionId>) -> bool {
+        self.version.is_none_or(|version| {
+            Some(&version) == line_version || version == record.compute_version_id()
+        }) && self.holds.iter().all(|holds| holds.check_replacement(record, None).is_ok())
     }
 }
 
@@ -142,6 +146,7 @@ impl ConcurrentWrites {
     pub async fn list_replaced<'a>(
         &self,
         records: impl Iterator<Item = (DocumentHash, &'a Record)>,
+        line_versions: &LineVersions,
         holds: &HoldTable,
     ) -> Result<Vec<DocumentHash>> {
         self.snapshots.retry_read(|| self.read_backlog()).await?;
@@ -153,7 +158,7 @@ impl ConcurrentWrites {
             BTreeMap::from_iter(written.filter(|(_, (_, listed))| !listed.is_empty()));
         let mut replaced = Vec::new();
         for (hash, (record, listed)) in last_records {
-            if listed.iter().any(|write| write.replaces_record(record))
+            if listed.iter().any(|write| write.replaces_record(record, line_versions.get(&hash)))
                 && holds.check_replacement(record, None).is_ok()
             {
                 replaced.push(hash);

@@ -15,7 +15,7 @@ mod start;
 
 use std::sync::Arc;
 
-pub(crate) use concurrent_writes::ConcurrentWrites;
+pub(crate) use concurrent_writes::{ConcurrentWrites, LineVersions};
 pub use description::JobKind;
 use description::JobResult;
 pub(crate) use description::list_equal_jobs;

@@ -18,14 +18,14 @@ use crate::{Error, Result};
 const MAX_INLINE_BYTES: usize = 512;
 const MAX_CONCURRENT_READS: usize = 16;
 
-/// The writes of one seal to one document. Its encoding has a fixed size.
+/// The last write of one seal to a document with one dependency. Its encoding has a fixed size.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct DocumentWrites {
+struct SealedWrite {
     hash: [u8; 16],
-    /// The index of the last write that did not depend on the stored version, or 0.
-    unconditional_index: [u8; 8],
-    /// The index of the first write that did, or 0, and the version that it found.
-    conditional_index: [u8; 8],
+    /// 0 for padding.
+    index: [u8; 8],
+    /// Whether the write depended on the stored version, which was then `replaced_version`.
+    is_conditional: bool,
     replaced_version: VersionId,
 }
 
@@ -39,27 +39,24 @@ pub(crate) async fn record_sealed_writes(
     let Some(job) = cluster.read_state(|state| state.added.jobs.find_first_tracking_job()) else {
         return Ok(());
     };
-    let mut documents = BTreeMap::<_, DocumentWrites>::new();
+    let mut last_indexes = BTreeMap::new();
     for (index, update) in updates.iter().filter(|(index, _)| *index > job.0) {
         for operation in update.operations.iter().filter(|operation| !operation.is_imported) {
             let hash = operation.get_hash().0.to_be_bytes();
-            let writes =
-                documents.entry(hash).or_insert(DocumentWrites { hash, ..Default::default() });
-            match operation.replaced_version {
-                None => writes.unconditional_index = index.to_le_bytes(),
-                Some(version) if writes.conditional_index == [0; 8] => {
-                    (writes.conditional_index, writes.replaced_version) =
-                        (index.to_le_bytes(), version)
-                }
-                Some(_) => {}
-            }
+            last_indexes.insert((hash, operation.replaced_version), *index);
         }
     }
-    if documents.is_empty() {
+    if last_indexes.is_empty() {
         return Ok(());
     }
-    let mut documents = Vec::from_iter(documents.into_values());
-    let entry_bytes = size_of::<DocumentWrites>();
+    let mut documents =
+        Vec::from_iter(last_indexes.into_iter().map(|((hash, version), index)| SealedWrite {
+            hash,
+            index: index.to_le_bytes(),
+            is_conditional: version.is_some(),
+            replaced_version: version.unwrap_or_default(),
+        }));
+    let entry_bytes = size_of::<SealedWrite>();
     documents.resize(pad_length(documents.len() * entry_bytes) / entry_bytes, Default::default());
     let bytes = codec::encode(&documents);
     let mut writer = ObjectWriter::new(cluster, session);
@@ -87,7 +84,7 @@ impl EarlierWrites {
         let mut writes = Vec::new();
         for seals in seals.chunks(MAX_CONCURRENT_READS) {
             let loads = seals.iter().map(|sealed| {
-                cluster.load_payload::<Vec<DocumentWrites>>(
+                cluster.load_payload::<Vec<SealedWrite>>(
                     Purpose::Job,
                     &[],
                     &sealed.writes,
@@ -95,13 +92,15 @@ impl EarlierWrites {
                 )
             });
             let loaded = run_concurrently(MAX_CONCURRENT_READS, loads.collect()).await?;
-            for document in loaded.into_iter().flatten() {
-                if u64::from_le_bytes(document.unconditional_index) > job.0 {
-                    writes.push((document.hash, None));
-                } else if u64::from_le_bytes(document.conditional_index) > job.0 {
-                    writes.push((document.hash, Some(document.replaced_version)));
-                }
-            }
+            let later = loaded
+                .into_iter()
+                .flatten()
+                .filter(|write| u64::from_le_bytes(write.index) > job.0);
+            writes.extend(
+                later.map(|write| {
+                    (write.hash, write.is_conditional.then_some(write.replaced_version))
+                }),
+            );
         }
         run_blocking(64 * writes.len(), move || {
             writes.sort_unstable();

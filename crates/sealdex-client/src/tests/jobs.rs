@@ -366,3 +366,51 @@ async fn leader_is_not_blamed_for_a_reply_that_arrives_after_the_window() {
     assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
     assert!(client.0.cluster.get_failed_checks(1).is_none());
 }
+
+async fn delete_stored_version(client: &Client, id: &str) {
+    let condition = Condition { if_match: Some(VersionSet::Any), if_none_match: None };
+    let (attempt, delete) = (client.begin_attempt(None, None), Operation::Delete(id.into()));
+    client.apply_conditionally(delete, condition, &attempt, &Restriction::default()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_keeps_each_dependent_write_that_saw_the_version_of_its_line() {
+    for is_bulk in [true, false] {
+        let (_servers, client) = start_with_small_window().await;
+        let stored = vec![create_document("put0", "imported"), create_document("deleted0", "old")];
+        import_documents(&client, stored).await;
+        let begin =
+            || RunningImport::begin(&client, client.begin_attempt(Some("key"), None), is_bulk);
+        drop(begin().await.unwrap());
+        // The delete is the second dependent write of its document in one seal.
+        let change = LabelChange::new(&["imported".into()], &["old".into()]).unwrap();
+        let (attempt, unrestricted) = (client.begin_attempt(None, None), Restriction::default());
+        client
+            .change_labels("deleted0", change, Condition::default(), &attempt, &unrestricted)
+            .await
+            .unwrap();
+        delete_stored_version(&client, "deleted0").await;
+        let restriction = Restriction::new(&[], &["client:acme".into()]).unwrap();
+        let put = vec![Operation::Put(create_document("put0", "signed"))];
+        client.apply_restricted_batch(put, None, &restriction).await.unwrap();
+
+        begin().await.unwrap().finish(0).await.unwrap();
+        assert_eq!(search_ids(&client, "signed").await, ["put0"]);
+        assert!(client.get_document("deleted0").await.unwrap().is_none());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn quarantine_label_does_not_hide_that_a_delete_saw_the_version_of_a_line() {
+    let (_servers, client) = start_cluster(1).await;
+    let documents = ["deleted", "absent"].map(|id| create_document(id, "all"));
+    import_documents(&client, documents[..1].to_vec()).await;
+    let importer = client.begin_import().await.unwrap();
+    let quarantine = Some(sealdex_text::query::Query::from_term(QUARANTINE_LABEL));
+    importer.keep_labels(move || Ok(sealdex_text::LabelSelection::from_queries(&quarantine)));
+    delete_stored_version(&client, "deleted").await;
+    client.seal().await.unwrap();
+    finish_import(importer, documents.into()).await;
+    assert!(client.get_document("deleted").await.unwrap().is_none());
+    assert_eq!(search_ids(&client, QUARANTINE_LABEL).await, ["absent"]);
+}

@@ -80,12 +80,11 @@ impl Client {
         holds: &HoldTable,
     ) {
         let mut undecided = HashSet::default();
-        // An import compares its documents with the versions that a restricted caller deletes.
-        let needs_deleted_versions = !restriction.is_empty()
-            && self.0.cluster.read_state(|state| {
-                state.has_task(&Task::Import)
-                    || state.added.jobs.find_first_tracking_job().is_some()
-            });
+        // An import compares its lines with the versions that a restricted caller deletes, and its
+        // retry also with those that such a caller replaces.
+        let (has_import, has_tracking_job) = self.0.cluster.read_state(|state| {
+            (state.has_task(&Task::Import), state.added.jobs.find_first_tracking_job().is_some())
+        });
         // The search does not depend on `versions`, so servers do not learn whether there are any.
         let mut content = ContentCandidates::default();
         if operations
@@ -101,7 +100,10 @@ impl Client {
             let keys = &self.0.cluster.keys;
             let mut ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
             let new = operation.record.as_ref();
-            if (new.is_some() || !needs_deleted_versions)
+            let needs_version = !restriction.is_empty()
+                && !operation.is_imported
+                && (has_tracking_job || (has_import && new.is_none()));
+            if !needs_version
                 && related.as_ref().is_none_or(|related| !related.may_match(run, ordinal))
                 && !(restriction.may_erase_protected_content(new)
                     && may_have_content(&content, run, ordinal))

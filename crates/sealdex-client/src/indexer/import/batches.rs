@@ -121,7 +121,7 @@ impl BatchImporter {
         if self.import.fence.is_superseded().await? {
             return Ok(());
         }
-        let part = PendingPart { buckets: 0..=u8::MAX, lines };
+        let part = PendingPart { buckets: 0..=u8::MAX, lines, line_versions: Default::default() };
         match self.commit_operations(operations, done_flags, part.into()).await {
             Ok(()) => self.applied_count += operation_count,
             Err(Error::Superseded) if self.import.fence.is_superseded().await? => {}

@@ -102,12 +102,20 @@ impl Chunk {
             self.indexer.order_after_conditional_updates(session.id, &records).await?;
         }
         let catalog = self.indexer.load_latest_catalog().await?;
+        let lines = records.clone();
         if let Some(keeper) = &mut label_keeper {
             keeper.add_labels(&catalog, &mut records).await?;
         }
         self.import.client.adapt_imported_records(&mut records).await?;
         self.import.load_holds()?.keep_held_analyses(cluster, &catalog, &mut records).await?;
         drop(catalog);
+        let (line_versions, records) = run_blocking(64 * records.len(), move || {
+            let changed =
+                lines.iter().zip(&records).filter(|(line, new)| line.record.0 != new.record.0);
+            let versions = changed.map(|(line, _)| (line.hash, line.record.compute_version_id()));
+            (versions.collect(), records)
+        })
+        .await?;
         let mut pending = self
             .indexer
             .prepare_new_versions(
@@ -126,7 +134,8 @@ impl Chunk {
         pending.label_keeper = label_keeper;
         pending.excludes_conditional_updates = excludes_conditional_updates;
         let buckets = part.buckets.start as u8..=(part.buckets.end - 1) as u8;
-        pending.import = Some((self.import.clone(), PendingPart { buckets, lines: self.lines }));
+        pending.import =
+            Some((self.import.clone(), PendingPart { buckets, lines: self.lines, line_versions }));
         self.indexer.publish_runs(pending).await
     }
 

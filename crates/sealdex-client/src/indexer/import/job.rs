@@ -122,7 +122,9 @@ impl ImportJob {
         let hash = self.client.0.cluster.keys.hash_document_id(id.as_bytes());
         if self.get_writes().has_earlier_conditional_write(hash) {
             let (record, holds) = (encode_record()?, self.load_holds()?);
-            self.get_writes().list_replaced([(hash, &record)].into_iter(), &holds).await?;
+            self.get_writes()
+                .list_replaced([(hash, &record)].into_iter(), &Default::default(), &holds)
+                .await?;
         }
         Ok(())
     }
@@ -145,7 +147,9 @@ impl ImportJob {
         let new_count = (records.clone().count() - omitted.len()) as u64;
         // An atomic import is ordered like any other batch.
         if !self.fence.is_atomic.load(Relaxed) {
-            omitted.extend(self.get_writes().list_replaced(records, holds).await?);
+            omitted.extend(
+                self.get_writes().list_replaced(records, &part.line_versions, holds).await?,
+            );
         }
         omitted.sort_unstable();
         omitted.dedup();

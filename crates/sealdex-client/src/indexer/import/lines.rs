@@ -9,6 +9,7 @@ use sealdex_scheme::keys::DocumentHash;
 use serde::{Deserialize, Serialize};
 
 use super::spool::{BUCKET_COUNT, get_bucket};
+use crate::jobs::LineVersions;
 use crate::{Error, Result};
 
 /// Bounds the progress at about 50 KB.
@@ -132,6 +133,7 @@ pub(in crate::indexer) struct PendingLines {
 pub(in crate::indexer) struct PendingPart {
     pub buckets: RangeInclusive<u8>,
     pub lines: PendingLines,
+    pub line_versions: LineVersions,
 }
 
 /// This attempt's position in its input, and the progress that preceded it.
