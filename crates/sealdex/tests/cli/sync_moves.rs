@@ -184,3 +184,32 @@ fn equal_file_takes_no_document_from_a_directory_that_is_not_synchronized() {
     }
     assert_eq!(cluster.search_ids("terms"), ["staging/a", "staging/b", "x", "y"]);
 }
+
+#[test]
+fn messages_keep_their_labels_when_their_mailboxes_grow_swap_and_move() {
+    let cluster = start_with_files(&["d/fixed"]);
+    let format_mailbox = |words: &[&str]| {
+        String::from_iter(words.iter().map(|word| {
+            format!("From a@x.example Mon Jan  1 00:00:00 2024\nFrom: a@x.example\nMessage-ID: <{word}@x.example>\nSubject: memo\n\n{word}\n\n")
+        }))
+    };
+    cluster.write_file("d/a.mbox", format_mailbox(&["falcon", "harbor"]));
+    cluster.write_file("d/b.mbox", format_mailbox(&["vega", "orion"]));
+    run_commands(&cluster, &[SYNC, "label --query falcon --add tag:1"]);
+    let ids = cluster.search_ids("tag:1");
+    cluster.write_file("d/a.mbox", format_mailbox(&["falcon", "harbor", "later"]));
+    run_commands(&cluster, &[SYNC, SYNC]);
+    assert_eq!(cluster.search_ids("tag:1"), ids);
+
+    ["t", "d/a.mbox", "d/b.mbox", "t"]
+        .windows(2)
+        .for_each(|pair| move_path(&cluster, pair[1], pair[0]));
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("tag:1"), [ids[0].replace("a.mbox", "b.mbox")]);
+    assert!(cluster.search_ids("vega")[0].starts_with("d/a.mbox!/"));
+    move_path(&cluster, "d/b.mbox", "d/old/c.mbox");
+    fs::remove_file(cluster.get_path("d/a.mbox")).unwrap();
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("tag:1"), [ids[0].replace("a.mbox", "old/c.mbox")]);
+    assert_eq!(cluster.search_ids("memo").len(), 3);
+}

@@ -20,12 +20,14 @@ const SMALL_FILE_BYTES: u64 = 64 << 10;
 /// A move rewrites a record, so a request with fewer of them takes less of the gateway's memory.
 const MAX_BATCH_OPERATIONS: usize = MAX_ENTRY_OPERATIONS / 4;
 
+const TEMPORARY_ID_SUFFIX: &str = ".sealdex-move";
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Status {
     Pending,
     Applied,
-    /// Its document has moved, and still has the earlier bytes.
-    NeedsUpload,
+    /// Its document has moved, and still has the earlier bytes or a temporary ID.
+    Incomplete,
     /// A concurrent update has outdated the plan.
     Conflicted,
     Failed,
@@ -197,6 +199,11 @@ impl Executor<'_, '_> {
             }
             match result {
                 Some(Ok(())) => batch.iter().flatten().for_each(|&index| self.record_commit(index)),
+                Some(Err(error))
+                    if has_error_code(&error, ErrorCode::InvalidInput) && self.is_cycle(batch) =>
+                {
+                    self.commit_cycle(&batch[0]).await?;
+                }
                 Some(Err(error)) if batch.len() == 1 || !is_refusal(&error) => {
                     self.record_error(&batch.concat(), error).await?;
                 }
@@ -209,9 +216,32 @@ impl Executor<'_, '_> {
         Ok(())
     }
 
+    fn is_cycle(&self, batch: &[Unit]) -> bool {
+        matches!(batch, [unit] if unit.len() > 1 && self.files[unit[unit.len() - 1]].prerequisite == Some(unit[0]))
+    }
+
+    /// Containers cannot exchange their IDs at once, because their members move in steps. So the first
+    /// one gets a temporary ID, and its own in the next attempt.
+    async fn commit_cycle(&mut self, unit: &Unit) -> Result<()> {
+        let mut operations = Vec::from_iter(self.iter_operations(unit).cloned());
+        if let Some(EntryOperation::Move { new_id, state, .. }) = operations.first_mut() {
+            new_id.push_str(TEMPORARY_ID_SUFFIX);
+            state.is_rename_pending = true;
+        }
+        let Session { gateway, options, .. } = *self.session;
+        if let Err(error) =
+            commit_operations(gateway, operations, options.allow_missing_labels).await
+        {
+            return self.record_error(unit, error).await;
+        }
+        unit[1..].iter().for_each(|&index| self.record_commit(index));
+        self.statuses[unit[0]] = Status::Incomplete;
+        Ok(())
+    }
+
     fn record_commit(&mut self, index: usize) {
         if let Request::Commit { outcome, needs_upload, .. } = &self.files[index].request {
-            let status = if *needs_upload { Status::NeedsUpload } else { Status::Applied };
+            let status = if *needs_upload { Status::Incomplete } else { Status::Applied };
             self.record_outcome(index, outcome.clone(), status);
         }
     }

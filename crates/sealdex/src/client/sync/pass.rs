@@ -119,8 +119,7 @@ async fn apply_differences(
     differences.depends_on_vanished_files |= plan.depends_on_vanished_files;
     let vanished =
         VanishedFiles::collect(relations, differences, &mut Prober::new(&session.registry));
-    let mut retried_files =
-        Vec::from_iter(select_files(&[Status::Conflicted, Status::NeedsUpload]));
+    let mut retried_files = Vec::from_iter(select_files(&[Status::Conflicted, Status::Incomplete]));
     for (plan, _) in
         plan.files.iter().zip(&statuses).filter(|(_, status)| **status == Status::Conflicted)
     {
