@@ -1,6 +1,5 @@
 """`sealdex add`, `label`, `get` and `delete`."""
 
-import json
 import os
 import shutil
 import socket
@@ -98,13 +97,60 @@ def test_moved_file_stays_deleted_for_a_command_of_other_directories(
     check_behavior(not cluster.search_ids("expired"), "the deleted document exists")
 
 
+def replace_statx(cluster, directory, statement):
+    """Return the command's variables with a `statx` that runs the C `statement` on its `result`."""
+    code = f"""
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <errno.h>
+        #include <sys/stat.h>
+        int statx(int parent, const char *path, int flags, unsigned mask, struct statx *result) {{
+            typeof(statx) *original = dlsym(RTLD_NEXT, "statx");
+            int status = original(parent, path, flags, mask, result);
+            if (status == 0) {{ {statement} }}
+            return status;
+        }}
+    """
+    source, library = write_file(directory / "statx.c", code), directory / "statx.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    return cluster.build_variables(None) | {"LD_PRELOAD": str(library)}
+
+
 @pytest.fixture
 def environment_without_birth_times(cluster, directory):
-    """Return the command's variables with a failing `statx`, which alone reports birth times."""
-    code = "#include <errno.h>\nint statx(void) { errno = ENOSYS; return -1; }\n"
-    source, library = write_file(directory / "statx.c", code), directory / "statx.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    return cluster.build_variables(None) | {"LD_PRELOAD": str(library)}
+    return replace_statx(cluster, directory, "result->stx_mask &= ~STATX_BTIME;")
+
+
+def test_moved_and_edited_walled_file_fails_after_a_change_of_inode_numbers(
+    cluster, drive, directory
+):
+    path = write_file(directory / "deals/terms.txt", "purchase price")
+    write_file(path.with_name("agenda.txt"), "agenda")
+    cluster.run_cli("wall", "set", "merger", "--deny=matter:merger", "--everyone")
+    cluster.run_cli("add", path.parent, drive, "--sync")
+    cluster.run_cli("label", path, "--add=matter:merger")
+    cluster.run_cli("add", path.parent, "--sync")
+    path.rename(drive / "v2.txt").write_text("revised purchase price")
+    variables = replace_statx(cluster, directory, "result->stx_ino += 1000;")
+    result = run_binary("add", drive, "--sync", variables=variables)
+    assert not cluster.search_ids("revised")
+    assert "--keyword matter:merger" in result.stderr
+
+
+def test_edit_that_keeps_the_size_and_the_times_is_found_by_one_of_30_runs(
+    cluster, drive, directory
+):
+    statement = "result->stx_mtime = result->stx_ctime = (struct statx_timestamp){1};"
+    variables = replace_statx(cluster, directory, statement)
+    paths = [write_file(drive / f"{index}.txt", f"draft {index}") for index in range(40)]
+    assert run_binary("add", drive, variables=variables).returncode == 0
+    for index, path in enumerate(paths):
+        path.write_text(f"final {index}")
+    counts = []
+    for _ in range(30):
+        assert run_binary("add", drive, "--sync", variables=variables).returncode == 0
+        counts.append(len(cluster.search_ids("final")))
+    assert counts[0] < len(paths) == counts[-1]
 
 
 @pytest.mark.parametrize("has_birth_times", [False, True])
@@ -113,7 +159,9 @@ def test_moved_deleted_file_and_its_copies_stay_deleted(
     cluster, drive, environment_without_birth_times, synchronized, has_birth_times
 ):
     def add_files(*arguments):
-        variables = cluster.build_variables() if has_birth_times else environment_without_birth_times
+        variables = (
+            cluster.build_variables() if has_birth_times else environment_without_birth_times
+        )
         result = run_binary("add", *arguments, variables=variables)
         assert result.returncode == 0, result.stderr
 
@@ -255,7 +303,10 @@ def test_writer_behind_a_wall_cannot_test_the_content_of_a_walled_file(cluster, 
     cluster.run_cli("add", path.parent, "--keyword=client:acme")
     guesses = [write_file(directory / f"own/{price}", f"we offer {price}") for price in (6, 7)]
     option = f"--api-key={walled_key}"
-    assert [cluster.try_cli("add", guess, option, "--dry-run").returncode for guess in guesses] == [0, 0]
+    assert [cluster.try_cli("add", guess, option, "--dry-run").returncode for guess in guesses] == [
+        0,
+        0,
+    ]
     exit_codes = [cluster.try_cli("add", guess, option).returncode for guess in guesses]
     check_behavior(exit_codes[0] == exit_codes[1], exit_codes)
 

@@ -51,7 +51,9 @@ def test_writer_behind_a_wall_cannot_undo_the_deletion_of_a_walled_file(
     cluster.run_cli("delete", path)
     (key,) = [entry["key"] for entry in list_entries(cluster) if not entry["has_document"]]
     assert send_operation(cluster, walled_key, {"op": "remove", "key": key}) == 403
-    send_operation(cluster, walled_key, {"op": "record", "key": key, "state": {"status": "retired"}})
+    send_operation(
+        cluster, walled_key, {"op": "record", "key": key, "state": {"status": "retired"}}
+    )
     cluster.run_cli("add", path.parent, "--sync")
     assert cluster.get_labels(path) is None
 

@@ -6,7 +6,7 @@ Found by a model review. **This is still open, and has no fix.**
 command stores it without the label. For a caller with a restriction, the name may also stay. Many editors and every move between
 volumes create a new file.
 
-**Cause.** Its path, name, bytes and [inode](../fixed/access/walled-file-leaves-no-evidence.md) are all new.
+**Cause.** Its path, name, bytes and [birth time](../fixed/access/walled-file-leaves-no-evidence.md) are all new.
 
 **Why no fix is possible.** Take a walled file `acme/w` and any other bytes `B`.
 

@@ -28,5 +28,6 @@ mod sync_drives;
 mod sync_evidence;
 mod sync_model;
 mod sync_moves;
+mod sync_second_ids;
 mod sync_tombstones;
 mod sync_walls;

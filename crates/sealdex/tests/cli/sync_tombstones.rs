@@ -207,15 +207,21 @@ fn moved_file_is_not_skipped_after_a_writer_has_missed_its_hidden_document() {
 }
 
 #[test]
-fn outcome_of_an_interrupted_command_is_exact_for_another_key_after_a_move() {
+fn outcome_of_an_interrupted_command_is_exact_for_another_key_after_a_move_and_a_restore() {
     let cluster = start_with_files(&["d/open/a", "d/open/b"]);
     let writer = create_writer(&cluster, "nightly");
     interrupt_after_first_upload(&cluster, "add d");
-    run_commands(&cluster, &["delete d/open/a"]);
+    run_commands(&cluster, &["delete d/open/a", "backup all.backup"]);
     move_path(&cluster, "d/open", "d/closed");
     write_files(&cluster, &["d/new"]);
-    for options in [writer, format_connection_options(&cluster)] {
+
+    let key_path = cluster.get_path(".local/share/sealdex/local/master.key");
+    let restored =
+        Cluster::start_with_options(&format!("--servers 3 --master-key {}", key_path.display()));
+    let options = format_connection_options(&restored);
+    run_commands(&cluster, &[&format!("restore all.backup {options}")]);
+    for (target, options) in [(&cluster, writer), (&restored, options)] {
         run_commands(&cluster, &[&format!("{SYNC} {options}")]);
-        assert_eq!(cluster.search_ids("lease"), ["d/closed/b", "d/new"]);
+        assert_eq!(target.search_ids("lease"), ["d/closed/b", "d/new"]);
     }
 }

@@ -105,7 +105,7 @@ impl<'a> Rules<'a> {
             };
             let names = rule.directory.split_inclusive('/').skip(rename.old_path.len());
             let directory = rename.new_source.clone() + &String::from_iter(names);
-            self.add_rule(DirectoryRule { directory, ..rule }).await?;
+            self.add_renamed_rule(DirectoryRule { directory, ..rule }).await?;
         }
         let pairs = renames
             .iter()
@@ -128,9 +128,22 @@ impl<'a> Rules<'a> {
             }
         }
         for rule in added_rules {
-            self.add_rule(rule).await?;
+            self.add_renamed_rule(rule).await?;
         }
         Ok(())
+    }
+
+    async fn add_renamed_rule(&mut self, rule: DirectoryRule) -> Result<()> {
+        let is_equal = |other: &DirectoryRule| {
+            (&other.directory, &other.keywords, &other.path_labels)
+                == (&rule.directory, &rule.keywords, &rule.path_labels)
+        };
+        if self.stored.iter().any(is_equal) {
+            return Ok(());
+        }
+        let labels = Vec::from_iter(rule.keywords.iter().chain(&rule.path_labels));
+        eprintln!("note: the renamed directory {:?} keeps a rule with {labels:?}", rule.directory);
+        self.add_rule(rule).await
     }
 
     /// Whether a file can get any label. Only an unrestricted caller can tell.

@@ -1,6 +1,6 @@
 # A writer behind a wall could record a walled file as deleted
 
-Found by a model review. **It is fixed for a new or edited file. The cases under "What remains" are open.**
+Found by a model review. **Fixed.** The last section has the fix, and the others the earlier attempt.
 
 **How it showed.** A restricted writer that knew the path and the bytes of a walled file without a document sent their fingerprint to `/v1/added-files/insert`. Each `add --sync` then
 reported the file as skipped, with exit status 0. The writer could also remove the recorded labels and origins of a walled file, after which `add` stored a copy of it outside the wall.
@@ -31,3 +31,7 @@ A second record of each version, whose values are the hashes of its labels, woul
 A writer with only a grant or `require` may give a document any other labels. So it may store that very file and delete it, which is a real deletion.
 
 **Test.** `tests/known_bugs/test_walled_writers.py`. The tests of the first two remaining cases are marked as expected to fail.
+
+## The fix
+
+[Entries replaced the fingerprints](../../../decisions/drives/synchronization.md). Writers no longer share a set of hashes. A restricted caller changes an entry only together with a document that it may access. If it stores and deletes a walled file's bytes without the label, that file fails and is not skipped. The tests in `tests/known_bugs/test_walled_writers.py` pass.

@@ -1,6 +1,6 @@
 # A second ID that was deleted before the upgrade returned once
 
-Found by a model tester. **Fixed, unless every document with that spelling was deleted. That remainder has no fix.**
+Found by a model tester. **Fixed.** The last section has the fix, and the others the earlier attempt.
 
 **How it showed.** A file has two IDs, as after `add /drive` and `add drive`. A user deletes one document under the third release, and the
 first `add --sync` with that spelling after the upgrade stored it again. A delete after that lasts.
@@ -27,3 +27,7 @@ without `--sync`, which stores all documents again that were deleted on purpose.
 
 **Test.** `second_id_that_may_have_been_deleted_is_refused_but_a_new_spelling_is_stored` in `crates/sealdex/tests/cli/sync_upgrades.rs`. The remainder is
 `test_second_id_without_a_record_stays_deleted` in `tests/known_bugs/test_drive_upgrades.py`, expected to fail.
+
+## The fix
+
+[Entries replaced the fingerprints](../../../decisions/drives/synchronization.md). A file's ID no longer depends on the spelling of a command, so no command creates a second ID, and both histories have the same answer. The tests are `file_has_one_id_through_every_link_and_spelling` and `second_ids_follow_edits_and_deletions_but_no_new_file_gets_one`.
