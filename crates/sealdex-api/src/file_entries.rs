@@ -78,7 +78,10 @@ pub struct FileState {
     /// Whether other files with these bytes are stored although this one's document is deleted.
     pub allows_copies: bool,
     pub is_rename_pending: bool,
+    /// Whether a retired entry only keeps the labels of a former path or version.
     pub has_moved: bool,
+    /// Whether the file has failed as a possible version of a deleted one, and awaits a decision.
+    pub is_refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -171,6 +174,8 @@ pub struct EntryDocument {
     pub source: Option<String>,
     pub sha256: Option<String>,
     pub is_held: bool,
+    /// Whether it is a mailbox or an archive, whose members have labels and deletions of their own.
+    pub is_container: bool,
 }
 
 /// A label that a wall denies or a hold selects.
@@ -245,6 +250,10 @@ pub struct Drive {
     pub locations: Vec<DriveLocation>,
     /// The sources that the directory has in the drives that contain it.
     pub parent_sources: Vec<String>,
+    /// The names that `--drive` has given it.
+    pub aliases: Vec<String>,
+    /// The version that the last synchronization wrote into its marker.
+    pub marker_version: u64,
     pub sync_count: u64,
 }
 

@@ -201,6 +201,7 @@ mod tests {
             allows_copies: true,
             is_rename_pending: false,
             has_moved: true,
+            is_refused: false,
         };
         let key = EntryKey { path: vec![5], content: ContentDigest([6; 16]), id_hash: 7 };
         let entry =
@@ -212,7 +213,7 @@ mod tests {
         );
         assert_eq!(
             hex::encode(row.value.as_ref().unwrap()),
-            "080000000000000000000000000000000102030403010001010900000000000000"
+            "08000000000000000000000000000000010203040301000100010900000000000000"
         );
         assert!(StoredEntry::from_row(&row) == entry);
     }

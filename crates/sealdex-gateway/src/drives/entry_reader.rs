@@ -6,7 +6,7 @@ use sealdex_api::{
     ContentDigest, DirectoryRule, EntryDocument, EntryKey, FileEntry, FileQuery, FindEntriesBody,
     FindEntriesResponse, FoundEntry, ListEntriesBody, ListEntriesResponse, digest_path,
 };
-use sealdex_client::{Client, RecordedFile, Restriction, StoredDocument};
+use sealdex_client::{Client, DocumentRole, RecordedFile, Restriction, StoredDocument};
 
 use super::evidence::{Evidence, SharedEvidence};
 use super::protected_hashes::ProtectedHashes;
@@ -181,6 +181,10 @@ impl EntryReader {
             keywords: document.keywords.clone(),
             source: document.source.clone(),
             sha256: document.content_hash.map(hex::encode),
+            is_container: matches!(
+                document.get_role(),
+                DocumentRole::Container { .. } | DocumentRole::Unexpanded
+            ),
             is_held: self.client.is_held(document)?
                 || self.client.has_held_member(document).await?,
         }))

@@ -11,6 +11,12 @@ use crate::harness::Cluster;
 const SYNC: &str = "add d --sync --delete";
 const SET_WALL: &str = "wall set w --deny client:acme --person ann";
 
+/// Gives `directory` the marker that another host wrote for its `/srv/`.
+pub fn write_foreign_marker(cluster: &Cluster, directory: &str) {
+    let marker = json!({"format": 1, "drive": "job-1:/srv/"});
+    cluster.write_file(&format!("{directory}/.sealdex-drive"), marker.to_string());
+}
+
 /// Makes the cluster believe that only other hosts have seen its drives.
 pub fn change_host(cluster: &Cluster) {
     let key = fs::read_to_string(cluster.manifest["api_key_file"].as_str().unwrap()).unwrap();
@@ -30,7 +36,8 @@ pub fn change_host(cluster: &Cluster) {
 fn start_with_linked_drive(options: &str) -> Cluster {
     let cluster = start_with_files(&["v1/acme/a", "v1/acme/b", "v1/beta/c", "v1/beta/vanished"]);
     symlink("v1", cluster.get_path("d")).unwrap();
-    run_commands(&cluster, &[&format!("add d --drive job-1:/srv/ {options}"), SET_WALL]);
+    write_foreign_marker(&cluster, "v1");
+    run_commands(&cluster, &[&format!("add d {options}"), SET_WALL]);
     cluster
 }
 
@@ -93,10 +100,10 @@ fn missing_marker_fails_until_the_directory_is_attached() {
         }
         write_files(&cluster, &["d/new"]);
         for command in [SYNC, "add d/new"] {
-            cluster.run_command(command).assert_failure(&["`sealdex drive attach firm:/ d`"]);
+            cluster.run_command(command).assert_failure(&["`sealdex drive attach ", "/d/ d`"]);
         }
         cluster.run_command("drive attach frim d").assert_failure(&["no drive has the name"]);
-        run_commands(&cluster, &["drive attach firm:/ d", SYNC]);
+        run_commands(&cluster, &["drive attach firm d", SYNC]);
         assert_eq!(cluster.search_ids("client:acme"), ["d/a", "d/new"]);
     }
 }
@@ -145,7 +152,8 @@ fn nested_drive_can_be_renamed_copied_and_removed_like_any_directory() {
 #[test]
 fn drive_of_another_host_inside_a_drive_gets_its_rules_and_vanishes_from_it() {
     let cluster = start_with_files(&["d/hr/a", "d/other"]);
-    run_commands(&cluster, &["add d/hr --drive hr", "add d --sync -k firm:x"]);
+    write_foreign_marker(&cluster, "d/hr");
+    run_commands(&cluster, &["add d/hr", "add d --sync -k firm:x"]);
     assert_eq!(cluster.search_ids("firm:x"), ["d/hr/a", "d/other"]);
     fs::remove_dir_all(cluster.get_path("d/hr")).unwrap();
     cluster.run_command(SYNC).assert_failure(&["--expected-count 1"]);
@@ -196,4 +204,35 @@ fn restricted_key_adds_to_a_drive_but_cannot_synchronize_it() {
     }
     run_commands(&cluster, &[&format!("add d/b {writer}")]);
     assert_eq!(cluster.search_ids("firm:x"), ["./d/a", "./d/b"]);
+}
+
+#[test]
+fn drive_option_keeps_the_rules_of_a_share_without_markers_on_another_host() {
+    let cluster = start_with_files(&["d/clients/beta/a", "d/other"]);
+    run_commands(&cluster, &["add d/clients --path-labels {client}", "add d --sync --drive share"]);
+    move_path(&cluster, "d", "mnt");
+    for directory in ["mnt", "mnt/clients"] {
+        fs::remove_file(cluster.get_path(directory).join(".sealdex-drive")).unwrap();
+    }
+    change_host(&cluster);
+    write_files(&cluster, &["mnt/clients/acme/new"]);
+    run_commands(&cluster, &["add mnt --sync --delete --drive share"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/clients/acme/new"]);
+    assert_eq!(cluster.search_ids("lease").len(), 3);
+}
+
+#[test]
+fn earlier_snapshot_on_another_host_fails_until_it_is_attached() {
+    let cluster = start_with_files(&["d/a", "snapshot/a"]);
+    run_commands(&cluster, &["add d --drive firm"]);
+    let markers =
+        ["d", "snapshot"].map(|directory| cluster.get_path(directory).join(".sealdex-drive"));
+    fs::copy(&markers[0], &markers[1]).unwrap();
+    write_files(&cluster, &["d/later"]);
+    run_commands(&cluster, &[SYNC]);
+    change_host(&cluster);
+    cluster.run_command("add snapshot --sync --delete").assert_failure(&["an earlier copy"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/a", "d/later"]);
+    run_commands(&cluster, &["drive attach firm snapshot", "add snapshot --sync --delete"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/a"]);
 }

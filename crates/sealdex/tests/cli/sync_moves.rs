@@ -10,6 +10,12 @@ use crate::sync_evidence::wait_for_new_birth_time;
 const SYNC: &str = "add d --sync --delete";
 const COMMIT: &str = "POST /v1/file-entries/commit";
 
+fn format_mailbox(words: &[&str]) -> String {
+    String::from_iter(words.iter().map(|word| {
+            format!("From a@x.example Mon Jan  1 00:00:00 2024\nFrom: a@x.example\nMessage-ID: <{word}@x.example>\nSubject: memo\n\n{word}\n\n")
+        }))
+}
+
 #[test]
 fn moved_file_has_one_document_whose_labels_survive_edits() {
     let cluster = start_with_files(&["d/fixed", "d/a", "d/b", "d/c"]);
@@ -188,11 +194,6 @@ fn equal_file_takes_no_document_from_a_directory_that_is_not_synchronized() {
 #[test]
 fn messages_keep_their_labels_when_their_mailboxes_grow_swap_and_move() {
     let cluster = start_with_files(&["d/fixed"]);
-    let format_mailbox = |words: &[&str]| {
-        String::from_iter(words.iter().map(|word| {
-            format!("From a@x.example Mon Jan  1 00:00:00 2024\nFrom: a@x.example\nMessage-ID: <{word}@x.example>\nSubject: memo\n\n{word}\n\n")
-        }))
-    };
     cluster.write_file("d/a.mbox", format_mailbox(&["falcon", "harbor"]));
     cluster.write_file("d/b.mbox", format_mailbox(&["vega", "orion"]));
     run_commands(&cluster, &[SYNC, "label --query falcon --add tag:1"]);
@@ -212,4 +213,41 @@ fn messages_keep_their_labels_when_their_mailboxes_grow_swap_and_move() {
     run_commands(&cluster, &[SYNC]);
     assert_eq!(cluster.search_ids("tag:1"), [ids[0].replace("a.mbox", "old/c.mbox")]);
     assert_eq!(cluster.search_ids("memo").len(), 3);
+}
+
+#[test]
+fn rotated_or_rewritten_mailbox_keeps_the_labels_and_deletions_of_its_messages() {
+    let cluster = start_with_files(&["d/fixed"]);
+    cluster.write_file("d/in.mbox", format_mailbox(&["erased", "falcon", "harbor"]));
+    run_commands(&cluster, &[SYNC, "label --query falcon --add tag:1"]);
+    run_commands(&cluster, &[&format!("delete {}", cluster.search_ids("erased")[0])]);
+    move_path(&cluster, "d/in.mbox", "d/2025.mbox");
+    cluster.write_file("d/in.mbox", format_mailbox(&["vega", "orion"]));
+    run_commands(&cluster, &[SYNC]);
+    cluster.write_file("d/old/2025.mbox", format_mailbox(&["erased", "falcon", "later"]));
+    fs::remove_file(cluster.get_path("d/2025.mbox")).unwrap();
+    let command = "add d/old/2025.mbox --moved-from d/2025.mbox";
+    cluster.run_command(SYNC).assert_failure(&[command]);
+    run_commands(&cluster, &[command, SYNC]);
+    assert!(cluster.search_ids("falcon tag:1")[0].starts_with("d/old/2025.mbox!/"));
+    assert!(cluster.search_ids("erased").is_empty());
+    assert_eq!(cluster.search_ids("memo").len(), 4);
+}
+
+#[test]
+fn new_file_at_the_former_path_of_a_held_document_gets_its_id_after_the_release() {
+    let cluster = start_with_files(&["d/fixed"]);
+    cluster.write_file("d/scan", "first");
+    run_commands(&cluster, &[SYNC, "hold create h first"]);
+    move_path(&cluster, "d/scan", "d/done");
+    run_commands(&cluster, &[SYNC]);
+    cluster.write_file("d/scan", "second");
+    run_commands(&cluster, &["add d/scan --replace", SYNC]);
+    assert_eq!(cluster.search_ids("first"), ["d/scan"]);
+    assert!(cluster.search_ids("second")[0].starts_with("d/scan~"));
+    run_commands(&cluster, &["hold release h", SYNC]);
+    assert_eq!(
+        [cluster.search_ids("first"), cluster.search_ids("second")],
+        [["d/done"], ["d/scan"]]
+    );
 }

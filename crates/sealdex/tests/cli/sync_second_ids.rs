@@ -38,3 +38,20 @@ fn second_ids_follow_edits_and_deletions_but_no_new_file_gets_one() {
     assert_eq!(cluster.search_ids("amended -tag:second"), ["d/2024/a"]);
     assert_eq!(cluster.search_ids("lease"), ["d/2024/fixed", "d/2024/new", "d/current/fixed"]);
 }
+
+#[test]
+fn old_document_of_an_unfinished_move_stays_until_the_new_one_has_its_walled_label() {
+    let cluster = start_with_files(&["d/new", "d/fixed"]);
+    run_commands(&cluster, &["add d", "wall set w --deny client:acme --person ann"]);
+    let export = cluster.run_command("export").assert_success();
+    let line = export.lines().find(|line| line.contains("\"d/new\"")).unwrap();
+    let mut document: Value = serde_json::from_str(&line.replace("d/new\"", "d/old\"")).unwrap();
+    document.as_object_mut().unwrap().remove("analysis");
+    document["keywords"] = json!(["client:acme"]);
+    cluster.write_file("old.jsonl", document.to_string());
+    run_commands(&cluster, &["import old.jsonl"]);
+    let command = "label d/new --add client:acme";
+    cluster.run_command(SYNC).assert_failure(&[command]);
+    run_commands(&cluster, &[command, SYNC]);
+    assert_eq!(cluster.search_ids("lease"), ["d/fixed", "d/new"]);
+}

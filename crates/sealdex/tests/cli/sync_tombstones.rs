@@ -225,3 +225,18 @@ fn outcome_of_an_interrupted_command_is_exact_for_another_key_after_a_move_and_a
         assert_eq!(target.search_ids("lease"), ["d/closed/b", "d/new"]);
     }
 }
+
+#[test]
+fn refused_version_also_fails_as_a_copy_and_after_a_move() {
+    let cluster = start_with_deleted_file();
+    ["d/a", "d/copy"].iter().for_each(|path| cluster.write_file(path, "amended terms"));
+    restore_file(&cluster, "d/a");
+    assert_refusal(&cluster, &["failed: d/a", "failed: d/copy"], &[]);
+    for (old, new) in [("d/a", "d/sub/x"), ("d/copy", "d/sub/y")] {
+        move_path(&cluster, old, new);
+        restore_file(&cluster, new);
+    }
+    assert_refusal(&cluster, &["failed: d/sub/x", "failed: d/sub/y"], &[]);
+    run_commands(&cluster, &["add d/sub/x --skip", "add d/sub/y"]);
+    assert_skipped(&cluster, "d/sub/x", &["d/sub/y"]);
+}

@@ -190,3 +190,39 @@ fn ambiguous_keyword_is_refused() {
     assert!(!output.succeeded && output.stderr.contains("client:omega"), "{}", output.stderr);
     assert!(cluster.search_ids("lease").is_empty());
 }
+
+#[test]
+fn renamed_directory_keeps_its_rule_after_an_earlier_add_and_at_a_former_path() {
+    let cluster = start_with_files(&["d/hr/a", "d/hr/b", "d/people/old", "d/other"]);
+    let writer = create_writer(&cluster, "ann");
+    run_commands(&cluster, &["add d/hr -k client:acme", "add d --sync", SET_WALL]);
+    fs::remove_dir_all(cluster.get_path("d/people")).unwrap();
+    run_commands(&cluster, &["add d --sync --delete --expected-count 1"]);
+    move_path(&cluster, "d/hr", "d/people");
+    write_files(&cluster, &["d/people/2027/urgent", "d/people/forced"]);
+    for options in [&*writer, ""] {
+        cluster
+            .run_command(&format!("add d/people/2027/urgent {options}"))
+            .assert_failure(&["failed: "]);
+    }
+    run_commands(
+        &cluster,
+        &["add d/people/forced --allow-missing-labels", "add d --sync --delete"],
+    );
+    write_files(&cluster, &["d/people/later"]);
+    run_commands(&cluster, &["add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("client:acme").len(), 5);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/other"]);
+}
+
+#[test]
+fn edited_file_of_a_copied_walled_directory_fails() {
+    let cluster = start_with_files(&["d/hr/a", "d/hr/b", "d/other"]);
+    run_commands(&cluster, &["add d", "add d/hr -k client:acme", SET_WALL]);
+    ["a", "b"].iter().for_each(|name| {
+        cluster.write_file(&format!("d/copy/{name}.old"), format!("lease d/hr/{name}"))
+    });
+    cluster.write_file("d/copy/b", "amended lease");
+    cluster.run_command("add d --sync").assert_failure(&["add d/copy/b --keyword client:acme"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/other"]);
+}

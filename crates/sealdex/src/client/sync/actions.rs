@@ -1,6 +1,6 @@
 //! Chooses what happens to each file: it is stored, moved or skipped, or it fails. No I/O.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use sealdex_api::{EntryDocument, EntryKey, FileStatus, hash_label};
 
@@ -8,7 +8,7 @@ use super::evidence::{ChangedFile, KnownEntry, Presence};
 use super::local_file::LocalFile;
 use super::matching::Origin;
 use super::options::AddOptions;
-use super::registry::quote_path;
+use super::registry::{quote_path, quote_word};
 use super::relations::Relations;
 use super::rules::DirectoryPolicy;
 
@@ -31,6 +31,11 @@ pub(super) enum Action<'a> {
         label_hashes: Vec<u64>,
         status: FileStatus,
         moved_from: Option<&'a EntryKey>,
+    },
+    /// Fails, and records the file, so that it and its copies fail until someone decides.
+    Refuse {
+        reason: String,
+        label_hashes: Vec<u64>,
     },
     Fail(String),
 }
@@ -84,8 +89,22 @@ impl<'a> ActionChooser<'a> {
         }
         match own_document {
             Some(_) => Action::Put { replaced: own_document },
-            None => self.claim_id(file),
+            None => self.check_containers(index, policy).unwrap_or_else(|| self.claim_id(file)),
         }
+    }
+
+    /// As a new container, a file would lose the labels and the deletions of its members.
+    fn check_containers(&self, index: usize, policy: &DirectoryPolicy) -> Option<Action<'a>> {
+        let changed = &self.relations.evidence.files[index];
+        let versions = self.relations.list_former_versions(changed, policy.has_rule).into_iter();
+        let mut documents = versions.filter_map(|(entry, _)| entry.document.as_ref());
+        let document = documents
+            .find(|document| document.is_container && !self.options.allow_missing_labels)?;
+        let (path, id) = (quote_path(&changed.file.path), quote_word(&document.id));
+        Some(Action::Fail(format!(
+            "it may be the vanished container {:?}, whose members have labels and deletions of their own; run `sealdex add {path} --moved-from {id}`, or `sealdex add {path} --allow-missing-labels` if it is a new file",
+            document.id
+        )))
     }
 
     fn is_moving(&self, entry: usize) -> bool {
@@ -101,8 +120,9 @@ impl<'a> ActionChooser<'a> {
         let evidence = self.relations.evidence;
         let index = evidence.entries_by_id.get(&file.id).copied();
         let document = evidence.documents.get(&file.id);
-        let Some(document) = document.filter(|_| !index.is_some_and(|index| self.is_moving(index)))
-        else {
+        let is_leaving =
+            |index| self.is_moving(index) || evidence.entries[index].state.is_rename_pending;
+        let Some(document) = document.filter(|_| !index.is_some_and(is_leaving)) else {
             return Action::Put { replaced: None };
         };
         let is_equal = document.sha256.as_ref() == Some(&file.sha256);
@@ -131,6 +151,15 @@ impl<'a> ActionChooser<'a> {
     ) -> Option<Action<'a>> {
         let (evidence, file) = (self.relations.evidence, &changed.file);
         let equal_entries = self.relations.iter_equal_entries(file).map(|(_, entry)| entry);
+        let refused = Vec::from_iter(equal_entries.clone().filter(|entry| entry.state.is_refused));
+        if !refused.is_empty() {
+            let is_skipped = evidence
+                .find_own_tombstone(file)
+                .is_some_and(|(_, own)| own.state.status == FileStatus::Skipped);
+            if !is_skipped {
+                return Some(refuse_version(file, &refused));
+            }
+        }
         let allows_copies = equal_entries.clone().any(|entry| entry.state.allows_copies);
         if let Some((_, tombstone)) = evidence.find_own_tombstone(file)
             && !(allows_copies && own_document.is_some())
@@ -154,7 +183,7 @@ impl<'a> ActionChooser<'a> {
             return Some(build_skip(at_path, FileStatus::Skipped));
         }
         let copied = Vec::from_iter(equal_entries.clone().filter(|entry| entry.is_tombstone()));
-        let cause = if !copied.is_empty() && !allows_copies {
+        if !copied.is_empty() && !allows_copies {
             let gained = self
                 .find_gained_label(&policy.labels, &copied)
                 .or(self.find_gained_label(&policy.required_labels, &copied));
@@ -170,16 +199,11 @@ impl<'a> ActionChooser<'a> {
                  later copies are stored too",
                 format_choice(file)
             )));
-        } else if !at_path.is_empty() {
-            "path"
-        } else {
-            let versions = self.relations.list_former_versions(changed, policy.has_rule);
-            versions.into_iter().find(|(entry, _)| entry.is_tombstone())?.1
-        };
-        Some(Action::Fail(format!(
-            "it may be an edited version of a file with this {cause} whose document was deleted; {}",
-            format_choice(file)
-        )))
+        }
+        let versions = self.relations.list_former_versions(changed, policy.has_rule).into_iter();
+        let versions = versions.map(|(entry, _)| entry).filter(|entry| entry.is_tombstone());
+        let versions = Vec::from_iter(at_path.into_iter().chain(versions));
+        (!versions.is_empty()).then(|| refuse_version(file, &versions))
     }
 
     /// Returns a protected one of `labels` that none of `entries` has.
@@ -201,6 +225,9 @@ impl<'a> ActionChooser<'a> {
         tombstone: &'a KnownEntry,
         own_document: Option<&EntryDocument>,
     ) -> Action<'a> {
+        if tombstone.state.is_refused {
+            return refuse_version(file, &[tombstone]);
+        }
         if let Some(document) = own_document {
             return refuse_overwrite(file, document);
         }
@@ -215,7 +242,7 @@ impl<'a> ActionChooser<'a> {
             entry.document.as_ref().filter(|_| is_rival)
         });
         if let Some(document) = rival {
-            let (path, id) = (quote_path(&file.path), shell_words::quote(&document.id));
+            let (path, id) = (quote_path(&file.path), quote_word(&document.id));
             return Action::Fail(format!(
                 "it is either a file whose document was deleted, or the vanished {:?}; run `sealdex \
                  add {path} --moved-from {id}` if that file has moved here, or else `sealdex delete {id}`",
@@ -235,7 +262,7 @@ impl<'a> ActionChooser<'a> {
     fn skip_on_request(&self, changed: &ChangedFile) -> Action<'a> {
         let (evidence, file) = (self.relations.evidence, &changed.file);
         if let Some(own_entry) = changed.own_entry {
-            let id = shell_words::quote(&evidence.get_document(own_entry).id);
+            let id = quote_word(&evidence.get_document(own_entry).id);
             return Action::Fail(format!("it has a document; first run `sealdex delete {id}`"));
         }
         let entries =
@@ -250,7 +277,7 @@ impl<'a> ActionChooser<'a> {
         let entries = entries.iter().map(|&index| &self.relations.evidence.entries[index]);
         let commands = entries.take(4).map(|entry| match &entry.document {
             Some(document) => {
-                format!("`sealdex add {path} --moved-from {}`", shell_words::quote(&document.id))
+                format!("`sealdex add {path} --moved-from {}`", quote_word(&document.id))
             }
             None => format!("`sealdex add {path} --skip`"),
         });
@@ -264,8 +291,43 @@ impl<'a> ActionChooser<'a> {
 
 /// The skipped file keeps the labels of `entries`, in case it is stored later.
 fn build_skip<'a>(entries: Vec<&KnownEntry>, status: FileStatus) -> Action<'a> {
+    Action::Skip { label_hashes: merge_label_hashes(&entries), status, moved_from: None }
+}
+
+fn merge_label_hashes(entries: &[&KnownEntry]) -> Vec<u64> {
     let hashes = BTreeSet::from_iter(entries.iter().flat_map(|entry| &entry.label_hashes));
-    Action::Skip { label_hashes: hashes.into_iter().copied().collect(), status, moved_from: None }
+    hashes.into_iter().copied().collect()
+}
+
+fn refuse_version<'a>(file: &LocalFile, tombstones: &[&KnownEntry]) -> Action<'a> {
+    Action::Refuse { reason: describe_version(file), label_hashes: merge_label_hashes(tombstones) }
+}
+
+fn describe_version(file: &LocalFile) -> String {
+    format!(
+        "it may be an edited version of a file whose document was deleted; {}",
+        format_choice(file)
+    )
+}
+
+/// Refuses the uploads of bytes that another of `files` is refused for.
+pub(super) fn refuse_copies(files: &[ChangedFile], actions: &mut [Action]) {
+    let mut refused = HashMap::new();
+    for (ChangedFile { file, .. }, action) in files.iter().zip(&*actions) {
+        if let (Some(content), Action::Refuse { label_hashes, .. }) =
+            (file.get_content_identity(), action)
+        {
+            refused.insert(content, label_hashes.clone());
+        }
+    }
+    for (ChangedFile { file, .. }, action) in files.iter().zip(actions) {
+        if let (Some(label_hashes), Action::Put { .. }) = (refused.get(&file.content), &action) {
+            *action = Action::Refuse {
+                reason: describe_version(file),
+                label_hashes: label_hashes.clone(),
+            };
+        }
+    }
 }
 
 fn format_choice(file: &LocalFile) -> String {
@@ -275,7 +337,7 @@ fn format_choice(file: &LocalFile) -> String {
 
 /// Skipping the file would leave an outdated `document` at its path.
 fn refuse_overwrite<'a>(file: &LocalFile, document: &EntryDocument) -> Action<'a> {
-    let (path, id) = (quote_path(&file.path), shell_words::quote(&document.id));
+    let (path, id) = (quote_path(&file.path), quote_word(&document.id));
     Action::Fail(format!(
         "it now has the bytes of a deleted document; run `sealdex add {path}` to store it, or \
          `sealdex delete {id}` to delete the outdated document and keep the file skipped"

@@ -39,11 +39,13 @@ pub(super) struct Differences {
     pub rejected_files: Vec<LocalFile>,
     /// The entries whose paths have no file.
     pub missing_keys: HashSet<EntryKey>,
-    /// The directories without an entry under them.
+    /// The directories with no file that an earlier listing of them has recorded.
     pub new_directories: HashSet<PathDigest>,
     /// The states that unchanged files get unless their directories are lost.
     pub confirmations: Vec<(EntryKey, FileState)>,
     pub trees: Vec<ListedTree>,
+    /// By the sources of the given directories, the protected labels that the files around them have.
+    pub surrounding_labels: HashMap<String, Vec<String>>,
     /// By the sources of the directories that have a new file.
     pub sibling_labels: HashMap<String, SiblingLabels>,
     /// The sources of the files that this command has stored with the labels of another document,

@@ -47,11 +47,17 @@ pub(in crate::client) async fn run_drive_command(arguments: DriveArguments) -> R
             if json {
                 return print_json(&json!(list));
             }
-            let mut rows = vec![["NAME", "ID PREFIX", "LAST LOCATION"].map(String::from)];
+            let mut rows =
+                vec![["NAME", "ALIASES", "ID PREFIX", "LAST LOCATION"].map(String::from)];
             for drive in list.drives {
                 let location = drive.locations.first();
                 let location = location.map(|last| format!("{}:{}", last.host, last.path));
-                let cells = [json!(drive.name), json!(drive.id_prefix), json!(location)];
+                let cells = [
+                    json!(drive.name),
+                    json!(drive.aliases),
+                    json!(drive.id_prefix),
+                    json!(location),
+                ];
                 rows.push(cells.each_ref().map(format_value));
             }
             write_output(format_table(&rows))

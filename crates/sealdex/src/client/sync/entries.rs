@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use anyhow::Result;
 use reqwest::Method;
 use sealdex_api::{
-    CommitEntriesBody, EntryKey, EntryOperation, FileEntry, ListEntriesBody, ListEntriesResponse,
-    MAX_ENTRY_OPERATIONS, MAX_LISTED_ENTRIES, PathDigest,
+    CommitEntriesBody, EntryKey, EntryOperation, FileEntry, FindEntriesBody, FindEntriesResponse,
+    ListEntriesBody, ListEntriesResponse, MAX_ENTRY_OPERATIONS, MAX_LISTED_ENTRIES, PathDigest,
 };
 
 use crate::client::GatewayClient;
@@ -48,6 +48,13 @@ impl<'a> EntryCursor<'a> {
         let is_match = self.peek_entry().await?.is_some_and(|entry| predicate(&entry.key));
         Ok(if is_match { self.page.pop_front() } else { None })
     }
+}
+
+pub(super) async fn find_entries(
+    gateway: &GatewayClient,
+    body: &FindEntriesBody,
+) -> Result<FindEntriesResponse> {
+    gateway.send_json(Method::POST, "/v1/file-entries/find", body).await
 }
 
 /// Applies `operations` atomically.

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
-use reqwest::Method;
 use sealdex_api::{
-    EntryDocument, EntryKey, FileQuery, FileState, FileStatus, FindEntriesBody,
-    FindEntriesResponse, FoundEntry, PathDigest, ProtectedLabel,
+    EntryDocument, EntryKey, FileQuery, FileState, FileStatus, FindEntriesBody, FoundEntry,
+    PathDigest, ProtectedLabel,
 };
 
 use super::differences::{Differences, is_file_expected};
+use super::entries::find_entries;
 use super::local_file::LocalFile;
 use super::prober::{PathKind, Prober};
 use super::session::Session;
@@ -87,7 +87,7 @@ impl Evidence {
         prober: &mut Prober,
     ) -> Result<Self> {
         let files = Vec::from_iter(std::mem::take(&mut differences.files).into_values());
-        let (found_entries, documents) = find_entries(session, &files, differences).await?;
+        let (found_entries, documents) = fetch_entries(session, &files, differences).await?;
         let files_by_path: HashMap<_, _> =
             files.iter().map(|file| (&file.path_digest, file)).collect();
         let files_by_id: HashMap<_, _> = files.iter().map(|file| (&file.id, file)).collect();
@@ -193,7 +193,7 @@ fn is_alias(file: &LocalFile, document: &EntryDocument) -> bool {
     directory.is_some_and(|directory| file.directory.aliases.iter().any(|alias| alias == directory))
 }
 
-async fn find_entries(
+async fn fetch_entries(
     session: &Session<'_>,
     files: &[LocalFile],
     differences: &Differences,
@@ -216,9 +216,7 @@ async fn find_entries(
     let key_requests = keys.chunks(MAX_REQUEST_ITEMS);
     let key_requests =
         key_requests.map(|keys| FindEntriesBody { files: Vec::new(), keys: keys.into() });
-    let send_request = async |body: FindEntriesBody| -> Result<FindEntriesResponse> {
-        session.gateway.send_json(Method::POST, "/v1/file-entries/find", &body).await
-    };
+    let send_request = async |body: FindEntriesBody| find_entries(session.gateway, &body).await;
     let requests = futures::stream::iter(file_requests.chain(key_requests));
     let mut replies = requests.map(send_request).buffered(MAX_CONCURRENT_REQUESTS);
     let (mut entries, mut documents) = (BTreeMap::new(), HashMap::new());

@@ -16,7 +16,7 @@ use super::evidence::{KnownEntry, Presence};
 use super::local_file::LocalFile;
 use super::matching::Origin;
 use super::options::AddOptions;
-use super::registry::quote_path;
+use super::registry::{quote_path, quote_word};
 use super::relations::Relations;
 use super::rules::{DirectoryPolicy, extend_labels};
 
@@ -78,8 +78,10 @@ impl LabelChooser<'_> {
     pub fn choose_labels(&self) -> Vec<LabelChoice> {
         let indexes = 0..self.actions.len();
         let mut choices = Vec::from_iter(indexes.map(|index| self.follow_documents(index)));
-        self.require_labels_of_moved_files(&mut choices);
+        self.follow_equal_files(&mut choices);
+        self.require_labels_of_known_files(&mut choices);
         self.require_labels_of_vanished_files(&mut choices);
+        // What a file needs since, its copies need too.
         self.follow_equal_files(&mut choices);
         choices
     }
@@ -135,7 +137,7 @@ impl LabelChooser<'_> {
         let (continued, overwritten) = match self.actions[index] {
             Action::Put { replaced } => (None, replaced),
             Action::Update { document, overwritten, .. } => (Some(document), overwritten),
-            Action::Skip { .. } | Action::Fail(_) => return choice,
+            _ => return choice,
         };
         let mut kept = Vec::from_iter(overwritten.iter().flat_map(|old| old.keywords.clone()));
         kept.extend(match matching.origins[index] {
@@ -162,7 +164,7 @@ impl LabelChooser<'_> {
             evidence.iter_path_entries(&changed.file).filter(|_| own_document.is_none())
         {
             match entry.presence {
-                Presence::Present => {
+                Presence::Present if !entry.state.is_refused => {
                     self.inherit_labels(&mut choice, self.list_protected(entry), "it had")
                 }
                 _ => choice.require_labels(self.list_protected(entry), "a file with its path had"),
@@ -170,7 +172,13 @@ impl LabelChooser<'_> {
         }
         if self.has_new_content(index) && !matches!(matching.origins[index], Origin::Copied(_)) {
             for (entry, feature) in self.relations.list_former_versions(changed, policy.has_rule) {
-                let evidence = format!("a vanished file with its {feature} has");
+                let mut evidence = format!("a vanished file with its {feature} has");
+                if let Some(document) = &entry.document {
+                    evidence += &format!(
+                        " (if it is that file, pass --moved-from {})",
+                        quote_word(&document.id)
+                    );
+                }
                 choice.require_labels(self.list_protected(entry), &evidence);
             }
         }
@@ -206,19 +214,38 @@ impl LabelChooser<'_> {
             && !matches!(self.relations.matching.origins[index], Origin::Copied(_))
     }
 
-    /// The files that move into a new directory are its recorded files, as far as new ones are concerned.
-    fn require_labels_of_moved_files(&self, choices: &mut [LabelChoice]) {
+    /// The files that were moved or copied into a new directory stand for its recorded files.
+    fn require_labels_of_known_files(&self, choices: &mut [LabelChoice]) {
         let iter_new_ancestors = |index: usize| {
             let path = &self.get_file(index).path_digest;
             let ancestors = (0..path.len()).rev().map(|length| &path[..length]);
             ancestors.take_while(|ancestor| self.new_directories.contains(*ancestor))
         };
         let mut common_labels = HashMap::<_, Vec<String>>::new();
-        for (&entry, &index) in &self.relations.matching.successors {
-            let entry = &self.relations.evidence.entries[entry];
-            let mut labels = choices[index].labels.clone();
-            labels.extend(entry.protected_labels.iter().filter_map(|label| label.name.clone()));
+        // Copies count only where they are most of the files.
+        let is_copy = |index| {
+            self.is_new_file(index)
+                && self.relations.iter_equal_entries(self.get_file(index)).next().is_some()
+        };
+        let mut copy_surplus = HashMap::<_, isize>::new();
+        for index in 0..choices.len() {
             for ancestor in iter_new_ancestors(index) {
+                *copy_surplus.entry(ancestor).or_default() += if is_copy(index) { 1 } else { -1 };
+            }
+        }
+        for (index, choice) in choices.iter().enumerate() {
+            let mut labels = choice.labels.clone();
+            match self.relations.matching.origins[index] {
+                Origin::Moved(entry) | Origin::Copied(entry) => {
+                    let protected = &self.relations.evidence.entries[entry].protected_labels;
+                    labels.extend(protected.iter().filter_map(|label| label.name.clone()));
+                }
+                _ if is_copy(index) => {}
+                _ => continue,
+            }
+            for ancestor in
+                iter_new_ancestors(index).filter(|path| !is_copy(index) || copy_surplus[path] > 0)
+            {
                 let common = common_labels.entry(ancestor).or_insert_with(|| labels.clone());
                 common.retain(|label| labels.contains(label));
             }
@@ -317,7 +344,10 @@ impl LabelChooser<'_> {
             if entry.document.as_ref().is_some_and(is_exposed) {
                 return None;
             }
-            sets.push((protected, entry.label_hashes.clone()));
+            match entry.state.is_refused {
+                true => required.entry(entry.label_hashes.clone()).or_default().extend(protected),
+                false => sets.push((protected, entry.label_hashes.clone())),
+            }
         }
         let sets = sets.into_iter().filter(|(protected, _)| !protected.is_empty());
         Some((sets.map(|(protected, hashes)| (hashes, protected)).collect(), required))

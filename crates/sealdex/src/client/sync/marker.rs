@@ -13,10 +13,13 @@ const TEMPORARY_PREFIX: &str = ".sealdex-drive.tmp";
 const MARKER_FORMAT: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
-struct Marker {
+pub(super) struct Marker {
     format: u32,
     #[serde(default)]
-    drive: String,
+    pub drive: String,
+    /// Each synchronization raises it, so that a snapshot of the drive is not taken for the drive.
+    #[serde(default)]
+    pub version: u64,
 }
 
 /// Whether `file_name` is that of a marker, or of one that is being written.
@@ -29,8 +32,7 @@ pub(super) fn is_drive_name(name: &str) -> bool {
     name.split_once(":/").is_some_and(|(host, _)| !host.contains('/')) && name.ends_with('/')
 }
 
-/// Returns the name of the drive whose marker is in `directory`.
-pub(super) fn read_marker(directory: &Path) -> Result<Option<String>> {
+pub(super) fn read_marker(directory: &Path) -> Result<Option<Marker>> {
     let path = directory.join(MARKER_NAME);
     let bytes = match std::fs::read(&path) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
@@ -40,23 +42,25 @@ pub(super) fn read_marker(directory: &Path) -> Result<Option<String>> {
     };
     let describe_damage =
         || format!("{} is damaged; replace it with `sealdex drive attach`", path.display());
-    let Marker { format, drive } = serde_json::from_slice(&bytes).with_context(describe_damage)?;
+    let marker: Marker = serde_json::from_slice(&bytes).with_context(describe_damage)?;
+    let format = marker.format;
     ensure!(
         format == MARKER_FORMAT,
         "{} has marker format {format}, but this release reads format {MARKER_FORMAT}",
         path.display()
     );
-    ensure!(is_drive_name(&drive), describe_damage());
-    Ok(Some(drive))
+    ensure!(is_drive_name(&marker.drive), describe_damage());
+    Ok(Some(marker))
 }
 
 pub(super) fn has_marker(directory: &Path, drive_name: &str) -> bool {
-    read_marker(directory).is_ok_and(|name| name.as_deref() == Some(drive_name))
+    read_marker(directory)
+        .is_ok_and(|marker| marker.is_some_and(|marker| marker.drive == drive_name))
 }
 
 /// Writes the marker atomically. Returns false if `directory` is read-only for this user.
-pub(super) fn write_marker(directory: &Path, drive_name: &str) -> Result<bool> {
-    let marker = Marker { format: MARKER_FORMAT, drive: drive_name.to_owned() };
+pub(super) fn write_marker(directory: &Path, drive_name: &str, version: u64) -> Result<bool> {
+    let marker = Marker { format: MARKER_FORMAT, drive: drive_name.to_owned(), version };
     let write_file = || {
         let mut file = tempfile::Builder::new()
             .prefix(TEMPORARY_PREFIX)

@@ -300,12 +300,22 @@ impl<'a> Matcher<'a> {
                 && let Some(&successor) = successors.get(&own_entry)
                 && !matches!(origins[index], Origin::Moved(_))
                 && matches!(origins[successor], Origin::Moved(_))
+                && !is_renamed_container(
+                    &evidence.entries[own_entry],
+                    &evidence.files[successor].file,
+                )
             {
                 origins[successor] = Origin::Copied(own_entry);
                 stored_files.push(successor);
             }
         }
     }
+}
+
+/// The labels and deletions of members follow only a move, so a rotated mailbox is one.
+fn is_renamed_container(entry: &KnownEntry, file: &LocalFile) -> bool {
+    entry.document.as_ref().is_some_and(|document| document.is_container && !document.is_held)
+        && file.has_birth_time(&entry.state)
 }
 
 fn count_ancestors<'a>(counts: &mut HashMap<&'a [u64], usize>, path: &'a [u64]) {

@@ -32,6 +32,7 @@ mod report;
 mod rules;
 mod session;
 mod siblings;
+mod surroundings;
 mod upload;
 mod vanished;
 mod walker;
@@ -89,7 +90,9 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
 
     let lost_directories = &mut LostDirectories::default();
     let mut vanished = run_pass(session, paths, *is_complete, lost_directories).await?;
-    if options.delete && !options.dry_run && vanished.needs_second_listing() {
+    let needs_second_listing = options.delete && vanished.needs_second_listing()
+        || options.sync && session.rules.has_followed_rename;
+    if needs_second_listing && !options.dry_run {
         session.report.is_second_listing = true;
         vanished = run_pass(session, paths, *is_complete, lost_directories).await?;
     }
@@ -188,10 +191,7 @@ async fn count_synchronization(registry: &mut Registry<'_>, paths: &[GivenPath])
     let drives =
         directories.filter_map(|path| registry.iter_enclosing_drives(&path.position.source).next());
     for name in BTreeSet::from_iter(drives.map(|drive| drive.name.clone())) {
-        if let Some(mut drive) = registry.get_drive(&name).cloned() {
-            drive.sync_count += 1;
-            registry.save_drive(drive).await?;
-        }
+        registry.count_synchronization(&name).await?;
     }
     Ok(())
 }

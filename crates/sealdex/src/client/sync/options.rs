@@ -15,7 +15,7 @@ pub(super) struct AddOptions {
     /// Store a rule that the files of this directory need no label
     #[arg(long, conflicts_with_all = ["keywords", "path_labels"])]
     pub public: bool,
-    /// The drive that the directory is, for a read-only share that cannot keep a marker
+    /// A name by which every host recognizes this directory, if it is read-only and cannot keep a marker
     #[arg(long, value_name = "NAME")]
     pub drive: Option<String>,
     /// Replace whatever has a file's ID, with its labels, even if it came from another source

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use anyhow::{Result, ensure};
-use sealdex_api::EntryOperation;
+use sealdex_api::{EntryOperation, is_label_replaced, iter_source_directories};
 
 use super::actions::ActionChooser;
 use super::differences::Differences;
@@ -87,6 +87,13 @@ async fn apply_differences(
             if let Some(siblings) = differences.sibling_labels.get(&directory.source) {
                 extend_labels(&mut policy.required_labels, &evidence.list_common_labels(siblings));
             }
+            let ancestors = iter_source_directories(&directory.source);
+            for labels in ancestors.filter_map(|source| differences.surrounding_labels.get(source))
+            {
+                let required =
+                    labels.iter().filter(|label| !is_label_replaced(label, labels, &policy.labels));
+                extend_labels(&mut policy.required_labels, required);
+            }
             Some(policy)
         });
     }
@@ -117,8 +124,12 @@ async fn apply_differences(
     };
     differences.rejected_files.extend(select_files(&[Status::Failed]).cloned());
     differences.depends_on_vanished_files |= plan.depends_on_vanished_files;
-    let vanished =
-        VanishedFiles::collect(relations, differences, &mut Prober::new(&session.registry));
+    let vanished = VanishedFiles::collect(
+        relations,
+        differences,
+        lost_directories,
+        &mut Prober::new(&session.registry),
+    );
     let mut retried_files = Vec::from_iter(select_files(&[Status::Conflicted, Status::Incomplete]));
     for (plan, _) in
         plan.files.iter().zip(&statuses).filter(|(_, status)| **status == Status::Conflicted)

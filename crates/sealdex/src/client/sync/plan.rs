@@ -1,13 +1,13 @@
 //! Turns the action and the labels of each file into requests, and orders them. No I/O.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use sealdex_api::{
     EntryDocument, EntryKey, EntryOperation, FileState, FileStatus, PathDigest, PutEntry,
     digest_path,
 };
 
-use super::actions::{Action, ActionChooser};
+use super::actions::{Action, ActionChooser, refuse_copies};
 use super::evidence::{KnownEntry, Presence};
 use super::labels::LabelChooser;
 use super::listing_depth::update_depth;
@@ -56,11 +56,12 @@ impl<'a> Planner<'a> {
     pub fn build_plan(&self, policies: &[Option<&DirectoryPolicy>]) -> Plan<'a> {
         let ActionChooser { relations, options, protected_labels, .. } = self.chooser;
         let files = &relations.evidence.files;
-        let actions =
+        let mut actions =
             Vec::from_iter(policies.iter().enumerate().map(|(index, policy)| match policy {
                 Some(policy) => self.chooser.choose_action(index, policy),
                 None => Action::Fail(HIDDEN_DIRECTORY_ERROR.to_owned()),
             }));
+        refuse_copies(files, &mut actions);
         let empty_policy = DirectoryPolicy::default();
         let policies =
             &Vec::from_iter(policies.iter().map(|policy| policy.unwrap_or(&empty_policy)));
@@ -83,6 +84,12 @@ impl<'a> Planner<'a> {
         let (prerequisites, blocked) = self.resolve_ids(&actions);
         let mut records = self.list_copy_permissions();
         records.extend(self.list_former_versions(&actions));
+        records.extend(
+            actions
+                .iter()
+                .zip(files)
+                .filter_map(|(action, changed)| record_refusal(action, &changed.file)),
+        );
         let renamed =
             relations.matching.renames.iter().map(|rename| &rename.old_path[..]).collect();
         let plans =
@@ -125,6 +132,11 @@ impl<'a> Planner<'a> {
             let mover = movers.get(&changed.file.id).copied();
             if let Action::Put { replaced: None } = action {
                 prerequisite = successor.or(mover);
+                match mover.filter(|_| prerequisite == mover) {
+                    Some(mover) => _ = waiters.insert(mover, index),
+                    None => pending
+                        .extend(evidence.documents.contains_key(&changed.file.id).then_some(index)),
+                }
             } else if let Action::Update { document, overwritten, .. } = action
                 && let Some(id) = self.get_target_id(index, action)
             {
@@ -169,16 +181,22 @@ impl<'a> Planner<'a> {
             FileState { listing_depth, allows_copies: options.allow_copies, ..file.state };
         let new_id = self.get_target_id(index, &action).filter(|_| !is_blocked).cloned();
         match action {
-            Action::Fail(reason) => Request::Fail(reason),
+            Action::Fail(reason) | Action::Refuse { reason, .. } => Request::Fail(reason),
             Action::Put { replaced } => {
-                state.is_rename_pending = own_entry.is_some_and(|own| own.state.is_rename_pending);
+                let is_pending =
+                    own_entry.is_some_and(|own| own.state.is_rename_pending) && replaced.is_some();
+                state.is_rename_pending = is_pending || is_blocked;
                 let entry = PutEntry {
                     state,
                     removes: self.list_superseded_keys(file),
                     is_sync: options.sync,
                     allows_missing_labels: options.allow_missing_labels,
                 };
-                let id = replaced.map_or(&file.id, |document| &document.id).clone();
+                let mut id = replaced.map_or(&file.id, |document| &document.id).clone();
+                // A held document keeps this ID until its release.
+                if is_blocked {
+                    id = format!("{id}~{}", &file.sha256[..8]);
+                }
                 Request::Upload { id, etag: replaced.map(|old| old.etag.clone()), labels, entry }
             }
             Action::Skip { label_hashes, status, moved_from } => {
@@ -248,10 +266,12 @@ impl<'a> Planner<'a> {
         let moved = equal_entries.filter(|entry| {
             !self.chooser.options.sync
                 && entry.is_tombstone()
-                && entry.presence == Presence::Missing
-                && file.has_birth_time(&entry.state)
+                && (entry.state.is_refused
+                    || entry.presence == Presence::Missing && file.has_birth_time(&entry.state))
         });
-        superseded.chain(moved).map(|entry| entry.key.clone()).collect()
+        BTreeSet::from_iter(superseded.chain(moved).map(|entry| entry.key.clone()))
+            .into_iter()
+            .collect()
     }
 
     /// Records the protected labels of a moved document at its former path, for the next file there.
@@ -262,7 +282,7 @@ impl<'a> Planner<'a> {
     ) -> Option<EntryOperation> {
         let is_renamed =
             (0..entry.path.len()).any(|length| renamed_directories.contains(&entry.path[..length]));
-        let is_needed = entry.presence == Presence::Missing && !entry.protected_labels.is_empty();
+        let is_needed = entry.has_left() && !entry.protected_labels.is_empty();
         (is_needed && !is_renamed && !self.is_restricted)
             .then(|| retire_labels(entry, entry.key.path.clone()))
     }
@@ -302,6 +322,15 @@ impl<'a> Planner<'a> {
         };
         tombstones.into_values().map(mark_entry).collect()
     }
+}
+
+fn record_refusal(action: &Action, file: &LocalFile) -> Option<EntryOperation> {
+    let Action::Refuse { label_hashes, .. } = action else { return None };
+    // Without a stamp, each synchronization decides again.
+    let listing_depth = update_depth(None, &file.state, false);
+    let state = FileState { stamp: 0, listing_depth, is_refused: true, ..file.state };
+    let (path, label_hashes) = (file.path_digest.clone(), label_hashes.clone());
+    Some(EntryOperation::Skip { path, content: file.content, label_hashes, state })
 }
 
 /// Keeps the labels and the bytes of `entry` on record under `path`.

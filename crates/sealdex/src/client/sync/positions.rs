@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use sealdex_api::{Drive, DriveLocation};
 
-use super::marker::{has_marker, read_marker, write_marker};
+use super::marker::{Marker, has_marker, read_marker, write_marker};
 use super::registry::{Registry, format_directory, quote_path};
 use crate::client::download::MAX_LINK_DEPTH;
 
@@ -61,7 +61,7 @@ pub(super) async fn resolve_directory(
     registry: &mut Registry<'_>,
     path: &Path,
 ) -> Result<Position> {
-    resolve_path(registry, path, 0).await
+    resolve_path(registry, path, path, 0).await
 }
 
 /// Returns the position of the subdirectory `path` of `parent`.
@@ -70,7 +70,7 @@ pub(super) async fn resolve_child(
     parent: &Position,
     path: &Path,
 ) -> Result<Position> {
-    resolve_name(registry, parent, path, 0).await
+    resolve_name(registry, parent, path, path, 0).await
 }
 
 /// Returns `position`, with the directories that the file `path` is a link into as aliases.
@@ -90,21 +90,23 @@ pub(super) async fn resolve_file_link(
     Ok(position)
 }
 
+/// `spelling` is the path that the user has given for the same directory.
 async fn resolve_path(
     registry: &mut Registry<'_>,
     path: &Path,
+    spelling: &Path,
     link_depth: usize,
 ) -> Result<Position> {
     if let Some(parent) = path.parent().filter(|_| path.file_name().is_some()) {
-        let parent = Box::pin(resolve_path(registry, parent, link_depth)).await?;
-        return resolve_name(registry, &parent, path, link_depth).await;
+        let parent = Box::pin(resolve_path(registry, parent, parent, link_depth)).await?;
+        return resolve_name(registry, &parent, path, spelling, link_depth).await;
     }
     if path.has_root() && path.parent().is_none() {
         let source = registry.format_host_source(path);
         let root = Position { canonical_path: "/".into(), source, ..Position::default() };
-        return apply_marker(registry, root, path).await;
+        return apply_marker(registry, root, spelling).await;
     }
-    Box::pin(resolve_path(registry, &remove_dots(path)?, link_depth)).await
+    Box::pin(resolve_path(registry, &remove_dots(path)?, spelling, link_depth)).await
 }
 
 /// Returns an absolute spelling of `path`, which is empty or ends with `.` or `..`, with its links.
@@ -129,6 +131,7 @@ async fn resolve_name(
     registry: &mut Registry<'_>,
     parent: &Position,
     path: &Path,
+    spelling: &Path,
     link_depth: usize,
 ) -> Result<Position> {
     // Two such directories could have one source, and each would delete the other's documents.
@@ -137,11 +140,11 @@ async fn resolve_name(
     )?;
     let mut inherited = parent.join_name(name);
     let Ok(target) = inherited.canonical_path.read_link() else {
-        return apply_marker(registry, inherited, path).await;
+        return apply_marker(registry, inherited, spelling).await;
     };
     ensure!(link_depth < MAX_LINK_DEPTH, "more than {MAX_LINK_DEPTH} symbolic links lead to it");
     let target = parent.canonical_path.join(target);
-    let mut target = Box::pin(resolve_path(registry, &target, link_depth + 1)).await?;
+    let mut target = Box::pin(resolve_path(registry, &target, spelling, link_depth + 1)).await?;
     if inherited.is_in_drive && !target.is_in_drive {
         inherited.canonical_path.clone_from(&target.canonical_path);
         std::mem::swap(&mut inherited, &mut target);
@@ -157,7 +160,7 @@ async fn apply_marker(
     spelling: &Path,
 ) -> Result<Position> {
     let directory = &position.canonical_path.clone();
-    let Some(name) = read_marker(directory)? else {
+    let Some(Marker { drive: name, version, .. }) = read_marker(directory)? else {
         if !position.is_in_drive {
             registry.fetch_drives(&position.source, directory).await?;
         }
@@ -175,21 +178,40 @@ async fn apply_marker(
         && position.source != name
         && (is_displaced || position.source.starts_with(&name))
     {
-        if !registry.is_dry_run {
-            write_marker(directory, &position.source)?;
+        if registry.is_restricted {
+            // The files that tell whether the former rules apply may be hidden.
+            position.aliases.push(name);
+        } else if !registry.is_dry_run {
+            write_marker(
+                directory,
+                &position.source,
+                registry.get_marker_version(&position.source),
+            )?;
         }
         return Ok(position);
     }
     let known_root = registry.get_drive(&name).and_then(|drive| registry.find_root(drive));
-    let mut roots = known_root.into_iter().chain(outer_path);
+    let parent_sources =
+        registry.get_drive(&name).into_iter().flat_map(|drive| &drive.parent_sources);
+    let nested_roots =
+        Vec::from_iter(parent_sources.filter_map(|source| find_outer_path(registry, source)));
+    let mut roots = known_root.into_iter().chain(outer_path).chain(nested_roots);
     if position.source != name || !position.is_in_drive {
         if let Some(other) = roots.find(|root| is_elsewhere(root) && has_marker(root, &name)) {
             let cause = format!("{} has the same marker, for the drive {name}", other.display());
             bail!(format_attach_error(&cause, &name, spelling));
         }
         if is_displaced {
+            position.aliases.extend(registry.is_restricted.then_some(name));
             return Ok(position);
         }
+    }
+    if version < registry.get_marker_version(&name)
+        && !(position.is_in_drive && position.source == name)
+    {
+        let cause =
+            format!("it is an earlier copy of the drive {name}, which has been synchronized since");
+        bail!(format_attach_error(&cause, &name, spelling));
     }
     registry.record_location(&name, directory, spelling, true).await?;
     position.enter_drive(&name, registry);
@@ -219,7 +241,12 @@ fn find_unmarked_drive(
             return Ok(Some(drive.name.clone()));
         }
         let was_here = match position.is_in_drive {
-            true => location.is_some() && find_outer_path(registry, &drive.name).is_none(),
+            true => {
+                let was_nested = drive.parent_sources.contains(&position.source)
+                    && registry.find_root(drive).is_none();
+                (location.is_some() || was_nested)
+                    && find_outer_path(registry, &drive.name).is_none()
+            }
             false => drive.name == position.source || drive.locations.iter().any(is_here),
         };
         candidate = candidate.or(was_here.then_some(&drive.name));

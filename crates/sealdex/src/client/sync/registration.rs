@@ -3,16 +3,16 @@
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use sealdex_api::digest_path;
+use sealdex_api::{EntryDocument, FileQuery, FindEntriesBody, MAX_ENTRY_OPERATIONS, digest_path};
+use sealdex_protocol::limits::MAX_ID_BYTES;
 use walkdir::WalkDir;
 
-use super::entries::EntryCursor;
-use super::marker::is_drive_name;
+use super::entries::{EntryCursor, find_entries};
+use super::local_file::hash_file;
+use super::marker::{is_drive_name, read_marker};
 use super::positions::{Position, format_attach_error, resolve_directory};
 use super::registry::{Registry, format_directory};
-
-/// The number of files whose IDs are tested for a document from the directory's former location.
-const SAMPLE_FILE_COUNT: usize = 16;
+use super::rules::list_stored_rules;
 
 /// Returns the position of the given `directory`, which becomes a drive unless it is in one.
 pub(super) async fn open_directory(
@@ -46,8 +46,8 @@ pub(super) async fn register_link_target(
     Ok(())
 }
 
-/// Makes `directory` the drive `name`, or for `None` a new drive, and returns the name.
-/// An unknown `name` is an error unless `may_create`.
+/// Makes `directory` the drive with the name or alias `name`, or for `None` a new drive, and
+/// returns its name. An unknown `name` is an error unless `may_create`.
 pub(super) async fn attach_drive(
     registry: &mut Registry<'_>,
     name: Option<&str>,
@@ -56,22 +56,49 @@ pub(super) async fn attach_drive(
 ) -> Result<String> {
     ensure!(directory.is_dir(), "{directory:?} is not a directory\nhint: mount the drive first");
     let canonical_path = directory.canonicalize()?;
-    let name = match name.map(|name| name.trim_end_matches('/')) {
-        None => registry.choose_name(&canonical_path),
-        Some(name) if name.contains(':') => format!("{name}/"),
-        Some(name) => format!("{name}:/"),
+    let Some(name) = name else {
+        let name = registry.choose_name(&canonical_path);
+        registry.attach_directory(&name, &canonical_path, directory).await?;
+        return Ok(name);
     };
+    let aliased =
+        registry.iter_drives().find(|drive| drive.aliases.iter().any(|alias| alias == name));
+    let source =
+        aliased.map_or(format!("{}/", name.trim_end_matches('/')), |drive| drive.name.clone());
+    registry.fetch_drives(&source, &canonical_path).await?;
+    if registry.get_drive(&source).is_some()
+        || is_drive_name(&source) && is_recorded(registry, &source).await?
+    {
+        // Only `drive attach` replaces a marker.
+        match read_marker(&canonical_path).ok().flatten().filter(|_| may_create) {
+            Some(marker) => ensure!(
+                marker.drive == source,
+                "{directory:?} has the marker of the drive {}\nhint: omit --drive, or see `sealdex drive attach`",
+                marker.drive
+            ),
+            None => registry.attach_directory(&source, &canonical_path, directory).await?,
+        }
+        return Ok(source);
+    }
     ensure!(
-        is_drive_name(&name),
-        "{name:?} is not a drive name\nhint: give one from `sealdex drive list`, or one word"
-    );
-    registry.fetch_drives(&name, &canonical_path).await?;
-    ensure!(
-        may_create || registry.get_drive(&name).is_some() || has_entries(registry, &name).await?,
+        may_create,
         "no drive has the name {name:?}\nhint: see `sealdex drive list`, or pass --new"
     );
-    registry.attach_directory(&name, &canonical_path, directory).await?;
-    Ok(name)
+    // The directory keeps its sources, and so its rules and its nested drives.
+    let source = open_directory(registry, directory).await?.source;
+    registry.attach_directory(&source, &canonical_path, directory).await?;
+    if let Some(mut drive) = registry.get_drive(&source).cloned() {
+        drive.aliases.push(name.to_owned());
+        registry.save_drive(drive).await?;
+    }
+    Ok(source)
+}
+
+/// Whether a file or a rule is under the directory `source`.
+async fn is_recorded(registry: &Registry<'_>, source: &str) -> Result<bool> {
+    let rules = list_stored_rules(registry.gateway).await?;
+    Ok(rules.iter().any(|rule| rule.directory.starts_with(source))
+        || has_entries(registry, source).await?)
 }
 
 async fn has_entries(registry: &Registry<'_>, directory_source: &str) -> Result<bool> {
@@ -86,25 +113,47 @@ async fn check_former_location(
     position: &Position,
     directory: &Path,
 ) -> Result<()> {
-    let files = WalkDir::new(directory).into_iter().flatten();
-    for file in files.filter(|file| file.file_type().is_file()).take(SAMPLE_FILE_COUNT) {
-        let Some(id) = file.path().to_str() else { continue };
-        let Ok(Some(document)) = registry.gateway.find_document(0, id).await else { continue };
-        let relative_path = file.path().strip_prefix(directory)?.to_string_lossy();
-        let source = document.source.unwrap_or_default();
-        let Some(name) = source.strip_suffix(&*relative_path).filter(|name| is_drive_name(name))
-        else {
-            continue;
-        };
+    let own_path = &format_directory(&position.canonical_path);
+    let check_location = |name: &str, evidence: String| {
         let (host, path) = name.split_once(':').unwrap_or_default();
-        let is_similar = path == format_directory(&position.canonical_path)
-            || file.metadata().is_ok_and(|metadata| metadata.len() == document.content_length);
-        if is_similar
-            && !(host == registry.host && Path::new(path).exists())
-            && registry.iter_enclosing_drives(name).next().is_none()
+        let is_present = host == registry.host && Path::new(path).exists();
+        if !is_present && registry.iter_enclosing_drives(name).next().is_none() {
+            bail!(format_attach_error(
+                &format!("it has no marker, and {evidence} {name}"),
+                name,
+                directory
+            ));
+        }
+        Ok(())
+    };
+    for rule in list_stored_rules(registry.gateway).await? {
+        let (host, path) = rule.directory.split_once(':').unwrap_or_default();
+        if path.starts_with(own_path)
+            && registry.iter_enclosing_drives(&rule.directory).next().is_none()
         {
-            let cause = format!("it has no marker, and the document {id:?} came from {name}");
-            bail!(format_attach_error(&cause, name, directory));
+            check_location(&format!("{host}:{own_path}"), format!("the rule {} is for", rule.id))?;
+        }
+    }
+    let files =
+        WalkDir::new(directory).into_iter().flatten().filter(|file| file.file_type().is_file());
+    let ids = files.filter_map(|file| file.into_path().into_os_string().into_string().ok());
+    let queries = ids.filter(|id| id.len() <= MAX_ID_BYTES).take(MAX_ENTRY_OPERATIONS).map(|id| {
+        FileQuery { source: position.source.clone(), id, sha256: "0".repeat(64), birth_time: 0 }
+    });
+    let body = FindEntriesBody { files: queries.collect(), keys: Vec::new() };
+    for EntryDocument { id, source, sha256, .. } in
+        find_entries(registry.gateway, &body).await?.documents
+    {
+        let relative_path = Path::new(&id).strip_prefix(directory)?.to_string_lossy();
+        let name = source.as_ref().and_then(|source| source.strip_suffix(&*relative_path));
+        let is_similar = |name: &&str| {
+            name.split_once(':').is_some_and(|(_, path)| path == own_path)
+                || hash_file(Path::new(&id)).ok().map(|(own, _)| own) == sha256
+        };
+        if let Some(name) =
+            name.filter(|name| is_drive_name(name) && *name != position.source).filter(is_similar)
+        {
+            check_location(name, format!("the document {id:?} came from"))?;
         }
     }
     Ok(())

@@ -9,7 +9,7 @@ use sealdex_api::{
     Drive, DriveList, DriveLocation, ErrorCode, FindDrivesBody, iter_source_directories,
 };
 
-use super::marker::{has_marker, write_marker};
+use super::marker::{has_marker, read_marker, write_marker};
 use crate::client::GatewayClient;
 use crate::client::error::has_error_code;
 
@@ -55,6 +55,24 @@ impl<'a> Registry<'a> {
 
     pub fn get_drive(&self, name: &str) -> Option<&Drive> {
         self.drives.get(name)
+    }
+
+    pub fn get_marker_version(&self, name: &str) -> u64 {
+        self.get_drive(name).map_or(0, |drive| drive.marker_version)
+    }
+
+    /// Counts a synchronization of the drive `name`, also in its marker.
+    pub async fn count_synchronization(&mut self, name: &str) -> Result<()> {
+        let Some(mut drive) = self.get_drive(name).filter(|_| !self.is_dry_run).cloned() else {
+            return Ok(());
+        };
+        drive.sync_count += 1;
+        if let Some(root) = self.find_root(&drive).filter(|root| has_marker(root, name))
+            && write_marker(&root, name, drive.marker_version + 1)?
+        {
+            drive.marker_version += 1;
+        }
+        self.save_drive(drive).await
     }
 
     pub fn iter_drives(&self) -> impl Iterator<Item = &Drive> {
@@ -112,9 +130,17 @@ impl<'a> Registry<'a> {
         directory: &Path,
         spelling: &Path,
     ) -> Result<()> {
+        let version = self.get_marker_version(name);
         // A marker without a registered drive is registered by the next command.
-        let has_marker =
-            has_marker(directory, name) || !self.is_dry_run && write_marker(directory, name)?;
+        let has_marker = !self.is_dry_run && write_marker(directory, name, version)?
+            || has_marker(directory, name);
+        let marker_version =
+            read_marker(directory).ok().flatten().map_or(version, |marker| marker.version);
+        // A read-only copy keeps its earlier marker.
+        if let Some(drive) = self.get_drive(name).filter(|_| has_marker && marker_version < version)
+        {
+            self.save_drive(Drive { marker_version, ..drive.clone() }).await?;
+        }
         self.record_location(name, directory, spelling, has_marker).await
     }
 
@@ -175,5 +201,17 @@ pub(super) fn format_directory(directory: &Path) -> String {
 /// Quotes `path` for a command in a message.
 pub(super) fn quote_path(path: &Path) -> String {
     let prefix = if path.to_string_lossy().starts_with('-') { "./" } else { "" };
-    shell_words::quote(&format!("{prefix}{}", path.display())).into_owned()
+    quote_word(&format!("{prefix}{}", path.display()))
+}
+
+/// Quotes `word` for a shell, without a control character, which a message would escape.
+pub(super) fn quote_word(word: &str) -> String {
+    if !word.contains(char::is_control) {
+        return shell_words::quote(word).into_owned();
+    }
+    let escape_byte = |byte: u8| match byte.is_ascii_alphanumeric() || b"/. ".contains(&byte) {
+        true => char::from(byte).to_string(),
+        false => format!("\\x{byte:02x}"),
+    };
+    format!("$'{}'", String::from_iter(word.bytes().map(escape_byte)))
 }

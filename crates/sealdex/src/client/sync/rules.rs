@@ -50,15 +50,21 @@ pub(super) struct Rules<'a> {
     /// directory has one, which may be empty.
     given: Vec<DirectoryRule>,
     may_store: bool,
+    /// Whether a renamed directory has got a rule, which its unchanged files may lack.
+    pub has_followed_rename: bool,
 }
 
 impl<'a> Rules<'a> {
     pub async fn load(gateway: &'a GatewayClient, options: &'a AddOptions) -> Result<Self> {
-        let stored = match gateway.get_json::<DirectoryRuleList>("/v1/directory-rules").await {
-            Err(error) if has_error_code(&error, ErrorCode::Forbidden) => Vec::new(),
-            result => result?.rules,
-        };
-        Ok(Self { gateway, options, stored, given: Vec::new(), may_store: !options.dry_run })
+        let stored = list_stored_rules(gateway).await?;
+        Ok(Self {
+            gateway,
+            options,
+            stored,
+            given: Vec::new(),
+            may_store: !options.dry_run,
+            has_followed_rename: false,
+        })
     }
 
     /// Applies the options of the command to the given directory `source`.
@@ -141,6 +147,7 @@ impl<'a> Rules<'a> {
         if self.stored.iter().any(is_equal) {
             return Ok(());
         }
+        self.has_followed_rename = true;
         let labels = Vec::from_iter(rule.keywords.iter().chain(&rule.path_labels));
         eprintln!("note: the renamed directory {:?} keeps a rule with {labels:?}", rule.directory);
         self.add_rule(rule).await
@@ -221,6 +228,14 @@ impl<'a> Rules<'a> {
 impl LabelsByDirectory {
     pub fn iter_labels(&self) -> impl Iterator<Item = &String> {
         self.0.values().flatten().flat_map(|found| &found.labels)
+    }
+}
+
+/// Returns none for a restricted caller.
+pub(super) async fn list_stored_rules(gateway: &GatewayClient) -> Result<Vec<DirectoryRule>> {
+    match gateway.get_json::<DirectoryRuleList>("/v1/directory-rules").await {
+        Err(error) if has_error_code(&error, ErrorCode::Forbidden) => Ok(Vec::new()),
+        result => Ok(result?.rules),
     }
 }
 

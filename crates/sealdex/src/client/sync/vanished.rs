@@ -5,14 +5,18 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use futures::StreamExt;
-use sealdex_api::{EntryDocument, EntryOperation, FileState, FileStatus, PathDigest};
+use sealdex_api::{
+    EntryDocument, EntryOperation, FileQuery, FileState, FileStatus, FindEntriesBody, PathDigest,
+    ProtectedLabel,
+};
 
 use super::differences::{Differences, is_file_expected};
-use super::entries::commit_operations;
+use super::entries::{commit_operations, find_entries};
 use super::evidence::{KnownEntry, Presence};
 use super::executor::is_refusal;
 use super::lost_directories::LostDirectories;
 use super::prober::{PathKind, Prober};
+use super::registry::quote_word;
 use super::relations::Relations;
 use super::report::Outcome;
 use super::session::Session;
@@ -27,6 +31,8 @@ pub(super) struct VanishedDocument {
     /// Whether an earlier listing has missed its file too. One listing misses a file that moves
     /// meanwhile into a directory that it has passed.
     is_confirmed: bool,
+    /// Its protected labels, if only an earlier release has seen its file.
+    unmoved_labels: Vec<ProtectedLabel>,
 }
 
 #[derive(Default)]
@@ -37,7 +43,12 @@ pub(super) struct VanishedFiles {
 }
 
 impl VanishedFiles {
-    pub fn collect(relations: &Relations, differences: &Differences, prober: &mut Prober) -> Self {
+    pub fn collect(
+        relations: &Relations,
+        differences: &Differences,
+        lost_directories: &LostDirectories,
+        prober: &mut Prober,
+    ) -> Self {
         let failed_files = differences.rejected_files.iter();
         let candidates: HashSet<_> =
             failed_files.flat_map(|file| relations.iter_candidates(file)).collect();
@@ -62,18 +73,24 @@ impl VanishedFiles {
             } else {
                 None
             };
-            if obstacle.is_none() && is_file_expected(&entry.state) {
+            let may_be_unmounted =
+                entry.document.is_none() && lost_directories.find_directory(&entry.path).is_some();
+            if obstacle.is_none() && is_file_expected(&entry.state) && !may_be_unmounted {
                 let state = FileState { status: FileStatus::Gone, ..entry.state };
                 vanished.records.push(EntryOperation::Record { key: entry.key.clone(), state });
             }
             if let Some(document) = find_deletable_document(entry, differences) {
                 let is_confirmed = entry.state.status == FileStatus::Gone;
+                let is_unseen = (entry.state.birth_time, entry.state.modification_time) == (0, 0);
+                let unmoved_labels =
+                    if is_unseen { entry.protected_labels.clone() } else { Vec::new() };
                 let (document, path) = (document.clone(), entry.path.clone());
                 vanished.documents.push(VanishedDocument {
                     document,
                     path,
                     obstacle,
                     is_confirmed,
+                    unmoved_labels,
                 });
             }
         }
@@ -109,6 +126,7 @@ impl VanishedFiles {
                 .record_outcome(Path::new(&vanished.document.id), Outcome::Vanished { reason });
         }
         deletable.retain(|_| deletes);
+        retain_finished_moves(session, &mut deletable).await?;
         for batch in deletable.chunks(MAX_BATCH_DELETES) {
             delete_documents(session, batch).await?;
         }
@@ -126,6 +144,46 @@ fn find_deletable_document<'a>(
                 && tree.id_filter.as_ref().is_none_or(|prefix| document.id.starts_with(prefix))
         })
     })
+}
+
+/// An earlier release moved a file by storing it again, and copied later labels when it deleted the
+/// old document. Fails and removes each of `deletable` whose protected label an equal document lacks.
+async fn retain_finished_moves(
+    session: &mut Session<'_>,
+    deletable: &mut Vec<&VanishedDocument>,
+) -> Result<()> {
+    let doubtful =
+        Vec::from_iter(deletable.iter().filter(|vanished| !vanished.unmoved_labels.is_empty()));
+    for chunk in doubtful.chunks(MAX_BATCH_DELETES) {
+        let queries = chunk.iter().filter_map(|vanished| {
+            let EntryDocument { id, source, sha256, .. } = vanished.document.clone();
+            Some(FileQuery { source: source?, id, sha256: sha256?, birth_time: 0 })
+        });
+        let body = FindEntriesBody { files: queries.collect(), keys: Vec::new() };
+        let entries = find_entries(session.gateway, &body).await?.entries;
+        for VanishedDocument { document, unmoved_labels, .. } in chunk {
+            let reason = entries.iter().find_map(|found| {
+                let other =
+                    found.document.as_ref().filter(|other| other.sha256 == document.sha256)?;
+                let label = unmoved_labels
+                    .iter()
+                    .find(|label| !found.entry.label_hashes.contains(&label.hash))?;
+                let [old_id, new_id, label] =
+                    [&document.id, &other.id, label.name.as_ref()?].map(|word| quote_word(word));
+                Some(format!(
+                    "it has vanished, and an equal document lacks its walled or held label; run \
+     `sealdex label {new_id} --add {label}` if the file has moved there, or else \
+     `sealdex delete {old_id}`"
+                ))
+            });
+            reason.inspect(|reason| session.report.record_failure(Path::new(&document.id), reason));
+        }
+    }
+    deletable.retain(|vanished| {
+        vanished.unmoved_labels.is_empty()
+            || !session.report.has_failed(Path::new(&vanished.document.id))
+    });
+    Ok(())
 }
 
 /// Deletes `batch` in one request, or one by one if the gateway refuses any, such as a held one.

@@ -10,14 +10,16 @@ use anyhow::{Context, Result, anyhow, ensure};
 use sealdex_api::{Drive, FileEntry, digest_path, hash_text};
 use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_FILE_NAME_BYTES, MAX_ID_BYTES};
 
-use super::differences::{Comparison, Differences, ListedFile, ListedTree};
+use super::differences::{Comparison, Differences, ListedFile, ListedTree, is_file_expected};
 use super::entries::EntryCursor;
+use super::listing_depth::get_depth;
 use super::local_file::{LocalFile, build_file_state};
 use super::marker::is_marker_name;
 use super::positions::{Position, resolve_child, resolve_file_link};
 use super::registration::register_link_target;
 use super::session::Session;
 use super::siblings::SiblingLabels;
+use super::surroundings::find_surrounding_labels;
 
 /// Each synchronization reads one in this many unchanged files, and so finds an edit that kept the
 /// size and the times within as many runs.
@@ -49,6 +51,8 @@ struct Walker<'a, 'b> {
     queue: VecDeque<Tree>,
     cursor: EntryCursor<'a>,
     listing_depth: usize,
+    /// The least listing depth of the entries of the files found so far in the current directory.
+    min_recorded_depth: usize,
     /// The files whose name digests have this remainder are read even if they seem unchanged.
     verified_remainder: Option<u64>,
 }
@@ -64,9 +68,15 @@ pub(super) async fn find_differences(
         comparison: Comparison::default(),
         queue: VecDeque::new(),
         listing_depth: usize::MAX,
+        min_recorded_depth: usize::MAX,
         verified_remainder: None,
     };
     for GivenPath { path, is_directory, position } in paths {
+        let surrounding_labels = &mut walker.comparison.differences.surrounding_labels;
+        if !surrounding_labels.contains_key(&position.source) {
+            let labels = find_surrounding_labels(&walker.session.registry, position).await?;
+            surrounding_labels.insert(position.source.clone(), labels);
+        }
         match is_directory {
             true => walker.queue.push_back(Tree::new(path.clone(), position.clone())),
             false => walker.visit_given_file(path, position).await?,
@@ -166,9 +176,16 @@ impl Walker<'_, '_> {
 
     /// Consumes the entries under `path_digest`, which is that of `tree`.
     async fn visit_directory(&mut self, tree: &Tree, path_digest: &[u64]) -> Result<()> {
-        if !self.has_entries_under(path_digest).await? {
+        let outer_depth = std::mem::replace(&mut self.min_recorded_depth, usize::MAX);
+        self.visit_children(tree, path_digest).await?;
+        if self.min_recorded_depth > path_digest.len() {
             self.comparison.differences.new_directories.insert(path_digest.to_vec());
         }
+        self.min_recorded_depth = self.min_recorded_depth.min(outer_depth);
+        Ok(())
+    }
+
+    async fn visit_children(&mut self, tree: &Tree, path_digest: &[u64]) -> Result<()> {
         let children = match list_children(&tree.path) {
             Ok(children) => children,
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
@@ -195,6 +212,10 @@ impl Walker<'_, '_> {
                         entries.push(entry);
                     }
                     siblings.add_file(&entries);
+                    for entry in entries.iter().filter(|entry| is_file_expected(&entry.state)) {
+                        self.min_recorded_depth =
+                            self.min_recorded_depth.min(get_depth(&entry.state));
+                    }
                     if !tree.is_secondary || entries.iter().any(|entry| entry.has_document) {
                         self.visit_file(path, directory.clone(), &metadata, is_link, entries)
                             .await?;
@@ -202,7 +223,9 @@ impl Walker<'_, '_> {
                 }
                 Err(error) if error.kind() == ErrorKind::NotFound && !is_link => {}
                 Err(error) => {
-                    self.record_read_error(&path, &error.into());
+                    let advice =
+                        if is_link { "; mount the link's target, or remove the link" } else { "" };
+                    self.record_read_error(&path, &anyhow!("{error}{advice}"));
                     self.skip_entries(|path| path.starts_with(child_digest), false).await?;
                 }
             }
@@ -295,7 +318,7 @@ impl Walker<'_, '_> {
         entries: Vec<FileEntry>,
     ) -> Result<()> {
         if !metadata.is_file() {
-            self.session.report.record_failure(&path, &"not a regular file");
+            self.session.report.record_failure(&path, &"not a regular file; move it off the drive");
             return Ok(());
         }
         match self.describe_file(&path, directory, metadata, is_link).await {
@@ -323,8 +346,9 @@ impl Walker<'_, '_> {
         is_link: bool,
     ) -> Result<LocalFile> {
         let registry = &mut self.session.registry;
-        let spelling =
-            path.to_str().context("the path is not valid UTF-8, so it cannot be an ID")?;
+        let spelling = path
+            .to_str()
+            .context("the path is not valid UTF-8, so it cannot be an ID; rename the file")?;
         let source = directory.source.clone() + spelling.rsplit('/').next().unwrap_or_default();
         let id = registry.build_id(&source).filter(|_| directory.is_in_drive);
         let id = id.unwrap_or_else(|| spelling.to_owned());

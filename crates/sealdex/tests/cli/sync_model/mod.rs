@@ -17,7 +17,7 @@ use self::changes::{Change, EVENTFUL_CHANGES, ORDINARY_CHANGES};
 use crate::drives::run_commands;
 use crate::harness::{Cluster, CommandOutput};
 use crate::request_proxy::run_through_proxy;
-use crate::sync_drives::change_host;
+use crate::sync_drives::{change_host, write_foreign_marker};
 
 const DEFAULT_NIGHT_COUNT: u64 = 14;
 const INITIAL_FILE_COUNT: usize = 60;
@@ -87,8 +87,8 @@ impl Model {
         }
         (0..INITIAL_FILE_COUNT).for_each(|_| _ = changes::create_file(&mut model));
         let wall = format!("wall set w --deny {} --person ann", WALLED_LABELS.join(" --deny "));
-        // The drive has the name that another host gave it.
-        let first = "add d --drive first-host:/srv/drive/ --path-labels clients/{client}";
+        write_foreign_marker(&model.cluster, "d");
+        let first = "add d --path-labels clients/{client}";
         run_commands(&model.cluster, &[&wall, first, "add d/shared --public"]);
         model.synchronize_completely();
         model
