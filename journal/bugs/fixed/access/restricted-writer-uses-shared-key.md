@@ -17,7 +17,7 @@ not find the start of a block, so the outcome is unknown and the files fail.
 upload would look unsent. Scoping all keys would make every resumption by another API key fail.
 
 **What remains.** All writers share the set of fingerprints, as in the third release. A writer that knows the path and the bytes of a file
-[can test that guess](../../open/writer-tests-added-files.md), and in some cases [record it as deleted](../../open/writer-records-file-as-deleted.md).
+[can test that guess](../../open/writer-tests-added-files.md), and in some cases [record it as deleted](../drives/writer-records-file-as-deleted.md).
 
 **Cost.** If two API keys start and resume an `add`, and one has a restriction, the files without a document since the last checkpoint fail, and up to 128 unsent ones.
 The same holds for an interrupted `add` whose caller [got its first wall during it](first-wall-fails-running-add.md).
