@@ -60,13 +60,15 @@ impl Cluster {
             return Err(Error::from_input("seeds", "must name at least one server"));
         }
         let describe_error = |error| Error::from_input("tls", format!("is invalid: {error}"));
+        let fingerprint = config.tls.compute_fingerprint().map_err(describe_error)?;
+        head_file.set_owner(fingerprint);
         let author = head_file.get_head().author;
         let keys = Arc::new(Keyring::new(&config.master_key, config.cluster_id, author));
         let cluster = Arc::new(Self {
             log: Log::new(head_file, stored_members),
             keys,
             connections: Connections::new(&config.tls).map_err(describe_error)?,
-            fingerprint: config.tls.compute_fingerprint().map_err(describe_error)?,
+            fingerprint,
             memory: MemoryBudget::from_config(config.memory_budget_bytes)?,
             seeds: config.seeds.clone(),
             servers: Servers::default(),

@@ -49,6 +49,8 @@ because it then waits for the gateway's next poll of the log. Those are 100 puts
   forever, which an existing scenario showed. A server that admits its loss is the minority, so the others are intact.
 - **That the first message of a leader ends the requirement.** By reading: the leader may fail before it has sent the entries.
 - **That a gateway can report whom the servers wait for.** After a power loss it never started listening. It now answers the status and the command, after 5 s.
+- **That any valid slot of `head` makes a witness.** A model tester revived a deleted document beside one old server disk in two ways: with a
+  flipped byte in the newer slot, and with a copy of another gateway's directory. A witness now needs both slots, and its own key in the newer one.
 
 The first model had separate events for reports and for each restart. It reached 1.5 million states in five events, and took over a minute. With
 reports inside the decision, the test covers all sequences of six events: 508,035 states and their successors. It finds each of six planted defects.

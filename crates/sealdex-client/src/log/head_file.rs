@@ -53,6 +53,8 @@ struct State {
     received: Option<(KeyFingerprint, GatewayHead)>,
     /// Whether `head` covers every update that the holder of the certificate has acknowledged.
     is_witness: bool,
+    /// The key of that certificate. Earlier versions of the file do not name it.
+    owner: Option<KeyFingerprint>,
     /// See [`HeadReport::generation`].
     generation: u64,
     /// Increases with each change of the fields above, across restarts.
@@ -71,6 +73,7 @@ struct Slot {
     head: GatewayHead,
     received: Option<(KeyFingerprint, GatewayHead)>,
     is_witness: bool,
+    owner: Option<KeyFingerprint>,
     generation: u64,
 }
 
@@ -94,14 +97,30 @@ impl HeadFile {
             let slot = decode_slot(bytes).filter(|slot| slot.cluster_id == cluster_id)?;
             Some((index, slot))
         });
+        let slots = Vec::from_iter(slots);
+        // A damaged slot may have had a later head.
+        let is_damaged = slots.len() < 2;
         let shared = Arc::new(Shared::default());
         let mut next_index = 0;
-        if let Some((index, slot)) = slots.max_by_key(|(_, slot)| slot.change_count) {
-            let Slot { head, received, is_witness, generation, change_count, .. } = slot;
-            *shared.state.lock() =
-                State { head, received, is_witness, generation, change_count, ..State::default() };
+        if let Some((index, slot)) =
+            slots.into_iter().rev().max_by_key(|(_, slot)| slot.change_count)
+        {
+            let Slot { head, received, owner, generation, .. } = slot;
+            let is_witness = slot.is_witness && !is_damaged;
+            // The slot that replaces the damaged one must take precedence.
+            let change_count = slot.change_count + u64::from(is_damaged);
+            *shared.state.lock() = State {
+                head,
+                received,
+                is_witness,
+                owner,
+                generation,
+                change_count,
+                ..State::default()
+            };
             next_index = 1 - index;
-        } else if !bytes.is_empty() {
+        }
+        if is_damaged && !bytes.is_empty() {
             tracing::warn!(path = %path.display(), "the head file is damaged or of another cluster");
         }
         // Starting at 0 makes the first flush write: the loaded slot may be in the page cache only.
@@ -110,6 +129,16 @@ impl HeadFile {
         let thread_shared = shared.clone();
         std::thread::spawn(move || writer.write_changes(&thread_shared));
         Ok(Self { shared, written_count: Some(receiver), discarded: CancellationToken::new() })
+    }
+
+    /// Names the gateway that uses the file. Another gateway's head does not cover what this one
+    /// has acknowledged.
+    pub fn set_owner(&self, key: KeyFingerprint) {
+        let mut state = self.shared.state.lock();
+        if state.owner.replace(key).is_some_and(|previous| previous != key) {
+            state.is_witness = false;
+            self.record_change(&mut state);
+        }
     }
 
     pub fn get_head(&self) -> GatewayHead {
@@ -271,7 +300,9 @@ impl Writer {
         has_work.wait_while(&mut state, |state| !state.is_dirty && may_wait(state));
         has_work.wait_while_for(&mut state, may_wait, WRITE_DELAY);
         state.is_dirty = false;
-        let State { head, received, is_witness, generation, change_count, is_closed, .. } = *state;
+        let State {
+            head, received, is_witness, owner, generation, change_count, is_closed, ..
+        } = *state;
         let cluster_id = self.cluster_id;
         (!is_closed).then_some(Slot {
             version: VERSION,
@@ -280,6 +311,7 @@ impl Writer {
             head,
             received,
             is_witness,
+            owner,
             generation,
         })
     }
@@ -292,30 +324,32 @@ fn decode_slot(bytes: &[u8]) -> Option<Slot> {
         codec::decode_next(&mut rest).ok()?;
     // Earlier releases stored the head before each acknowledgment too.
     let has_state = head.adoption.is_some();
-    let (received, is_witness, generation) = match version {
+    let (received, is_witness, owner, generation) = match version {
         VERSION => codec::decode(rest).ok()?,
-        2 => (codec::decode(rest).ok()?, has_state, 0),
-        1 => (None, has_state, 0),
+        2 => (codec::decode(rest).ok()?, has_state, None, 0),
+        1 => (None, has_state, None, 0),
         _ => return None,
     };
-    Some(Slot { version, cluster_id, change_count, head, received, is_witness, generation })
+    Some(Slot { version, cluster_id, change_count, head, received, is_witness, owner, generation })
 }
 
 /// Opens `path` each time, so that a file that was deleted is created again.
 fn write_slot(path: &Path, index: usize, slot: &Slot) -> io::Result<()> {
     let directory = path.with_file_name("");
+    let payload = codec::encode(slot);
+    let bytes = codec::encode(&(blake3::hash(&payload).as_bytes(), &payload));
     let file = match File::options().write(true).open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
             let file = File::create(path)?;
             File::open(directory.join("."))?.sync_all()?;
             file.write_all_at(&[0; 2 * SLOT_BYTES], 0)?;
+            // An empty slot would count as damaged.
+            file.write_all_at(&bytes, ((1 - index) * SLOT_BYTES) as u64)?;
             file
         }
         result => result?,
     };
-    let payload = codec::encode(slot);
-    let bytes = codec::encode(&(blake3::hash(&payload).as_bytes(), &payload));
     file.write_all_at(&bytes, (index * SLOT_BYTES) as u64)?;
     file.sync_data()
 }
@@ -345,6 +379,41 @@ mod tests {
             bytes[slot_index * SLOT_BYTES + 51] ^= 1;
             fs::write(&path, &bytes).unwrap();
             assert_eq!(read_index(CLUSTER_ID), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn damaged_or_foreign_file_keeps_its_head_and_makes_no_witness() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("head");
+        let (own_key, other_key) = (KeyFingerprint([1; 16]), KeyFingerprint([2; 16]));
+        let open_file = |key| {
+            let file = HeadFile::open(path.clone(), CLUSTER_ID).unwrap();
+            file.set_owner(key);
+            file
+        };
+        let file = open_file(own_key);
+        file.update_head(|head| head.entry.index = 7);
+        file.mark_as_witness();
+        assert!(file.flush().await);
+        assert!(open_file(own_key).is_witness());
+
+        let intact = fs::read(&path).unwrap();
+        let mut cases = vec![(other_key, intact.clone()), (own_key, intact[..SLOT_BYTES].to_vec())];
+        for slot_index in 0..2 {
+            let mut damaged = intact.clone();
+            damaged[slot_index * SLOT_BYTES + 51] ^= 1;
+            cases.push((own_key, damaged));
+        }
+        for (key, bytes) in cases {
+            fs::write(&path, bytes).unwrap();
+            // The second start follows a write that has repaired the file.
+            for _ in 0..2 {
+                let file = open_file(key);
+                let report = file.create_report(key);
+                assert_eq!((report.entry.index, report.witness), (7, None));
+                assert!(file.flush().await);
+            }
         }
     }
 
