@@ -49,6 +49,12 @@ impl Client {
         get_active_analyzer(&self.0.cluster)
     }
 
+    /// Whether the last snapshot may have documents that lack the terms of the active version.
+    pub fn is_delayed_by_migration(&self) -> bool {
+        let state = self.0.snapshots.get_migration_epoch().get_state();
+        state.min_analyzer_version < self.get_active_analyzer()
+    }
+
     /// Makes the current analyzer version the active one, unless a document lacks its terms. Returns
     /// whether it is active.
     pub async fn activate_current_analyzer(&self) -> Result<bool> {

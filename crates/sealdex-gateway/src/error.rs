@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use axum::http::StatusCode;
+use sealdex_api::ErrorCause;
 pub(crate) use sealdex_api::ErrorCode;
 
 #[derive(Debug, thiserror::Error)]
@@ -10,6 +11,7 @@ pub(crate) use sealdex_api::ErrorCode;
 pub(crate) struct ApiError {
     pub code: ErrorCode,
     pub message: String,
+    pub cause: Option<ErrorCause>,
 }
 
 impl ApiError {
@@ -40,7 +42,7 @@ impl ApiError {
     }
 
     pub fn new(code: ErrorCode, message: impl Display) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), cause: None }
     }
 
     pub fn invalid_input(message: impl Display) -> Self {
@@ -57,7 +59,15 @@ impl ApiError {
 
     pub fn from_spool_error(error: std::io::Error) -> Self {
         let message = format!("cannot spool the file in the gateway's data directory: {error}");
-        Self::new(ErrorCode::Unavailable, message)
+        Self { cause: Some(ErrorCause::SpoolFailure), ..Self::new(ErrorCode::Unavailable, message) }
+    }
+
+    /// Names the migration as the cause of `unavailable`, if one delays the requests of `client`.
+    pub fn with_migration(mut self, client: &sealdex_client::Client) -> Self {
+        if self.code == ErrorCode::Unavailable && client.is_delayed_by_migration() {
+            self.cause.get_or_insert(ErrorCause::Migration);
+        }
+        self
     }
 
     /// With `may_have_applied`, replaces a code that promises that nothing was applied.
@@ -84,7 +94,7 @@ impl ApiError {
 
     /// Prefixes the message with the part of the input that it is about.
     pub fn with_location(self, location: impl Display) -> Self {
-        Self::new(self.code, format!("{location}: {}", self.message))
+        Self { message: format!("{location}: {}", self.message), ..self }
     }
 }
 

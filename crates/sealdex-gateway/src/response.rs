@@ -49,8 +49,9 @@ pub(crate) fn respond_with_body(media_type: &'static str, body: impl Into<Body>)
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = self.get_status();
-        let Self { code, message } = self;
-        let mut response = respond_with_json(&ErrorResponse { error: ErrorBody { code, message } });
+        let Self { code, message, cause } = self;
+        let mut response =
+            respond_with_json(&ErrorResponse { error: ErrorBody { code, message, cause } });
         *response.status_mut() = status;
         let (name, value) = match code {
             ErrorCode::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),

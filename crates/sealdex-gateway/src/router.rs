@@ -149,7 +149,7 @@ async fn serve_request(
     drop(context);
     match audit_write.await {
         Ok(()) => response,
-        Err(error) => error.qualify(may_have_applied).into_response(),
+        Err(error) => error.qualify(may_have_applied).with_migration(&state.client).into_response(),
     }
 }
 

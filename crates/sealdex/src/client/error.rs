@@ -1,7 +1,7 @@
 //! Failures of a request: whether to retry each, and what to tell the user.
 
 use reqwest::{Response, StatusCode};
-use sealdex_api::{ErrorCode, ErrorResponse};
+use sealdex_api::{ErrorCause, ErrorCode, ErrorResponse};
 
 use crate::deployment::WRONG_KEY_HINT;
 
@@ -12,6 +12,7 @@ pub enum RequestError {
     Rejected {
         status: StatusCode,
         code: Option<ErrorCode>,
+        cause: Option<ErrorCause>,
         message: String,
         /// Whether an earlier attempt of the request may have applied.
         follows_unknown_outcome: bool,
@@ -30,11 +31,11 @@ pub enum RequestError {
 impl RequestError {
     pub(super) async fn from_response(response: Response) -> Self {
         let status = response.status();
-        let (code, message) = match response.json().await {
-            Ok(ErrorResponse { error }) => (Some(error.code), error.message),
-            Err(_) => (None, format!("HTTP status {status}")),
+        let (code, cause, message) = match response.json().await {
+            Ok(ErrorResponse { error }) => (Some(error.code), error.cause, error.message),
+            Err(_) => (None, None, format!("HTTP status {status}")),
         };
-        Self::Rejected { status, code, message, follows_unknown_outcome: false }
+        Self::Rejected { status, code, cause, message, follows_unknown_outcome: false }
     }
 
     /// Records that an earlier attempt of the request may have applied.
@@ -61,18 +62,16 @@ impl RequestError {
 
     /// Whether a search needs the index or the documents that a gateway is rebuilding.
     pub(super) fn is_upgrade_pending(&self) -> bool {
-        ["being rebuilt after an upgrade", "being indexed again"]
-            .iter()
-            .any(|cause| self.is_unavailable_with(cause))
+        self.is_unavailable_with(ErrorCause::Migration)
     }
 
     /// Whether the gateway could not write an upload to its own disk.
     pub(super) fn is_spool_failure(&self) -> bool {
-        self.is_unavailable_with("cannot spool the file")
+        self.is_unavailable_with(ErrorCause::SpoolFailure)
     }
 
-    fn is_unavailable_with(&self, cause: &str) -> bool {
-        matches!(self, Self::Rejected { code: Some(ErrorCode::Unavailable), message, .. } if message.contains(cause))
+    fn is_unavailable_with(&self, expected: ErrorCause) -> bool {
+        matches!(self, Self::Rejected { code: Some(ErrorCode::Unavailable), cause, .. } if *cause == Some(expected))
     }
 
     /// Whether an update that failed with this error may still apply.
