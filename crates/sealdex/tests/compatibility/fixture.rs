@@ -117,9 +117,17 @@ impl Fixture {
     }
 
     pub fn wait_for_reindexing(&self) {
-        wait_until("every document is indexed again", || {
+        self.wait_for_zero("outdated_document_count");
+    }
+
+    pub fn wait_for_expansion(&self) {
+        self.wait_for_zero("unexpanded_container_count");
+    }
+
+    fn wait_for_zero(&self, status_field: &str) {
+        wait_until(&format!("{status_field} is 0"), || {
             let status = self.run_command(&["status", "--json"]);
-            serde_json::from_str::<Value>(&status).unwrap()["outdated_document_count"] == 0
+            serde_json::from_str::<Value>(&status).unwrap()[status_field] == 0
         });
     }
 

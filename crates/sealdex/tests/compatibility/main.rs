@@ -31,6 +31,9 @@ fn list_ids(has_case: impl Fn(&u32) -> bool, file_ids: &[&str]) -> BTreeSet<Stri
 }
 
 fn assert_documents(fixture: &Fixture) {
+    if fixture.release == Release::Third {
+        fixture.wait_for_expansion();
+    }
     let export = fixture.run_command(&["export"]);
     let documents = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let documents: BTreeMap<String, Value> =
@@ -39,7 +42,11 @@ fn assert_documents(fixture: &Fixture) {
     let plain_ids = documents.keys().filter(|id| !id.starts_with("odd/"));
     assert!(plain_ids.eq(&list_ids(|_| true, &FILE_IDS)));
     let released_export = fixture.read_file("export.jsonl");
-    assert_eq!(released_export.lines().count(), documents.len());
+    let is_member = |id: &&String| odd_documents::get_container_id(id) != *id;
+    let member_count = documents.keys().filter(is_member).count();
+    assert_eq!(released_export.lines().count(), documents.len() - member_count);
+    // Its mailbox and its archive have two members each.
+    assert_eq!(member_count, if fixture.release == Release::Third { 4 } else { 0 });
     for line in released_export.lines() {
         let expected: Value = serde_json::from_str(line).unwrap();
         let actual = &documents[expected["id"].as_str().unwrap()];
@@ -238,7 +245,7 @@ fn second_released_cluster_rotates_its_key_and_restores_its_old_backup() {
     for hold in ["labels", "lower-case-or", "lower-case-not"] {
         fixture.run_command(&["hold", "release", hold]);
     }
-    fixture.run_command(&["restore", "base.backup", "cluster.backup"]);
+    fixture.run_command(&["restore", "--trust-labels", "base.backup", "cluster.backup"]);
     assert_documents(&fixture);
 }
 

@@ -15,6 +15,11 @@ struct Answers {
     held_ids: BTreeMap<String, BTreeSet<String>>,
 }
 
+/// Returns the ID under which the release stored `id`, which may be a member of a container.
+pub fn get_container_id(id: &str) -> &str {
+    id.split_once("!/").map_or(id, |(container_id, _)| container_id)
+}
+
 /// Asserts that no rule hides less, and no hold covers less, than in the released cluster.
 pub fn assert_protection(fixture: &Fixture) {
     let answers: Answers = serde_json::from_str(&fixture.read_file("answers.json")).unwrap();
@@ -24,7 +29,7 @@ pub fn assert_protection(fixture: &Fixture) {
     for (name, released_ids) in &answers.readable_ids {
         let key = format!("--api-key={}", fixture.read_file(&format!("{name}.key")).trim());
         let output = fixture.run_command(&["search", &key, "set:odd"]);
-        let ids = BTreeSet::from_iter(output.lines().map(String::from));
+        let ids = BTreeSet::from_iter(output.lines().map(|id| get_container_id(id).to_owned()));
         assert!(!ids.is_empty() && ids.is_subset(released_ids), "{name}: {ids:?}");
         assert!(name != "odd-all" || ids == *released_ids, "{ids:?}");
     }
