@@ -23,7 +23,7 @@ use super::Lane;
 use super::channel::{
     Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID, configure_socket,
 };
-use crate::negotiation::{describe_handshake_error, get_version};
+use crate::negotiation::{describe_handshake_error, get_version, warn_of_refusal};
 use crate::tls::{TlsError, TlsIdentity, compute_fingerprint, parse_role};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -154,6 +154,9 @@ async fn start_connection(
                 handler.record_disconnection(peer.role, lane);
                 log_error(error);
             }));
+        }
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+            warn_of_refusal(address, &error)
         }
         Err(error) => log_error(error),
     }

@@ -1,12 +1,16 @@
 //! Selects the version of a connection's messages during its TLS handshake (ALPN).
 
 use std::io;
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustls::{AlertDescription, CommonState};
 use sealdex_protocol::version::Version;
 
 const PREFIX: &str = "sealdex/";
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Returns the protocol names of `versions`, latest first. The answering end selects the first of
 /// its own names that the calling end has too.
@@ -30,6 +34,16 @@ pub(crate) fn describe_handshake_error(error: io::Error) -> io::Error {
             | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
         ) => create_mismatch_error(),
         _ => error,
+    }
+}
+
+/// Logs at most one refusal in [`WARNING_INTERVAL`], because the peer retries many times a second.
+pub(crate) fn warn_of_refusal(address: SocketAddr, error: &io::Error) {
+    static LAST_WARNING: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last_warning = LAST_WARNING.lock();
+    if last_warning.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+        *last_warning = Some(Instant::now());
+        tracing::warn!("refused the peer at {address}: {error}");
     }
 }
 
