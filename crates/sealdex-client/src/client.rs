@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use sealdex_replica::Recovery;
 use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
 
@@ -12,7 +13,6 @@ use crate::cluster::{Cluster, HeadFile, HeadTransport, read_member_file};
 use crate::containers::BacklogCache;
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
-use crate::log::Recovery;
 use crate::memory::MemoryBudget;
 use crate::search::Searcher;
 use crate::settings::{Setting, get_setting};
@@ -69,24 +69,26 @@ impl StartingGateway {
 
     /// See [`Client::get_recovery`].
     pub fn get_recovery(&self) -> Recovery {
-        Recovery(self.cluster.clone())
+        Recovery::new(self.cluster.log.clone())
     }
 
     /// Makes one attempt to read the log. It may be repeated after a failure.
     pub async fn reach_cluster(&self) -> Result<()> {
         let GatewayOptions { head_file, head_transport, .. } = &self.options;
-        self.cluster
+        Ok(self
+            .cluster
+            .log
             .start_head_exchange(head_transport.clone(), head_file.with_extension("peers"))
-            .await
+            .await?)
     }
 
     /// Requires that [`Self::reach_cluster`] has succeeded.
     pub fn into_client(self) -> Result<Client> {
         let Self { cluster, options: GatewayOptions { head_file, url, .. }, indexer, shutdown } =
             self;
-        cluster.spawn_task(cluster.clone().store_members(head_file.with_extension("members")));
-        cluster.spawn_task(cluster.clone().run_registration(url));
-        cluster.spawn_task(cluster.clone().publish_heads());
+        cluster.spawn_task(cluster.log.clone().store_members(head_file.with_extension("members")));
+        cluster.spawn_task(cluster.log.clone().run_registration(url));
+        cluster.spawn_task(cluster.log.clone().publish_heads());
         Client::follow_cluster(cluster, Some(head_file.with_file_name(".")), indexer, shutdown)
     }
 }
@@ -108,7 +110,7 @@ impl Client {
 
     /// Returns the operations that work while the servers have no leader.
     pub fn get_recovery(&self) -> Recovery {
-        Recovery(self.0.cluster.clone())
+        Recovery::new(self.0.cluster.log.clone())
     }
 
     fn follow_cluster(
@@ -161,7 +163,7 @@ impl Client {
 
     /// Returns an index that the log has reached, for [`Arrival::with_sending_index`].
     pub fn get_log_index(&self) -> u64 {
-        self.0.cluster.get_known_index()
+        self.0.cluster.log.get_known_index()
     }
 
     /// Returns a recent moment and its successors. A server reads one before it finds a socket
@@ -172,13 +174,13 @@ impl Client {
 
     /// Answers a message that the [`HeadTransport`] of another gateway has sent.
     pub fn answer_head_message(&self, message: &[u8]) -> Result<Vec<u8>> {
-        self.0.cluster.answer_head_message(message)
+        Ok(self.0.cluster.log.answer_head_message(message)?)
     }
 
     /// Waits briefly until the head that [`Self::answer_head_message`] has received would outlive
     /// this process. Call it before sending the answer.
     pub async fn store_received_head(&self) {
-        self.0.cluster.store_received_head().await
+        self.0.cluster.log.store_received_head().await
     }
 
     /// Reads a setting from this client's replica of the log, which follows the servers within
@@ -242,7 +244,7 @@ fn start_clock(cluster: &Arc<Cluster>) -> Arc<ArrivalClock> {
             sampled_clock.set_window_length(
                 sampled_cluster.read_state(|state| state.get_deduplication_window()),
             );
-            sampled_clock.take_sample(sampled_cluster.get_known_index());
+            sampled_clock.take_sample(sampled_cluster.log.get_known_index());
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }
     });

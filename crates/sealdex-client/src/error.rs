@@ -2,6 +2,7 @@
 
 use sealdex_protocol::codec::DecodeError;
 use sealdex_protocol::command::Rejection;
+use sealdex_replica::Error as ReplicaError;
 use sealdex_scheme::envelope::AuthenticationError;
 use sealdex_scheme::segment::SchemeError;
 use sealdex_storage::StorageError;
@@ -195,53 +196,50 @@ pub(crate) fn check_limit(field: &str, actual: usize, limit: usize) -> Result<()
     Err(Error::TooLarge { field: field.to_owned(), limit: limit as u64, actual: actual as u64 })
 }
 
-impl From<Rejection> for Error {
-    fn from(rejection: Rejection) -> Self {
-        match rejection {
-            Rejection::TailFull | Rejection::TooManySessions | Rejection::TooManyScans => {
-                Self::Overloaded { reason: rejection.to_string() }
+impl From<ReplicaError> for Error {
+    fn from(error: ReplicaError) -> Self {
+        match error {
+            ReplicaError::Rejected(Rejection::Superseded | Rejection::JobChanged) => {
+                Self::Superseded
             }
-            Rejection::Superseded | Rejection::JobChanged => Self::Superseded,
-            Rejection::RequestIdReused => Self::IdempotencyKeyReused,
-            Rejection::Invalid { .. } | Rejection::Membership(_) => {
+            ReplicaError::Rejected(Rejection::RequestIdReused) => Self::IdempotencyKeyReused,
+            ReplicaError::Rejected(rejection) => {
                 Self::from_input("request", format!("is invalid: {rejection}"))
             }
-            _ => Self::Unavailable { reason: rejection.to_string() },
+            ReplicaError::Overloaded { reason } => Self::Overloaded { reason },
+            ReplicaError::Unavailable { reason } => Self::Unavailable { reason },
+            ReplicaError::OutcomeUnknown { reason } => Self::OutcomeUnknown { reason },
+            ReplicaError::WrongMasterKey => Self::WrongMasterKey,
+            ReplicaError::Corrupt { reason } => Self::Corrupt { reason },
+            ReplicaError::UnsupportedFormat { name, version } => {
+                Self::UnsupportedFormat { name, version }
+            }
+            ReplicaError::Internal { cause } => Self::Internal { cause },
+            ReplicaError::LogDiverged { seen_index, server_index } => {
+                Self::LogDiverged { seen_index, server_index }
+            }
         }
     }
 }
 
-impl From<tokio::task::JoinError> for Error {
-    fn from(error: tokio::task::JoinError) -> Self {
-        let cause = error.to_string();
-        if error.is_panic() {
-            Self::Internal { cause }
-        } else {
-            Self::Unavailable { reason: cause }
-        }
-    }
-}
-
-impl From<tokio::sync::oneshot::error::RecvError> for Error {
-    fn from(_: tokio::sync::oneshot::error::RecvError) -> Self {
-        Self::Internal { cause: "a task ended without a result".into() }
-    }
-}
-
+/// Converts each source as `sealdex-replica` does.
 macro_rules! convert_errors {
-    ($($source:ty => $variant:ident),*) => {$(
+    ($($source:ty),*) => {$(
         impl From<$source> for Error {
             fn from(error: $source) -> Self {
-                Self::$variant { reason: error.to_string() }
+                ReplicaError::from(error).into()
             }
         }
     )*};
 }
 
 convert_errors! {
-    AuthenticationError => Corrupt,
-    DecodeError => Corrupt,
-    SchemeError => Corrupt,
-    StorageError => Unavailable,
-    tokio::sync::AcquireError => Unavailable
+    AuthenticationError,
+    DecodeError,
+    Rejection,
+    SchemeError,
+    StorageError,
+    tokio::sync::AcquireError,
+    tokio::sync::oneshot::error::RecvError,
+    tokio::task::JoinError
 }

@@ -57,7 +57,7 @@ pub(crate) fn list_gateways(
             id: key.to_string(),
             url: member.map(|member| member.url.clone()).filter(|url| !url.is_empty()),
             witness: member.is_some_and(GatewayMember::is_witness),
-            current: key == cluster.fingerprint,
+            current: key == cluster.context.fingerprint,
             reachable: cluster.log.peers.is_reachable(key),
             revoked: member.is_some_and(|member| member.is_revoked),
             active: contact.is_some_and(|contact| contact.idle_seconds < MAX_IDLE_SECONDS),

@@ -2,9 +2,9 @@
 
 use sealdex_protocol::chain::Digest;
 use sealdex_protocol::command::Rejection;
+use sealdex_replica::Maintenance;
 use serde::Serialize;
 
-use crate::attempt::proposal::Maintenance;
 use crate::{Client, Error, MasterKey, Result};
 
 /// Which master key the cluster uses.
@@ -36,7 +36,7 @@ impl Client {
         let next = next.ok_or_else(|| create_error("is not installed".into()))?;
         loop {
             cluster.run_barrier().await?;
-            let epoch = cluster.keys.create_epoch(&cluster.log.replica.read(), next);
+            let epoch = cluster.keys.create_epoch(&cluster.log.lock_replica(), next);
             let find_age = |key_id| epoch.earlier_key_ids.iter().rev().position(|&id| id == key_id);
             match find_age(epoch.key_id) {
                 Some(0) if find_age(cluster.keys.installed[0].log_key.id) == Some(1) => {
@@ -50,7 +50,7 @@ impl Client {
                 Some(_) => return Err(create_error("was replaced in an earlier rotation".into())),
                 None => {}
             }
-            if let Some(url) = cluster.find_gateway_without_key(next).await {
+            if let Some(url) = cluster.log.find_gateway_without_key(next).await {
                 return Err(create_error(format!("is not installed on the gateway {url}")));
             }
             match cluster.propose_command(Maintenance::RotateKey(epoch)).await? {
@@ -64,7 +64,7 @@ impl Client {
     /// Describes the keys of this client's replica of the log.
     pub fn get_key_status(&self) -> KeyStatus {
         let keys = &self.0.cluster.keys;
-        let state = self.0.cluster.log.replica.read();
+        let state = self.0.cluster.log.lock_replica();
         let rotation = state.get_key_rotation();
         let key_id = keys.select_log_key(&state).id;
         let is_unused = |id: &Digest| {

@@ -70,7 +70,7 @@ impl Attempt {
 
     /// Makes the servers refuse the gateway certificate `id` for good.
     pub async fn revoke_gateway(&self, id: KeyFingerprint) -> Result<()> {
-        if id == self.get_cluster().fingerprint {
+        if id == self.get_cluster().context.fingerprint {
             let reason = "names the gateway that received this request: send it to another one";
             return Err(Error::from_input("id", reason));
         }
@@ -82,13 +82,13 @@ impl Attempt {
     /// A leader is deposed first if it has failed a check, refuses its removal, or is leaving already.
     pub async fn remove_server(&self, number: u16) -> Result<()> {
         let cluster = self.get_cluster();
-        let is_leader = || cluster.get_leader_number() == Some(number);
+        let is_leader = || cluster.log.get_leader_number() == Some(number);
         let membership = cluster.get_membership();
         let member = membership.get_member_by_number(number);
         let is_repeated = member.is_some_and(|member| member.state == MemberState::Leaving);
         let remove = || self.change_membership(MembershipCommand::RemoveServer(number));
         let mut may_have_applied = false;
-        if !is_leader() || !(is_repeated || cluster.get_failed_checks(number).is_some()) {
+        if !is_leader() || !(is_repeated || cluster.context.get_failed_checks(number).is_some()) {
             match remove().await {
                 Err(error @ (Error::Superseded | Error::IdempotencyKeyReused)) => {
                     return Err(error);
@@ -100,7 +100,7 @@ impl Attempt {
                 result => return result,
             }
         }
-        cluster.depose_leader(number).await;
+        cluster.log.depose_leader(number).await;
         let result = remove().await;
         if may_have_applied { result.map_err(Error::qualify_after_change) } else { result }
     }

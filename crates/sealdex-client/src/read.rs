@@ -105,7 +105,7 @@ impl StoredDocument {
         let (content_length, layouts) = match record.get_content() {
             ContentLocation::Inline(bytes) => (bytes.len() as u64, Layouts::default()),
             ContentLocation::Stored { extents, .. } => {
-                (extents.get_length(), cluster.get_layouts(extents.iter_objects()))
+                (extents.get_length(), cluster.servers.get_layouts(extents.iter_objects()))
             }
         };
         Self {
@@ -314,7 +314,7 @@ impl Client {
     }
 
     pub(crate) async fn search_tail(&self, hashes: &[DocumentHash]) -> Result<TailLookup> {
-        self.0.cluster.run_read_barrier().await?;
+        self.0.cluster.log.run_read_barrier().await?;
         self.search_cached_tail(hashes).await
     }
 
@@ -341,11 +341,15 @@ impl Client {
                 ContentLocation::Stored { content_id, extents } => (content_id, extents),
             };
             let chunk = extents.slice(offset, CONTENT_CHUNK_BYTES);
-            let result =
-                self.0.cluster.read_extents_with(&chunk, &document.layouts, Lane::Bulk).await;
+            let result = self
+                .0
+                .cluster
+                .servers
+                .read_extents_with(&chunk, &document.layouts, Lane::Bulk)
+                .await;
             remaining_attempts -= 1;
             if result.is_ok() || remaining_attempts == 0 {
-                return result;
+                return Ok(result?);
             }
             if let Some(current) = self.get_document(&document.id).await?
                 && let ContentLocation::Stored { content_id: current_id, .. } =

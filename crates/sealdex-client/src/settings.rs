@@ -11,6 +11,9 @@ use sealdex_scheme::keys::Purpose;
 use crate::Result;
 use crate::cluster::Cluster;
 
+/// The setting that lists the legal holds.
+pub(crate) const HOLDS_SETTING: &str = "holds";
+
 /// A shared value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Setting {
@@ -67,7 +70,7 @@ pub(crate) fn decrypt_setting(
     stored: &StoredSetting,
 ) -> Result<Setting> {
     let associated = codec::encode(&(name, stored.version));
-    let value = cluster.decrypt_envelope(Purpose::Setting, &associated, &stored.value)?;
+    let value = cluster.servers.decrypt_envelope(Purpose::Setting, &associated, &stored.value)?;
     Ok(Setting { version: stored.version, value })
 }
 
@@ -77,5 +80,5 @@ pub(crate) fn encrypt_setting(
     version: u64,
     value: &[u8],
 ) -> Envelope {
-    cluster.encrypt_envelope(Purpose::Setting, &codec::encode(&(name, version)), &value, [])
+    cluster.servers.encrypt_envelope(Purpose::Setting, &codec::encode(&(name, version)), &value, [])
 }

@@ -144,7 +144,7 @@ impl Client {
             Ok(Err(error @ crate::Error::WrongMasterKey)) => return Err(error),
             result => matches!(result, Ok(Ok(()))),
         };
-        let head = cluster.log.replica.read().get_head();
+        let head = cluster.log.lock_replica().get_head();
         snapshots.adopt_latest_catalog(STATUS_TIMEOUT / 2).await;
         let is_current = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await.is_ok();
         let catalog = snapshots.get_cached_catalog();
@@ -163,7 +163,7 @@ impl Client {
         let membership = cluster.get_membership();
         let members = membership.members.iter();
         let statuses = join_all(members.clone().map(|member| self.fetch_status(member)));
-        let heads = join_all(members.clone().map(|member| cluster.has_applied(member, head)));
+        let heads = join_all(members.clone().map(|member| cluster.log.has_applied(member, head)));
         let recovery = self.get_recovery();
         let waits = recovery.list_waiting_servers();
         let containers = timeout(STATUS_TIMEOUT / 2, self.count_unexpanded_containers());
@@ -195,12 +195,12 @@ impl Client {
         let unavailable_segment_count = state
             .catalog
             .iter_segment_runs()
-            .filter(|run| !cluster.has_usable_replica(&run.segment))
+            .filter(|run| !cluster.servers.has_usable_replica(&run.segment))
             .count();
-        let voter_sets = cluster.get_voter_sets();
+        let voter_sets = cluster.log.get_voter_sets();
         let voters = BTreeSet::from_iter(voter_sets.iter().flatten().map(|voter| voter.number));
-        let suspects = cluster.list_suspect_objects();
-        let leader = cluster.get_leader_number().filter(|_| has_leader);
+        let suspects = cluster.servers.list_suspect_objects();
+        let leader = cluster.log.get_leader_number().filter(|_| has_leader);
         Ok(tokio::task::spawn_blocking(move || {
             let (segments, objects) = repair_plan::count_pending_repairs(&state);
             let objects = objects.max(suspects.len());
@@ -252,7 +252,7 @@ impl Client {
     }
 
     async fn fetch_status(&self, member: &Member) -> ServerStatus {
-        let connections = &self.0.cluster.connections;
+        let connections = &self.0.cluster.context.connections;
         match connections
             .call(&member.address, Lane::Large, &Request::GetStatus, STATUS_TIMEOUT)
             .await
@@ -270,7 +270,7 @@ impl Client {
         catalog: &CatalogView,
     ) -> ServerSummary {
         let segments = catalog.runs.iter().map(|run| &run.run.segment);
-        let checks = self.0.cluster.get_failed_checks(member.id.number);
+        let checks = self.0.cluster.context.get_failed_checks(member.id.number);
         let reachable = status.server == Some(member.id);
         let conditions = [
             (status.is_log_intact, "has damaged log files"),
@@ -289,7 +289,7 @@ impl Client {
             key_fingerprint: member.key.map(|key| key.to_string()),
             state: member.state,
             reachable,
-            quarantined: self.0.cluster.is_quarantined(member.id.number),
+            quarantined: self.0.cluster.context.is_quarantined(member.id.number),
             failed_checks: checks.as_ref().map_or(0, |checks| checks.count),
             last_failed_check: checks.map(|checks| checks.last_reason),
             log_intact: status.is_log_intact,

@@ -47,7 +47,7 @@ impl Client {
         let request = Request::Storage(StorageRequest::Verify);
         let members = &state.membership.members;
         let calls = members.iter().map(|member| {
-            cluster.connections.call(&member.address, Lane::Bulk, &request, SERVER_TIMEOUT)
+            cluster.context.connections.call(&member.address, Lane::Bulk, &request, SERVER_TIMEOUT)
         });
         for (member, response) in members.iter().zip(join_all(calls).await) {
             let problems = match response {
@@ -76,7 +76,7 @@ impl Client {
 
         report.problems.extend(self.replace_forged_replicas().await?);
 
-        let get_checks = |member: &Member| cluster.get_failed_checks(member.id.number);
+        let get_checks = |member: &Member| cluster.context.get_failed_checks(member.id.number);
         let earlier_counts = Vec::from_iter(
             members.iter().map(|member| get_checks(member).map(|checks| checks.count)),
         );
@@ -114,14 +114,14 @@ impl Client {
     /// Returns the holders of wrong fragments, and none if a merge has removed `object` meanwhile.
     async fn verify_listed_object(&self, object: ObjectId) -> Result<Vec<u16>> {
         let cluster = &self.0.cluster;
-        let result = cluster.verify_object(object).await;
+        let result = cluster.servers.verify_object(object).await;
         if result.is_err()
             && cluster.run_barrier().await.is_ok()
             && cluster.read_state(|state| state.objects.get_layout(object).is_none())
         {
             return Ok(Vec::new());
         }
-        result
+        Ok(result?)
     }
 
     /// The damage that an earlier check has found is no longer in the catalog, but may still wait for
@@ -130,7 +130,7 @@ impl Client {
         let cluster = &self.0.cluster;
         let deadline = Instant::now() + REPAIR_TIMEOUT;
         loop {
-            let mut weak_objects = cluster.list_suspect_objects();
+            let mut weak_objects = cluster.servers.list_suspect_objects();
             cluster.run_barrier().await?;
             let state = cluster.read_state(Clone::clone);
             let count_weak = move || {
@@ -166,11 +166,11 @@ impl Client {
                     continue;
                 }
                 let prefix = format!("server {}: segment {}", member.id.number, segment.id);
-                match cluster.is_replica_forged(segment, member).await {
+                match cluster.servers.is_replica_forged(segment, member).await {
                     Ok(false) => {}
                     Ok(true) => {
                         problems.push(format!("{prefix}: no gateway wrote this file"));
-                        _ = cluster.scrub_replica(segment, member).await;
+                        _ = cluster.servers.scrub_replica(segment, member).await;
                     }
                     Err(error) => {
                         problems.push(format!("{prefix}: {error}"));

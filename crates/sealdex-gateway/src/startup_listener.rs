@@ -101,7 +101,7 @@ impl StartupListener {
 
     async fn accept_loss(&self, peer: SocketAddr) -> HandlerResult {
         self.audit_log.check_capacity()?;
-        let result = self.recovery.accept_loss().await;
+        let result = self.recovery.accept_loss().await.map_err(sealdex_client::Error::from);
         let target_json =
             result.as_ref().ok().and_then(|accepted| serde_json::to_vec(accepted).ok());
         let response = result.map(|accepted| respond_with_json(&accepted)).map_err(ApiError::from);

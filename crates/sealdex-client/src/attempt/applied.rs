@@ -11,7 +11,7 @@ use crate::{Error, Result};
 impl Attempt {
     pub(crate) async fn acknowledge_index(&self, index: u64) -> Result<()> {
         self.applied_index.fetch_max(index, Relaxed);
-        self.get_cluster().record_acknowledgment(index).await
+        Ok(self.get_cluster().log.record_acknowledgment(index).await?)
     }
 
     /// Returns the index at which an attempt with this key applied, if the replica has it.

@@ -3,10 +3,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use sealdex_protocol::command::{Command, Rejection};
-use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::proposal::{Proposal, SettingVersion};
+use sealdex_replica::FencedProposal;
 
-use super::proposal::FencedProposal;
 use super::{Attempt, Guard, RequestDigest};
 use crate::settings::{encrypt_setting, get_setting};
 use crate::{Error, Result};
@@ -83,7 +82,6 @@ impl Attempt {
         };
         let mut proposal = Proposal {
             required_setting,
-            cancellation_id: Some(RequestId::generate()),
             job: self.create_job_condition(&command, next_step).map(Into::into),
             ..Proposal::new(command, cluster.get_index())
         };
@@ -101,7 +99,9 @@ impl Attempt {
             proposal.fingerprint = digest.compute_fingerprints(proposal.request_id)[guard as usize];
         }
         self.check_no_long_pause()?;
-        let result = cluster.submit_proposal(FencedProposal(proposal)).await?;
+        #[expect(clippy::disallowed_methods, reason = "the proposal has its fence")]
+        let proposal = FencedProposal::from_request(proposal);
+        let result = cluster.log.submit_proposal(proposal).await?;
         match result {
             Ok(index) => _ = self.applied_index.fetch_max(index, Relaxed),
             Err(Rejection::JobChanged) => self.check_job()?,

@@ -26,7 +26,7 @@ impl Attempt {
     /// Returns an index that precedes the request's arrival, if it has waited long enough for a retry.
     pub(crate) fn get_index_before_delay(&self) -> Option<u64> {
         let Request { cluster, clock, arrival, reception_time, start_index, .. } = &*self.request;
-        clock.take_sample(cluster.get_known_index());
+        clock.take_sample(cluster.log.get_known_index());
         match clock.get_index_before_pause(arrival) {
             Some(index) => Some(index.min(*start_index)),
             None => (reception_time.as_ref()?.elapsed() >= MIN_PAUSE).then_some(*start_index),
@@ -36,7 +36,8 @@ impl Attempt {
     /// Fails if this process has paused since the arrival for longer than a session lasts.
     pub(crate) fn check_no_long_pause(&self) -> Result<()> {
         let Request { cluster, clock, arrival, .. } = &*self.request;
-        if clock.take_sample(cluster.get_known_index()).long_pause_count == arrival.long_pause_count
+        if clock.take_sample(cluster.log.get_known_index()).long_pause_count
+            == arrival.long_pause_count
         {
             return Ok(());
         }
@@ -50,7 +51,7 @@ impl Attempt {
     /// Returns the number of [stalls](crate::arrival::MIN_STALL) of this process since the arrival.
     pub(crate) fn count_stalls(&self) -> u32 {
         let Request { cluster, clock, arrival, .. } = &*self.request;
-        clock.take_sample(cluster.get_known_index()).stall_count - arrival.stall_count
+        clock.take_sample(cluster.log.get_known_index()).stall_count - arrival.stall_count
     }
 
     /// Returns an index that the log had reached after the request arrived.

@@ -16,11 +16,12 @@ impl Attempt {
         let Some((identity, _)) = &self.identity else { return Ok(()) };
         identity.check_release()?;
         let cluster = self.get_cluster();
-        let start_index = cluster.read_requests(|window| window.get_evicted_index());
+        let start_index = cluster.log.read_requests(|window| window.get_evicted_index());
         if cluster.read_state(|state| state.added.jobs.is_in_use_at(start_index)) {
             return Ok(());
         }
         let requests = cluster
+            .log
             .read_requests(|window| window.list_requests_after(window.get_evicted_index()))?;
         match requests.iter().any(|request| is_step_of(request, identity.request_id, digest)) {
             true => Err(create_refusal()),

@@ -36,8 +36,9 @@ impl Identity {
     pub fn find_request(&self, cluster: &Cluster) -> Result<Option<AppliedRequest>> {
         let index = cluster.get_index();
         let first_index = self.first_index.load(Relaxed);
-        let request =
-            cluster.read_requests(|window| window.find_request(self.request_id, first_index))?;
+        let request = cluster
+            .log
+            .read_requests(|window| window.find_request(self.request_id, first_index))?;
         if request.is_none() {
             self.first_index.fetch_max(index, Relaxed);
         }
@@ -56,5 +57,5 @@ pub(super) fn create_refusal() -> Error {
 fn has_earlier_request(cluster: &Cluster, key: &str) -> bool {
     let key = cluster.keys.installed[0].base_keys.derive_key(Purpose::RequestId, key.as_bytes());
     let id = RequestId(*key.as_bytes().first_chunk().expect("32 bytes"));
-    matches!(cluster.read_requests(|window| window.find_request(id, u64::MAX)), Ok(Some(_)))
+    matches!(cluster.log.read_requests(|window| window.find_request(id, u64::MAX)), Ok(Some(_)))
 }

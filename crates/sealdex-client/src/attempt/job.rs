@@ -3,11 +3,11 @@
 use sealdex_protocol::command::Command;
 use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::job::{JobCommand, JobCondition, JobId, JobStep};
+use sealdex_replica::Maintenance;
 use sealdex_scheme::keys::Purpose;
 
 use super::Attempt;
 use super::job_state::{NextStep, StoredProgress, check_job_outcome};
-use super::proposal::Maintenance;
 use crate::{Error, Result};
 
 impl Attempt {
@@ -64,7 +64,8 @@ impl Attempt {
         let encrypt_step = |NextStep { part, expected_index, claim, previous, next }| {
             let stored =
                 StoredProgress { value: next, previous: may_be_refused.then_some(previous) };
-            let progress = self.get_cluster().encrypt_envelope(Purpose::Job, &[], &stored, []);
+            let progress =
+                self.get_cluster().servers.encrypt_envelope(Purpose::Job, &[], &stored, []);
             JobStep { part, expected_index, claim, progress, uploads: Vec::new() }
         };
         assert!(self.job.is_some() || step.is_none(), "a step needs the attempt of a job");

@@ -21,7 +21,6 @@ mod earlier_releases;
 mod identity;
 mod job;
 mod job_state;
-pub(crate) mod proposal;
 mod repeats;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -111,7 +110,7 @@ impl Attempt {
         key: Option<&str>,
         arrival: Option<Arrival>,
     ) -> Self {
-        let now = clock.take_sample(cluster.get_known_index());
+        let now = clock.take_sample(cluster.log.get_known_index());
         let reception_time =
             arrival.map(|arrival| arrival.reception_time.unwrap_or_else(Instant::now));
         let start_index = match arrival.zip(reception_time) {
@@ -282,7 +281,7 @@ impl Attempt {
     pub fn begin_optimistic_round(&self, write_count: u64) -> Option<Self> {
         let is_useful = !self.needs_guard()
             && !self.request.arrival_bounds.initialized()
-            && self.get_cluster().is_replica_recent();
+            && self.get_cluster().log.is_replica_recent();
         is_useful.then(|| self.require_write_count(write_count))
     }
 

@@ -22,7 +22,8 @@ impl Attempt {
         if self.job.is_some() {
             return list_equal_jobs(self.get_cluster(), digest, index);
         }
-        let requests = self.get_cluster().read_requests(|window| window.list_requests_after(index));
+        let requests =
+            self.get_cluster().log.read_requests(|window| window.list_requests_after(index));
         let requests = requests.map_err(|_| Error::Unavailable {
             reason:
                 "the request waited for more commands than the log remembers, so a retry of it \

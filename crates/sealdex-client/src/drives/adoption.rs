@@ -100,7 +100,7 @@ impl Client {
     pub(super) async fn load_written_entries(&self) -> Result<FileEntries> {
         let cluster = &self.0.cluster;
         let load = || async {
-            cluster.run_read_barrier().await?;
+            cluster.log.run_read_barrier().await?;
             let source = EntrySource::capture(cluster, &*self.0.snapshots.lock_snapshot().await?);
             source.load_entries().await
         };

@@ -57,7 +57,12 @@ impl Client {
     ) -> Result<Vec<[u8; 16]>> {
         let Some(setting) = setting else { return Ok(Vec::new()) };
         let associated = codec::encode(&(name, setting.version));
-        self.0.cluster.load_payload(Purpose::Setting, &associated, &setting.value, Lane::Bulk).await
+        Ok(self
+            .0
+            .cluster
+            .servers
+            .load_payload(Purpose::Setting, &associated, &setting.value, Lane::Bulk)
+            .await?)
     }
 
     pub(crate) fn build_fingerprint_setting_name(&self, bucket: u8) -> String {

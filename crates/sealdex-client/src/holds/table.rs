@@ -14,11 +14,11 @@ use sealdex_text::term::{HAS_WARNING, is_label_only};
 
 use super::hold::{Hold, decode_holds};
 use super::kept::KeptHolds;
-pub(super) use crate::attempt::proposal::HOLDS_SETTING;
 use crate::cluster::Cluster;
 use crate::error::{Error, Result};
 use crate::formula::{Condition, convert_query};
 use crate::record::{HoldId, Record, assume_further_content};
+pub(super) use crate::settings::HOLDS_SETTING;
 use crate::settings::{Setting, decrypt_setting, get_setting};
 use crate::snapshot::get_active_analyzer;
 

@@ -210,7 +210,7 @@ impl Indexer {
         let locations = located.0.iter().map(|&(_, location)| location);
         let table_entries = locations.zip(date_stamps).collect();
         let write_data = async move {
-            let mut writer = ObjectWriter::new(&self.cluster, session);
+            let mut writer = ObjectWriter::new(&self.cluster.servers, session);
             Ok((writer.append_bytes(&data).await?, writer.finish_uploads().await?))
         };
         let write_segment = async move {
@@ -265,7 +265,7 @@ impl Indexer {
         let table =
             run_blocking(usize::MAX, move || RunTable::encode(&located, &stamps, max_stamp).into());
         let table: Bytes = table.await?;
-        let mut writer = ObjectWriter::new(&self.cluster, session);
+        let mut writer = ObjectWriter::new(&self.cluster.servers, session);
         let mut data = writer.append_bytes(&table).await?;
         run.uploads.extend(writer.finish_uploads().await?);
         run.objects.extend(data.iter_objects());
@@ -303,7 +303,7 @@ impl Indexer {
         let build = move || build_segment(&keys, id.0, &records, &options);
         let bytes = self.workers.run_build(weight, self.is_throttled(), build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;
-        self.cluster.upload_segment(session, id, shard, bytes, replica_count).await
+        Ok(self.cluster.servers.upload_segment(session, id, shard, bytes, replica_count).await?)
     }
 }
 

@@ -7,10 +7,10 @@ use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::{ObjectId, SessionId};
+use sealdex_replica::Maintenance;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Indexer, MergePlan, Repacking};
-use crate::attempt::proposal::Maintenance;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_concurrently};
 use crate::snapshot::CatalogView;
 use crate::{Client, Result};

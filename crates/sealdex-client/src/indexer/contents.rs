@@ -52,14 +52,15 @@ pub(super) async fn pack_contents(
         (runs, plan)
     })
     .await?;
-    let mut writers = Vec::from_iter(runs.iter().map(|_| ObjectWriter::new(cluster, session)));
+    let mut writers =
+        Vec::from_iter(runs.iter().map(|_| ObjectWriter::new(&cluster.servers, session)));
     let mut moved = HashMap::default();
     let reads = Vec::from_iter(copies.into_iter().map(|(object, extents)| async move {
         // Reading only the live extents would show the servers which contents were deleted.
         // The read holds a transfer permit, for which `append_bytes` below may wait while `sources`
         // is not polled. So it must be a task of its own.
         let cluster = cluster.clone();
-        let read = tokio::spawn(async move { cluster.read_whole_object(object).await });
+        let read = tokio::spawn(async move { cluster.servers.read_whole_object(object).await });
         Ok::<_, crate::Error>((AbortOnDropHandle::new(read).await??, extents))
     }));
     let mut sources = futures::stream::iter(reads).buffer_unordered(8);

@@ -83,7 +83,10 @@ impl Indexer {
         indexer.cluster.spawn_task(maintain_jobs(indexer.cluster.clone(), indexer.config.clone()));
         if indexer.config.enabled {
             indexer.cluster.spawn_task(indexer.clone().schedule_tasks());
-            indexer.cluster.spawn_task_on(get_bulk_runtime(), indexer.clone().run_reencryption());
+            indexer
+                .cluster
+                .context
+                .spawn_task_on(get_bulk_runtime(), indexer.clone().run_reencryption());
         }
         Ok(indexer)
     }
@@ -202,7 +205,7 @@ impl Indexer {
     fn is_segment_lost(&self, run: &RunView) -> bool {
         run.run.has_segment()
             && !run.is_outdated()
-            && !self.cluster.has_usable_replica(&run.run.segment)
+            && !self.cluster.servers.has_usable_replica(&run.run.segment)
     }
 
     /// Whether builds and transfers yield to searches. Without a segment, searches wait for them.

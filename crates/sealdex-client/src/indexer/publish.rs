@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::command::{Publication, Rejection, Task, Upload};
 use sealdex_protocol::{RunId, SessionId, codec};
+use sealdex_replica::{Maintenance, Reorganization};
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 
 use super::Indexer;
@@ -16,7 +17,6 @@ use super::import::job::ImportJob;
 use super::import::label_keeper::LabelKeeper;
 use super::import::lines::PendingPart;
 use crate::Result;
-use crate::attempt::proposal::{Maintenance, Reorganization};
 use crate::cluster::{
     ObjectWriter, POLL_INTERVAL, Payload, SessionGuard, retry_operation, run_blocking,
 };
@@ -221,14 +221,14 @@ impl Indexer {
     ) -> Result<Publication> {
         let (session, version) = (pending.session.id, catalog.source.version + 1);
         let (delta, is_cumulative) = encode_delta(pending, catalog, deletions).await?;
-        let mut writer = ObjectWriter::new(&self.cluster, session);
+        let mut writer = ObjectWriter::new(&self.cluster.servers, session);
         let payload = match delta.len() {
             ..=MAX_INLINE_DELTA_BYTES => Payload::Inline(delta.into()),
             _ => Payload::Stored(writer.append_bytes(&delta).await?),
         };
         let mut uploads = writer.finish_uploads().await?;
         let objects = uploads.iter().map(|upload| upload.object);
-        let deletions = self.cluster.encrypt_envelope(
+        let deletions = self.cluster.servers.encrypt_envelope(
             Purpose::Deletions,
             &version.to_le_bytes(),
             &payload,
@@ -237,7 +237,7 @@ impl Indexer {
         let runs = pending.runs.iter().map(
             |BuiltRun { id, shard, descriptor, segment, objects, .. }| {
                 let identity = encode_run_identity(*id, *shard, version);
-                let descriptor = self.cluster.encrypt_envelope(
+                let descriptor = self.cluster.servers.encrypt_envelope(
                     Purpose::RunDescriptor,
                     &identity,
                     descriptor,

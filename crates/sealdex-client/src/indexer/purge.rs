@@ -9,11 +9,11 @@ use sealdex_protocol::limits::SESSION_TIMEOUT;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::Request;
 use sealdex_protocol::state::ClusterState;
+use sealdex_replica::{Maintenance, PURGE_TIME_SETTING};
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
 
 use super::{Indexer, get_unix_seconds};
-use crate::attempt::proposal::{Maintenance, PURGE_TIME_SETTING};
 use crate::cluster::POLL_INTERVAL;
 use crate::settings::{decode_setting, encrypt_setting, get_setting};
 use crate::{Error, Result};
@@ -77,7 +77,7 @@ impl Indexer {
     async fn request_purges(&self, timeout: Duration) -> Result<Vec<Error>> {
         let cluster = &self.cluster;
         // Servers keep the state of the last checkpoint and every later command.
-        cluster.commit_checkpoint().await?;
+        cluster.log.commit_checkpoint().await?;
         let earlier = self.wait_for_import_reads().await;
         let request = &Request::Purge { index: cluster.get_index() };
         let (membership, deadline) = (cluster.get_membership(), Instant::now() + timeout);
@@ -127,11 +127,15 @@ impl Indexer {
         let (cluster, number) = (&self.cluster, member.id.number);
         while cluster.get_membership().get_member_by_number(number).is_some_and(|now| !now.is_down)
         {
-            let call =
-                cluster.connections.call(&member.address, Lane::Bulk, request, PURGE_TIMEOUT / 2);
+            let call = cluster.context.connections.call(
+                &member.address,
+                Lane::Bulk,
+                request,
+                PURGE_TIMEOUT / 2,
+            );
             match call.await {
                 Ok(_) => {
-                    cluster.collect_garbage_as_of(&member.address, true, earlier).await?;
+                    cluster.servers.collect_garbage_as_of(&member.address, true, earlier).await?;
                     return Ok(PurgeOutcome::Purged);
                 }
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,

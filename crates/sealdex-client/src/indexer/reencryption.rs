@@ -12,6 +12,7 @@ use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::Rejection;
 use sealdex_protocol::state::{KeyRotation, StoredSetting};
 use sealdex_protocol::{ObjectId, codec};
+use sealdex_replica::Maintenance;
 use sealdex_scheme::keys::Purpose;
 use sealdex_transport::Lane;
 use tokio::time::sleep;
@@ -20,7 +21,6 @@ use super::contents::Repacking;
 use super::row_runs::summarize_row_run;
 use super::{FAILURE_BACKOFF, Indexer, MergePlan};
 use crate::Result;
-use crate::attempt::proposal::Maintenance;
 use crate::cluster::{POLL_INTERVAL, run_concurrently};
 use crate::jobs::reencrypt_jobs;
 
@@ -88,7 +88,7 @@ impl Indexer {
         // An object does not name its key, so only a decryption tells. One that cannot be read now
         // counts as outdated, which costs at most a needless copy.
         let probes = objects.into_iter().map(|object| async move {
-            let epoch = cluster.probe_object_epoch(object).await.ok();
+            let epoch = cluster.servers.probe_object_epoch(object).await.ok();
             Ok((epoch != Some(rotation.epoch.number)).then_some(object))
         });
         let objects = run_concurrently(MAX_CONCURRENT_PROBES, probes.collect()).await?;
@@ -155,14 +155,20 @@ impl Indexer {
         }
         let [old_context, context] = [version, version + 1].map(|at| codec::encode(&(&name, at)));
         let (value, uploads, _session) = if value.objects.is_empty() {
-            let value =
-                cluster.rebind_envelope(Purpose::Setting, &old_context, &context, &value)?;
+            let value = cluster.servers.rebind_envelope(
+                Purpose::Setting,
+                &old_context,
+                &context,
+                &value,
+            )?;
             (value, Vec::new(), None)
         } else {
-            let bytes = cluster.read_payload(Purpose::Setting, &old_context, &value, Lane::Bulk);
-            let (payload, uploads, session) = cluster.store_payload(&bytes.await?).await?;
+            let bytes =
+                cluster.servers.read_payload(Purpose::Setting, &old_context, &value, Lane::Bulk);
+            let (payload, uploads, session) = cluster.servers.store_payload(&bytes.await?).await?;
             let objects = uploads.iter().map(|upload| upload.object);
-            let value = cluster.encrypt_envelope(Purpose::Setting, &context, &payload, objects);
+            let value =
+                cluster.servers.encrypt_envelope(Purpose::Setting, &context, &payload, objects);
             (value, uploads, Some(session))
         };
         let command =

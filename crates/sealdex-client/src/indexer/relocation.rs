@@ -45,7 +45,7 @@ impl Client {
         if !indexer.config.enabled {
             return;
         }
-        self.0.cluster.spawn_task_on(get_bulk_runtime(), async move {
+        self.0.cluster.context.spawn_task_on(get_bulk_runtime(), async move {
             loop {
                 tokio::time::sleep(RELOCATION_INTERVAL).await;
                 let objects = indexer.list_objects_to_vacate();

@@ -50,7 +50,7 @@ impl Indexer {
             Vec::from_iter(shards.map(|(shard, rows)| (shard, rows.len(), RowTable::encode(&rows))))
         });
         let uploads = tables.await?.into_iter().map(|(shard, row_count, table)| async move {
-            let mut writer = ObjectWriter::new(&self.cluster, session);
+            let mut writer = ObjectWriter::new(&self.cluster.servers, session);
             let data = writer.append_bytes(&table).await?;
             Ok(BuiltRun {
                 id: RunId::generate(),
@@ -87,7 +87,7 @@ impl Indexer {
 
     async fn prepare_row_merge(&self, plan: &MergePlan) -> Result<Option<PendingPublication>> {
         let task = Task::Merge(plan.inputs.clone());
-        let Some(session) = self.cluster.claim_task(task).await? else { return Ok(None) };
+        let Some(session) = self.cluster.log.claim_task(task).await? else { return Ok(None) };
         let catalog = self.load_latest_catalog().await?;
         let (inputs, others): (Vec<_>, Vec<_>) =
             catalog.row_runs.iter().partition(|view| plan.inputs.contains(&view.run.id));

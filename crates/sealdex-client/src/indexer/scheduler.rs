@@ -53,8 +53,8 @@ impl Indexer {
         loop {
             sleep(POLL_INTERVAL).await;
             let is_throttled = self.is_throttled();
-            self.cluster.connections.get_upload_window().set_enabled(is_throttled);
-            self.cluster.connections.get_download_window().set_enabled(is_throttled);
+            self.cluster.context.connections.get_upload_window().set_enabled(is_throttled);
+            self.cluster.context.connections.get_download_window().set_enabled(is_throttled);
             let (first_index, tail_bytes, is_sealing) = self.cluster.read_state(|state| {
                 (
                     state.tail.front().map(|entry| entry.index),
@@ -92,14 +92,14 @@ impl Indexer {
     /// Has each server check one replica that has failed a search. If all replicas of a segment have
     /// failed, it is rebuilt instead.
     fn start_scrubs(self: &Arc<Self>, permits: &mut HashMap<u16, Arc<Semaphore>>) {
-        for (segment, member) in self.cluster.list_invalid_replicas() {
-            if member.is_down || !self.cluster.has_usable_replica(&segment) {
+        for (segment, member) in self.cluster.servers.list_invalid_replicas() {
+            if member.is_down || !self.cluster.servers.has_usable_replica(&segment) {
                 continue;
             }
             let number = member.id.number;
             let permit = permits.entry(number).or_insert_with(|| Arc::new(Semaphore::new(1)));
             self.start_task("scrub", permit, |indexer| async move {
-                let result = indexer.cluster.scrub_replica(&segment, &member).await;
+                let result = indexer.cluster.servers.scrub_replica(&segment, &member).await;
                 result.map(|()| true).map_err(|error| Error::Unavailable {
                     reason: format!(
                         "server {number} did not check segment {}: {error}",
@@ -179,7 +179,7 @@ impl Indexer {
     ) {
         let Ok(permit) = permits.clone().try_acquire_owned() else { return };
         let (task, started) = (create_task(self.clone()), Instant::now());
-        self.cluster.spawn_task_on(get_bulk_runtime(), async move {
+        self.cluster.context.spawn_task_on(get_bulk_runtime(), async move {
             match task.await {
                 Ok(true) => tracing::info!(task = name, elapsed = ?started.elapsed(), "finished"),
                 Ok(false) => {}

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sealdex_protocol::command::{Rejection, Task};
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::{RunId, SessionId};
+use sealdex_replica::Maintenance;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_transport::Lane;
 
@@ -17,7 +18,6 @@ use super::publish::{PendingPublication, Replaced};
 use super::workers::MAX_SMALL_WEIGHT;
 use super::{Indexer, get_purge_point};
 use crate::Result;
-use crate::attempt::proposal::Maintenance;
 use crate::cluster::{
     POLL_INTERVAL, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
@@ -30,7 +30,7 @@ use crate::snapshot::{
 impl Indexer {
     /// Builds runs from the updates that precede the seal's session.
     pub async fn prepare_seal(&self) -> Result<Option<PendingPublication>> {
-        let Some(session) = self.cluster.claim_task(Task::Seal).await? else { return Ok(None) };
+        let Some(session) = self.cluster.log.claim_task(Task::Seal).await? else { return Ok(None) };
         self.cluster.run_barrier().await?;
         let entries = self.cluster.read_state(|state| {
             Vec::from_iter(
@@ -110,7 +110,7 @@ impl Indexer {
     /// Builds runs from the documents of the plan's inputs that are not deleted.
     pub async fn prepare_merge(&self, plan: &MergePlan) -> Result<Option<PendingPublication>> {
         let task = Task::Merge(plan.inputs.clone());
-        let Some(session) = self.cluster.claim_task(task).await? else { return Ok(None) };
+        let Some(session) = self.cluster.log.claim_task(task).await? else { return Ok(None) };
         let catalog = self.load_latest_catalog().await?;
         let inputs = plan.inputs.iter().map(|&id| catalog.get_run(id).cloned());
         let inputs: Vec<_> =
@@ -208,7 +208,7 @@ impl Indexer {
         }
         drop(catalog);
         let _memory = self.reserve_merge_memory(&[id]).await?;
-        let Some(session) = self.cluster.claim_task(Task::Rebuild(id)).await? else {
+        let Some(session) = self.cluster.log.claim_task(Task::Rebuild(id)).await? else {
             return Ok(false);
         };
         let catalog = self.load_latest_catalog().await?;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
+use sealdex_replica::Backlog;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_transport::Lane;
 use tokio::sync::Mutex;
@@ -17,7 +18,6 @@ use super::sealed_writes::EarlierWrites;
 use crate::attempt::spawn_periodically;
 use crate::cluster::POLL_INTERVAL;
 use crate::holds::{HoldCache, HoldTable};
-use crate::log::Backlog;
 use crate::record::{Record, VersionId};
 use crate::snapshot::{OwnUpdates, Snapshots, load_updates};
 use crate::{Error, Result};

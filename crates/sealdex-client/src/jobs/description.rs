@@ -58,15 +58,15 @@ pub(super) struct JobResult {
 
 impl JobDescription {
     pub fn decrypt(cluster: &Cluster, job: &StoredJob) -> Result<Self> {
-        cluster.decrypt_envelope(Purpose::Job, &[], &job.definition.description)
+        Ok(cluster.servers.decrypt_envelope(Purpose::Job, &[], &job.definition.description)?)
     }
 }
 
 impl JobResult {
     /// Returns `None` unless `job` is finished.
     pub fn decrypt(cluster: &Cluster, job: &StoredJob) -> Result<Option<Self>> {
-        let decrypt = |result| cluster.decrypt_envelope(Purpose::Job, &[], result);
-        job.result.as_ref().map(decrypt).transpose()
+        let decrypt = |result| cluster.servers.decrypt_envelope(Purpose::Job, &[], result);
+        Ok(job.result.as_ref().map(decrypt).transpose()?)
     }
 }
 

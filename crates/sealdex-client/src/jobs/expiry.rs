@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sealdex_protocol::job::JobCommand;
+use sealdex_replica::Maintenance;
 use tokio::time::{Instant, sleep};
 
 use crate::IndexerConfig;
-use crate::attempt::proposal::Maintenance;
 use crate::cluster::Cluster;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -20,7 +20,7 @@ pub(crate) async fn maintain_jobs(cluster: Arc<Cluster>, config: IndexerConfig) 
     // When this client first saw each job interrupted, by its ID and its last index.
     let mut interruptions = BTreeMap::new();
     loop {
-        if let Some(length) = window.filter(|_| cluster.has_state()) {
+        if let Some(length) = window.filter(|_| cluster.log.has_state()) {
             let result = cluster.propose_command(Maintenance::SetDeduplicationWindow(length)).await;
             window.take_if(|_| matches!(result, Ok(Ok(_))));
         }

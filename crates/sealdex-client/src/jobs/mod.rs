@@ -111,7 +111,8 @@ impl Job {
     ) -> Result<bool> {
         if self.load_result()?.is_none() {
             let result = JobResult { digest: digest.into_bytes(), document_count, output };
-            let result = self.client.0.cluster.encrypt_envelope(Purpose::Job, &[], &result, []);
+            let result =
+                self.client.0.cluster.servers.encrypt_envelope(Purpose::Job, &[], &result, []);
             let finish = JobCommand::Finish { job: self.id, session: self.session.id, result };
             let (command, identity) = (Command::Job(finish), (digest, Guard::Absent));
             match self.attempt.commit_command(command, identity, required_setting).await? {

@@ -93,7 +93,7 @@ impl Client {
     /// Returns the encoded progress after the last step of `part` that has taken effect.
     pub(super) async fn decrypt_progress(&self, part: &JobPart) -> Result<Bytes> {
         let StoredProgress { value, previous } =
-            self.0.cluster.decrypt_envelope(Purpose::Job, &[], &part.progress)?;
+            self.0.cluster.servers.decrypt_envelope(Purpose::Job, &[], &part.progress)?;
         match previous {
             Some(previous) if self.is_update_refused(part.step_index).await? => Ok(previous),
             _ => Ok(value),

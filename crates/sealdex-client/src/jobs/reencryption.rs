@@ -5,11 +5,11 @@ use std::sync::Arc;
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::{Rejection, Upload};
 use sealdex_protocol::job::JobCommand;
+use sealdex_replica::Maintenance;
 use sealdex_scheme::keys::Purpose;
 use sealdex_transport::Lane;
 
 use crate::Result;
-use crate::attempt::proposal::Maintenance;
 use crate::cluster::Cluster;
 
 const ENVELOPES_PER_COMMAND: usize = 64;
@@ -25,7 +25,7 @@ pub(crate) async fn reencrypt_jobs(
     });
     for envelopes in inline.chunks(ENVELOPES_PER_COMMAND) {
         let rebind = |old: &Envelope| {
-            Ok((old.clone(), cluster.rebind_envelope(Purpose::Job, &[], &[], old)?))
+            Ok((old.clone(), cluster.servers.rebind_envelope(Purpose::Job, &[], &[], old)?))
         };
         replace_envelopes(
             cluster,
@@ -35,10 +35,10 @@ pub(crate) async fn reencrypt_jobs(
         .await?;
     }
     for old in stored {
-        let bytes = cluster.read_payload(Purpose::Job, &[], &old, Lane::Bulk).await?;
-        let (payload, uploads, _session) = cluster.store_payload(&bytes).await?;
+        let bytes = cluster.servers.read_payload(Purpose::Job, &[], &old, Lane::Bulk).await?;
+        let (payload, uploads, _session) = cluster.servers.store_payload(&bytes).await?;
         let objects = uploads.iter().map(|upload| upload.object);
-        let new = cluster.encrypt_envelope(Purpose::Job, &[], &payload, objects);
+        let new = cluster.servers.encrypt_envelope(Purpose::Job, &[], &payload, objects);
         replace_envelopes(cluster, vec![(old, new)], uploads).await?;
     }
     Ok(())

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use sealdex_protocol::job::{JobCommand, JobId, SealedWrites};
 use sealdex_protocol::{SessionId, codec};
+use sealdex_replica::Maintenance;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::proposal::Maintenance;
 use crate::cluster::{Cluster, ObjectWriter, Payload, run_blocking, run_concurrently};
 use crate::record::VersionId;
 use crate::snapshot::LoggedUpdate;
@@ -59,14 +59,14 @@ pub(crate) async fn record_sealed_writes(
     let entry_bytes = size_of::<SealedWrite>();
     documents.resize(pad_length(documents.len() * entry_bytes) / entry_bytes, Default::default());
     let bytes = codec::encode(&documents);
-    let mut writer = ObjectWriter::new(cluster, session);
+    let mut writer = ObjectWriter::new(&cluster.servers, session);
     let payload = match bytes.len() {
         ..=MAX_INLINE_BYTES => Payload::Inline(bytes.into()),
         _ => Payload::Stored(writer.append_bytes(&bytes).await?),
     };
     let uploads = writer.finish_uploads().await?;
     let objects = uploads.iter().map(|upload| upload.object);
-    let writes = cluster.encrypt_envelope(Purpose::Job, &[], &payload, objects);
+    let writes = cluster.servers.encrypt_envelope(Purpose::Job, &[], &payload, objects);
     let writes = SealedWrites { seal: session, document_count: documents.len() as u64, writes };
     let command = Maintenance::Job(JobCommand::RecordWrites { writes, uploads });
     Ok(cluster.propose_command(command).await?.map(drop)?)
@@ -83,13 +83,11 @@ impl EarlierWrites {
         let seals = seals.ok_or(Error::JobEnded { id: job.0, is_canceled: false })?;
         let mut writes = Vec::new();
         for seals in seals.chunks(MAX_CONCURRENT_READS) {
-            let loads = seals.iter().map(|sealed| {
-                cluster.load_payload::<Vec<SealedWrite>>(
-                    Purpose::Job,
-                    &[],
-                    &sealed.writes,
-                    Lane::Bulk,
-                )
+            let loads = seals.iter().map(|sealed| async {
+                Ok(cluster
+                    .servers
+                    .load_payload::<Vec<SealedWrite>>(Purpose::Job, &[], &sealed.writes, Lane::Bulk)
+                    .await?)
             });
             let loaded = run_concurrently(MAX_CONCURRENT_READS, loads.collect()).await?;
             let later = loaded

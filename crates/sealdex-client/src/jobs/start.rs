@@ -7,13 +7,14 @@ use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Rejection, Task};
 use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::job::{Job as StoredJob, JobCommand, JobDefinition, JobId, JobLifetime};
+use sealdex_replica::Maintenance;
 use sealdex_scheme::keys::Purpose;
 
 use super::description::JobDescription;
 use super::{ConcurrentWrites, EarlierWrites, Job, JobKind};
 use crate::attempt::check_job_outcome;
-use crate::attempt::proposal::Maintenance;
 use crate::cluster::{Cluster, retry_operation};
+use crate::settings::HOLDS_SETTING;
 use crate::{Attempt, Client, Error, RequestDigest, Result};
 
 impl Client {
@@ -49,7 +50,8 @@ impl Client {
     ) -> Result<Job> {
         attempt.check_no_long_pause()?;
         let cluster = &self.0.cluster;
-        let backlog = cluster.read_state(|state| cluster.log.update_feed.subscribe(state));
+        let backlog =
+            cluster.read_state(|state| cluster.log.update_feed.subscribe(state, HOLDS_SETTING));
         // The session of an import also tells the indexers to postpone large merges.
         let task = if kind.is_import() { Task::Import } else { Task::Job };
         let session = cluster.open_session(task).await?;
@@ -103,7 +105,12 @@ async fn enter_job(
                     request_id: attempt.get_request_id().unwrap_or_else(RequestId::generate),
                     lifetime,
                     tracks_writes: attempt.has_key() && description.kind.tracks_writes(),
-                    description: cluster.encrypt_envelope(Purpose::Job, &[], description, []),
+                    description: cluster.servers.encrypt_envelope(
+                        Purpose::Job,
+                        &[],
+                        description,
+                        [],
+                    ),
                 };
                 JobCommand::Create { definition, session, checked_index }
             }
@@ -131,7 +138,7 @@ fn find_job(attempt: &Attempt, request_id: RequestId) -> Result<Option<Arc<Store
     if job.is_some() {
         return Ok(job);
     }
-    match cluster.read_requests(|window| window.find_request(request_id, first_index)) {
+    match cluster.log.read_requests(|window| window.find_request(request_id, first_index)) {
         _ if has_eviction => Err(Error::StaleRequest { index: first_index }),
         Err(_) if !is_in_use => Err(Error::StaleRequest { index: first_index }),
         // The replica may have received the job since.

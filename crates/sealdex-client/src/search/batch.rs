@@ -80,7 +80,7 @@ impl SearchContext {
         let run_count = if expected.is_loaded() { expected.runs.len() } else { 0 };
         let groups = executor.partition_runs(&expected, 0..run_count);
         let contacted = Vec::from_iter(groups.iter().filter_map(|group| group.server));
-        let (witness_sender, barrier) = self.snapshots.cluster.begin_read_barrier(&contacted);
+        let (witness_sender, barrier) = self.snapshots.cluster.log.begin_read_barrier(&contacted);
         let early =
             executor.search_groups(&expected, groups, Some(witness_sender)).collect::<Vec<_>>();
         let take_snapshot = async {

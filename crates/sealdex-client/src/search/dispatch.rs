@@ -50,7 +50,7 @@ pub(super) async fn dispatch_batches(
         && let Some(first) = queue.recv().await
     {
         wait_for_ready_searches(&queue).await;
-        let server_count = context.snapshots.cluster.count_scaling_servers();
+        let server_count = context.snapshots.cluster.log.count_scaling_servers();
         let capacity = MAX_BATCH_SEARCHES.min(queue.len() + 1);
         let (mut searches, mut replies) =
             (Vec::with_capacity(capacity), Vec::with_capacity(capacity));

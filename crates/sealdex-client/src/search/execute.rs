@@ -78,7 +78,7 @@ impl Executor {
             run.has_segment() && self.plans.iter().any(|plan| plan.scope.overlaps_shard(run.shard))
         }));
         let membership = self.cluster.get_membership();
-        let mut assignment = Assignment::new(&self.cluster, &membership, self.lane);
+        let mut assignment = Assignment::new(&self.cluster.servers, &membership, self.lane);
         unassigned.retain(|&mut index| {
             assignment.add_segment(index, &catalog.runs[index].run.segment, &[]).is_none()
         });
@@ -155,7 +155,7 @@ impl Executor {
             if let (Some(witnesses), Some(server), false) =
                 (route.witnesses.take(), group.server, has_operations)
             {
-                self.cluster.request_witness(server, witnesses);
+                self.cluster.servers.request_witness(server, witnesses);
             }
         }
         Ok(replies)

@@ -133,7 +133,7 @@ impl<'a, I: Copy> Round<'a, I> {
             let permit_count = posting_count.min(MAX_POSTINGS_IN_FLIGHT) as u32;
             let _permits = route.posting_permits.acquire_many(permit_count).await?;
 
-            let mut fanout = Fanout::new(route.cluster, route.lane);
+            let mut fanout = Fanout::new(&route.cluster.servers, route.lane);
             fanout.preferred_server = route.preferred_server;
             fanout.witnesses = route.witnesses.as_ref();
             let mut parts = Vec::new();

@@ -166,7 +166,7 @@ impl Searcher {
                 let needs_barrier = !std::mem::take(&mut has_barrier);
                 async move {
                     if needs_barrier {
-                        snapshots.cluster.run_read_barrier().await?;
+                        snapshots.cluster.log.run_read_barrier().await?;
                     }
                     let executed = match batched {
                         Some(executed) => executed,

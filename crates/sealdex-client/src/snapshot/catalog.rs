@@ -58,9 +58,10 @@ impl CatalogView {
         let new_versions = (self.source.version + 1..=source.version).rev();
         let loads =
             new_versions.zip(source.deletions.iter().rev()).map(|(version, delta)| async move {
-                cluster
+                Ok(cluster
+                    .servers
                     .load_payload(Purpose::Deletions, &version.to_le_bytes(), delta, Lane::Large)
-                    .await
+                    .await?)
             });
         let deltas: Vec<DeletionDelta> = run_concurrently(16, loads.collect()).await?;
         let run_indexes = runs.iter().map(|view| view.run.id).zip(0..).collect();

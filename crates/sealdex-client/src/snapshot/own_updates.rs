@@ -68,8 +68,9 @@ pub(crate) async fn load_updates(
             Some(update) => update,
             None => {
                 let payload: Payload =
-                    cluster.decrypt_envelope(Purpose::Update, &[], &entry.records)?;
-                let update: LoggedUpdate = payload.load_value(cluster, earlier, lane).await?;
+                    cluster.servers.decrypt_envelope(Purpose::Update, &[], &entry.records)?;
+                let update: LoggedUpdate =
+                    payload.load_value(&cluster.servers, earlier, lane).await?;
                 let mut records = update.operations.iter().flat_map(|operation| &operation.record);
                 records.try_for_each(Record::check_format)?;
                 update

@@ -11,10 +11,10 @@ use sealdex_protocol::codec;
 use sealdex_protocol::command::Rejection;
 use sealdex_protocol::limits::DEDUPLICATION_WINDOW;
 use sealdex_protocol::state::ClusterState;
+use sealdex_replica::{Maintenance, REFUSALS_SETTING};
 
 use super::{LatestVersions, LoggedUpdate};
 use crate::Result;
-use crate::attempt::proposal::{Maintenance, REFUSALS_SETTING};
 use crate::cluster::Cluster;
 use crate::settings::{decode_setting, encrypt_setting, get_setting};
 

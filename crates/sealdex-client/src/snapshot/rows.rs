@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use sealdex_protocol::Shard;
+use sealdex_replica::Keyring;
 
 use super::row_table::{Row, RowTable, RowTerm, RowVersion, hash_row_key, retain_latest_rows};
 use super::run::{MAX_CONCURRENT_LOADS, RunView};
 use crate::Result;
 use crate::cluster::{Cluster, run_concurrently};
-use crate::keyring::Keyring;
 
 /// New rows share a table with each preceding one of at most this many times their number.
 const MERGE_RATIO: usize = 2;

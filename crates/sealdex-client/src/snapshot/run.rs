@@ -151,10 +151,11 @@ impl RunDescriptor {
         type Prefix = ((u32, u64, Extents, bool, PurgePoint), u8);
         let identity = encode_run_identity(run.id, run.shard, run.version);
         let purpose = Purpose::RunDescriptor;
-        let descriptor: Self = cluster.decrypt_envelope(purpose, &identity, &run.descriptor)?;
+        let descriptor: Self =
+            cluster.servers.decrypt_envelope(purpose, &identity, &run.descriptor)?;
         if descriptor.format == RunFormat::Segment5
             && let Ok((_, index @ 1..)) =
-                cluster.decrypt_envelope::<Prefix>(purpose, &identity, &run.descriptor)
+                cluster.servers.decrypt_envelope::<Prefix>(purpose, &identity, &run.descriptor)
         {
             return Err(Error::UnsupportedFormat { name: "run", version: index.saturating_add(5) });
         }
@@ -213,7 +214,7 @@ impl RunView {
         let deleted = Arc::new(FixedBitSet::with_capacity(descriptor.document_count as usize));
         Ok(Self {
             run: run.clone(),
-            layouts: Arc::new(cluster.get_layouts(descriptor.data.iter_objects())),
+            layouts: Arc::new(cluster.servers.get_layouts(descriptor.data.iter_objects())),
             descriptor,
             deleted,
             deleted_count: 0,
@@ -468,7 +469,7 @@ impl RunView {
         let extents = self.descriptor.data.slice(offset, length);
         // A search goes on after a merge has replaced the run. Other readers move to the new run.
         let earlier = if lane == Lane::Large { &self.layouts } else { &Layouts::default() };
-        cluster.read_extents_with(&extents, earlier, lane).await
+        Ok(cluster.servers.read_extents_with(&extents, earlier, lane).await?)
     }
 }
 

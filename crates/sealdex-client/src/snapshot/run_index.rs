@@ -102,7 +102,7 @@ async fn read_segment<T>(
     request: Vec<u8>,
     check_reply: impl Fn(&[u8]) -> Result<T, SchemeError>,
 ) -> Result<T> {
-    let mut fanout = Fanout::new(cluster, Lane::Large);
+    let mut fanout = Fanout::new(&cluster.servers, Lane::Large);
     fanout.add_request(segment, request.into());
     Ok(fanout.collect_replies(|_, reply| check_reply(&reply.body)).await?.remove(0))
 }

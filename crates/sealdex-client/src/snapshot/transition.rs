@@ -62,7 +62,7 @@ impl Snapshots {
     pub(super) fn start_transition(self: &Arc<Self>) {
         let Ok(guard) = self.transition.clone().try_lock_owned() else { return };
         let snapshots = self.clone();
-        self.cluster.spawn_task_on(get_large_runtime(), async move {
+        self.cluster.context.spawn_task_on(get_large_runtime(), async move {
             let result = timeout(MAX_TRANSITION_TIME, snapshots.prepare_catalog()).await;
             tracing::debug!(?result, "prepared the catalog");
             // In this order, a concurrent publication is required or starts its own transition.

@@ -28,7 +28,7 @@ async fn windows_are_enabled_only_while_searches_run() {
     let servers = InProcessCluster::start(1).await;
     let config = ClientConfig { indexer: IndexerConfig::default(), ..create_config(&servers) };
     let client = Client::connect(config).await.unwrap();
-    let connections = &client.0.cluster.connections;
+    let connections = &client.0.cluster.context.connections;
     let windows = [connections.get_upload_window(), connections.get_download_window()];
     let run_searches = async {
         loop {

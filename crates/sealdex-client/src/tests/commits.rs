@@ -115,7 +115,7 @@ async fn object_survives_an_uncommitted_encoding_and_the_loss_of_a_minority() {
     let (mut servers, client) = start_cluster(5).await;
     import_documents(&client, create_corpus(50)).await;
     let cluster = &client.0.cluster;
-    let (connections, membership) = (&cluster.connections, cluster.get_membership());
+    let (connections, membership) = (&cluster.context.connections, cluster.get_membership());
     let (object, layout) = cluster.read_state(|state| {
         let (object, layout) = state.objects.iter_range(..).next().unwrap();
         (object, layout.clone())

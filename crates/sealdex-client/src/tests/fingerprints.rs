@@ -9,10 +9,11 @@ use super::*;
 /// Writes the setting of `bucket` into an object, as those releases did.
 pub(super) async fn store_released_fingerprints(client: &Client, bucket: u8, values: &[[u8; 16]]) {
     let (cluster, name) = (&client.0.cluster, client.build_fingerprint_setting_name(bucket));
-    let (payload, uploads, _session) = cluster.store_payload(&codec::encode(values)).await.unwrap();
+    let (payload, uploads, _session) =
+        cluster.servers.store_payload(&codec::encode(values)).await.unwrap();
     let objects = uploads.iter().map(|upload| upload.object);
     let associated = codec::encode(&(&name, 1_u64));
-    let value = cluster.encrypt_envelope(Purpose::Setting, &associated, &payload, objects);
+    let value = cluster.servers.encrypt_envelope(Purpose::Setting, &associated, &payload, objects);
     let command = Command::PutLargeSetting { name, expected_version: 0, value, uploads };
     assert!(client.begin_attempt(None, None).commit_setting(&[], command, true).await.unwrap());
 }

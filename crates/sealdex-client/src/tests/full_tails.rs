@@ -15,7 +15,7 @@ use crate::snapshot::LoggedUpdate;
 fn create_update(client: &Client, record_bytes: u64) -> Update {
     let logged = LoggedUpdate { operations: Vec::new(), resolved_version: 0, guard: None };
     let payload = Payload::Inline(codec::encode(&logged).into());
-    let records = client.0.cluster.encrypt_envelope(Purpose::Update, &[], &payload, []);
+    let records = client.0.cluster.servers.encrypt_envelope(Purpose::Update, &[], &payload, []);
     Update { records, record_bytes, uploads: Vec::new(), read_index: None }
 }
 

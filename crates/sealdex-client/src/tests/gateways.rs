@@ -18,8 +18,11 @@ pub(super) struct Network(Mutex<HashMap<String, Arc<Cluster>>>);
 
 impl HeadTransport for Network {
     fn send_message(&self, url: &str, message: Vec<u8>) -> BoxFuture<'static, io::Result<Vec<u8>>> {
-        let reply =
-            self.0.lock().get(url).map(|cluster| cluster.answer_head_message(&message).unwrap());
+        let reply = self
+            .0
+            .lock()
+            .get(url)
+            .map(|cluster| cluster.log.answer_head_message(&message).unwrap());
         Box::pin(async { reply.ok_or(io::ErrorKind::ConnectionRefused.into()) })
     }
 }
@@ -45,7 +48,7 @@ impl Gateways {
             GatewayOptions { head_file, url: name.into(), head_transport: self.network.clone() };
         let client = Client::connect_gateway(config, options).await?;
         let cluster = &client.0.cluster;
-        wait_until(async || cluster.is_witness()).await;
+        wait_until(async || cluster.log.is_witness()).await;
         Ok(client)
     }
 

@@ -49,7 +49,7 @@ async fn retry_of_a_request_with_the_id_of_the_first_releases_is_refused() {
     let key = cluster.keys.installed[0].base_keys.derive_key(Purpose::RequestId, b"key");
     let id = RequestId(*key.as_bytes().first_chunk().unwrap());
     let logged = Proposal::with_request_id(Command::Noop, cluster.get_index(), id, 0);
-    cluster.submit_proposal(logged.into()).await.unwrap().unwrap();
+    cluster.log.submit_proposal(logged.into()).await.unwrap().unwrap();
     let put = client.apply_batch(vec![Operation::Put(create_document("a", "all"))], Some("key"));
     assert!(matches!(put.await, Err(Error::InvalidInput { .. })));
     assert!(matches!(begin_retry(&client).await, Err(Error::InvalidInput { .. })));

@@ -6,10 +6,10 @@ use sealdex_protocol::command::Command;
 use sealdex_protocol::job::JobOutcome;
 use sealdex_protocol::limits::{MAX_ENDED_JOBS, MAX_MATCH_BATCH_DOCUMENTS};
 use sealdex_protocol::message::Request;
+use sealdex_replica::Maintenance;
 use sealdex_text::query::parse_query;
 
 use super::*;
-use crate::attempt::proposal::Maintenance;
 
 const WINDOW_LENGTH: u64 = 64;
 const STEP_COUNT: usize = 3;
@@ -35,7 +35,7 @@ async fn overflow_window(client: &Client) {
     for _ in 0..=WINDOW_LENGTH {
         cluster.propose_command(Maintenance::Noop).await.unwrap().unwrap();
     }
-    assert!(cluster.read_requests(|window| window.get_evicted_index()) > index);
+    assert!(cluster.log.read_requests(|window| window.get_evicted_index()) > index);
 }
 
 /// Begins an attempt of a request that was first sent at `first_index`.
@@ -364,7 +364,7 @@ async fn leader_is_not_blamed_for_a_reply_that_arrives_after_the_window() {
     let result = client.delete_document("a").await;
     servers.set_interceptor(0, None);
     assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
-    assert!(client.0.cluster.get_failed_checks(1).is_none());
+    assert!(client.0.cluster.context.get_failed_checks(1).is_none());
 }
 
 async fn delete_stored_version(client: &Client, id: &str) {

@@ -11,6 +11,8 @@ use sealdex_protocol::limits::OBJECT_BYTES;
 use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::storage_message::StorageResponse;
+use sealdex_replica::Maintenance;
+use sealdex_replica::test_hooks::{Refusal, VerifiedSync, Violation};
 use sealdex_scheme::keys::Purpose;
 use sealdex_testkit::Interceptor;
 use sealdex_transport::Lane;
@@ -18,8 +20,6 @@ use sealdex_transport::Lane;
 use super::fingerprints::store_released_fingerprints;
 use super::jobs::{RunningImport, change_documents, check_documents, store_labeled_documents};
 use super::*;
-use crate::attempt::proposal::Maintenance;
-use crate::log::verified_sync::{Refusal, VerifiedSync, Violation};
 use crate::settings::encrypt_setting;
 
 /// Connects with the key of the first of `numbers`, and the second as the next one.
@@ -104,9 +104,9 @@ async fn every_kind_of_data_survives_two_rotations_and_needs_only_the_last_key()
         // A client that has seen no rotation must not order deletions beside such a head.
         let master_key = MasterKey::from_bytes([number; 32]);
         let behind = start_passive_client(ClientConfig { master_key, ..create_config(&servers) });
-        let deposits = [client.0.cluster.create_head_deposit()];
-        assert!(behind.0.cluster.find_missing_deposit(&deposits).is_some());
-        assert_eq!(client.0.cluster.find_missing_deposit(&deposits), None);
+        let deposits = [client.0.cluster.log.create_head_deposit()];
+        assert!(behind.0.cluster.log.find_missing_deposit(&deposits).is_some());
+        assert_eq!(client.0.cluster.log.find_missing_deposit(&deposits), None);
         delete_once(&client).await;
         assert_eq!(search_ids(&client, "all").await.len(), 599);
         let mut page = client.search(request.clone()).await.unwrap();
@@ -150,7 +150,7 @@ async fn client_without_both_keys_fails_and_neither_deposes_the_leader_nor_remov
     // Servers send commands first, and a whole state once they have dropped those.
     for _ in 0..2 {
         assert_wrong_key(running.synchronize().await);
-        running.0.cluster.audit_leader().await;
+        running.0.cluster.log.audit_leader().await;
         assert!(running.delete_document("before").await.is_err());
         for numbers in [&[1][..], &[2], &[1, 3]] {
             assert_wrong_key(connect_with_keys(&servers, numbers).await);
@@ -159,7 +159,7 @@ async fn client_without_both_keys_fails_and_neither_deposes_the_leader_nor_remov
         sends_state.store(true, Relaxed);
     }
     assert!(!has_deposed.load(Relaxed));
-    assert!((1..=3).all(|number| running.0.cluster.get_failed_checks(number).is_none()));
+    assert!((1..=3).all(|number| running.0.cluster.context.get_failed_checks(number).is_none()));
     assert_eq!(search_ids(&client, "case").await, ["after", "before"]);
 }
 
@@ -190,7 +190,7 @@ async fn client_that_missed_a_rotation_and_the_removal_of_most_servers_blames_no
     assert_eq!(stale.0.cluster.get_index(), last_index);
 
     assert_wrong_key(stale.synchronize().await);
-    assert!((3..=5).all(|number| stale.0.cluster.get_failed_checks(number).is_none()));
+    assert!((3..=5).all(|number| stale.0.cluster.context.get_failed_checks(number).is_none()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -317,14 +317,18 @@ async fn rotation_copies_no_false_bytes_of_a_lying_server() {
 async fn previous_key_authenticates_neither_a_command_nor_a_state_after_the_switch() {
     let (servers, client) = start_with_both_keys(1).await;
     let cluster = &client.0.cluster;
-    let mut old_state = cluster.log.replica.read().clone();
+    let mut old_state = cluster.log.lock_replica().clone();
     client.start_key_rotation().await.unwrap();
-    let state = cluster.log.replica.read().clone();
+    let state = cluster.log.lock_replica().clone();
     let previous_key = &cluster.keys.installed[0].log_key;
     let request = Request::Sync { after_index: Some(state.index) };
     let address = &servers.seeds()[0];
-    let call =
-        cluster.connections.call(address, Lane::Interactive, &request, Duration::from_secs(60));
+    let call = cluster.context.connections.call(
+        address,
+        Lane::Interactive,
+        &request,
+        Duration::from_secs(60),
+    );
     let Ok(Response::Synced(honest)) = call.await else { panic!("expected a sync") };
     let create_command = |state: &LogState| {
         let proposal = Proposal::new(Command::RequestPurge, state.index).into();
@@ -381,7 +385,7 @@ async fn log_request_of_earlier_release(client: &Client, idempotency_key: &str) 
     let key = base_keys.derive_key(Purpose::RequestId, idempotency_key.as_bytes());
     let id = sealdex_protocol::ids::RequestId(*key.as_bytes().first_chunk().unwrap());
     let proposal = Proposal::with_request_id(Command::RequestPurge, 0, id, 0);
-    cluster.submit_proposal(proposal.into()).await.unwrap().unwrap();
+    cluster.log.submit_proposal(proposal.into()).await.unwrap().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -447,7 +451,7 @@ async fn two_indexers_rotate_while_documents_are_put_relabeled_and_searched() {
     let texts = Vec::from_iter(ids.iter().map(|id| (id.as_str(), 50_000)));
     check_texts(&connect_with_keys(&servers, &[2]).await.unwrap(), &texts).await;
     for client in [writer, reader] {
-        assert!((1..=3).all(|number| client.0.cluster.get_failed_checks(number).is_none()));
+        assert!((1..=3).all(|number| client.0.cluster.context.get_failed_checks(number).is_none()));
     }
 }
 

@@ -67,7 +67,8 @@ async fn submit_to_scripted_leader(
         Default::default(),
     )?;
     let deadline = tokio::time::Instant::now() + OPERATION_TIMEOUT;
-    let claim = cluster.send_proposal(&Proposal::new(command, 0).into(), false, deadline).await?;
+    let claim =
+        cluster.log.send_proposal(&Proposal::new(command, 0).into(), false, deadline).await?;
     Ok(claim.map(|claim| claim.index))
 }
 

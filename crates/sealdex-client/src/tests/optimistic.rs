@@ -95,7 +95,7 @@ async fn conflict_after_an_ambiguous_attempt_is_definite_only_if_it_is_permanent
         };
         let proposal = Proposal::new(Command::Update(update), 0).into();
         let deadline = tokio::time::Instant::now() + OPERATION_TIMEOUT;
-        cluster.send_proposal(&proposal, true, deadline).await
+        cluster.log.send_proposal(&proposal, true, deadline).await
     };
     let _seal = cluster.open_session(Task::Seal).await.unwrap();
     assert_eq!(send_again(0).await.unwrap(), Err(Rejection::Conflict));
@@ -104,5 +104,5 @@ async fn conflict_after_an_ambiguous_attempt_is_definite_only_if_it_is_permanent
     let import = cluster.open_session(Task::Import).await.unwrap();
     let index = cluster.propose_command(Command::BeginImportPublication(import.id)).await;
     let result = send_again(index.unwrap().unwrap()).await;
-    assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+    assert!(matches!(result, Err(ReplicaError::OutcomeUnknown { .. })), "{result:?}");
 }

@@ -21,7 +21,7 @@ async fn assert_copy_is_purged(
         let mut files = servers.data_directory(0).join("files").read_dir().unwrap().flatten();
         files.any(|file| file.metadata().is_ok_and(|file| file.len() >= COPY_BYTES as u64))
     };
-    let mut writer = ObjectWriter::new(&client.0.cluster, session);
+    let mut writer = ObjectWriter::new(&client.0.cluster.servers, session);
     writer.append_bytes(&vec![7; COPY_BYTES]).await.unwrap();
     writer.finish_uploads().await.unwrap();
     assert!(has_copy());

@@ -149,7 +149,7 @@ async fn object_written_before_the_cluster_grew_cannot_commit() {
     let (mut servers, client) = start_cluster(3).await;
     let cluster = &client.0.cluster;
     let session = cluster.open_session(Task::Upload).await.unwrap();
-    let mut writer = ObjectWriter::new(cluster, session.id);
+    let mut writer = ObjectWriter::new(&cluster.servers, session.id);
     writer.append_bytes(b"content").await.unwrap();
     let uploads = writer.finish_uploads().await.unwrap();
     for _ in 0..4 {
@@ -238,8 +238,12 @@ async fn restricted_batch_is_refused_whole_if_a_document_was_concurrently_walled
         let guard = Some((read_index, rule));
         let update = LoggedUpdate { operations: deletes.into(), resolved_version: 0, guard };
         let payload = Payload::Inline(sealdex_protocol::codec::encode(&update).into());
-        let records =
-            cluster.encrypt_envelope(sealdex_scheme::keys::Purpose::Update, &[], &payload, []);
+        let records = cluster.servers.encrypt_envelope(
+            sealdex_scheme::keys::Purpose::Update,
+            &[],
+            &payload,
+            [],
+        );
         let update =
             Update { records, record_bytes: 0, uploads: Vec::new(), read_index: Some(read_index) };
         let index = cluster.propose_command(Command::Update(update)).await.unwrap().unwrap();

@@ -69,7 +69,7 @@ async fn check_deposited_head(rotates_key: bool) {
     writer.delete_document("deleted").await.unwrap();
     let heads_path = servers.data_directory(0).join("heads");
     _ = std::fs::remove_file(&heads_path);
-    writer.0.cluster.collect_garbage(&servers.seeds()[0], false).await.unwrap();
+    writer.0.cluster.servers.collect_garbage(&servers.seeds()[0], false).await.unwrap();
     wait_until(async || heads_path.exists()).await;
     drop(writer);
 
@@ -93,7 +93,7 @@ async fn gateway_with_an_old_disk_does_not_replace_its_later_deposit() {
         head_file.update_head(|head| head.entry.index += 1);
         head_file.flush().await;
         let (cluster, _shutdown) = Cluster::start(&config, head_file).unwrap();
-        authors.insert(cluster.create_head_deposit().author);
+        authors.insert(cluster.log.create_head_deposit().author);
     }
     assert_eq!(authors.len(), 2);
 }

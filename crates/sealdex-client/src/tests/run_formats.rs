@@ -12,7 +12,8 @@ fn decrypt_descriptor(client: &Client, format: impl serde::Serialize) -> Result<
     let (id, shard, cluster) = (RunId::generate(), Shard::ROOT, &client.0.cluster);
     let fields = (1_u32, 2_u64, Extents::default(), false, PurgePoint::default(), format);
     let identity = encode_run_identity(id, shard, 1);
-    let descriptor = cluster.encrypt_envelope(Purpose::RunDescriptor, &identity, &fields, []);
+    let descriptor =
+        cluster.servers.encrypt_envelope(Purpose::RunDescriptor, &identity, &fields, []);
     let run = Run { id, shard, version: 1, descriptor, segment: SegmentLayout::ABSENT };
     RunDescriptor::decrypt(cluster, &run)
 }

@@ -186,7 +186,7 @@ async fn server_that_the_leader_does_not_reach_counts_as_lost() {
         // One follower then refuses the calls of the leader, and still answers gateways.
         let follower = &servers.seeds()[usize::from(leader % 3)];
         let request = Request::DeposeLeader(leader);
-        let connections = &client.0.cluster.connections;
+        let connections = &client.0.cluster.context.connections;
         let timeout = Duration::from_secs(60);
         connections.call(follower, Lane::Interactive, &request, timeout).await.unwrap();
         status.servers.iter().all(|server| server.reachable) && status.tolerated_server_losses == 0
@@ -229,6 +229,6 @@ async fn membership_change_that_may_have_applied_is_not_reported_as_refused() {
         matches!(command, MembershipCommand::RemoveServer(_)).then_some(ServerError::OutcomeUnknown)
     });
     client.synchronize().await.unwrap();
-    let result = client.remove_server(client.0.cluster.get_leader_number().unwrap()).await;
+    let result = client.remove_server(client.0.cluster.log.get_leader_number().unwrap()).await;
     assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
 }

@@ -76,9 +76,9 @@ async fn no_file_is_deleted_for_commands_that_an_old_disk_could_undo() {
     // The merge replaces the files of the import.
     merge_runs(&client, 0).await;
     let address = servers.seeds()[0].clone();
-    let collect_garbage = async || client.0.cluster.collect_garbage(&address, true).await;
+    let collect_garbage = async || client.0.cluster.servers.collect_garbage(&address, true).await;
     let result = collect_garbage().await;
-    assert!(matches!(result, Err(Error::Unavailable { .. })), "{result:?}");
+    assert!(matches!(result, Err(ReplicaError::Unavailable { .. })), "{result:?}");
     assert!(!has_deleted.load(Ordering::SeqCst));
 
     servers.start_server(2).await;

@@ -75,7 +75,7 @@ impl Client {
         let cluster = &self.0.cluster;
         let hashes: Vec<_> = operations.iter().map(LoggedOperation::get_hash).collect();
         let (read_index, known_resolution) = read.unzip();
-        let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.count_scaling_servers() as usize;
+        let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.log.count_scaling_servers() as usize;
         let resolve_documents = async {
             match known_resolution {
                 Some(resolution) => resolution,
@@ -114,7 +114,7 @@ impl Client {
         };
         let uploads: Vec<_> = uploaded.iter().flat_map(|stored| stored.uploads.clone()).collect();
         objects.extend(uploads.iter().map(|upload| upload.object));
-        let records = cluster.encrypt_envelope(Purpose::Update, &[], &payload, objects);
+        let records = cluster.servers.encrypt_envelope(Purpose::Update, &[], &payload, objects);
         if let Payload::Stored(_) = payload {
             self.0.snapshots.own_updates.add_update(&records, logged_update);
         }

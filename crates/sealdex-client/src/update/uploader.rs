@@ -70,7 +70,7 @@ pub(super) async fn write_parts(
     session: Arc<SessionGuard>,
     mut parts: impl Stream<Item = Result<Bytes>> + Unpin,
 ) -> Result<Uploaded> {
-    let mut writer = ObjectWriter::new(cluster, session.id);
+    let mut writer = ObjectWriter::new(&cluster.servers, session.id);
     let mut extents = Extents::default();
     while let Some(part) = parts.next().await {
         extents.append_extents(writer.append_bytes(&part?).await?);

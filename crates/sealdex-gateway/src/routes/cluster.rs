@@ -105,7 +105,8 @@ pub(crate) async fn accept_loss(context: &mut RequestContext, _: Request) -> Han
         let message = "only the admin key in the gateway's bundle can accept a loss";
         return Err(ApiError::new(ErrorCode::Forbidden, message));
     }
-    let accepted = context.state.client.get_recovery().accept_loss().await?;
+    let recovery = context.state.client.get_recovery();
+    let accepted = recovery.accept_loss().await.map_err(sealdex_client::Error::from)?;
     context.set_audit_target(&accepted);
     Ok(respond_with_json(&accepted))
 }

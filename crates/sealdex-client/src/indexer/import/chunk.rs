@@ -75,7 +75,7 @@ impl Chunk {
             return Ok(());
         }
         let session = cluster.open_session(Task::Import).await?;
-        let mut writer = ObjectWriter::new(cluster, session.id);
+        let mut writer = ObjectWriter::new(&cluster.servers, session.id);
         let spills = self.read_spills(part, &mut writer).await?;
         let content_uploads = writer.finish_uploads().await?;
         let content_check = self.import.content_check.get().cloned();

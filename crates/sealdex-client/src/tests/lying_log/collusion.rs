@@ -4,10 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use sealdex_protocol::limits::DIGEST_WINDOW;
+use sealdex_replica::test_hooks::LogKey;
 use sealdex_scheme::keys::Purpose;
 
 use super::*;
-use crate::log::log_key::LogKey;
 
 /// Makes the leader tell `lie`, and every server confirm it and deny that it has a checkpoint.
 /// Returns whether a client has proposed a checkpoint since.
@@ -77,8 +77,12 @@ test_lies!(state_is_refused: shorten_deletions, remove_setting, forge_checkpoint
 async fn setting_that_lost_its_race_is_refused() {
     let Scenario { servers, writer, .. } = Scenario::start(3).await;
     let associated = codec::encode(&("keys", 1u64));
-    let value =
-        writer.0.cluster.encrypt_envelope(Purpose::Setting, &associated, &b"granted".to_vec(), []);
+    let value = writer.0.cluster.servers.encrypt_envelope(
+        Purpose::Setting,
+        &associated,
+        &b"granted".to_vec(),
+        [],
+    );
     drop(writer);
     start_collusion(&servers, move |reply| {
         edit_base(reply, |state| state.settings.get_mut("keys").unwrap().value = value.clone());

@@ -2,10 +2,10 @@
 
 use sealdex_protocol::storage_message::{FileKey, StorageResponse, StoredHead};
 use sealdex_protocol::{ObjectId, SessionId};
+use sealdex_replica::test_hooks::MissingDeposit;
 use sealdex_scheme::envelope::get_message_version;
 
 use super::*;
-use crate::log::MissingDeposit;
 use crate::tests::gateways::Gateways;
 
 fn forge_deposit() -> StoredHead {
@@ -22,8 +22,9 @@ async fn forged_deposit_stops_deletions_and_is_not_reported_as_a_rollback() {
         }
     };
     servers.set_interceptor(0, Some(Arc::new(move |_| edit_response(add_forgery))));
-    let error = client.0.cluster.collect_garbage(&servers.seeds()[0], true).await.unwrap_err();
-    assert!(matches!(error, Error::Unavailable { .. }), "{error}");
+    let error =
+        client.0.cluster.servers.collect_garbage(&servers.seeds()[0], true).await.unwrap_err();
+    assert!(matches!(error, ReplicaError::Unavailable { .. }), "{error}");
     assert!(error.to_string().contains("no installed master key authenticates"), "{error}");
 }
 
@@ -32,9 +33,9 @@ async fn forged_deposit_does_not_hide_an_authentic_one() {
     let (servers, gateways) = (InProcessCluster::start(1).await, Gateways::new());
     let writer = gateways.start_gateway(&servers, "writer").await.unwrap();
     writer.put_document(create_document("stored", "case")).await.unwrap();
-    let deposits = [forge_deposit(), writer.0.cluster.create_head_deposit()];
+    let deposits = [forge_deposit(), writer.0.cluster.log.create_head_deposit()];
     servers.set_interceptor(0, Some(refuse_requests(|_| true)));
     let behind = create_passive_client(&servers);
-    let missing = behind.0.cluster.find_missing_deposit(&deposits);
+    let missing = behind.0.cluster.log.find_missing_deposit(&deposits);
     assert!(matches!(missing, Some(MissingDeposit::Authentic { .. })), "{missing:?}");
 }

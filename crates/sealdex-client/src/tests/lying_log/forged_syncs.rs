@@ -9,11 +9,11 @@ use sealdex_protocol::chain::LogState;
 use sealdex_protocol::command::{Publication, Update};
 use sealdex_protocol::message::Witness;
 use sealdex_protocol::version::Version;
+use sealdex_replica::Keyring;
+use sealdex_replica::test_hooks::LogKey;
+use sealdex_replica::test_hooks::VerifiedSync;
 
 use super::*;
-use crate::keyring::Keyring;
-use crate::log::log_key::LogKey;
-use crate::log::verified_sync::VerifiedSync;
 
 const CHECKPOINT_INDEX: usize = 9;
 

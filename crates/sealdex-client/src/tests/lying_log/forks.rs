@@ -128,11 +128,11 @@ async fn lying_leader_and_lagging_follower_cannot_hide_an_update_from_another_ga
     let reader = create_passive_client(&servers);
     let cluster = &reader.0.cluster;
     let urls_path = gateways.get_head_path("reader.peers");
-    cluster.start_head_exchange(gateways.network.clone(), urls_path).await.unwrap();
-    cluster.spawn_task(cluster.clone().run_registration("reader".into()));
+    cluster.log.start_head_exchange(gateways.network.clone(), urls_path).await.unwrap();
+    cluster.spawn_task(cluster.log.clone().run_registration("reader".into()));
     wait_until(async || {
         reader.synchronize().await.is_ok()
-            && cluster.get_membership().get_gateway(cluster.fingerprint).is_some()
+            && cluster.get_membership().get_gateway(cluster.context.fingerprint).is_some()
     })
     .await;
     let Changes::State(stale) = fetch_whole_state(&servers, &writer).await.changes else {
@@ -303,8 +303,9 @@ async fn order_deletion_on_fork(is_head_deposited: bool) -> (bool, Result<()>) {
         gateway.is_some()
     })
     .await;
-    let result = gateway.unwrap().0.cluster.collect_garbage(&servers.seeds()[0], true).await;
-    (has_order.load(Ordering::Relaxed), result)
+    let result =
+        gateway.unwrap().0.cluster.servers.collect_garbage(&servers.seeds()[0], true).await;
+    (has_order.load(Ordering::Relaxed), result.map_err(Error::from))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

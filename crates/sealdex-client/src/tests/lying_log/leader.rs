@@ -193,7 +193,7 @@ async fn read_without_a_leader_asks_again_when_the_servers_were_catching_up() {
         });
         servers.set_interceptor(index, Some(lag_once));
     }
-    reader.0.cluster.run_read_barrier().await.unwrap();
+    reader.0.cluster.log.run_read_barrier().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -234,7 +234,7 @@ async fn follower_that_claims_the_highest_term_does_not_pass_for_the_leader() {
     let config = ClientConfig { seeds: vec![addresses[liar].clone()], ..create_config(&servers) };
     let (cluster, _shutdown) = Cluster::start(&config, Default::default()).unwrap();
     wait_until(async || cluster.run_barrier().await.is_ok()).await;
-    assert!(cluster.is_quarantined(liar as u16 + 1));
+    assert!(cluster.context.is_quarantined(liar as u16 + 1));
     wait_until(async || cluster.open_session(Task::Scan).await.is_ok()).await;
 }
 
@@ -253,8 +253,12 @@ async fn server_cannot_witness_for_another() {
     );
     let cluster = &client.0.cluster;
     for member in &cluster.get_membership().members[..2] {
-        let call =
-            cluster.call_evaluate(member, Lane::Interactive, Vec::new(), Duration::from_secs(60));
+        let call = cluster.context.call_evaluate(
+            member,
+            Lane::Interactive,
+            Vec::new(),
+            Duration::from_secs(60),
+        );
         assert_eq!(call.await.unwrap().0.is_some(), member.id.number == 2);
     }
 }

@@ -40,7 +40,7 @@ impl Scenario {
         writer.delete_document("sealed").await.unwrap();
         writer.seal().await.unwrap();
         writer.put_setting("keys", 0, b"revoked").await.unwrap();
-        writer.0.cluster.commit_checkpoint().await.unwrap();
+        writer.0.cluster.log.commit_checkpoint().await.unwrap();
 
         let reader = create_passive_client(&servers);
         assert_eq!(search_ids(&reader, "case").await, ["kept"]);
@@ -59,7 +59,8 @@ async fn wait_for_all_servers(client: &Client) {
     let index = cluster.get_index();
     for member in &cluster.get_membership().members {
         wait_until(async || {
-            let call = cluster.call_evaluate(member, Lane::Interactive, Vec::new(), CALL_TIMEOUT);
+            let call =
+                cluster.context.call_evaluate(member, Lane::Interactive, Vec::new(), CALL_TIMEOUT);
             matches!(call.await, Ok((Some(witness), _)) if witness.head.index >= index)
         })
         .await;
@@ -74,7 +75,7 @@ async fn try_search(client: &Client) -> bool {
 }
 
 fn list_quarantined(client: &Client) -> Vec<u16> {
-    (1..10).filter(|&number| client.0.cluster.get_failed_checks(number).is_some()).collect()
+    (1..10).filter(|&number| client.0.cluster.context.get_failed_checks(number).is_some()).collect()
 }
 
 /// A client knows no leader between a `NotLeader` reply and the next discovery, although its
@@ -82,7 +83,7 @@ fn list_quarantined(client: &Client) -> Vec<u16> {
 async fn wait_for_leader_index(client: &Client) -> usize {
     let mut number = None;
     wait_until(async || {
-        number = client.0.cluster.get_leader_number();
+        number = client.0.cluster.log.get_leader_number();
         number.is_some()
     })
     .await;
@@ -92,7 +93,12 @@ async fn wait_for_leader_index(client: &Client) -> usize {
 async fn fetch_whole_state(servers: &InProcessCluster, client: &Client) -> SyncReply {
     let leader = &servers.seeds()[wait_for_leader_index(client).await];
     let request = Request::Sync { after_index: None };
-    let call = client.0.cluster.connections.call(leader, Lane::Interactive, &request, CALL_TIMEOUT);
+    let call = client.0.cluster.context.connections.call(
+        leader,
+        Lane::Interactive,
+        &request,
+        CALL_TIMEOUT,
+    );
     let Ok(Response::Synced(reply)) = call.await else { panic!("expected a sync") };
     reply
 }

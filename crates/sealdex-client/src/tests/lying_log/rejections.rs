@@ -78,12 +78,12 @@ async fn follower_that_claims_the_highest_term_and_then_refuses_is_quarantined()
     let (cluster, _shutdown) =
         Cluster::start(&create_config(&servers), Default::default()).unwrap();
     wait_until(async || {
-        cluster.wait_for_discovery().await;
-        cluster.run_barrier().await.is_ok() && cluster.is_quarantined(liar as u16 + 1)
+        cluster.log.wait_for_discovery().await;
+        cluster.run_barrier().await.is_ok() && cluster.context.is_quarantined(liar as u16 + 1)
     })
     .await;
     wait_until(async || cluster.open_session(Task::Scan).await.is_ok()).await;
-    assert!(!cluster.is_quarantined(leader as u16 + 1));
+    assert!(!cluster.context.is_quarantined(leader as u16 + 1));
 }
 
 /// No server lies here, but only the leader answers.
@@ -163,7 +163,8 @@ async fn leader_cannot_apply_a_command_after_its_refusal() {
 
             servers.set_interceptor(0, None);
             let request = withheld.lock().pop().unwrap();
-            let (connections, leader) = (&client.0.cluster.connections, &servers.seeds()[0]);
+            let (connections, leader) =
+                (&client.0.cluster.context.connections, &servers.seeds()[0]);
             let replay = connections.call(leader, Lane::Interactive, &request, CALL_TIMEOUT).await;
             assert!(replay.is_err(), "{name} applied after its refusal");
             assert!(put_setting().await.unwrap(), "the retry of {name} failed");
@@ -224,7 +225,7 @@ async fn ambiguous_update_that_is_not_durable_is_decided_by_the_log() {
         assert!(matches!(result, Ok(_) | Err(Error::Unavailable { .. })), "{result:?}");
 
         let first_attempt = sent.lock().swap_remove(0);
-        let (connections, leader) = (&client.0.cluster.connections, &servers.seeds()[0]);
+        let (connections, leader) = (&client.0.cluster.context.connections, &servers.seeds()[0]);
         _ = connections.call(leader, Lane::Interactive, &first_attempt, CALL_TIMEOUT).await;
         assert_eq!(search_ids(&client, "case").await.is_empty(), is_applied);
     }

@@ -35,7 +35,7 @@ impl StoredObject {
         cluster.run_barrier().await.unwrap();
         let session = cluster.open_session(Task::Upload).await.unwrap();
         let (extents, uploads) = loop {
-            let mut writer = ObjectWriter::new(&cluster, session.id);
+            let mut writer = ObjectWriter::new(&cluster.servers, session.id);
             let extents = writer.append_bytes(PLAINTEXT).await.unwrap();
             let uploads = writer.finish_uploads().await.unwrap();
             if uploads[0].layout.holders.iter().flatten().count() == server_count {
@@ -43,7 +43,7 @@ impl StoredObject {
             }
         };
         let object = uploads[0].object;
-        let records = cluster.encrypt_envelope(Purpose::Update, &[], &(), [object]);
+        let records = cluster.servers.encrypt_envelope(Purpose::Update, &[], &(), [object]);
         let update = Update { records, record_bytes: 0, uploads, read_index: None };
         let stored =
             Self { servers, cluster, object, extents, upload_session: session.id, _shutdown };
@@ -112,7 +112,13 @@ impl StoredObject {
         (0..self.servers.seeds().len())
             .for_each(|index| self.servers.set_interceptor(index, Some(interceptor.clone())));
         let deadline = tokio::time::Instant::now() + CALL_TIMEOUT;
-        self.cluster.send_proposal(&carrier.into(), false, deadline).await.unwrap().unwrap().index
+        self.cluster
+            .log
+            .send_proposal(&carrier.into(), false, deadline)
+            .await
+            .unwrap()
+            .unwrap()
+            .index
     }
 
     async fn set_layout(
@@ -135,11 +141,12 @@ impl StoredObject {
         for address in &self.servers.seeds() {
             let request = Request::Purge { index: self.cluster.get_index() };
             self.cluster
+                .context
                 .connections
                 .call(address, Lane::Bulk, &request, CALL_TIMEOUT)
                 .await
                 .unwrap();
-            self.cluster.collect_garbage(address, true).await.unwrap();
+            self.cluster.servers.collect_garbage(address, true).await.unwrap();
         }
         self.check_plaintext().await;
     }
@@ -147,6 +154,7 @@ impl StoredObject {
     async fn check_plaintext(&self) {
         assert!(
             self.cluster
+                .servers
                 .read_extents_with(&self.extents, &Default::default(), Lane::Bulk)
                 .await
                 .unwrap()
@@ -167,7 +175,7 @@ impl StoredObject {
             self.servers.stop_server(usize::from(holder.number) - 1).await;
         }
         self.check_plaintext().await;
-        assert!((1..=5).all(|number| !self.cluster.is_quarantined(number)));
+        assert!((1..=5).all(|number| !self.cluster.context.is_quarantined(number)));
     }
 }
 
@@ -193,6 +201,7 @@ async fn object_is_read_although_the_largest_minority_returns_wrong_fragments() 
         for (offset, length) in [(10, 20), (0, 100_000)] {
             let actual = stored
                 .cluster
+                .servers
                 .read_extents_with(
                     &stored.extents.slice(offset, length),
                     &Default::default(),
@@ -201,7 +210,7 @@ async fn object_is_read_although_the_largest_minority_returns_wrong_fragments() 
                 .await;
             assert!(actual.unwrap() == PLAINTEXT[..length as usize]);
         }
-        assert!((1..10).filter(|&number| stored.cluster.is_quarantined(number)).eq(liars));
+        assert!((1..10).filter(|&number| stored.cluster.context.is_quarantined(number)).eq(liars));
     }
 }
 
@@ -320,7 +329,7 @@ async fn only_a_gateway_orders_deletions_and_only_of_its_own_garbage() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn client_without_a_head_orders_no_deletion_on_a_stale_log() {
     let (servers, writer) = start_cluster(3).await;
-    let key = writer.0.cluster.fingerprint;
+    let key = writer.0.cluster.context.fingerprint;
     let registration = MembershipCommand::RegisterGateway { key, url: "writer".into() };
     writer.0.cluster.propose_command(Command::Membership(registration)).await.unwrap().unwrap();
     let Changes::State(mut log) = fetch_whole_state(&servers, &writer).await.changes else {

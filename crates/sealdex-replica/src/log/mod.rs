@@ -1,0 +1,182 @@
+//! The verified replica of the log: barriers, proposals, heads, sessions and the leader's audit.
+
+mod adoption;
+mod barrier;
+mod barrier_calls;
+mod barrier_queue;
+mod barrier_state;
+mod cancellation;
+mod challenges;
+mod checkpoints;
+mod head_exchange;
+mod head_file;
+mod head_reports;
+mod heads;
+mod leader;
+mod leader_audit;
+mod leader_state;
+mod member_file;
+#[cfg(test)]
+mod model_tests;
+mod peers;
+mod proposals;
+mod quorum;
+mod recovery;
+mod registration;
+mod server_states;
+mod sessions;
+mod sync;
+mod update_feed;
+pub(crate) mod verified_sync;
+mod witnesses;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+
+pub use head_file::HeadFile;
+pub use heads::MissingDeposit;
+pub use member_file::read_member_file;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+pub use peers::{HeadTransport, Peers};
+pub use recovery::{AcceptedLoss, Recovery, WaitingServer};
+use sealdex_protocol::chain::LogState;
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::{ServerAddress, ServerId};
+pub use sessions::SessionGuard;
+use tokio::sync::Notify;
+pub use update_feed::{Backlog, UpdateFeed};
+
+use crate::context::Context;
+
+/// The replica of the cluster's state, which applies only verified commands, and commits new ones.
+pub struct Log {
+    context: Arc<Context>,
+    /// A replica of the servers' state machine. It has no members until the first sync.
+    replica: RwLock<LogState>,
+    /// Passes each applied update to subscribers.
+    pub update_feed: UpdateFeed,
+    /// The number of members in `replica`, which every search reads without that lock.
+    member_count: AtomicU32,
+    /// Whether a leader has sent a state without a checkpoint, although the cluster has one.
+    has_refused_adoption: AtomicBool,
+    /// Held during a sync for the first state, so that large replies do not compete.
+    first_download: tokio::sync::Mutex<()>,
+    /// Held while commands are fetched from a follower, so that concurrent barriers do not repeat it.
+    follower_download: tokio::sync::Mutex<()>,
+    audit: leader_state::LeaderAudit,
+    barriers: barrier_queue::BarrierQueue,
+    /// The other gateways.
+    pub peers: Peers,
+    /// The voters that confirmed the last barrier.
+    voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
+    head_file: HeadFile,
+    challenges: challenges::Challenges,
+    /// Whether an admin lets this gateway become a witness although its registration is not safe.
+    is_registration_accepted: AtomicBool,
+    /// The members that the gateway knew before its start.
+    stored_members: Vec<ServerAddress>,
+    /// Identifies the head deposits of this process.
+    deposit_author: u64,
+    /// The last finding that was logged about each server's deposits, by its number.
+    pub(crate) logged_deposits: Mutex<foldhash::HashMap<u16, MissingDeposit>>,
+    /// Notified by a barrier that finds no confirmed leader.
+    report_requested: Notify,
+    /// Notified by a barrier whose backlog is too large for a sync.
+    download_requested: Notify,
+    leader: leader_state::LeaderLocator,
+}
+
+impl Log {
+    /// Starts the tasks that keep the replica. It has no state until the first barrier.
+    /// `stored_members` are those that a gateway knew before its restart.
+    pub fn start(
+        context: Arc<Context>,
+        head_file: HeadFile,
+        stored_members: Vec<ServerAddress>,
+    ) -> Arc<Self> {
+        let log = Arc::new(Self::new(context.clone(), head_file, stored_members));
+        let weak_log = Arc::downgrade(&log);
+        context.connections.require_keys(move |number| {
+            weak_log.upgrade()?.get_membership().get_member_by_number(number)?.key
+        });
+        context.spawn_task(log.clone().locate_leaders());
+        context.spawn_task(log.clone().report_heads());
+        context.spawn_task(log.clone().run_audits());
+        context.spawn_task(log.clone().run_checkpoints());
+        context.spawn_task(log.clone().run_shared_barriers());
+        context.spawn_task(log.clone().run_downloads());
+        log
+    }
+
+    fn new(context: Arc<Context>, head_file: HeadFile, stored_members: Vec<ServerAddress>) -> Self {
+        let peers = Peers::default();
+        if let Some((sender, head)) = head_file.get_received_head() {
+            peers.heads.lock().record_head(sender, head, &LogState::default());
+        }
+        Self {
+            context,
+            stored_members,
+            deposit_author: rand::random(),
+            logged_deposits: Mutex::default(),
+            replica: RwLock::default(),
+            update_feed: Default::default(),
+            member_count: AtomicU32::new(0),
+            has_refused_adoption: AtomicBool::new(false),
+            first_download: Default::default(),
+            follower_download: Default::default(),
+            audit: Default::default(),
+            barriers: Default::default(),
+            peers,
+            voter_sets: Mutex::default(),
+            head_file,
+            challenges: challenges::Challenges::new(),
+            is_registration_accepted: AtomicBool::new(false),
+            report_requested: Notify::new(),
+            download_requested: Notify::new(),
+            leader: Default::default(),
+        }
+    }
+
+    /// Locks the replica, with its chain. No barrier can apply a command until the guard is dropped.
+    #[inline]
+    pub fn lock_replica(&self) -> RwLockReadGuard<'_, LogState> {
+        self.replica.read()
+    }
+
+    /// Calls `read` under the replica's lock.
+    pub fn read_state<T>(&self, read: impl FnOnce(&ClusterState) -> T) -> T {
+        read(&self.replica.read())
+    }
+
+    /// Whether the replica has received its first state.
+    #[inline]
+    pub fn has_state(&self) -> bool {
+        self.member_count.load(Ordering::Relaxed) > 0
+    }
+
+    /// Returns the number of commands that the replica has applied.
+    #[inline]
+    pub fn get_index(&self) -> u64 {
+        self.read_state(|state| state.index)
+    }
+
+    /// Returns the members in the replica.
+    #[inline]
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.read_state(|state| state.membership.clone())
+    }
+
+    /// Returns the addresses of the members, and of the seeds that have not been removed.
+    pub(crate) fn list_addresses(&self) -> Vec<ServerAddress> {
+        let membership = self.get_membership();
+        let seeds = self.context.seeds.iter().filter(|seed| !membership.is_removed(seed.number));
+        self.list_members().into_iter().chain(seeds.cloned()).collect()
+    }
+
+    /// Returns the server count by which batches and messages scale. Smaller clusters count as 5.
+    #[inline]
+    pub fn count_scaling_servers(&self) -> u32 {
+        self.member_count.load(Ordering::Relaxed).max(5)
+    }
+}

@@ -1,0 +1,172 @@
+//! The only proposals that this client can authenticate.
+//!
+//! A command either belongs to a request, and then only the code that fences requests may wrap it,
+//! or is [`Maintenance`], which changes no document, hold, access rule or server list.
+
+use bytes::Bytes;
+use sealdex_protocol::catalog::{Envelope, SegmentLayout};
+use sealdex_protocol::chain::ChainHead;
+use sealdex_protocol::command::{
+    Checkpoint, Command, KeyEpoch, LayoutVerification, MembershipCommand, Publication, Task, Upload,
+};
+use sealdex_protocol::ids::RequestId;
+use sealdex_protocol::job::JobCommand;
+use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::{KeyFingerprint, SegmentId, SessionId};
+
+use crate::{Error, Result};
+
+/// Lists the indexes of the sealed updates that readers refused.
+pub const REFUSALS_SETTING: &str = "refused-updates";
+/// Holds the Unix time in seconds at which the last periodic purge began.
+pub const PURGE_TIME_SETTING: &str = "purge-time";
+
+/// A command that is harmless however late it applies. See the [`Command`] of the same name.
+pub enum Maintenance {
+    OpenSession(Task),
+    RenewSession(SessionId),
+    CloseSession(SessionId),
+    BeginImportPublication(SessionId),
+    Reorganize(Reorganization),
+    Checkpoint(Checkpoint),
+    Restore {
+        invalid: ChainHead,
+        log: Bytes,
+    },
+    ReplaceSegment {
+        session: SessionId,
+        previous: SegmentId,
+        segment: SegmentLayout,
+    },
+    /// Writes [`REFUSALS_SETTING`].
+    RecordRefusals {
+        expected_version: u64,
+        value: Envelope,
+    },
+    /// Writes [`PURGE_TIME_SETTING`].
+    RecordPurgeTime {
+        expected_version: u64,
+        value: Envelope,
+    },
+    /// Writes a setting's current value under the current key.
+    ReencryptSetting {
+        name: String,
+        expected_version: u64,
+        value: Envelope,
+        uploads: Vec<Upload>,
+    },
+    RotateKey(KeyEpoch),
+    FinishKeyRotation(u32),
+    RequestPurge,
+    Noop,
+    VerifyLayout(LayoutVerification),
+    RegisterGateway {
+        key: KeyFingerprint,
+        url: String,
+    },
+    PinServerKeys(Vec<(u16, KeyFingerprint)>),
+    /// Neither finishes nor cancels a job.
+    Job(JobCommand),
+    SetDeduplicationWindow(u64),
+    #[cfg(any(test, feature = "test-hooks"))]
+    Unfenced(Command),
+}
+
+/// The publication of a seal or a merge.
+pub struct Reorganization(Publication);
+
+impl Reorganization {
+    /// Fails if the session of `publication` has another task in `state`, which includes its opening.
+    pub fn new(publication: Publication, state: &ClusterState) -> Result<Self> {
+        match state.sessions.get(&publication.session).map(|session| &session.task) {
+            // The servers reject the publication of a closed session.
+            Some(Task::Seal | Task::Merge(_)) | None => Ok(Self(publication)),
+            Some(task) => Err(Error::Internal {
+                cause: format!("a publication of the task {task:?} needs its request's fence"),
+            }),
+        }
+    }
+}
+
+/// A proposal that carries its request's fence, or needs none.
+#[derive(Clone)]
+pub struct FencedProposal(Proposal);
+
+impl FencedProposal {
+    /// Wraps `maintenance` with a random request ID, when the log has reached `index`.
+    pub(crate) fn from_maintenance(maintenance: Maintenance, index: u64) -> Self {
+        let command = match maintenance {
+            Maintenance::OpenSession(task) => Command::OpenSession(task),
+            Maintenance::RenewSession(id) => Command::RenewSession(id),
+            Maintenance::CloseSession(id) => Command::CloseSession(id),
+            Maintenance::BeginImportPublication(id) => Command::BeginImportPublication(id),
+            Maintenance::Reorganize(Reorganization(publication)) => Command::Publish(publication),
+            Maintenance::Checkpoint(checkpoint) => Command::Checkpoint(checkpoint),
+            Maintenance::Restore { invalid, log } => Command::Restore { invalid, log },
+            Maintenance::ReplaceSegment { session, previous, segment } => {
+                Command::ReplaceSegment { session, previous, segment }
+            }
+            Maintenance::RecordRefusals { expected_version, value } => {
+                Command::PutSetting { name: REFUSALS_SETTING.into(), expected_version, value }
+            }
+            Maintenance::RecordPurgeTime { expected_version, value } => {
+                Command::PutSetting { name: PURGE_TIME_SETTING.into(), expected_version, value }
+            }
+            Maintenance::ReencryptSetting { name, expected_version, value, uploads } => {
+                Command::PutLargeSetting { name, expected_version, value, uploads }
+            }
+            Maintenance::RotateKey(epoch) => Command::RotateKey(epoch),
+            Maintenance::FinishKeyRotation(number) => Command::FinishKeyRotation(number),
+            Maintenance::Job(command) => Command::Job(command),
+            Maintenance::SetDeduplicationWindow(length) => Command::SetDeduplicationWindow(length),
+            Maintenance::Noop => Command::Noop,
+            Maintenance::RequestPurge => Command::RequestPurge,
+            Maintenance::VerifyLayout(verification) => Command::VerifyLayout(verification),
+            Maintenance::RegisterGateway { key, url } => {
+                Command::Membership(MembershipCommand::RegisterGateway { key, url })
+            }
+            Maintenance::PinServerKeys(keys) => {
+                Command::Membership(MembershipCommand::PinServerKeys(keys))
+            }
+            #[cfg(any(test, feature = "test-hooks"))]
+            Maintenance::Unfenced(command) => command,
+        };
+        Self(Proposal::new(command, index))
+    }
+
+    /// Wraps the command of a request, and makes it cancelable. `proposal` must carry that request's
+    /// fence, so a crate that calls this bans it everywhere else in its `clippy.toml`.
+    pub fn from_request(proposal: Proposal) -> Self {
+        Self(Proposal { cancellation_id: Some(RequestId::generate()), ..proposal })
+    }
+
+    pub(crate) fn get_proposal(&self) -> &Proposal {
+        &self.0
+    }
+
+    /// Whether the command belongs to a request, and so can be canceled.
+    pub(crate) fn is_request(&self) -> bool {
+        self.0.cancellation_id.is_some()
+    }
+
+    /// Returns the proposal that stops a request's command, when the log has reached `index`.
+    pub(crate) fn create_cancellation(&self, index: u64) -> Option<Self> {
+        let request_id = self.0.cancellation_id?;
+        Some(Self(Proposal { request_id, ..Proposal::new(Command::Noop, index) }))
+    }
+}
+
+#[cfg(any(test, feature = "test-hooks"))]
+impl From<Proposal> for FencedProposal {
+    fn from(proposal: Proposal) -> Self {
+        Self(proposal)
+    }
+}
+
+#[cfg(any(test, feature = "test-hooks"))]
+impl From<Command> for Maintenance {
+    fn from(command: Command) -> Self {
+        Self::Unfenced(command)
+    }
+}

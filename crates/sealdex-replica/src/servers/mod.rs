@@ -1,0 +1,61 @@
+//! Requests to the servers' files: segments, objects and garbage.
+
+mod assignment;
+mod envelopes;
+mod extents;
+mod fanout;
+mod garbage;
+mod object_audit;
+mod objects;
+mod reachable_replicas;
+mod removal_check;
+mod replicas;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+pub use assignment::{Assignment, SegmentIndexes};
+pub use envelopes::Payload;
+pub use extents::{Extent, Extents};
+pub use fanout::{Fanout, SegmentReply};
+pub use objects::{Layouts, ObjectWriter};
+use parking_lot::Mutex;
+use sealdex_protocol::ObjectId;
+use sealdex_protocol::limits::MAX_OBJECT_BYTES;
+use tokio::sync::Semaphore;
+
+use crate::context::Context;
+use crate::log::Log;
+
+/// All servers answer a read at once. More bytes in flight than this overflow the network's queues.
+const MAX_TRANSFER_BYTES: usize = 64 << 20;
+
+/// Writes, reads, audits and deletes the files that the [`Log`] lists.
+pub struct Servers {
+    context: Arc<Context>,
+    log: Arc<Log>,
+    /// Objects with a verified layout, of which a holder has returned wrong bytes.
+    suspect_objects: Mutex<BTreeSet<ObjectId>>,
+    /// Bytes of the objects whose fragments may all be in memory.
+    checked_bytes: Semaphore,
+    /// Bytes of large objects that may be in transfer.
+    transfer_bytes: Semaphore,
+}
+
+impl Servers {
+    /// Starts the tasks that check the files and delete garbage.
+    pub fn start(context: &Arc<Context>, log: Arc<Log>) -> Arc<Self> {
+        let servers = Arc::new(Self {
+            context: context.clone(),
+            log,
+            suspect_objects: Mutex::default(),
+            checked_bytes: Semaphore::new(MAX_OBJECT_BYTES),
+            transfer_bytes: Semaphore::new(MAX_TRANSFER_BYTES),
+        });
+        context.spawn_task(servers.clone().run_garbage_collection());
+        context.spawn_task(servers.clone().run_object_audits());
+        context.spawn_task(servers.clone().run_removal_checks());
+        context.spawn_task(servers.clone().request_reachable_replicas());
+        servers
+    }
+}

@@ -1,0 +1,135 @@
+//! Uploads segments, and has their false replicas replaced.
+
+use std::time::Duration;
+
+use sealdex_protocol::catalog::SegmentLayout;
+use sealdex_protocol::chain::Digest;
+use sealdex_protocol::limits::SEGMENT_REPLICAS;
+use sealdex_protocol::membership::{Member, Membership};
+use sealdex_protocol::message::{Request, ServerError};
+use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
+use sealdex_protocol::storage_message::{FileKey, StorageRequest};
+use sealdex_protocol::{SegmentId, SessionId, Shard};
+use sealdex_scheme::keys::{Keys, Purpose};
+use sealdex_storage::{read_file, write_segment};
+use sealdex_transport::{CallError, Lane};
+
+use super::Servers;
+use crate::Result;
+use crate::tasks::run_blocking;
+
+const SCRUB_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Servers {
+    /// Appends the trailer to the segment `bytes`, and stores `replica_count` replicas.
+    pub async fn upload_segment(
+        &self,
+        session: SessionId,
+        id: SegmentId,
+        shard: Shard,
+        bytes: Vec<u8>,
+        replica_count: usize,
+    ) -> Result<SegmentLayout> {
+        let (hash, mut bytes) = run_blocking(bytes.len(), || (blake3::hash(&bytes), bytes)).await?;
+        bytes.reserve_exact(TRAILER_BYTES);
+        bytes.extend(encode_trailer(&self.context.keys.get_data_keys().current, id, hash.into()));
+        let length = bytes.len() as u64;
+        let membership = self.get_upload_membership();
+        let replicas = write_segment(
+            &self.context.connections,
+            &membership,
+            session,
+            id,
+            shard,
+            bytes.into(),
+            replica_count,
+        )
+        .await?;
+        Ok(SegmentLayout { id, length, replicas })
+    }
+
+    /// Whether `member` has a replica of `segment` whose trailer no gateway has written.
+    pub async fn is_replica_forged(
+        &self,
+        segment: &SegmentLayout,
+        member: &Member,
+    ) -> Result<bool, CallError> {
+        let range = segment.length.saturating_sub(TRAILER_BYTES as u64)..segment.length;
+        let key = FileKey::for_segment(segment.id);
+        let bytes =
+            match read_file(&self.context.connections, &member.address, key, range, Lane::Bulk)
+                .await
+            {
+                // The server's own check finds these.
+                Err(CallError::Server(ServerError::NotFound | ServerError::Corrupt { .. })) => {
+                    return Ok(false);
+                }
+                result => result?,
+            };
+        let Some(trailer) = SegmentTrailer::from_bytes(&bytes) else { return Ok(true) };
+        // `blake3::Hash` compares in constant time.
+        Ok(self.context.keys.get_data_keys().iter_keys().all(|keys| {
+            blake3::hash(&encode_trailer(keys, segment.id, trailer.hash)) != blake3::hash(&bytes)
+        }))
+    }
+
+    /// Makes `member` replace its replica of `segment`, unless that is what a gateway uploaded.
+    pub async fn scrub_replica(
+        &self,
+        segment: &SegmentLayout,
+        member: &Member,
+    ) -> Result<(), CallError> {
+        let is_forged = self.is_replica_forged(segment, member).await?;
+        let request =
+            Request::Storage(StorageRequest::ScrubSegment { segment: segment.id, is_forged });
+        self.context.connections.call(&member.address, Lane::Bulk, &request, SCRUB_TIMEOUT).await?;
+        self.context.health.invalid_replicas.remove_replica(segment.id, member.id.number);
+        Ok(())
+    }
+
+    /// Returns the replicas in the catalog that have failed a check since their last scrub.
+    pub fn list_invalid_replicas(&self) -> Vec<(SegmentLayout, Member)> {
+        let invalid = self.context.health.invalid_replicas.list_replicas();
+        self.log.read_state(|state| {
+            Vec::from_iter(invalid.into_iter().filter_map(|(id, number)| {
+                let segment = &state.catalog.find_segment(id)?.segment;
+                let member = state.membership.get_member_by_number(number)?;
+                segment.replicas.contains(&member.id).then(|| (segment.clone(), member.clone()))
+            }))
+        })
+    }
+
+    /// Whether a replica of `segment` is up and has failed no check. Honest servers can hold a false
+    /// copy too, if they repaired it from a server that lies.
+    pub fn has_usable_replica(&self, segment: &SegmentLayout) -> bool {
+        let membership = self.log.get_membership();
+        let invalid = &self.context.health.invalid_replicas;
+        let mut members = segment.replicas.iter().filter_map(|&id| membership.get_member(id));
+        members.any(|member| {
+            !member.is_down && !invalid.contains_replica(segment.id, member.id.number)
+        })
+    }
+
+    /// Returns the membership for a new segment, in which quarantined servers count as down if
+    /// enough others are up.
+    fn get_upload_membership(&self) -> Membership {
+        let mut membership = Membership::clone(&self.log.get_membership());
+        let is_quarantined = |member: &Member| self.context.is_quarantined(member.id.number);
+        let members = membership
+            .members
+            .iter_mut()
+            .filter(|member| !member.is_down && member.state.is_target());
+        let (quarantined, others): (Vec<_>, Vec<_>) =
+            members.partition(|member| is_quarantined(member));
+        if others.len() >= SEGMENT_REPLICAS {
+            quarantined.into_iter().for_each(|member| member.is_down = true);
+        }
+        membership
+    }
+}
+
+fn encode_trailer(keys: &Keys, segment: SegmentId, hash: Digest) -> Vec<u8> {
+    let key = keys.derive_key(Purpose::SegmentTrailer, &segment.0);
+    let tag = blake3::keyed_hash(key.as_bytes(), &hash.0);
+    SegmentTrailer { hash, tag: std::array::from_fn(|index| tag.as_bytes()[index]) }.to_bytes()
+}
