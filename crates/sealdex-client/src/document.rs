@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::error::{Error, Result, check_limit};
-use crate::record::relation::Relation;
+use crate::record::relation::{Relation, SplitOptions};
 use crate::update::Uploaded;
 
 /// Marks a restored document that may lack a walled label, until an admin has reviewed it.
@@ -104,6 +104,27 @@ impl Body {
     pub fn mark_as_container(&mut self, detected_type: Option<String>) {
         self.add_extraction(ExtractedText::default(), detected_type);
         self.set_relation(Relation::for_new_container());
+    }
+
+    /// Makes each new member of a container inherit the protected labels of equal files and members.
+    /// With `skips_deleted`, one is omitted if an equal one was deleted.
+    pub fn apply_copy_rules(&mut self, skips_deleted: bool) {
+        if let Some(options) = self.get_split_options() {
+            (options.inherits_labels, options.skips_deleted) = (true, skips_deleted);
+        }
+    }
+
+    /// Declares that a container starts with the stored bytes of the one with the SHA-256
+    /// `content_hash`, so that it may replace that one under a hold.
+    pub fn mark_as_extension(&mut self, content_hash: [u8; 32]) {
+        if let Some(options) = self.get_split_options() {
+            options.extended_hash = Some(content_hash);
+        }
+    }
+
+    fn get_split_options(&mut self) -> Option<&mut SplitOptions> {
+        let Self::File { content, .. } = self else { return None };
+        Some(&mut content.relation.as_mut()?.pending.as_mut()?.split_options)
     }
 
     /// Declares that a [`Body::File`] cannot be split, even if its text has several members.

@@ -1,7 +1,9 @@
 //! The rows that record drives and their files (`journal/decisions/drives/file-entries.md`).
 
 use bytes::{Buf, Bytes};
-use sealdex_api::{ContentDigest, EntryKey, FileState, digest_path, hash_labels, hash_text};
+use sealdex_api::{
+    ContentDigest, EntryKey, FileState, PathDigest, digest_path, hash_labels, hash_text,
+};
 use sealdex_protocol::codec;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use serde::Serialize;
@@ -129,6 +131,20 @@ impl StoredEntry {
         ];
         attributes.into_iter().flatten()
     }
+}
+
+/// Returns the path of the entries of the member with `key` and the hexadecimal `sha256`. That of a
+/// message has its day and the hash of its identity, from a key such as `2031-03-04-9f2c41d07a3b5e68 (2).eml`.
+pub(crate) fn digest_member_path(key: &str, sha256: &str) -> PathDigest {
+    const MESSAGE_HASH_DIGITS: usize = 16;
+    let name = key.rsplit('/').next().and_then(|name| name.strip_suffix(".eml"));
+    let message = name.and_then(|name| name.split(" (").next()).filter(|name| {
+        name.rsplit_once('-').is_some_and(|(_, hash)| {
+            hash.len() == MESSAGE_HASH_DIGITS && hash.bytes().all(|byte| byte.is_ascii_hexdigit())
+        })
+    });
+    // The first component of a source ends with a colon.
+    digest_path(&format!("members/{}", message.unwrap_or(sha256)))
 }
 
 /// Returns the start of the keys of all entries at or below `path`.

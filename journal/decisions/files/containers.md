@@ -59,7 +59,8 @@ A replacement must not revive a deleted member.
 
 The first rule refused every replacement while any member was held. That would have kept the new mail of a custodian under a hold out of the
 cluster, so an upload now splits the file once more, without extraction, and is refused only if a held member changes.
-A container that a hold covers itself, by its labels, keeps its bytes like any held document.
+A container that a hold covers itself, by its labels, at first kept its bytes like any held document. A model tester showed that this is the usual
+hold of a custodian, whose new mail then never arrived. It may now be replaced by a file that starts with its stored bytes, which loses none of them.
 
 A member's label change does not write its container. So if a label puts a member on hold while a sibling's deletion is between its check and its
 commit, the container's bytes are still deleted. The held member is not: every batch checks the holds on the records that it replaces.
@@ -69,6 +70,21 @@ commit, the container's bytes are still deleted. The held member is not: every b
 A member's ID starts with its container's, so a move renames every member. Keeping the IDs would have made the move atomic, but a new file at the old path
 would then share them. The command of the move writes both IDs, with `moved_to` and `moved_from`, and each batch moves its members atomically.
 A chain of moves is applied from its end. A swap of two containers has no end, and is refused.
+
+## Members in other files
+
+Deletions and own labels were at first only under the container's ID. A model tester revived a deleted message, and took a walled one out of its wall, in 8 ordinary ways: a copy,
+a rotation, a night's absence, a move with an edit, filing into another mailbox, and three more.
+
+| Option | Result |
+|---|---|
+| Fail a changed file whose container has deletions or own labels | Misses a message that is filed into another mailbox, and needs a decision on ordinary nights |
+| An index term for each member's identity | A search on the servers for each new member, and gone with the container |
+| A file entry for every member | Rows for all mail, and a message would inherit the walls of whichever recipient's mailbox came first |
+| **A file entry for each member that a request deletes or relabels** | Chosen. It commits with that request. Backups and the rules for copies of files already handle entries, so unzipping is covered too |
+
+The entry's path is the message's key or the SHA-256, and it names no document. So one label removal by an admin ends the inheritance for all equal members.
+A message that was deleted in one mailbox is skipped in every mailbox that gets it later, with a warning; where it is already stored, it stays.
 
 ## Inherited walls
 

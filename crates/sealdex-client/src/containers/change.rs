@@ -311,8 +311,11 @@ impl ContainerChange {
         let ids = self.client.list_matching_ids(build_member_query(&self.id)).await?;
         self.replace_members(&ids, modify).await?;
         let clear_step = |pending: &mut PendingChange| {
-            *pending =
-                PendingChange { stored_count: pending.stored_count, ..PendingChange::generate() };
+            *pending = PendingChange {
+                stored_count: pending.stored_count,
+                split_options: pending.split_options,
+                ..PendingChange::generate()
+            };
         };
         self.end_step(clear_step).await
     }

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
+use sealdex_text::query::Query;
 
-use super::queries::select_members;
+use super::queries::{build_member_query, select_members};
 use super::replacement::{RelatedRecords, adapt_delete, adapt_put};
 use crate::holds::HoldTable;
 use crate::record::Record;
@@ -137,6 +138,14 @@ impl Client {
         let Some(change) = LabelChange::from_pending(&pending) else { return Ok(()) };
         let id = pending.moved_from.unwrap_or(id);
         let relabel = |old: &Record| Ok(change.apply_to_record(old)?.or_else(|| Some(old.clone())));
+        // The container itself may lack a protected label that its members would lose.
+        for label in pending.removed_labels.iter().filter(|label| restriction.protects_label(label))
+        {
+            let holders = Query::all([build_member_query(&id), Query::from_label(label)]);
+            if let Some(id) = self.list_matching_ids(holders).await?.pop() {
+                return Err(Error::ProtectedLabel { id, label: label.clone() });
+            }
+        }
         self.check_member_replacements(&id, rules, relabel).await
     }
 

@@ -13,7 +13,7 @@ use crate::record::Record;
 use crate::record::relation::{IS_DELETED, IS_MEMBER, MEMBER_SEPARATOR};
 use crate::snapshot::LoggedOperation;
 use crate::update::Records;
-use crate::{Error, Result};
+use crate::{BodyKind, Error, Result};
 
 impl RelatedRecords {
     /// Records in `operations` what happens to the members at each ID that a container leaves or takes.
@@ -74,6 +74,11 @@ impl ContainerChange {
     }
 
     async fn move_all_members(&self, target_id: String) -> Result<()> {
+        let target_name =
+            match self.client.get_document(&target_id).await?.map(|target| target.kind) {
+                Some(BodyKind::File { name, .. }) => Some(name),
+                _ => None,
+            };
         let query = select_members(&self.id, &[IS_MEMBER, IS_DELETED]);
         let hash_id = |id: &str| self.client.0.cluster.keys.hash_document_id(id.as_bytes());
         for batch in self.plan_batches(&self.client.list_matching_ids(query).await?).await? {
@@ -86,6 +91,7 @@ impl ContainerChange {
                 moves.push((hash_id(id), new_ids));
             }
             let (origin_id, target_id) = (self.id.clone(), target_id.clone());
+            let target_name = target_name.clone();
             let decide = move |records: &Records, _: &HoldTable| {
                 let mut writes = Vec::new();
                 for (hash, new_ids) in &moves {
@@ -97,7 +103,8 @@ impl ContainerChange {
                         Error::from_input("the new ID", reason)
                     })?;
                     writes.push((*hash, None));
-                    writes.push((*new_hash, Some(old.move_member(new_id, &target_id))));
+                    let new = old.move_member(new_id, &target_id, target_name.as_deref())?;
+                    writes.push((*new_hash, Some(new)));
                 }
                 Ok(writes)
             };

@@ -149,6 +149,7 @@ fn replace_container(
         removed_labels: removed.difference(&new_labels).cloned().collect(),
         releases_inherited,
         stored_count,
+        split_options: relation.pending.as_ref().map(|new| new.split_options).unwrap_or_default(),
         ..PendingChange::generate()
     };
     relation.pending = Some(change).filter(|change| !change.is_empty());

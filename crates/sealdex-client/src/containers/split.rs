@@ -8,7 +8,7 @@ use futures::StreamExt;
 use sealdex_protocol::limits::MAX_MATCH_BATCH_BYTES;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::ExtractedText;
-use sealdex_text::query::Grammar;
+use sealdex_text::query::{Grammar, Query};
 
 use super::change::ContainerChange;
 use super::queries::{build_member_query, hash_member_key, list_member_ids, select_members};
@@ -17,13 +17,14 @@ use crate::cluster::run_blocking;
 use crate::holds::HoldTable;
 use crate::indexer::check_build_memory;
 use crate::record::Record;
-use crate::record::relation::{IS_DELETED, PendingChange, Relation, Role, compute_wall_id};
+use crate::record::relation::{IS_DELETED, PendingChange, Relation, Role};
+use crate::restriction::list_denials;
 use crate::snapshot::LoggedOperation;
 use crate::update::{Records, Uploaded};
-use crate::{Body, Client, Document, Error, KeywordSet, Restriction, Result, StoredDocument};
+use crate::{Body, BodyKind, Client, Document, Error, Restriction, Result, StoredDocument};
 
 /// The number of members whose [`SplitMember::body`] is awaited at once.
-pub const MAX_CONCURRENT_MEMBERS: usize = 4;
+pub const MAX_CONCURRENT_MEMBERS: usize = 8;
 
 /// One member of a file.
 pub struct SplitMember<F> {
@@ -33,6 +34,10 @@ pub struct SplitMember<F> {
     pub content_hash: [u8; 32],
     /// Whether some of its bytes could not be read from the file.
     pub is_unread: bool,
+    /// Whether an equal file or member was deleted. See [`Body::apply_copy_rules`].
+    pub is_copy_of_deleted: bool,
+    /// The labels that it gets besides the container's, if it is new.
+    pub inherited_labels: Vec<String>,
     /// Gives its [`Body::File`]. It is awaited only if the member has to be stored.
     pub body: F,
 }
@@ -127,21 +132,18 @@ impl Client {
             };
             // What covers the labels alone covers the members anyway, until a label is removed.
             let labeled = whole.replace_relation(Some(Relation::for_new_container()));
-            let is_inherited = |query: &_| {
+            let is_inherited = |query: &Query| {
                 let is_covered = match whole.get_analyzer_version() {
                     0 => whole.may_match(query, sealdex_text::ANALYZER_VERSION),
                     _ => whole.is_covered_by(query),
                 };
                 is_covered && !labeled.is_covered_by(query)
             };
-            let walls = denied_keywords.iter().filter(|&(keyword, grammar)| {
-                KeywordSet::parse_denied(vec![keyword.clone()], *grammar)
-                    .get_queries()
-                    .iter()
-                    .any(is_inherited)
-            });
+            let walls = denied_keywords
+                .iter()
+                .flat_map(|(keyword, grammar)| list_denials(keyword, *grammar));
             let mut inherited_walls =
-                Vec::from_iter(walls.map(|(keyword, _)| compute_wall_id(keyword)));
+                Vec::from_iter(walls.filter_map(|(query, id)| id.filter(|_| is_inherited(&query))));
             inherited_walls.sort_unstable();
             inherited_walls.dedup();
             let pending =
@@ -161,6 +163,11 @@ impl ContainerSplit {
         &self.document
     }
 
+    /// Whether the split needs [`SplitMember::is_copy_of_deleted`] and [`SplitMember::inherited_labels`].
+    pub fn has_copy_rules(&self) -> bool {
+        self.change.pending.split_options.inherits_labels
+    }
+
     /// Stores the next `members` of the file, except those that are deleted or unchanged.
     pub async fn store_members<E: From<Error>, F: Future<Output = Result<Body, E>>>(
         &mut self,
@@ -172,7 +179,8 @@ impl ContainerSplit {
         let encode_member = async |(seen_count, id, member): (u64, String, SplitMember<F>)| {
             let role = Role::Member { container_id_bytes, is_unread: member.is_unread };
             let (client, template, body) = (client.clone(), template.clone(), member.body.await?);
-            let encode = move || encode_member(&client, &template, id, role, body);
+            let document = Document { id, keywords: member.inherited_labels, body };
+            let encode = move || encode_member(&client, &template, document, role);
             Ok::<_, E>((seen_count, run_blocking(usize::MAX, encode).await??))
         };
         let tasks = Vec::from_iter(changed.into_iter().map(encode_member));
@@ -200,15 +208,19 @@ impl ContainerSplit {
     /// Ends the split. If it `is_complete`, this deletes the members that the file lacks. Returns
     /// the number of members of the file that stay deleted.
     pub async fn finish(self, is_complete: bool) -> Result<u64> {
-        let Self { change, unseen_ids, deleted_count, .. } = self;
+        let Self { change, document, unseen_ids, deleted_count, .. } = self;
         if is_complete {
             change.delete_members(&Vec::from_iter(unseen_ids)).await?;
         }
         let unrestricted = Restriction::default();
         let member_count = change.client.count_allowed_members(&change.id, &unrestricted).await?;
+        // These bytes are the only copy of held ones. No restricted caller gets them with this count.
+        let is_held = change.pending.split_options.extended_hash.is_some()
+            && change.client.is_held(&document)?;
+        let member_count = member_count + deleted_count;
         let replace_container = move |record: &Record, relation| {
-            let deleted_content_hash =
-                (deleted_count > 0).then(|| record.get_content_hash().unwrap_or_default());
+            let deleted_content_hash = (deleted_count > 0 && !is_held)
+                .then(|| record.get_content_hash().unwrap_or_default());
             let role = Role::Container { member_count, deleted_content_hash };
             Some(record.replace_relation(Some(Relation { role, pending: None, ..relation })))
         };
@@ -243,6 +255,9 @@ impl ContainerSplit {
             }
             if let Some(index) = ids.iter().position(|id| self.unseen_ids.remove(id)) {
                 ids = vec![ids.swap_remove(index)];
+            } else if member.is_copy_of_deleted && self.change.pending.split_options.skips_deleted {
+                self.deleted_count += 1;
+                continue;
             }
             if self.seen_count > self.change.pending.stored_count.unwrap_or(0) {
                 remaining.push((self.seen_count, ids, member));
@@ -254,9 +269,9 @@ impl ContainerSplit {
         let mut changed = Vec::new();
         for (seen_count, ids, member) in remaining {
             let is_available = |id: &String| {
-                stored
-                    .get(id)
-                    .is_none_or(|old| old.record.get_container_id() == Some(&self.change.id))
+                stored.get(id).is_none_or(|old| {
+                    may_become_member(&old.record, &self.change.id, member.content_hash)
+                })
             };
             let Some(id) = ids.into_iter().find(is_available) else {
                 let reason = format!("of the member {:?} belongs to another document", member.key);
@@ -264,7 +279,12 @@ impl ContainerSplit {
             };
             // A warning may end with another extraction, as after the installation of OCR.
             let is_unchanged = stored.get(&id).is_some_and(|old| {
-                old.content_hash == Some(member.content_hash) && old.warning.is_none()
+                old.content_hash == Some(member.content_hash)
+                    && old.warning.is_none()
+                    && old.record.get_container_id().is_some()
+                    && matches!((&old.kind, &self.document.kind),
+                        (BodyKind::File { name, .. }, BodyKind::File { name: container_name, .. })
+                        if name.strip_prefix(container_name).is_some_and(|rest| rest.starts_with('/')))
             });
             changed.extend((!is_unchanged).then_some((seen_count, id, member)));
         }
@@ -275,13 +295,18 @@ impl ContainerSplit {
     async fn commit_members(&self, batch: MemberBatch, stored_count: u64) -> Result<()> {
         let MemberBatch { records, streamed, .. } = batch;
         let (hashes, id) = (Vec::from_iter(records.keys().copied()), self.change.id.clone());
+        let template = self.template.clone();
         let decide = move |stored: &Records, holds: &HoldTable| {
             let replace_member = |new: &Record, old: Option<&Record>| {
                 let Some(old) = old else { return Ok(new.clone()) };
-                if old.get_container_id() != Some(&id) || old.get_role().is_deleted() {
+                let content_hash = new.get_content_hash().unwrap_or_default();
+                if !may_become_member(old, &id, content_hash) || old.get_role().is_deleted() {
                     return Err(Error::Superseded);
                 }
-                let labels = Vec::from_iter(old.list_labels().into_iter().map(str::to_owned));
+                let mut labels = Vec::from_iter(old.list_labels().into_iter().map(str::to_owned));
+                if new.get_content_hash() != old.get_content_hash() {
+                    labels.extend(new.subtract_labels(&template));
+                }
                 let new = new.replace_labels(&labels)?.inherit_protection(old);
                 let is_allowed = holds.check_replacement(old, Some(&new)).is_ok();
                 Ok(if is_allowed { new } else { old.clone() })
@@ -298,16 +323,21 @@ impl ContainerSplit {
     }
 }
 
+/// Whether a member of `container_id` with `content_hash` may replace `old`, which has its ID. An
+/// ordinary document with the same bytes comes from an import that has dropped its analysis.
+fn may_become_member(old: &Record, container_id: &str, content_hash: [u8; 32]) -> bool {
+    old.get_container_id() == Some(container_id)
+        || old.get_relation().is_none() && old.get_content_hash() == Some(content_hash)
+}
+
 /// Returns the record of a new member, and the upload of its content if that was streamed.
 fn encode_member(
     client: &Client,
     template: &Record,
-    id: String,
+    mut document: Document,
     role: Role,
-    body: Body,
 ) -> Result<(Record, Option<Uploaded>)> {
-    let keywords = template.list_labels().into_iter().map(str::to_owned).collect();
-    let mut document = Document { id, keywords, body };
+    document.keywords.splice(..0, template.list_labels().into_iter().map(str::to_owned));
     document.body.set_relation(Relation { role, ..Relation::default() });
     let mut record = Record::encode(&document)?;
     // One member must not keep all others from being stored.

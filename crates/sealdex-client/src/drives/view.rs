@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Cluster, run_concurrently};
 use crate::file_entry::{
-    EntryAttribute, RowKind, StoredEntry, decode_fingerprint, decode_value, encode_entry_key,
-    encode_path_prefix,
+    EntryAttribute, RowKind, StoredEntry, decode_fingerprint, decode_value, digest_member_path,
+    encode_entry_key, encode_path_prefix,
 };
 use crate::record::Record;
 use crate::snapshot::{CatalogView, RowView, Snapshot, TailRows};
@@ -84,6 +84,16 @@ impl FileEntries {
     pub fn iter_path<'a>(&'a self, path: &[u64]) -> impl Iterator<Item = RecordedFile> + use<'a> {
         let length = path.len();
         self.iter_subtree(path, None).take_while(move |file| file.entry.key.path.len() == length)
+    }
+
+    /// Iterates over the entries of the members, in any container, that equal the one with `key` and
+    /// the hexadecimal `sha256`.
+    pub fn iter_member_entries<'a>(
+        &'a self,
+        key: &str,
+        sha256: &str,
+    ) -> impl Iterator<Item = RecordedFile> + use<'a> {
+        self.iter_path(&digest_member_path(key, sha256))
     }
 
     /// Iterates in any order over the entries that have `attribute`.

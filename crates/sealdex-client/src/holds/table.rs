@@ -172,8 +172,10 @@ impl HoldTable {
         if !self.covers_record(old) {
             return Ok(());
         }
-        let has_content =
-            |new: &&Record| new.hash_content() == old.hash_content() && !new.conceals_content(old);
+        let has_content = |new: &&Record| {
+            new.hash_content() == old.hash_content() && !new.conceals_content(old)
+                || new.extends_container(old)
+        };
         let new = new.filter(has_content).map(Record::upgrade);
         // An outdated file may match any word, but its next analysis need not restore one that it lacks.
         let is_violated = |query: &Query| {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashSet;
+use sealdex_protocol::limits::MAX_FILE_NAME_BYTES;
 use sealdex_text::query::Query;
 use sealdex_text::term::HAS_MEMBERS;
 use sealdex_text::{ANALYZER_VERSION, ExtractedText};
@@ -9,7 +10,7 @@ use sealdex_text::{ANALYZER_VERSION, ExtractedText};
 use super::encode::Parts;
 use super::layout::{ContentLocation, Details, HoldId, Record};
 use super::relation::{MAX_CONTAINER_ID_BYTES, PendingChange, Relation, Role};
-use crate::document::{Body, Document};
+use crate::document::{Body, BodyKind, Document};
 use crate::error::{Error, Result, check_limit};
 
 impl Record {
@@ -46,6 +47,14 @@ impl Record {
     /// Whether this is a file with several members that nobody has tried to split.
     pub fn awaits_expansion(&self) -> bool {
         self.get_relation().is_none() && self.matches(&Query::from_term(HAS_MEMBERS))
+    }
+
+    /// Whether this is a container that has all the stored bytes of `old`, and further ones.
+    pub fn extends_container(&self, old: &Self) -> bool {
+        let pending = self.get_relation().and_then(|relation| relation.pending);
+        let extended_hash = pending.and_then(|pending| pending.split_options.extended_hash);
+        matches!(old.get_role(), Role::Container { .. })
+            && extended_hash.is_some_and(|hash| Some(hash) == old.get_content_hash())
     }
 
     /// Whether this version keeps searches from finding a content that `old` has, or lacks its bytes.
@@ -119,10 +128,24 @@ impl Record {
             .collect()
     }
 
-    /// Returns this member under `id`, which is in the container `container_id`.
-    pub fn move_member(&self, id: &str, container_id: &str) -> Self {
-        let mut parts = Parts::decode(self);
-        parts.id = id.as_bytes();
+    /// Returns this member under `id`, in the container with `container_id` and the file name
+    /// `container_name`.
+    pub fn move_member(
+        &self,
+        id: &str,
+        container_id: &str,
+        container_name: Option<&str>,
+    ) -> Result<Self> {
+        let new_name = match self.get_kind() {
+            BodyKind::File { name, .. } => container_name
+                .zip(name.split_once('/'))
+                .map(|(container_name, (_, path))| format!("{container_name}/{path}")),
+            _ => None,
+        };
+        let new_name = new_name.filter(|name| name.len() <= MAX_FILE_NAME_BYTES);
+        let renamed = self.rename_file(id, "", new_name.as_deref())?;
+        let mut parts = Parts::decode(&renamed);
+        parts.details.source = self.get_details().and_then(|details| details.source);
         if let Some(Relation {
             role:
                 Role::Member { container_id_bytes, .. } | Role::DeletedMember { container_id_bytes },

@@ -45,7 +45,7 @@ pub(crate) enum Role {
     /// A container of an earlier release, which stays searchable until all its members are stored.
     Unexpanded,
     Container {
-        /// The number of members when the last split ended.
+        /// The number of members in the bytes, deleted ones included.
         member_count: u64,
         /// Set once the bytes are deleted, to their SHA-256.
         deleted_content_hash: Option<[u8; 32]>,
@@ -81,6 +81,18 @@ pub(crate) struct PendingChange {
     pub releases_inherited: bool,
     /// Set if the file has to be split, to the number of its first members that are stored.
     pub stored_count: Option<u64>,
+    pub split_options: SplitOptions,
+}
+
+/// How the put of a container wants its file to be split.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SplitOptions {
+    /// Whether a new member gets the protected labels of equal files and members.
+    pub inherits_labels: bool,
+    /// Whether a new member is omitted if an equal file or member was deleted.
+    pub skips_deleted: bool,
+    /// The SHA-256 of an earlier version, whose stored bytes are the start of this one's.
+    pub extended_hash: Option<[u8; 32]>,
 }
 
 impl PendingChange {
@@ -90,7 +102,8 @@ impl PendingChange {
     }
 
     pub fn is_empty(&self) -> bool {
-        *self == Self { id: self.id, batch_count: self.batch_count, ..Self::default() }
+        let Self { id, batch_count, split_options, .. } = *self;
+        *self == Self { id, batch_count, split_options, ..Self::default() }
     }
 
     pub fn is_move(&self) -> bool {

@@ -2,13 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::query::{Grammar, Query, parse_denied_keyword};
 
 use crate::document::validate_keywords;
 use crate::formula::Wall;
-use crate::record::relation::{build_inherited_wall_term, compute_wall_id};
+use crate::record::relation::{WallId, build_inherited_wall_term, compute_wall_id};
 use crate::{Error, Result};
 
 /// The parsed keywords of one wall, group or API key. Clones share them.
@@ -46,17 +46,14 @@ impl KeywordSet {
 
     /// Like [`Self::from_denied`], for `keywords` that were validated when they were stored.
     pub fn parse_denied(keywords: Vec<String>, grammar: Grammar) -> Self {
-        // Only an update that an older version logged has an invalid keyword, and took it literally.
-        let queries = keywords.iter().flat_map(|keyword| {
-            let mut queries = parse_denied_keyword(keyword, grammar)
-                .unwrap_or_else(|_| vec![Query::from_keyword(keyword)]);
-            // A member may lack the words and dates by which this keyword hid its whole container.
-            if queries.iter().any(|query| query.has_leaf(Query::depends_on_analysis)) {
-                queries.push(Query::Term(build_inherited_wall_term(&compute_wall_id(keyword))));
-            }
-            queries
-        });
-        let queries = queries.flat_map(list_covering_queries).collect();
+        let mut queries = Vec::new();
+        for (query, wall_id) in keywords.iter().flat_map(|keyword| list_denials(keyword, grammar)) {
+            queries.push(query);
+            queries.extend(wall_id.map(|id| Query::Term(build_inherited_wall_term(&id))));
+        }
+        let mut distinct = HashSet::default();
+        queries.retain(|query| distinct.insert(query.clone()));
+        let queries = queries.into();
         Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
     }
 
@@ -68,6 +65,20 @@ impl KeywordSet {
     pub(super) fn get_walls(&self, keys: &LookupKeys) -> &[Wall] {
         self.0.walls.get_or_init(|| build_walls(keys, self.0.queries.iter()))
     }
+}
+
+/// Returns the alternatives that the denied `keyword` covers. Each that depends on a text has the ID
+/// under which the members of a container inherit it. That of a word is the same in every keyword.
+pub(crate) fn list_denials(keyword: &str, grammar: Grammar) -> Vec<(Query, Option<WallId>)> {
+    // Only an update that an older version logged has an invalid keyword, and took it literally.
+    let queries = parse_denied_keyword(keyword, grammar)
+        .unwrap_or_else(|_| vec![Query::from_keyword(keyword)]);
+    let add_id = |query: Query| {
+        let name = if let Query::Term(term) = &query { term.as_str() } else { keyword };
+        let wall_id = query.has_leaf(Query::depends_on_analysis).then(|| compute_wall_id(name));
+        (query, wall_id)
+    };
+    queries.into_iter().flat_map(list_covering_queries).map(add_id).collect()
 }
 
 /// Returns the alternatives of `query`, in which each label also matches those that stand for it.

@@ -17,6 +17,7 @@ use sealdex_text::query::{ExtraSteps, Grammar, Query};
 use sealdex_text::term::is_range_term;
 
 use self::keyword_set::build_walls;
+pub(crate) use self::keyword_set::list_denials;
 pub use self::keyword_set::{KeywordSet, SharedSets};
 pub use self::wall_labels::WallLabels;
 use self::wall_labels::is_certain;

@@ -33,7 +33,14 @@ async fn store_members(split: &mut ContainerSplit, keys: &[String], word: &str) 
             let extracted = ExtractedText { text: text.clone(), ..ExtractedText::default() };
             Ok::<_, Error>(Body::from_extracted_file(key.clone(), Bytes::from(text), extracted))
         };
-        SplitMember { key: key.clone(), content_hash, is_unread: false, body }
+        SplitMember {
+            key: key.clone(),
+            content_hash,
+            is_unread: false,
+            is_copy_of_deleted: false,
+            inherited_labels: Vec::new(),
+            body,
+        }
     });
     split.store_members(members.collect()).await?;
     Ok(read_count.load(Relaxed))

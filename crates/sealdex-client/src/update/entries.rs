@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use sealdex_scheme::keys::LookupKeys;
 
+use super::member_entries::{iter_changed_members, list_member_rows};
 use super::request::{Dependency, Records, RowWriter};
 use crate::cluster::run_blocking;
 use crate::file_entry::{StoredEntry, build_removal, encode_entry_key};
@@ -24,7 +25,7 @@ impl Client {
         let has_source =
             |record: &Record| record.get_details().is_some_and(|details| details.source.is_some());
         let mut puts = operations.iter().flat_map(|operation| &operation.record);
-        let rows = match dependency {
+        let mut rows = match dependency {
             Dependency::Analysis => Vec::new(),
             Dependency::Rows(writer) => self.run_row_writer(writer, records, operations).await?,
             _ if !puts.any(has_source) => Vec::new(),
@@ -38,6 +39,14 @@ impl Client {
                 self.run_row_writer(&writer, records, operations).await?
             }
         };
+        if !matches!(dependency, Dependency::Analysis)
+            && iter_changed_members(records, operations).next().is_some()
+        {
+            let writer: RowWriter = Arc::new(|view, records, operations| {
+                Ok(list_member_rows(view, records, operations))
+            });
+            rows.extend(self.run_row_writer(&writer, records, operations).await?);
+        }
         Ok(rows.into_iter().map(|row| LoggedOperation::from_row(&keys, row)).collect())
     }
 

@@ -44,6 +44,19 @@ impl LabelChange {
         Self { added: self.added.clone(), removed: Vec::new() }
     }
 
+    /// Like [`Self::apply_to_record`], but the members of a container get the whole change, also the
+    /// part that the container itself does not need.
+    pub(super) fn apply_to_container(&self, record: &Record) -> Result<Option<Record>> {
+        let changed = self.apply_to_record(record)?;
+        let Some(mut relation) = record.get_relation().filter(|old| old.role.keeps_members())
+        else {
+            return Ok(changed);
+        };
+        let pending = relation.pending.get_or_insert_default();
+        (pending.added_labels, pending.removed_labels) = (self.added.clone(), self.removed.clone());
+        Ok(Some(changed.as_ref().unwrap_or(record).replace_relation(Some(relation))))
+    }
+
     /// Returns `record` with the change, or `None` if that changes nothing.
     pub(crate) fn apply_to_record(&self, record: &Record) -> Result<Option<Record>> {
         let kept = record.list_labels().into_iter().filter(|label| !self.removes_label(label));

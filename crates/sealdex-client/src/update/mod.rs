@@ -8,6 +8,7 @@ mod content;
 mod contention;
 mod entries;
 mod labels;
+mod member_entries;
 mod prepare;
 mod request;
 mod row_updates;
@@ -127,7 +128,7 @@ impl Client {
         let relabel = move |records: &Records| {
             let old = records.get(&hash).ok_or_else(|| Error::NotFound { id: id.clone() })?;
             check(records)?;
-            let new = change.apply_to_record(old)?;
+            let new = change.apply_to_container(old)?;
             let current = new.as_ref().unwrap_or(old);
             let keywords = current.list_labels().into_iter().map(str::to_owned).collect();
             let output = Relabeled { keywords, version: current.compute_version() };

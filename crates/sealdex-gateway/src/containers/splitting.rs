@@ -14,6 +14,7 @@ use tokio_util::io::ReaderStream;
 use super::members::{MemberReader, SpooledMember};
 use crate::admission::{RequestClass, UserShare};
 use crate::context::GatewayState;
+use crate::drives::{MemberEvidence, MemberOrigin};
 use crate::error::ApiError;
 use crate::extraction::parsing::{estimate_parser_memory, extract_spooled_file, spool_content};
 use crate::limits::{
@@ -112,11 +113,16 @@ impl<'a> Splitter<'a> {
             let memory_bytes = estimate_memory(&group).min(self.account.get_max_bytes() / 2);
             let _reservation =
                 self.account.reserve_with_timeout(memory_bytes, TRANSFER_MEMORY_TIMEOUT).await?;
-            let members = Vec::from_iter(group.into_iter().map(|member| SplitMember {
-                key: member.key.clone(),
-                content_hash: member.content_hash,
-                is_unread: member.warning.is_some(),
-                body: self.load_body(member),
+            let origins = self.find_origins(&split, &group).await?;
+            let members = Vec::from_iter(group.into_iter().zip(origins).map(|(member, origin)| {
+                SplitMember {
+                    is_copy_of_deleted: origin.is_deleted,
+                    inherited_labels: origin.protected_labels,
+                    key: member.key.clone(),
+                    content_hash: member.content_hash,
+                    is_unread: member.warning.is_some(),
+                    body: self.load_body(member),
+                }
             }));
             split.store_members(members).await?;
         }
@@ -124,6 +130,25 @@ impl<'a> Splitter<'a> {
             Some(summary) => split.finish(summary.is_complete).await?,
             None => split.keep_single_document().await.map(|()| 0)?,
         })
+    }
+
+    /// Returns what the entries of equal files and members say about each of `group`.
+    async fn find_origins(
+        &self,
+        split: &ContainerSplit,
+        group: &[SpooledMember],
+    ) -> Result<Vec<MemberOrigin>, ApiError> {
+        if !split.has_copy_rules() {
+            return Ok(group.iter().map(|_| MemberOrigin::default()).collect());
+        }
+        let evidence = MemberEvidence::load(self.state, &split.get_document().keywords).await?;
+        let members =
+            group.iter().map(|member| (member.key.clone(), hex::encode(member.content_hash)));
+        let members = Vec::from_iter(members);
+        let find_origins = move || {
+            Vec::from_iter(members.iter().map(|(key, sha256)| evidence.find_origin(key, sha256)))
+        };
+        self.user.run_blocking(find_origins).await
     }
 
     async fn load_body(&self, member: SpooledMember) -> Result<Body, SplitError> {

@@ -1,9 +1,12 @@
 //! What an upload of a mailbox or an archive does before and after the put of its container.
 
+use std::io::Read;
+
 use sealdex_api::UpdateResponse;
 use sealdex_client::{Body, DocumentRole, SearchRequest, build_member_query};
 use sealdex_text::query::Query;
 use sealdex_text::term::HAS_WARNING;
+use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
 use super::members::MemberReader;
@@ -38,8 +41,13 @@ impl ContainerUpload {
         }
     }
 
-    /// Fails if the file lacks or changes a held member of the container that it replaces.
-    pub async fn check_replacement(&self, context: &RequestContext) -> Result<(), ApiError> {
+    /// Fails if the file lacks or changes a held member of the container that it replaces. Records in
+    /// `body` if it only appends to that.
+    pub async fn check_replacement(
+        &self,
+        context: &RequestContext,
+        body: &mut Body,
+    ) -> Result<(), ApiError> {
         let (state, restriction) = (&*context.state, &context.caller.restriction);
         let client = &state.client;
         let Some(stored) = client.get_document(&self.id).await? else { return Ok(()) };
@@ -64,7 +72,31 @@ impl ContainerUpload {
                 .extend(group.into_iter().map(|member| (member.key, member.content_hash)));
         }
         reader.finish().await?;
-        Ok(client.check_surviving_members(&self.id, content_hashes, restriction).await?)
+        client.check_surviving_members(&self.id, content_hashes, restriction).await?;
+        let Some(stored_hash) = stored.content_hash else { return Ok(()) };
+        let has_no_bytes = stored.get_role() == DocumentRole::Container { has_content: false };
+        if has_no_bytes || self.hash_prefix(context, stored.content_length).await? == stored_hash {
+            body.mark_as_extension(stored_hash);
+        }
+        Ok(())
+    }
+
+    /// Returns the SHA-256 of the first `length` bytes of the file.
+    async fn hash_prefix(
+        &self,
+        context: &RequestContext,
+        length: u64,
+    ) -> Result<[u8; 32], ApiError> {
+        let mut prefix = self.spool.reopen().map_err(ApiError::from_spool_error)?.take(length);
+        let hash_prefix = move || {
+            let mut hasher = Sha256::new();
+            std::io::copy(&mut prefix, &mut hasher).map(|_| hasher.finalize().into())
+        };
+        context
+            .get_user_share()
+            .run_blocking(hash_prefix)
+            .await?
+            .map_err(ApiError::from_spool_error)
     }
 
     /// Stores the members once the put has applied, and describes them in `response`.
@@ -109,7 +141,7 @@ impl ContainerUpload {
             (further_count > 0).then(|| format!("further members with a warning: {further_count}")),
         );
         warnings.extend((deleted_count > 0).then(|| {
-            format!("members that stay deleted: {deleted_count}, so the file's bytes are not kept")
+            format!("members, or copies of documents, that stay deleted: {deleted_count}")
         }));
         response.warning = Some((!warnings.is_empty()).then(|| warnings.join("; ")));
         Ok(())

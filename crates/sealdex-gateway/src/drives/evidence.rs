@@ -17,7 +17,8 @@ use crate::error::ApiError;
 /// The entries with one attribute that are all listed, even if they are alike.
 const MAX_SIMILAR_ENTRIES: usize = 64;
 /// Unrelated files have these bytes, so they say nothing about a file.
-const EMPTY_FILE_SHA256: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+pub(super) const EMPTY_FILE_SHA256: &str =
+    "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
 
 /// Runs the inspections of one request on threads that may block.
 #[derive(Clone)]

@@ -36,7 +36,9 @@ pub(crate) async fn put_document(
     let condition = read_condition(&head.headers)?;
     let mut response = UpdateResponse { id: id.clone(), ..UpdateResponse::default() };
     let (mut container, mut entry) = (None, None);
-    let (document, reservation) = if let Some(boundary) = find_multipart_boundary(&head.headers)? {
+    let (mut document, reservation) = if let Some(boundary) =
+        find_multipart_boundary(&head.headers)?
+    {
         let upload = Box::pin(receive_upload(context, &id, body, boundary)).await?;
         entry = upload.entry;
         response.word_count = Some(upload.word_count);
@@ -52,7 +54,8 @@ pub(crate) async fn put_document(
         (build_document(id, put.keywords, put.text), None)
     };
     if let Some(container) = &container {
-        Box::pin(container.check_replacement(context)).await?;
+        Box::pin(container.check_replacement(context, &mut document.body)).await?;
+        entry.iter().for_each(|entry| document.body.apply_copy_rules(entry.is_sync));
     }
     let version = match entry {
         Some(entry) => Some(Box::pin(put_file(context, document, entry, condition)).await?),

@@ -332,6 +332,23 @@ async fn walls_and_holds_of_a_stored_container_cover_all_its_members() {
     api.upload_mailbox(&bodies[..1]).expect_error(409, "hold \"suit\"").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn held_mailbox_can_only_be_appended_to() {
+    let (_system, api) = start_single_server().await;
+    api.upload_mailbox(&["first", "second"]).expect_json().await;
+    api.place_hold("client:acme").await;
+    api.upload_mailbox(&["second", "first", "third"]).expect_error(409, "hold \"suit\"").await;
+    let grown = ["first", "second", "third"];
+    api.upload_file("a.mbox", &build_mailbox(&grown), "client:beta")
+        .expect_error(409, "hold")
+        .await;
+    api.upload_mailbox(&grown).expect_json().await;
+    assert_eq!(api.search_ids("client:acme").await.len(), 3);
+    let content = api.request_document("GET", "a.mbox", "/content").expect_bytes().await;
+    assert_eq!(content, build_mailbox(&grown));
+    api.upload_mailbox(&grown[..2]).expect_error(409, "hold \"suit\"").await;
+}
+
 /// The put of a container without its split is what a gateway leaves when it crashes.
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_split_is_refused_by_queries_and_then_finished() {

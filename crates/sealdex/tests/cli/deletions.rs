@@ -8,7 +8,7 @@ use crate::harness::{Cluster, capture_output};
 
 const DAMAGED_PDF: &[u8] = b"%PDF-1.4 no objects";
 
-fn build_zip(members: &[(&str, &[u8])]) -> Vec<u8> {
+pub fn build_zip(members: &[(&str, &[u8])]) -> Vec<u8> {
     let mut archive = zip::ZipWriter::new(Cursor::new(Vec::new()));
     for (name, content) in members {
         archive.start_file(*name, zip::write::SimpleFileOptions::default()).unwrap();

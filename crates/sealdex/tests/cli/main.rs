@@ -26,6 +26,7 @@ mod server_log;
 mod sync_deletions;
 mod sync_drives;
 mod sync_evidence;
+mod sync_members;
 mod sync_model;
 mod sync_moves;
 mod sync_second_ids;
