@@ -114,11 +114,13 @@ impl Body {
         }
     }
 
-    /// Declares that a container starts with the stored bytes of the one with the SHA-256
-    /// `content_hash`, so that it may replace that one under a hold.
-    pub fn mark_as_extension(&mut self, content_hash: [u8; 32]) {
+    /// Declares that [`Client::check_surviving_members`](crate::Client::check_surviving_members) has
+    /// passed against the container with the SHA-256 `content_hash`. If this one `is_extension`, it
+    /// starts with the stored bytes of that, and so may replace it under a hold.
+    pub fn mark_as_successor(&mut self, content_hash: [u8; 32], is_extension: bool) {
         if let Some(options) = self.get_split_options() {
-            options.extended_hash = Some(content_hash);
+            options.compared_hash = Some(content_hash);
+            options.extended_hash = is_extension.then_some(content_hash);
         }
     }
 

@@ -60,9 +60,7 @@ pub enum Error {
     )]
     HeldMember { id: String, member: Option<(String, String)> },
     /// The operation needs every member of the container `id`, and the caller may not access one.
-    #[error(
-        "the container {id:?} has content outside the keywords that the caller may access; use its members one by one"
-    )]
+    #[error("the container {id:?} has content outside the keywords that the caller may access")]
     HiddenMembers { id: String },
     /// The bytes of the container `id` were deleted with one of its members.
     #[error(

@@ -92,6 +92,17 @@ A wall on a word covered all messages of a mailbox. Copying the word to the memb
 phrases or dates. Instead a member stores a hash of each denied keyword that covered the whole file, and each such keyword also denies that
 term. Holds use the term that already kept them through reindexing. What the labels alone cover is not inherited, so removing a label still works.
 
+## What a model tester found
+
+| Find | Fix |
+|---|---|
+| No search, wall or hold saw the name of a container, or a directory in it | A member's file name is its whole path |
+| A truncated ZIP file counted as another kind of document, and deleted every member | A file with a warning cannot replace a container |
+| Only an upload compared the held members with the new file | The comparison is recorded in the put, and any other put with new bytes is refused while a member is held |
+| Two encrypted members compared equal, because both have no bytes | An unread member survives only an append |
+| An import skipped the containers that were unfinished at its start, which after a crash are its own | It skips only untouched containers of an earlier release |
+| A member stored the length of its container's ID, which a prefix in an import broke | It stores the length of its own suffix |
+
 ## A mistake that the HTTP tests hid
 
 Members were first encoded like the documents of a backup, to skip the validation of copied labels. That marked each as outdated, so the gateway's

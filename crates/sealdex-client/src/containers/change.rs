@@ -66,6 +66,9 @@ impl Client {
             } else if !relation.role.keeps_members() {
                 return Err(Error::from_input("id", format!("{id:?} is not that of a container")));
             }
+            if relation.inherited_walls.is_empty() && record.list_kept_holds().is_empty() {
+                return Ok((Vec::new(), ()));
+            }
             let earlier = relation.pending.unwrap_or_default();
             let change = PendingChange { id: rand::random(), releases_inherited: true, ..earlier };
             relation.pending = Some(change);

@@ -128,8 +128,12 @@ impl Client {
             self.count_allowed_members(&id, restriction).await?;
         }
         let pending = relation.pending.unwrap_or_default();
+        let known_hashes = [new.get_content_hash(), pending.split_options.compared_hash];
+        let has_unknown_bytes =
+            old.is_some_and(|old| !known_hashes.contains(&old.get_content_hash()));
         // A held member keeps its ID, too.
         if pending.deletes_members
+            || has_members && has_unknown_bytes
             || pending.moved_to.is_some()
             || old.is_some_and(|old| new.conceals_content(old))
         {
@@ -162,8 +166,15 @@ impl Client {
         else {
             return Err(Error::from_busy_container(&id));
         };
+        let has_bytes = relation.role.get_deleted_content_hash().is_none();
+        if has_bytes && !rules.0.is_empty() {
+            if !rules.0.decide_access(container)? {
+                return Err(Error::HiddenMembers { id });
+            }
+            self.count_allowed_members(&id, rules.0).await?;
+        }
         self.check_member_replacements(&id, rules, |_| Ok(None)).await?;
-        if relation.role.get_deleted_content_hash().is_some() {
+        if !has_bytes {
             return Ok(container.clone());
         } else if let Err(Error::OnHold { hold, .. }) = rules.1.check_replacement(container, None) {
             let member = hold.filter(|_| rules.0.is_empty()).map(|hold| (id.clone(), hold));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::document::{BodyKind, hash_content};
 use crate::record::Record;
 use crate::record::relation::{PendingChange, Relation, Role};
 use crate::snapshot::LoggedOperation;
@@ -39,6 +40,13 @@ impl RelatedRecords {
         }
         Ok(())
     }
+}
+
+/// An empty file is a mailbox without messages.
+fn is_unreadable_file(record: &Record) -> bool {
+    matches!(record.get_kind(), BodyKind::File { .. })
+        && record.get_details().is_some_and(|details| details.warning.is_some())
+        && record.get_content_hash() != Some(hash_content(&[]))
 }
 
 fn is_moving(record: &Record) -> bool {
@@ -89,6 +97,14 @@ pub(super) fn adapt_put(old: Option<&Record>, new: &Record) -> Result<Record> {
         (true, true) => Ok(replace_container((old, old_relation), (new, new_relation))),
         (false, _) if old_relation.pending.is_none() => adapt_put(None, new),
         (false, true) => Err(Error::from_busy_container(&old.get_id())),
+        (true, false) if is_unreadable_file(new) => {
+            let reason = format!(
+                "has a warning and is no mailbox or archive, so it may be a damaged copy of the \
+                 container {:?}, whose members it would delete; delete that first if it is not",
+                old.get_id()
+            );
+            Err(Error::from_input("the file", reason))
+        }
         (_, false) => {
             let relation = new_relation.unwrap_or_default();
             Ok(new
@@ -102,8 +118,8 @@ pub(super) fn adapt_put(old: Option<&Record>, new: &Record) -> Result<Record> {
 pub(super) fn adapt_delete(old: &Record, has_container: bool) -> Option<Record> {
     let relation = old.get_relation()?;
     let (role, pending) = match relation.role {
-        Role::Member { container_id_bytes, .. } | Role::DeletedMember { container_id_bytes } => {
-            (has_container.then_some(Role::DeletedMember { container_id_bytes })?, None)
+        Role::Member { suffix_bytes, .. } | Role::DeletedMember { suffix_bytes } => {
+            (has_container.then_some(Role::DeletedMember { suffix_bytes })?, None)
         }
         Role::Single if relation.pending.is_none() => return None,
         _ => (Role::DeletedContainer, Some(create_deletion())),

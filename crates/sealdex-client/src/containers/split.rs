@@ -17,7 +17,7 @@ use crate::cluster::run_blocking;
 use crate::holds::HoldTable;
 use crate::indexer::check_build_memory;
 use crate::record::Record;
-use crate::record::relation::{IS_DELETED, PendingChange, Relation, Role};
+use crate::record::relation::{IS_DELETED, IS_UNREAD, PendingChange, Relation, Role};
 use crate::restriction::list_denials;
 use crate::snapshot::LoggedOperation;
 use crate::update::{Records, Uploaded};
@@ -98,11 +98,13 @@ impl Client {
     }
 
     /// Fails if a hold covers a member of the container `id` that a new file would remove or change.
-    /// `content_hashes` has the SHA-256 for the key of each member of that file.
+    /// `content_hashes` has the SHA-256 for the key of each member of that file. An unread member
+    /// survives only if the file `is_extension` of the stored one, because its bytes are unknown.
     pub async fn check_surviving_members(
         &self,
         id: &str,
         content_hashes: Vec<(String, [u8; 32])>,
+        is_extension: bool,
         restriction: &Restriction,
     ) -> Result<()> {
         let content_hashes =
@@ -115,7 +117,9 @@ impl Client {
         let holds = self.0.holds.load_table(&self.0.cluster)?;
         let keep_if_equal = |old: &Record| {
             let content_hash = content_hashes.get(&hash_member_key(&old.get_id())).copied();
-            Ok((content_hash == old.get_content_hash()).then(|| old.clone()))
+            let is_unread = matches!(old.get_role(), Role::Member { is_unread: true, .. });
+            let is_equal = content_hash == old.get_content_hash() && (is_extension || !is_unread);
+            Ok(is_equal.then(|| old.clone()))
         };
         self.check_member_replacements(id, (restriction, &holds), keep_if_equal).await
     }
@@ -175,9 +179,10 @@ impl ContainerSplit {
     ) -> Result<(), E> {
         let changed = self.select_changed_members(members).await?;
         let (client, template) = (&self.change.client, &self.template);
-        let container_id_bytes = self.change.id.len() as u32;
+        let container_id_bytes = self.change.id.len();
         let encode_member = async |(seen_count, id, member): (u64, String, SplitMember<F>)| {
-            let role = Role::Member { container_id_bytes, is_unread: member.is_unread };
+            let suffix_bytes = (id.len() - container_id_bytes) as u32;
+            let role = Role::Member { suffix_bytes, is_unread: member.is_unread };
             let (client, template, body) = (client.clone(), template.clone(), member.body.await?);
             let document = Document { id, keywords: member.inherited_labels, body };
             let encode = move || encode_member(&client, &template, document, role);
@@ -214,13 +219,18 @@ impl ContainerSplit {
         }
         let unrestricted = Restriction::default();
         let member_count = change.client.count_allowed_members(&change.id, &unrestricted).await?;
-        // These bytes are the only copy of held ones. No restricted caller gets them with this count.
-        let is_held = change.pending.split_options.extended_hash.is_some()
-            && change.client.is_held(&document)?;
+        // Bytes with a deleted member stay only as the sole copy of held or unread ones. With this
+        // count, no restricted caller gets them.
+        let list_unread =
+            || change.client.list_matching_ids(select_members(&change.id, &[IS_UNREAD]));
+        let is_extension = change.pending.split_options.extended_hash.is_some();
+        let keeps_bytes = deleted_count == 0
+            || is_extension && change.client.is_held(&document)?
+            || !list_unread().await?.is_empty();
         let member_count = member_count + deleted_count;
         let replace_container = move |record: &Record, relation| {
-            let deleted_content_hash = (deleted_count > 0 && !is_held)
-                .then(|| record.get_content_hash().unwrap_or_default());
+            let deleted_content_hash =
+                (!keeps_bytes).then(|| record.get_content_hash().unwrap_or_default());
             let role = Role::Container { member_count, deleted_content_hash };
             Some(record.replace_relation(Some(Relation { role, pending: None, ..relation })))
         };

@@ -147,12 +147,11 @@ impl Record {
         let mut parts = Parts::decode(&renamed);
         parts.details.source = self.get_details().and_then(|details| details.source);
         if let Some(Relation {
-            role:
-                Role::Member { container_id_bytes, .. } | Role::DeletedMember { container_id_bytes },
+            role: Role::Member { suffix_bytes, .. } | Role::DeletedMember { suffix_bytes },
             ..
         }) = &mut parts.details.relation
         {
-            *container_id_bytes = container_id.len() as u32;
+            *suffix_bytes = (id.len() - container_id.len()) as u32;
         }
         parts.encode()
     }

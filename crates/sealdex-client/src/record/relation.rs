@@ -53,13 +53,12 @@ pub(crate) enum Role {
     /// Exists only until its members are deleted.
     DeletedContainer,
     Member {
-        container_id_bytes: u32,
+        /// The length of what its ID adds to the container's, so that an import may prefix both.
+        suffix_bytes: u32,
         is_unread: bool,
     },
     /// Keeps a replacement of the container from storing the member again.
-    DeletedMember {
-        container_id_bytes: u32,
-    },
+    DeletedMember { suffix_bytes: u32 },
 }
 
 /// What remains to be done to the members at the record's ID, in the order of the fields.
@@ -91,6 +90,8 @@ pub(crate) struct SplitOptions {
     pub inherits_labels: bool,
     /// Whether a new member is omitted if an equal file or member was deleted.
     pub skips_deleted: bool,
+    /// The SHA-256 of the version whose held members the writer has found unchanged in the file.
+    pub compared_hash: Option<[u8; 32]>,
     /// The SHA-256 of an earlier version, whose stored bytes are the start of this one's.
     pub extended_hash: Option<[u8; 32]>,
 }
@@ -140,12 +141,11 @@ impl Role {
 
     /// Returns the start of a member's `id` that is its container's.
     pub fn get_container_id(self, id: &[u8]) -> Option<&str> {
-        let (Self::Member { container_id_bytes, .. } | Self::DeletedMember { container_id_bytes }) =
-            self
+        let (Self::Member { suffix_bytes, .. } | Self::DeletedMember { suffix_bytes }) = self
         else {
             return None;
         };
-        let (container_id, rest) = id.split_at_checked(container_id_bytes as usize)?;
+        let (container_id, rest) = id.split_at(id.len().checked_sub(suffix_bytes as usize)?);
         str::from_utf8(container_id).ok().filter(|_| rest.starts_with(MEMBER_SEPARATOR.as_bytes()))
     }
 }

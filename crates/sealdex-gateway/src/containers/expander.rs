@@ -81,28 +81,28 @@ async fn finish_containers(splitter: &Splitter<'_>, ids: Vec<String>) -> Result<
     results.collect::<Vec<_>>().await.into_iter().try_for_each(|result| result.map(drop))
 }
 
-/// The containers that were unfinished before an import or a restore, which need not wait for them.
+/// The containers of an earlier release that awaited their expansion before an import or a restore,
+/// which need not wait for them: searches find each as one document.
 pub(crate) struct ContainerBacklog(Option<HashSet<String>>);
 
 impl ContainerBacklog {
-    /// Searches may fail while imports work, as after an upgrade. The expander then does everything.
+    /// Searches may fail while imports work. The expander then takes all such containers.
     pub async fn capture(client: &Client) -> Self {
-        Self(list_unfinished_containers(client).await.ok().map(HashSet::from_iter))
+        Self(client.list_stored_containers().await.ok().map(HashSet::from_iter))
     }
 
-    /// Finishes the containers that were stored since [`Self::capture`].
+    /// Finishes all other containers, since an earlier attempt may have stored any of them.
     pub async fn finish_new_containers(self, context: &RequestContext) -> Result<(), ApiError> {
-        let Some(earlier_ids) = self.0 else { return Ok(()) };
+        let client = &context.state.client;
         let finish = async {
-            let mut ids = list_unfinished_containers(&context.state.client).await?;
-            ids.retain(|id| !earlier_ids.contains(id));
+            let mut ids = client.list_changing_containers().await?;
+            if let Some(earlier_ids) = self.0 {
+                let stored_ids = client.list_stored_containers().await?;
+                ids.extend(stored_ids.into_iter().filter(|id| !earlier_ids.contains(id)));
+            }
             let splitter = Splitter::for_user(&context.state, context.get_user_share());
             finish_containers(&splitter, ids).await
         };
         finish.await.map_err(|error| error.qualify(true))
     }
-}
-
-async fn list_unfinished_containers(client: &Client) -> sealdex_client::Result<Vec<String>> {
-    Ok([client.list_stored_containers().await?, client.list_changing_containers().await?].concat())
 }

@@ -6,7 +6,7 @@ use sealdex_client::{
     Body, BodyKind, ContainerSplit, Error, MAX_CONCURRENT_MEMBERS, MAX_CONTAINER_ID_BYTES,
     MemoryAccount, SplitMember,
 };
-use sealdex_protocol::limits::MAX_MATCH_BATCH_BYTES;
+use sealdex_protocol::limits::{MAX_FILE_NAME_BYTES, MAX_MATCH_BATCH_BYTES};
 use sealdex_text::ExtractedText;
 use sealdex_text::limits::MAX_TEXT_BYTES;
 use tokio_util::io::ReaderStream;
@@ -101,13 +101,14 @@ impl<'a> Splitter<'a> {
                 spool.path()
             }
         };
-        self.store_members(split, MemberReader::start(state, path, name)).await
+        self.store_members(split, MemberReader::start(state, path, name), name).await
     }
 
     async fn store_members(
         &self,
         mut split: ContainerSplit,
         mut reader: MemberReader,
+        container_name: &str,
     ) -> Result<u64, SplitError> {
         while let Some(group) = reader.read_group().await {
             let memory_bytes = estimate_memory(&group).min(self.account.get_max_bytes() / 2);
@@ -121,7 +122,7 @@ impl<'a> Splitter<'a> {
                     key: member.key.clone(),
                     content_hash: member.content_hash,
                     is_unread: member.warning.is_some(),
-                    body: self.load_body(member),
+                    body: self.load_body(member, container_name),
                 }
             }));
             split.store_members(members).await?;
@@ -151,13 +152,26 @@ impl<'a> Splitter<'a> {
         self.user.run_blocking(find_origins).await
     }
 
-    async fn load_body(&self, member: SpooledMember) -> Result<Body, SplitError> {
-        let SpooledMember { file_name: name, path, size_bytes, warning, .. } = member;
+    async fn load_body(
+        &self,
+        member: SpooledMember,
+        container_name: &str,
+    ) -> Result<Body, SplitError> {
+        let SpooledMember { key, file_name: name, path, size_bytes, warning, .. } = member;
+        // Searches, walls and holds see the names of the container and of the directories in it.
+        let directories = &key[..key.rfind('/').map_or(0, |index| index + 1)];
+        let full_name = format!("{container_name}/{directories}{name}");
+        let start =
+            full_name.ceil_char_boundary(full_name.len().saturating_sub(MAX_FILE_NAME_BYTES));
         let file = tokio::fs::File::open(&path).await.map_err(ApiError::from_spool_error)?;
         let buffer_bytes = READ_BUFFER_BYTES.min(size_bytes as usize + 1);
         let content =
             self.state.client.upload_content(ReaderStream::with_capacity(file, buffer_bytes));
-        let mut body = Body::from_extracted_file(name.clone(), content.await?, Default::default());
+        let mut body = Body::from_extracted_file(
+            full_name[start..].into(),
+            content.await?,
+            Default::default(),
+        );
         let (mut extracted, mut media_type) = (ExtractedText::default(), None);
         if size_bytes > 0 || warning.is_none() {
             let (class, options) = (RequestClass::Extraction, self.state.extract_options.clone());

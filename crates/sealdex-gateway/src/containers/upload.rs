@@ -42,7 +42,7 @@ impl ContainerUpload {
     }
 
     /// Fails if the file lacks or changes a held member of the container that it replaces. Records in
-    /// `body` if it only appends to that.
+    /// `body` that it does not.
     pub async fn check_replacement(
         &self,
         context: &RequestContext,
@@ -72,12 +72,10 @@ impl ContainerUpload {
                 .extend(group.into_iter().map(|member| (member.key, member.content_hash)));
         }
         reader.finish().await?;
-        client.check_surviving_members(&self.id, content_hashes, restriction).await?;
-        let Some(stored_hash) = stored.content_hash else { return Ok(()) };
-        let has_no_bytes = stored.get_role() == DocumentRole::Container { has_content: false };
-        if has_no_bytes || self.hash_prefix(context, stored.content_length).await? == stored_hash {
-            body.mark_as_extension(stored_hash);
-        }
+        let is_extension = stored.get_role() == DocumentRole::Container { has_content: false }
+            || Some(self.hash_prefix(context, stored.content_length).await?) == stored.content_hash;
+        client.check_surviving_members(&self.id, content_hashes, is_extension, restriction).await?;
+        stored.content_hash.into_iter().for_each(|hash| body.mark_as_successor(hash, is_extension));
         Ok(())
     }
 

@@ -33,6 +33,15 @@ fn build_archive(members: &[(&str, &str)]) -> Vec<u8> {
     archive.finish().unwrap()
 }
 
+/// `a.txt` has `text`, and is marked as encrypted in its local header and in the central directory.
+fn build_archive_with_encrypted_member(text: &str) -> Vec<u8> {
+    let mut archive = build_archive(&[("a.txt", text), ("b.txt", "rent")]);
+    let directory_offset = archive.windows(4).position(|bytes| bytes == b"PK\x01\x02").unwrap();
+    archive[6] |= 1;
+    archive[directory_offset + 8] |= 1;
+    archive
+}
+
 /// Returns a mailbox as the releases before its expansion exported it.
 fn build_stored_mailbox_line(id: &str, bodies: &[&str]) -> Value {
     let members = Vec::from_iter((0..bodies.len()).map(|index| {
@@ -91,6 +100,7 @@ async fn query_matches_within_one_member() {
         assert!(id.starts_with("a.mbox!/"), "{id}");
         assert_eq!(api.search_ids("client:acme").await.len(), 2);
         assert_eq!(api.search_ids("client:beta").await, ["b.zip!/b.txt", "b.zip!/dir/a.txt"]);
+        assert_eq!(api.search_ids("name:zip dir").await, ["b.zip!/dir/a.txt"]);
         assert!(api.search_ids("(lease rent) OR (first second)").await.is_empty());
         let member = api.request_document("GET", &id, "").expect_json().await;
         assert_eq!(
@@ -127,6 +137,7 @@ async fn only_a_caller_who_may_read_every_member_can_use_the_container() {
             caller.request_document("GET", "a.mbox", "/content"),
             caller.request_document("POST", "a.mbox", "/text").json(&json!({})),
             caller.change_labels("a.mbox", &["team:b"], &[]),
+            caller.request_document("DELETE", &api.find_only_id("first").await, ""),
             caller.upload_mailbox(&["first"]),
             caller.request_document("DELETE", "a.mbox", ""),
         ];
@@ -212,6 +223,7 @@ async fn held_member_protects_its_container_and_the_other_members() {
         api.upload_mailbox(&["second"]),
         api.request_document("PUT", "a.mbox", "").json(&json!({"text": "memo"})),
         api.import_lines([json!({"id": "a.mbox", "text": "memo"})]),
+        api.import_lines([build_stored_mailbox_line("a.mbox", &["second", "third"])]),
     ];
     for request in refused {
         request.expect_error(409, "hold \"suit\"").await;
@@ -225,11 +237,7 @@ async fn held_member_protects_its_container_and_the_other_members() {
 #[tokio::test(flavor = "multi_thread")]
 async fn unreadable_member_is_reported_and_keeps_the_bytes_of_its_container() {
     let (_system, api) = start_single_server().await;
-    let mut archive = build_archive(&[("a.txt", "lease"), ("b.txt", "rent")]);
-    // Marks the first member as encrypted, in its local header and in the central directory.
-    let directory_offset = archive.windows(4).position(|bytes| bytes == b"PK\x01\x02").unwrap();
-    archive[6] |= 1;
-    archive[directory_offset + 8] |= 1;
+    let archive = build_archive_with_encrypted_member("lease");
     let response = api.upload_file("b.zip", &archive, "client:acme").expect_json().await;
     assert!(response["warning"].as_str().unwrap().contains("b.zip!/a.txt"), "{response}");
     assert_eq!(api.search_ids("has:warning").await, ["b.zip!/a.txt"]);
@@ -349,6 +357,36 @@ async fn held_mailbox_can_only_be_appended_to() {
     api.upload_mailbox(&grown[..2]).expect_error(409, "hold \"suit\"").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn replacement_loses_nothing_that_cannot_be_read() {
+    let (_system, api) = start_single_server().await;
+    let upload = |content: &[u8]| api.upload_file("b.zip", content, "client:acme");
+    let archive = build_archive(&[("b.txt", "rent"), ("c.txt", "fee")]);
+    upload(&archive).expect_json().await;
+    upload(&archive[..archive.len() - 30]).expect_error(400, "damaged copy").await;
+    api.request_document("DELETE", "b.zip!/b.txt", "").expect_json().await;
+
+    let encrypted = build_archive_with_encrypted_member("lease");
+    upload(&encrypted).expect_json().await;
+    assert!(api.search_ids("rent").await.is_empty());
+    assert_eq!(api.request_document("GET", "b.zip", "/content").expect_bytes().await, encrypted);
+    api.place_hold("lease").await;
+    upload(&build_archive_with_encrypted_member("other")).expect_error(409, "hold").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_with_prefixed_ids_keeps_members_in_their_container() {
+    let (_system, api) = start_single_server().await;
+    api.upload_mailbox(&["first", "second"]).expect_json().await;
+    let lines = api.export_documents().await.into_iter().map(|(id, mut line)| {
+        line["id"] = format!("copy/{id}").into();
+        line
+    });
+    api.import_lines(lines).expect_json().await;
+    api.change_labels("copy/a.mbox", &["team:b"], &[]).expect_json().await;
+    assert_eq!(api.search_ids("team:b").await.len(), 2);
+}
+
 /// The put of a container without its split is what a gateway leaves when it crashes.
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_split_is_refused_by_queries_and_then_finished() {
@@ -359,12 +397,15 @@ async fn interrupted_split_is_refused_by_queries_and_then_finished() {
     // A gateway takes over no split during an import.
     #[expect(clippy::disallowed_methods, reason = "no HTTP request has a fence to bypass")]
     let importer = client.begin_import().await.unwrap();
-    let content = bytes::Bytes::from(build_mailbox(&["first", "second"]));
-    let mut body = Body::from_extracted_file("a.mbox".into(), content, Default::default());
-    body.mark_as_container(None);
-    let document = Document { id: "a.mbox".into(), keywords: vec!["client:acme".into()], body };
-    #[expect(clippy::disallowed_methods, reason = "no HTTP request has a fence to bypass")]
-    client.apply_batch(vec![Operation::Put(document)], None).await.unwrap();
+    let put_container = async |id: &str| {
+        let content = bytes::Bytes::from(build_mailbox(&["first", "second"]));
+        let mut body = Body::from_extracted_file("a.mbox".into(), content, Default::default());
+        body.mark_as_container(None);
+        let document = Document { id: id.into(), keywords: vec!["client:acme".into()], body };
+        #[expect(clippy::disallowed_methods, reason = "no HTTP request has a fence to bypass")]
+        client.apply_batch(vec![Operation::Put(document)], None).await.unwrap();
+    };
+    put_container("a.mbox").await;
 
     let refused = [
         api.request("POST /v1/export-by-query").json(&json!({"query": "first"})),
@@ -378,6 +419,13 @@ async fn interrupted_split_is_refused_by_queries_and_then_finished() {
     api.request("POST /v1/delete-by-query").json(&unrelated).expect_json().await;
     let get_status = async || api.request("GET /v1/status").expect_json().await;
     wait_until(async || get_status().await["unexpanded_container_count"] == 1).await;
+    // An import finishes what an earlier attempt of it may have left.
+    put_container("b.mbox").await;
+    api.import_lines([json!({"id": "memo"})]).expect_json().await;
+    assert_eq!(api.search_ids("client:acme").await.len(), 4);
+    api.request_document("DELETE", "b.mbox", "").expect_json().await;
+    api.request_document("DELETE", "a.mbox", "").expect_json().await;
+    put_container("a.mbox").await;
     drop(importer);
     let get_container = async || api.request_document("GET", "a.mbox", "").expect_json().await;
     wait_until(async || get_container().await["container"] == "complete").await;
