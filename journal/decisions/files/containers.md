@@ -80,11 +80,12 @@ a rotation, a night's absence, a move with an edit, filing into another mailbox,
 |---|---|
 | Fail a changed file whose container has deletions or own labels | Misses a message that is filed into another mailbox, and needs a decision on ordinary nights |
 | An index term for each member's identity | A search on the servers for each new member, and gone with the container |
-| A file entry for every member | Rows for all mail, and a message would inherit the walls of whichever recipient's mailbox came first |
-| **A file entry for each member that a request deletes or relabels** | Chosen. It commits with that request. Backups and the rules for copies of files already handle entries, so unzipping is covered too |
+| A file entry only for each member that a request deletes or relabels | Built first. The usual wall is a label of the whole mailbox, which a message then lost when it was filed elsewhere |
+| **A file entry for each member that has a label or is deleted** | Chosen. It commits with the member. Backups and the rules for copies of files already handle entries, so unzipping is covered too |
 
 The entry's path is the message's key or the SHA-256, and it names no document. So one label removal by an admin ends the inheritance for all equal members.
 A message that was deleted in one mailbox is skipped in every mailbox that gets it later, with a warning; where it is already stored, it stays.
+That at first also kept it out of the mailbox of another custodian who was on hold, so a held label that the deleted message lacked now stores it.
 
 ## Inherited walls
 
@@ -101,6 +102,8 @@ term. Holds use the term that already kept them through reindexing. What the lab
 | Only an upload compared the held members with the new file | The comparison is recorded in the put, and any other put with new bytes is refused while a member is held |
 | Two encrypted members compared equal, because both have no bytes | An unread member survives only an append |
 | An import skipped the containers that were unfinished at its start, which after a crash are its own | It skips only untouched containers of an earlier release |
+| Adding a label that the container already had reached no member | A label change records what was requested, not the difference |
+| Widening a wall from `falcon` to `falcon OR kestrel` released its members | A word is inherited by itself, not as part of a keyword |
 | A member stored the length of its container's ID, which a prefix in an import broke | It stores the length of its own suffix |
 
 ## A mistake that the HTTP tests hid

@@ -42,11 +42,14 @@ impl RelatedRecords {
     }
 }
 
-/// An empty file is a mailbox without messages.
-fn is_unreadable_file(record: &Record) -> bool {
-    matches!(record.get_kind(), BodyKind::File { .. })
-        && record.get_details().is_some_and(|details| details.warning.is_some())
-        && record.get_content_hash() != Some(hash_content(&[]))
+/// Whether `new` is a file that is empty or has a warning. Only a mailbox can become empty.
+fn may_be_damaged_copy(new: &Record, container: &Record) -> bool {
+    let is_mailbox = matches!(container.get_kind(), BodyKind::File { media_type, .. } if media_type == "application/mbox");
+    matches!(new.get_kind(), BodyKind::File { .. })
+        && match new.get_content_hash() == Some(hash_content(&[])) {
+            true => !is_mailbox,
+            false => new.get_details().is_some_and(|details| details.warning.is_some()),
+        }
 }
 
 fn is_moving(record: &Record) -> bool {
@@ -97,9 +100,9 @@ pub(super) fn adapt_put(old: Option<&Record>, new: &Record) -> Result<Record> {
         (true, true) => Ok(replace_container((old, old_relation), (new, new_relation))),
         (false, _) if old_relation.pending.is_none() => adapt_put(None, new),
         (false, true) => Err(Error::from_busy_container(&old.get_id())),
-        (true, false) if is_unreadable_file(new) => {
+        (true, false) if may_be_damaged_copy(new, old) => {
             let reason = format!(
-                "has a warning and is no mailbox or archive, so it may be a damaged copy of the \
+                "is empty or not fully readable, so it may be a damaged copy of the \
                  container {:?}, whose members it would delete; delete that first if it is not",
                 old.get_id()
             );

@@ -223,9 +223,8 @@ impl ContainerSplit {
         // count, no restricted caller gets them.
         let list_unread =
             || change.client.list_matching_ids(select_members(&change.id, &[IS_UNREAD]));
-        let is_extension = change.pending.split_options.extended_hash.is_some();
         let keeps_bytes = deleted_count == 0
-            || is_extension && change.client.is_held(&document)?
+            || change.client.is_held(&document)?
             || !list_unread().await?.is_empty();
         let member_count = member_count + deleted_count;
         let replace_container = move |record: &Record, relation| {

@@ -153,7 +153,7 @@ impl Record {
         {
             *suffix_bytes = (id.len() - container_id.len()) as u32;
         }
-        parts.encode()
+        Ok(parts.encode())
     }
 
     /// Returns this version with the inherited walls and holds of `other` besides its own.

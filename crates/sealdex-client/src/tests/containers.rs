@@ -31,7 +31,11 @@ async fn store_members(split: &mut ContainerSplit, keys: &[String], word: &str) 
         let body = async move {
             read_count.fetch_add(1, Relaxed);
             let extracted = ExtractedText { text: text.clone(), ..ExtractedText::default() };
-            Ok::<_, Error>(Body::from_extracted_file(key.clone(), Bytes::from(text), extracted))
+            Ok::<_, Error>(Body::from_extracted_file(
+                format!("box/{key}"),
+                Bytes::from(text),
+                extracted,
+            ))
         };
         SplitMember {
             key: key.clone(),
@@ -169,6 +173,7 @@ async fn members_move_with_their_labels_and_deletions() {
 
     move_files(&client, &[("x", "y"), ("y", "z"), ("z", "")]).await.unwrap();
     assert_eq!(search_ids(&client, "first walled moved").await, ["y!/a"]);
+    assert_eq!(search_ids(&client, "y").await, ["y!/a"]);
     assert_eq!(search_ids(&client, "second moved").await, ["z!/a", "z!/b"]);
     assert_eq!(client.get_status().await.unwrap().document_count, Some(5));
     add_container(&client, "y", "a b", "first").await;

@@ -39,11 +39,10 @@ impl Client {
                 self.run_row_writer(&writer, records, operations).await?
             }
         };
-        if !matches!(dependency, Dependency::Analysis)
-            && iter_changed_members(records, operations).next().is_some()
-        {
-            let writer: RowWriter = Arc::new(|view, records, operations| {
-                Ok(list_member_rows(view, records, operations))
+        let follow_container = matches!(dependency, Dependency::Analysis);
+        if iter_changed_members(records, operations, follow_container).next().is_some() {
+            let writer: RowWriter = Arc::new(move |view, records, operations| {
+                Ok(list_member_rows(view, records, operations, follow_container))
             });
             rows.extend(self.run_row_writer(&writer, records, operations).await?);
         }

@@ -1,5 +1,5 @@
-//! Records what a request does to one member in an entry that outlives its container, so that the
-//! deletion and the labels follow the member into any other file.
+//! Records the labels and the deletion of a member in an entry that outlives its container, so that
+//! they follow the member into any other file.
 
 use std::collections::BTreeSet;
 
@@ -12,31 +12,44 @@ use crate::record::Record;
 use crate::record::relation::{MEMBER_SEPARATOR, Role};
 use crate::snapshot::{LoggedOperation, Row, RowView};
 
-/// Iterates over the members that `operations` delete or relabel, with their new records.
+/// A member's old and new record, of which at least one exists.
+type MemberChange<'a> = (Option<&'a Record>, Option<&'a Record>);
+
+/// Iterates over the members whose labels `operations` change, and over those that they delete
+/// unless they only `follow_container`.
 pub(super) fn iter_changed_members<'a>(
     records: &'a Records,
     operations: &'a [LoggedOperation],
-) -> impl Iterator<Item = (&'a Record, Option<&'a Record>)> {
-    operations.iter().filter_map(|operation| {
-        let (old, new) = (records.get(&operation.get_hash())?, operation.record.as_ref());
+    follow_container: bool,
+) -> impl Iterator<Item = MemberChange<'a>> {
+    let changes =
+        operations.iter().map(|next| (records.get(&next.get_hash()), next.record.as_ref()));
+    changes.filter(move |&(old, new)| {
+        let subject = if follow_container { new } else { old };
         // The bytes of an unread member are not its own.
-        (matches!(old.get_role(), Role::Member { is_unread: false, .. })
-            && new.is_none_or(|new| new.list_labels() != old.list_labels()))
-        .then_some((old, new))
+        subject.is_some_and(|record| {
+            matches!(record.get_role(), Role::Member { is_unread: false, .. })
+        }) && new.is_none_or(|new| new.list_labels() != old.map_or(Vec::new(), Record::list_labels))
     })
 }
 
 /// An entry of a member never has a document. It is `Present` once a member was deleted, as that of
-/// a deleted file is, and otherwise `Retired`, so that only its labels count. Those are the labels
-/// that requests have given to the member itself, or all labels of a deleted one.
+/// a deleted file is, and otherwise `Retired`, so that only its labels count.
+///
+/// Equal members share their entries. One with the `id_hash` 0 has the labels that requests have
+/// given to a member itself, or all labels of a deleted one. One with 1 has those from containers.
 pub(super) fn list_member_rows(
     view: &RowView,
     records: &Records,
     operations: &[LoggedOperation],
+    follow_container: bool,
 ) -> Vec<Row> {
+    let id_hash = u64::from(follow_container);
     let mut entries_by_path = HashMap::<_, Vec<StoredEntry>>::default();
-    for (old, new) in iter_changed_members(records, operations) {
-        let Some(key) = build_entry_key(old) else { continue };
+    for (old, new) in iter_changed_members(records, operations, follow_container) {
+        let Some(key) = new.or(old).and_then(|member| build_entry_key(member, id_hash)) else {
+            continue;
+        };
         // The copies of a message can differ in their transport and status headers.
         let entries = entries_by_path.entry(key.path.clone()).or_insert_with(|| {
             let rows = view.iter_range(encode_path_prefix(&key.path), &[]);
@@ -47,13 +60,14 @@ pub(super) fn list_member_rows(
             entries.push(StoredEntry { key, document: None, state, label_hashes: Vec::new() });
         }
         let hash_own = |record: &Record| BTreeSet::from_iter(hash_labels(record.list_labels()));
-        let (old_hashes, new_hashes) = (hash_own(old), new.map(hash_own));
+        let (old_hashes, new_hashes) = (old.map(hash_own).unwrap_or_default(), new.map(hash_own));
         for entry in entries {
             let mut hashes = BTreeSet::from_iter(entry.label_hashes.iter().copied());
+            let is_target = entry.key.id_hash == id_hash;
             if let Some(new_hashes) = &new_hashes {
                 hashes.retain(|hash| new_hashes.contains(hash) || !old_hashes.contains(hash));
-                hashes.extend(new_hashes.difference(&old_hashes));
-            } else {
+                hashes.extend(new_hashes.difference(&old_hashes).filter(|_| is_target));
+            } else if is_target {
                 hashes.extend(&old_hashes);
                 entry.state.status = FileStatus::Present;
             }
@@ -63,9 +77,9 @@ pub(super) fn list_member_rows(
     entries_by_path.values().flatten().map(StoredEntry::to_row).collect()
 }
 
-fn build_entry_key(member: &Record) -> Option<EntryKey> {
+fn build_entry_key(member: &Record, id_hash: u64) -> Option<EntryKey> {
     let (id, sha256) = (member.get_id(), hex::encode(member.get_content_hash()?));
     let key = &id[member.get_container_id()?.len() + MEMBER_SEPARATOR.len()..];
     let content = ContentDigest::from_sha256(&sha256);
-    Some(EntryKey { path: digest_member_path(key, &sha256), content, id_hash: 0 })
+    Some(EntryKey { path: digest_member_path(key, &sha256), content, id_hash })
 }

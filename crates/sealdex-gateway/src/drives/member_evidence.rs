@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use sealdex_api::{FileEntry, FileStatus, hash_labels};
-use sealdex_client::QUARANTINE_LABEL;
+use sealdex_client::{QUARANTINE_LABEL, StoredDocument};
 
 use super::evidence::{EMPTY_FILE_SHA256, Evidence};
 use super::protected_hashes::ProtectedHashes;
@@ -23,15 +23,22 @@ pub(crate) struct MemberOrigin {
 pub(crate) struct MemberEvidence {
     evidence: Evidence,
     container_hashes: Vec<u64>,
+    /// The protected ones among them, if a hold covers the container.
+    held_hashes: Vec<u64>,
 }
 
 impl MemberEvidence {
-    pub async fn load(state: &GatewayState, container_labels: &[String]) -> Result<Self, ApiError> {
+    pub async fn load(state: &GatewayState, container: &StoredDocument) -> Result<Self, ApiError> {
         let entries = state.client.load_file_entries().await?;
         let directory_entries = state.access.directory.list_replica_entries()?;
         let protected = ProtectedLabels::new(&directory_entries, &state.client.get_hold_query()?);
         let evidence = Evidence { entries, protected: ProtectedHashes::new(protected.0) };
-        Ok(Self { evidence, container_hashes: hash_labels(container_labels) })
+        let container_hashes = hash_labels(&container.keywords);
+        let held_hashes = match state.client.is_held(container)? {
+            true => evidence.protected.select_hashes(&container_hashes),
+            false => Vec::new(),
+        };
+        Ok(Self { evidence, container_hashes, held_hashes })
     }
 
     /// May block. `sha256` is hexadecimal.
@@ -45,16 +52,26 @@ impl MemberEvidence {
         let copies = self.evidence.list_by_content(sha256).into_iter().map(|file| file.entry);
         let copies =
             Vec::from_iter(copies.filter(|copy| members.iter().all(|own| own.key != copy.key)));
+        // What was deleted before it came under the container's hold is another document.
         let is_deletion = |entry: &FileEntry| {
             !entry.has_document
                 && entry.state.status != FileStatus::Retired
                 && !entry.state.allows_copies
+                && self.held_hashes.iter().all(|hash| entry.label_hashes.contains(hash))
         };
         let is_deleted = members.iter().any(is_deletion)
             || copies.iter().any(is_deletion) && !copies.iter().any(|copy| copy.has_document);
 
         let list_protected = |entry: &FileEntry| protected.select_hashes(&entry.label_hashes);
-        let mut hashes = BTreeSet::from_iter(members.iter().flat_map(list_protected));
+        let has_name = |hash: u64| self.container_hashes.iter().any(|own| own >> 48 == hash >> 48);
+        let mut hashes = BTreeSet::new();
+        for entry in &members {
+            // One message is in the mailboxes of several people, each with its own `custodian:`.
+            let is_own = entry.key.id_hash == 0;
+            hashes.extend(
+                list_protected(entry).into_iter().filter(|&hash| is_own || !has_name(hash)),
+            );
+        }
         // As for a file, a copy needs no label if an equal document has none, or if the container has
         // another of the same name.
         if !copies.iter().any(|copy| copy.has_document && list_protected(copy).is_empty()) {

@@ -4,6 +4,7 @@ use std::io::Write;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use reqwest::RequestBuilder;
+use reqwest::multipart::{Form, Part};
 use sealdex_client::{Body, Client, Document, Operation};
 use serde_json::{Value, json};
 
@@ -325,6 +326,8 @@ async fn walls_and_holds_of_a_stored_container_cover_all_its_members() {
     wait_until(async || api.search_ids("third NOT omega").await.len() == 1).await;
     api.upload_mailbox(&bodies).expect_json().await;
     let member_id = api.find_only_id("third").await;
+    let wider_wall = json!({"deny": ["omega|sigma"], "everyone": true});
+    api.request("PUT /v1/walls/omega").json(&wider_wall).expect_json().await;
     for _ in ["in the tail", "sealed"] {
         assert!(reader.search_ids("client:acme").await.is_empty());
         reader.request_document("GET", &member_id, "").expect_error(404, "no document").await;
@@ -364,6 +367,7 @@ async fn replacement_loses_nothing_that_cannot_be_read() {
     let archive = build_archive(&[("b.txt", "rent"), ("c.txt", "fee")]);
     upload(&archive).expect_json().await;
     upload(&archive[..archive.len() - 30]).expect_error(400, "damaged copy").await;
+    upload(b"").expect_error(400, "damaged copy").await;
     api.request_document("DELETE", "b.zip!/b.txt", "").expect_json().await;
 
     let encrypted = build_archive_with_encrypted_member("lease");
@@ -385,6 +389,38 @@ async fn import_with_prefixed_ids_keeps_members_in_their_container() {
     api.import_lines(lines).expect_json().await;
     api.change_labels("copy/a.mbox", &["team:b"], &[]).expect_json().await;
     assert_eq!(api.search_ids("team:b").await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn label_change_of_a_container_reaches_members_whose_labels_differ() {
+    let (_system, api) = start_single_server().await;
+    let writer = api.create_key(json!({"name": "w", "scope": "write"})).await;
+    let wall = json!({"deny": ["team:hr"], "people": ["ann"]});
+    api.request("PUT /v1/walls/hr").json(&wall).expect_json().await;
+    api.upload_mailbox(&["first", "second"]).expect_json().await;
+    let member_id = api.find_only_id("first").await;
+    api.change_labels(&member_id, &["team:hr"], &["client:acme"]).expect_json().await;
+    writer.change_labels("a.mbox", &[], &["team:hr"]).expect_error(403, "admin").await;
+    api.change_labels("a.mbox", &["client:acme"], &["team:hr"]).expect_json().await;
+    assert_eq!(api.search_ids("client:acme -team:hr").await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn split_adopts_an_equal_document_and_follows_a_new_file_name() {
+    let (_system, api) = start_single_server().await;
+    let member = json!({"keywords": ["team:hr"], "text": "lease"});
+    api.request_document("PUT", "b!/a.txt", "").json(&member).expect_json().await;
+    for name in ["kestrel", "falcon"] {
+        let file =
+            Part::bytes(build_archive(&[("a.txt", "lease")])).file_name(format!("{name}.zip"));
+        api.request("PUT /v1/documents/b")
+            .multipart(Form::new().part("file", file))
+            .expect_json()
+            .await;
+        assert_eq!(api.search_ids(&format!("{name} team:hr")).await, ["b!/a.txt"]);
+        assert_eq!(api.search_ids("lease").await.len(), 1);
+    }
+    assert!(api.search_ids("kestrel").await.is_empty());
 }
 
 /// The put of a container without its split is what a gateway leaves when it crashes.

@@ -89,3 +89,23 @@ fn files_keep_their_deletion_and_their_walled_label_when_they_are_zipped_or_unzi
         assert_eq!(cluster.search_ids("plain -team:hr").len(), 2);
     }
 }
+
+#[test]
+fn message_keeps_the_wall_of_its_mailbox_and_reaches_another_custodian_on_hold() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("d/hr/ann.mbox", build_mailbox(&["erased", "walled", "shared"], "O"));
+    for name in ["d/bob/other.txt", "d/open/other.txt"] {
+        cluster.write_file(name, name);
+    }
+    run_commands(&cluster, &["add d/hr -k team:hr", "add d/bob -k team:tax", "add d --public"]);
+    run_commands(&cluster, &[SET_WALL, "hold create suit team:tax"]);
+    run_commands(&cluster, &["delete --query erased --expected-count 1"]);
+    cluster.write_file("d/open/all.mbox", build_mailbox(&["walled", "plain"], "RO"));
+    run_commands(&cluster, &[SYNC]);
+    assert_protection(&cluster, 2);
+
+    cluster.write_file("d/bob/bob.mbox", build_mailbox(&["erased", "shared"], "O"));
+    run_commands(&cluster, &[SYNC, "get d/bob/bob.mbox"]);
+    assert_eq!(cluster.search_ids("erased team:tax").len(), 1);
+    assert_eq!(cluster.search_ids("shared team:tax -team:hr").len(), 1);
+}
