@@ -192,3 +192,16 @@ def test_hold_that_the_second_release_released_stays_released(start_cluster, dir
     cluster.run_cli("restore", directory / "cluster.backup")
     holds = cluster.run_cli("hold", "list")
     check_behavior("settled" not in holds, holds)
+
+
+@known_bug("reused-id-escapes-quarantine")
+def test_restore_quarantines_a_deleted_document_whose_id_was_used_again(cluster):
+    walled_key = cluster.create_api_key("associate", "--deny=client:acme")
+    cluster.put_document("scan", "merger")
+    backup = cluster.send_request("GET", "/v1/backup").content
+    cluster.run_cli("label", "scan", "--add", "client:acme")
+    cluster.run_cli("delete", "scan")
+    cluster.put_document("scan", "menu")
+    cluster.request_json("POST", "/v1/restore", backup)
+    assert cluster.search_ids("merger") == {"scan"}
+    check_behavior(not cluster.search_ids("merger", api_key=walled_key), "the wall is passed")

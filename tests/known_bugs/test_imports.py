@@ -1,10 +1,11 @@
 """Imports of unusual input, and imports that overlap with other requests or with faults."""
 
+import json
 import re
 import time
 
 import pytest
-from harness import check_behavior, encode_lines, wait_until, write_file
+from harness import check_behavior, encode_lines, known_bug, wait_until, write_file
 from proxies import ServerRelays, start_http_proxy
 
 
@@ -122,3 +123,14 @@ def test_import_stores_nothing_after_its_gateway_was_cut_off_for_14_seconds(clus
     with ServerRelays(cluster) as relays:
         status = cluster.get_status_code("POST", "/v1/import", generate_content())
     check_behavior(status != 200, status)
+
+
+@known_bug("imported-container-lacks-members")
+def test_container_that_is_imported_without_its_members_is_searchable(cluster):
+    message = b"From a@a.example Thu Mar  4 10:00:00 2021\nFrom: a@a.example\nSubject: lease\n\n"
+    cluster.upload_file("a.mbox", message)
+    assert cluster.search_ids("lease")
+    lines = map(json.loads, cluster.send_request("GET", "/v1/export").content.splitlines())
+    cluster.run_cli("delete", "a.mbox")
+    cluster.import_documents([line for line in lines if line["id"] == "a.mbox"])
+    check_behavior(cluster.search_ids("lease"), "the message is missed")

@@ -105,6 +105,12 @@ term. Holds use the term that already kept them through reindexing. What the lab
 | Adding a label that the container already had reached no member | A label change records what was requested, not the difference |
 | Widening a wall from `falcon` to `falcon OR kestrel` released its members | A word is inherited by itself, not as part of a keyword |
 | A member stored the length of its container's ID, which a prefix in an import broke | It stores the length of its own suffix |
+| A second copy of a message in its mailbox revived it, or lacked its label | A new copy takes the labels or the deletion of the first. Storing it once would lose headers that are indexed but not in the key, such as a blind recipient |
+| A search with `source` found no member | The gateway adds the members of each container in that directory. A source in each member would make `add` take them for files |
+| A backup of an earlier release brought a removed member back without its walled label | The members of such a container inherit from equal members |
+| A deletion by query met a held sibling only in a later batch | Each container is checked before the first batch |
+| A deletion by query of a whole archive was refused if its unreadable members were in different batches | The first batch with a member also takes those |
+| In concatenated mailboxes, a byte order mark joined two messages, and a part with carriage returns was dropped as an envelope line | Both separate messages |
 
 ## A mistake that the HTTP tests hid
 

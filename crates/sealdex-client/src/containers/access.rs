@@ -9,7 +9,7 @@ use crate::cluster::run_concurrently;
 use crate::holds::HoldTable;
 use crate::read::TailLookup;
 use crate::record::Record;
-use crate::record::relation::Role;
+use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED, Role, build_container_term};
 use crate::{Client, Error, Restriction, Result, SearchRequest, StoredDocument};
 
 const MAX_CONCURRENT_READS: usize = 64;
@@ -134,6 +134,14 @@ impl Client {
         };
         let ids = self.search(request).await?.collect_ids().await?;
         ids.first().map_or(Ok(()), |id| Err(Error::from_busy_container(id)))
+    }
+
+    /// Returns the query for the files that match `files`, and for the members of those.
+    pub async fn include_members(&self, files: Query) -> Result<Query> {
+        let containers = Query::all([files.clone(), select_any(&[IS_CONTAINER, IS_UNEXPANDED])]);
+        let ids = self.list_matching_ids(containers).await?;
+        let members = ids.iter().map(|id| Query::Term(build_container_term(id)));
+        Ok(Query::any([files].into_iter().chain(members)))
     }
 
     /// Returns the number of members of `id`, and fails unless `restriction` allows them all.

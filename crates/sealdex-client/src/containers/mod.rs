@@ -9,12 +9,14 @@ mod access;
 mod backlog;
 mod change;
 mod commit;
+mod deletions;
 mod moves;
 mod queries;
 mod replacement;
 mod split;
 
 pub use access::{ContentAccess, DocumentRole};
+pub(crate) use deletions::MemberDeletions;
 pub use queries::build_member_query;
 pub(crate) use queries::{
     BacklogCache, RoleFilter, count_documents, select_hidden_documents, selects_hidden_documents,

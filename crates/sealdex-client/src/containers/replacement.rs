@@ -139,8 +139,7 @@ fn replace_container(
     (old, old_relation): (&Record, Relation),
     (new, new_relation): (&Record, Option<Relation>),
 ) -> Record {
-    let mut relation = new_relation
-        .unwrap_or(Relation { role: Role::Unexpanded, ..Relation::for_new_container() });
+    let mut relation = new_relation.unwrap_or_else(Relation::for_stored_container);
     // Members may have got labels that the whole file lacks, so it is never searchable again.
     if relation.role == Role::Unexpanded && old_relation.role != Role::Unexpanded {
         relation.role = Role::NEW_CONTAINER;

@@ -30,6 +30,8 @@ pub const MAX_CONCURRENT_MEMBERS: usize = 8;
 pub struct SplitMember<F> {
     /// Identifies the member in every version of the file.
     pub key: String,
+    /// The key of an earlier copy of this message in the file, whose labels or deletion a new copy takes.
+    pub original_key: Option<String>,
     /// The SHA-256 of its bytes.
     pub content_hash: [u8; 32],
     /// Whether some of its bytes could not be read from the file.
@@ -150,9 +152,7 @@ impl Client {
                 Vec::from_iter(walls.filter_map(|(query, id)| id.filter(|_| is_inherited(&query))));
             inherited_walls.sort_unstable();
             inherited_walls.dedup();
-            let pending =
-                Some(PendingChange { stored_count: Some(0), ..PendingChange::generate() });
-            let relation = Relation { role: Role::Unexpanded, inherited_walls, pending };
+            let relation = Relation { inherited_walls, ..Relation::for_stored_container() };
             let record = whole.replace_relation(Some(relation));
             let record = record.keep_holds(holds.list_hold_ids(is_inherited));
             Ok(vec![LoggedOperation::new(hash, Some(record))])
@@ -255,7 +255,7 @@ impl ContainerSplit {
         members: Vec<SplitMember<F>>,
     ) -> Result<Vec<(u64, String, SplitMember<F>)>> {
         let mut remaining = Vec::new();
-        for member in members {
+        for mut member in members {
             self.seen_count += 1;
             let mut ids = Vec::from_iter(list_member_ids(&self.change.id, &member.key));
             if ids.iter().any(|id| self.deleted_ids.contains(id)) {
@@ -264,7 +264,10 @@ impl ContainerSplit {
             }
             if let Some(index) = ids.iter().position(|id| self.unseen_ids.remove(id)) {
                 ids = vec![ids.swap_remove(index)];
-            } else if member.is_copy_of_deleted && self.change.pending.split_options.skips_deleted {
+                member.original_key = None;
+            } else if member.is_copy_of_deleted && self.change.pending.split_options.skips_deleted
+                || self.list_original_ids(&member).iter().any(|id| self.deleted_ids.contains(id))
+            {
                 self.deleted_count += 1;
                 continue;
             }
@@ -272,11 +275,22 @@ impl ContainerSplit {
                 remaining.push((self.seen_count, ids, member));
             }
         }
-        let ids = Vec::from_iter(remaining.iter().flat_map(|(_, ids, _)| ids));
+        let mut ids = Vec::from_iter(remaining.iter().flat_map(|(_, ids, member)| {
+            ids.iter().cloned().chain(self.list_original_ids(member))
+        }));
+        ids.sort_unstable();
+        ids.dedup();
         let stored = self.change.client.get_documents(&ids).await?;
         let stored = HashMap::from_iter(stored.iter().map(|stored| (&stored.id, stored)));
         let mut changed = Vec::new();
-        for (seen_count, ids, member) in remaining {
+        for (seen_count, ids, mut member) in remaining {
+            let originals = self.list_original_ids(&member);
+            let originals = originals.iter().flat_map(|id| stored.get(id));
+            for old in
+                originals.filter(|old| old.record.get_container_id() == Some(&self.change.id))
+            {
+                member.inherited_labels.extend(old.record.subtract_labels(&self.template));
+            }
             let is_available = |id: &String| {
                 stored.get(id).is_none_or(|old| {
                     may_become_member(&old.record, &self.change.id, member.content_hash)
@@ -298,6 +312,10 @@ impl ContainerSplit {
             changed.extend((!is_unchanged).then_some((seen_count, id, member)));
         }
         Ok(changed)
+    }
+
+    fn list_original_ids<F>(&self, member: &SplitMember<F>) -> Vec<String> {
+        member.original_key.iter().flat_map(|key| list_member_ids(&self.change.id, key)).collect()
     }
 
     /// Commits `batch`, and records that the first `stored_count` members of the file are stored.

@@ -157,6 +157,15 @@ impl Relation {
         Self { role: Role::NEW_CONTAINER, inherited_walls: Vec::new(), pending: Some(pending) }
     }
 
+    /// Returns the relation of a container of an earlier release. It may come from a backup that
+    /// precedes the labels of its members, so those inherit from their earlier versions.
+    pub fn for_stored_container() -> Self {
+        let split_options = SplitOptions { inherits_labels: true, ..SplitOptions::default() };
+        let pending =
+            PendingChange { stored_count: Some(0), split_options, ..PendingChange::generate() };
+        Self { role: Role::Unexpanded, inherited_walls: Vec::new(), pending: Some(pending) }
+    }
+
     /// Keeps only what a writer may supply, in the analysis of an imported line.
     pub(super) fn sanitize(&mut self) -> Result<()> {
         if self.role.is_deleted() {

@@ -42,6 +42,7 @@ async fn store_members(split: &mut ContainerSplit, keys: &[String], word: &str) 
             content_hash,
             is_unread: false,
             is_copy_of_deleted: false,
+            original_key: None,
             inherited_labels: Vec::new(),
             body,
         }

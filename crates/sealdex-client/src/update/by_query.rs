@@ -17,6 +17,7 @@ use super::conditional::check_operations;
 use super::labels::LabelChange;
 use super::request::{Dependency, RecordCache, Records, UpdateRequest};
 use crate::cluster::{POLL_INTERVAL, run_blocking};
+use crate::containers::MemberDeletions;
 use crate::snapshot::LoggedOperation;
 use crate::{Attempt, Client, Error, Job, JobKind, Progress, RequestDigest, Restriction, Result};
 
@@ -54,6 +55,7 @@ pub struct QueryUpdate {
     selection: Arc<Selection>,
     /// The ascending hashes of this attempt's search results.
     matches: Arc<[DocumentHash]>,
+    member_deletions: MemberDeletions,
     matched_count: u64,
     changed_count: u64,
     all_changed_count: u64,
@@ -91,6 +93,7 @@ impl Client {
             digest,
             selection: Arc::new(Selection { query, restriction, change }),
             matches: Arc::default(),
+            member_deletions: MemberDeletions::default(),
             matched_count: 0,
             changed_count: 0,
             all_changed_count: 0,
@@ -157,8 +160,15 @@ impl QueryUpdate {
             }
             return Err(Error::CountMismatch { expected, actual }.into());
         }
+        if let MatchChange::Delete { .. } = self.selection.change {
+            self.member_deletions = self.client.plan_member_deletions(&ids).await?;
+        }
         let batches = self.plan_batches(ids).await?;
         self.check_holds(&batches).await?;
+        if batches.len() > 1 {
+            let restriction = &self.selection.restriction;
+            self.client.check_member_deletions(&self.member_deletions, restriction).await?;
+        }
         for hashes in &batches {
             check_access()?;
             self.apply_and_divide(hashes).await?;
@@ -270,7 +280,14 @@ impl QueryUpdate {
                 change_count.store(count, Relaxed);
                 Ok((operations, count))
             };
-            let update = self.create_request(&hashes, &step, cache);
+            let mut all_hashes = self.member_deletions.list_unread_siblings(&hashes);
+            if !all_hashes.is_empty() {
+                all_hashes = list_remaining(&self.job, &all_hashes).await?.1;
+            }
+            all_hashes.extend(&hashes);
+            all_hashes.sort_unstable();
+            all_hashes.dedup();
+            let update = self.create_request(&all_hashes, &step, cache);
             match self.client.modify_records(update, decide).await {
                 Err(Error::Superseded) => {
                     let previous = (progress.step_index, hashes.len());

@@ -1,6 +1,9 @@
 //! Turns the paths of members into unique keys that can be part of a document's ID.
 
+use std::sync::LazyLock;
+
 use foldhash::HashMap;
+use regex::Regex;
 
 /// Without the number of a duplicate.
 const MAX_PATH_BYTES: usize = 380;
@@ -41,6 +44,14 @@ impl MemberKeys {
         *count += 1;
         *count
     }
+}
+
+/// If `key` is that of a further copy of a message in its mailbox, returns the key of the first.
+pub fn find_original_key(key: &str) -> Option<String> {
+    static COPY_KEY: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^(.*-[0-9a-f]{16}) \([0-9]+\)\.eml$").expect("the pattern is valid")
+    });
+    Some(format!("{}.eml", &COPY_KEY.captures(key)?[1]))
 }
 
 pub(super) fn get_file_name(path: &str) -> String {

@@ -7,7 +7,8 @@ use crate::limits::MAX_FILE_BYTES;
 use crate::mail::envelope::{attach_envelope, unescape_sender};
 use crate::mail::headers::{find_header_date, split_headers};
 use crate::mail_syntax::{
-    find_headers, get_header_name, has_content, split_lines, starts_with_separator, strip_envelope,
+    find_headers, find_separators, get_header_name, has_content, split_lines,
+    starts_with_separator, strip_envelope,
 };
 use crate::plain_text::transcode_utf16;
 use crate::timestamp::WrittenDate;
@@ -15,7 +16,9 @@ use crate::timestamp::WrittenDate;
 const READ_BYTES: u64 = 1 << 20;
 /// What follows a `From ` line within this distance decides whether it begins a message.
 const LOOKAHEAD_BYTES: usize = 64 << 10;
-const SEPARATOR_PREFIX: &[u8] = b"\nFrom ";
+const SEPARATOR_PREFIX: &[u8] = b"From ";
+/// Each part of a concatenated file may begin with it.
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// With the body, these identify a message. Mail programs rewrite others, such as `Status`.
 const IDENTITY_HEADERS: [&str; 10] = [
     "message-id",
@@ -37,8 +40,18 @@ pub(super) fn read_messages(
     mut consume_message: impl FnMut(&[u8]) -> Result,
 ) -> Result {
     let mut input = transcode_utf16(input)?;
-    let mut consume_section =
-        |section: &[u8]| if has_content(section) { consume_message(section) } else { Ok(()) };
+    let mut consume_section = |section: &[u8]| -> Result {
+        let converted = convert_carriage_returns(section);
+        let (section, mut start) = (converted.as_deref().unwrap_or(section), 0);
+        let offsets = converted.iter().flat_map(|bytes| find_separators(bytes));
+        for end in offsets.chain([section.len()]) {
+            if has_content(&section[start..end]) {
+                consume_message(&section[start..end])?;
+            }
+            start = end;
+        }
+        Ok(())
+    };
     let (mut buffer, mut scanned_bytes, mut has_bare_carriage_returns) = (Vec::new(), 0, None);
     loop {
         let old_length = buffer.len();
@@ -51,10 +64,13 @@ pub(super) fn read_messages(
         let scan_end = if is_end { buffer.len() } else { buffer.len() - LOOKAHEAD_BYTES };
         let mut start = 0;
         for distance in memchr::memmem::find_iter(&buffer[scanned_bytes..], SEPARATOR_PREFIX) {
-            let offset = scanned_bytes + distance + 1;
+            let offset = scanned_bytes + distance;
+            let preceding = &buffer[start..offset];
+            let preceding = preceding.strip_suffix(BYTE_ORDER_MARK).unwrap_or(preceding);
             let lookahead = &buffer[offset..buffer.len().min(offset + LOOKAHEAD_BYTES)];
-            if offset <= scan_end && starts_with_separator(lookahead) {
-                consume_section(&buffer[start..offset])?;
+            if offset <= scan_end && preceding.ends_with(b"\n") && starts_with_separator(lookahead)
+            {
+                consume_section(preceding)?;
                 start = offset;
             }
         }
@@ -68,6 +84,16 @@ pub(super) fn read_messages(
             return Err(ExtractError::TooLarge { limit_bytes: MAX_FILE_BYTES });
         }
     }
+}
+
+/// Returns `section` with line feeds in its first line, if that is a series of lines that end in
+/// carriage returns, as when an old Macintosh mailbox was appended to another. It is no envelope.
+fn convert_carriage_returns(section: &[u8]) -> Option<Vec<u8>> {
+    let line = split_lines(section).next()?;
+    line.trim_ascii_end().contains(&b'\r').then(|| {
+        let converted = line.iter().map(|&byte| if byte == b'\r' { b'\n' } else { byte });
+        converted.chain(section[line.len()..].iter().copied()).collect()
+    })
 }
 
 /// Returns the file name and the bytes of the message in `section`. They lack the envelope line,

@@ -16,6 +16,7 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 
 use self::event::SplitEvent;
+pub use self::keys::find_original_key;
 use self::keys::{MemberKeys, get_file_name};
 use crate::error::{ExtractError, Result};
 use crate::format::Format;

@@ -81,6 +81,18 @@ fn keys_of_messages_survive_changes_of_the_mailbox() {
 }
 
 #[test]
+fn concatenated_mailboxes_have_the_messages_of_each() {
+    let parts = ["one", "two", "three"].map(|body| build_mailbox(&[body]));
+    let expected_keys = list_keys("a.mbox", parts.concat());
+    assert_eq!(list_keys("a.mbox", parts.join("\u{feff}")), expected_keys);
+    for index in 0..2 {
+        let mut parts = parts.clone();
+        parts[index] = parts[index].replace('\n', "\r");
+        assert_eq!(list_keys("a.mbox", parts.concat()), expected_keys);
+    }
+}
+
+#[test]
 fn messages_across_read_boundaries_are_whole() {
     let bodies = Vec::from_iter((0..60).map(|index| "word\n".repeat(index * index * 13)));
     let mailbox = build_mailbox(&Vec::from_iter(bodies.iter().map(String::as_str)));

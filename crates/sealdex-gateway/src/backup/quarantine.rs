@@ -93,7 +93,7 @@ fn is_denial(entry: &DirectoryEntry) -> bool {
 }
 
 /// Returns the labels that a wall or an API key denies or a hold selects, as of the last read barrier.
-fn list_protected_labels(
+pub(crate) fn list_protected_labels(
     state: &GatewayState,
     quarantines: bool,
 ) -> sealdex_client::Result<LabelSelection> {

@@ -120,6 +120,7 @@ impl<'a> Splitter<'a> {
                     is_copy_of_deleted: origin.is_deleted,
                     inherited_labels: origin.protected_labels,
                     key: member.key.clone(),
+                    original_key: sealdex_extract::find_original_key(&member.key),
                     content_hash: member.content_hash,
                     is_unread: member.warning.is_some(),
                     body: self.load_body(member, container_name),

@@ -7,7 +7,7 @@ use sealdex_client::{QUARANTINE_LABEL, StoredDocument};
 
 use super::evidence::{EMPTY_FILE_SHA256, Evidence};
 use super::protected_hashes::ProtectedHashes;
-use super::protection::ProtectedLabels;
+use crate::backup::quarantine::list_protected_labels;
 use crate::context::GatewayState;
 use crate::error::ApiError;
 
@@ -30,9 +30,8 @@ pub(crate) struct MemberEvidence {
 impl MemberEvidence {
     pub async fn load(state: &GatewayState, container: &StoredDocument) -> Result<Self, ApiError> {
         let entries = state.client.load_file_entries().await?;
-        let directory_entries = state.access.directory.list_replica_entries()?;
-        let protected = ProtectedLabels::new(&directory_entries, &state.client.get_hold_query()?);
-        let evidence = Evidence { entries, protected: ProtectedHashes::new(protected.0) };
+        let protected = ProtectedHashes::new(list_protected_labels(state, false)?);
+        let evidence = Evidence { entries, protected };
         let container_hashes = hash_labels(&container.keywords);
         let held_hashes = match state.client.is_held(container)? {
             true => evidence.protected.select_hashes(&container_hashes),

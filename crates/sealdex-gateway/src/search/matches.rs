@@ -65,7 +65,7 @@ pub(crate) async fn prepare_search(
 ) -> Result<SearchRequest, ApiError> {
     let body = SearchBody { query: Some(query_text.to_owned()), ..SearchBody::default() };
     let caller = context.caller.clone();
-    let parse = move || build_search_request(body, &caller);
+    let parse = move || build_search_request(body, None, &caller);
     let mut search = QueryParser::new(context)
         .parse_and_charge(context, query_text.len(), parse, |search| search.query.as_ref())
         .await?;

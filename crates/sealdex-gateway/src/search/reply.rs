@@ -2,7 +2,7 @@
 
 use sealdex_api::{ReplyEncoder, ReplySummary, SearchBody};
 use sealdex_client::{Client, SearchRequest, SearchResults};
-use sealdex_text::query::{QueryHint, list_hints};
+use sealdex_text::query::{Query, QueryHint, list_hints};
 use serde_json::json;
 
 use crate::access::Caller;
@@ -11,7 +11,7 @@ use crate::error::ApiError;
 use crate::response::BodyWriter;
 use crate::search::explanation::RequiredTerms;
 use crate::search::query_parsing::QueryParser;
-use crate::search::request::build_search_request;
+use crate::search::request::{build_search_request, resolve_source};
 
 /// More IDs in a response are encoded on another thread, so that they do not delay small searches.
 pub(crate) const MAX_INLINE_IDS: usize = 8192;
@@ -38,18 +38,20 @@ pub(crate) async fn prepare_search(
 ) -> Result<(SearchRequest, ReplyOptions), ApiError> {
     let caller = context.caller.clone();
     let text_bytes = body.query.as_ref().map_or(0, String::len);
-    let parse = move || parse_search(body, &caller);
+    let source = resolve_source(&context.state.client, &body).await?;
+    let parse = move || parse_search(body, source, &caller);
     parser.parse_and_charge(context, text_bytes, parse, |(search, _)| search.query.as_ref()).await
 }
 
 fn parse_search(
     body: SearchBody,
+    source: Option<Query>,
     caller: &Caller,
 ) -> Result<(SearchRequest, ReplyOptions), ApiError> {
     let required_terms = (body.explain == Some(true)).then(|| RequiredTerms::new(&body));
     let explained_query = body.query.as_deref().filter(|_| required_terms.is_some());
     let hints = explained_query.map(list_hints).unwrap_or_default();
-    let search = build_search_request(body, caller)?;
+    let search = build_search_request(body, source, caller)?;
     // A later page, or no page and no count, can be empty although documents match.
     let is_conclusive = search.cursor.is_none() && !(search.skip_count && search.limit == Some(0));
     let options = ReplyOptions {

@@ -1,7 +1,7 @@
 //! Turns the body of a search into the client's request.
 
 use sealdex_api::{SearchBody, SortKey};
-use sealdex_client::{SearchRequest, SortOrder, build_member_query, build_source_query};
+use sealdex_client::{Client, SearchRequest, SortOrder, build_member_query, build_source_query};
 use sealdex_text::query::Query;
 
 use crate::access::Caller;
@@ -13,13 +13,33 @@ pub(crate) fn complete_directory(directory: &str) -> String {
     format!("{}/", directory.strip_suffix('/').unwrap_or(directory))
 }
 
-/// Returns the search, restricted to the documents that `caller` may read.
+/// Returns the condition for the `source` of `body`. Members have no source of their own, so a
+/// search of the contents needs those of each container in the directory.
+pub(crate) async fn resolve_source(
+    client: &Client,
+    body: &SearchBody,
+) -> Result<Option<Query>, ApiError> {
+    let SearchBody {
+        source: Some(directory), query, keywords, any_of, exclude, container_id, ..
+    } = body
+    else {
+        return Ok(None);
+    };
+    let files = build_source_query(&complete_directory(directory));
+    Ok(Some(match (query, keywords, any_of, exclude, container_id) {
+        (None, None, None, None, None) => files,
+        _ => Box::pin(client.include_members(files)).await?,
+    }))
+}
+
+/// Returns the search, restricted to the documents that `caller` may read. `source` is the result
+/// of [`resolve_source`].
 pub(crate) fn build_search_request(
     body: SearchBody,
+    source: Option<Query>,
     caller: &Caller,
 ) -> Result<SearchRequest, ApiError> {
     let typed = parse_query_field(body.query.as_deref())?;
-    let source = body.source.map(|directory| build_source_query(&complete_directory(&directory)));
     let members = body.container_id.as_deref().map(build_member_query);
     let conditions = typed.into_iter().chain(source).chain(members);
     let search = SearchRequest {

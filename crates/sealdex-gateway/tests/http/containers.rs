@@ -486,3 +486,85 @@ async fn restore_quarantines_a_deleted_member_and_the_members_of_a_deleted_conta
     admin.request("PATCH /v1/documents/x.zip").json(&release).expect_json().await;
     assert_eq!(ann.search_ids("lease").await.len(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn search_in_a_directory_finds_the_members_of_its_containers() {
+    let (_system, api) = start_single_server().await;
+    for directory in ["inside", "outside"] {
+        let mut line = build_stored_mailbox_line(directory, &["first rebate", "second"]);
+        line["file"].as_object_mut().unwrap().remove("extracted");
+        line["file"]["source"] = format!("host:/{directory}/a.mbox").into();
+        api.import_lines([line]).expect_json().await;
+    }
+    let search = async |body: Value| {
+        api.request("POST /v1/search").json(&body).expect_json().await["ids"].take()
+    };
+    let expected_ids = search(json!({"container_id": "inside", "query": "rebate"})).await;
+    assert_eq!(expected_ids.as_array().unwrap().len(), 1);
+    for _ in ["in the tail", "sealed"] {
+        assert_eq!(
+            search(json!({"source": "host:/inside", "query": "rebate"})).await,
+            expected_ids
+        );
+        assert_eq!(search(json!({"source": "host:/inside"})).await, json!(["inside"]));
+        api.seal_documents().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletion_of_several_batches_takes_all_members_or_nothing() {
+    let (_system, api) = start_single_server().await;
+    let document_count = 4 * sealdex_protocol::limits::MAX_MATCH_BATCH_DOCUMENTS;
+    let build_line = |index| json!({"id": format!("{index}"), "keywords": ["client:acme"]});
+    api.import_lines((0..document_count).map(build_line)).expect_json().await;
+    let names = Vec::from_iter((0..12).map(|index| format!("{index}.txt")));
+    let mut archive = build_archive(&Vec::from_iter(names.iter().map(|name| (&**name, "rent"))));
+    // Marks each member as encrypted, in its local header and in the central directory.
+    for offset in 0..archive.len() - 4 {
+        match &archive[offset..][..4] {
+            b"PK\x03\x04" => archive[offset + 6] |= 1,
+            b"PK\x01\x02" => archive[offset + 8] |= 1,
+            _ => {}
+        }
+    }
+    api.upload_file("b.zip", &archive, "client:acme").expect_json().await;
+    api.upload_mailbox(&["first", "second"]).expect_json().await;
+    let held_id = api.find_only_id("second").await;
+    api.change_labels(&held_id, &["matter:1"], &["client:acme"]).expect_json().await;
+    api.place_hold("matter:1").await;
+
+    let match_count = document_count + names.len() + 1;
+    let deletion = json!({"query": "client:acme", "expected_count": match_count});
+    let delete_matches = || api.request("POST /v1/delete-by-query").json(&deletion);
+    delete_matches().expect_error(409, "hold \"suit\"").await;
+    assert_eq!(api.search_ids("client:acme").await.len(), match_count);
+    api.request("DELETE /v1/holds/suit").expect_json().await;
+    assert_eq!(delete_matches().expect_json().await["deleted"], match_count);
+    assert_eq!(api.search_ids("client:acme OR matter:1").await, [held_id]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn further_copy_of_a_message_has_its_labels_or_stays_deleted() {
+    let (_system, api) = start_single_server().await;
+    api.upload_mailbox(&["deleted", "labeled"]).expect_json().await;
+    api.change_labels(&api.find_only_id("labeled").await, &["team:hr"], &[]).expect_json().await;
+    api.request_document("DELETE", &api.find_only_id("deleted").await, "").expect_json().await;
+    api.upload_mailbox(&["deleted", "labeled", "deleted", "labeled"]).expect_json().await;
+    assert!(api.search_ids("deleted").await.is_empty());
+    assert_eq!(api.search_ids("labeled team:hr client:acme").await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_container_brings_a_member_back_with_its_walled_label() {
+    let (_system, api) = start_single_server().await;
+    let reader = api.create_key(json!({"name": "r", "scope": "read", "deny": ["team:hr"]})).await;
+    let line = build_stored_mailbox_line("a.mbox", &["walled", "other"]);
+    api.import_lines([line.clone()]).expect_json().await;
+    api.change_labels(&api.find_only_id("walled").await, &["team:hr"], &[]).expect_json().await;
+    for removal in [api.upload_mailbox(&["other"]), api.request_document("DELETE", "a.mbox", "")] {
+        removal.expect_json().await;
+        api.import_lines([line.clone()]).expect_json().await;
+        assert_eq!(api.search_ids("client:acme").await.len(), 2);
+        assert_eq!(reader.search_ids("client:acme").await, [api.find_only_id("other").await]);
+    }
+}
