@@ -91,6 +91,7 @@ fn ordinary_text_and_labels_are_accepted() {
         "party(s) lessee(ies) child(ren) section(viii) rule(12) 401(k) 12(b)(6)",
         "https://example.com/a%20b?c=d#top /usr/bin/ and/or/nor",
         "NOT(draft) AND(lease)",
+        "/s/ Ann Lee /Signed/ invoice #A-17 apt. #B",
         "THE SAME PROPERTY WITHIN THE CITY",
         "the lease contains a date after which rent is due",
         "filetype:pdf sent:2024 author:lee in:review after:closing rate:5%a tag:#x env:a=b",

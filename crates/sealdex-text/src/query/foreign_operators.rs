@@ -44,8 +44,11 @@ fn find_symbol(source: &str) -> Option<SyntaxProblem> {
     if !text.contains(is_letter_or_digit) || text.contains("://") {
         return None;
     }
+    // As a regular expression, the `/s/` of a signature finds the same word as it does as text.
     let expression = text.strip_prefix('/').and_then(|rest| rest.strip_suffix('/'));
-    if expression.is_some_and(|expression| !expression.contains('/')) {
+    if expression
+        .is_some_and(|inner| !inner.contains('/') && !inner.chars().all(is_letter_or_digit))
+    {
         return Some(SyntaxProblem::UnsupportedPattern);
     }
     // `<b>`, `Ann<ann@acme.com>` and the tagged address `prvs=12=ann@acme.com` are text.
@@ -59,7 +62,10 @@ fn find_symbol(source: &str) -> Option<SyntaxProblem> {
             {
                 Some(SyntaxProblem::UnsupportedPattern)
             }
-            '#' if after.starts_with(is_letter) => Some(SyntaxProblem::UnsupportedPattern),
+            // The operator takes a word, so `#B` and `#A-17` are text.
+            '#' if after.chars().take_while(|&next| is_letter(next)).count() > 1 => {
+                Some(SyntaxProblem::UnsupportedPattern)
+            }
             '&' if after.is_empty() && before.ends_with(is_letter) => {
                 Some(SyntaxProblem::UnsupportedPattern)
             }
