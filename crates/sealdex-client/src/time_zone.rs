@@ -5,6 +5,8 @@ use sealdex_text::TimeZone;
 use sealdex_text::query::Query;
 use sealdex_text::term::{HAS_ZONELESS_DATES, build_time_zone_term};
 
+use crate::holds::HoldTable;
+use crate::record::Record;
 use crate::settings::decode_setting;
 use crate::snapshot::LoggedOperation;
 use crate::update::{Dependency, Records, UpdateRequest};
@@ -73,13 +75,35 @@ impl Client {
             let holds = client.0.holds.load_table(&client.0.cluster)?;
             let time_zone = client.get_time_zone()?.unwrap_or_default();
             let operations = records.iter().filter_map(|(hash, record)| {
-                let new = holds.kept.keep_all_coverage(record, record.apply_time_zone(&time_zone)?);
-                Some(LoggedOperation::new(*hash, Some(new)))
+                Some(LoggedOperation::new(*hash, Some(redate_record(record, &time_zone, &holds)?)))
             });
             Ok((operations.collect(), ()))
         };
         self.modify_records(update, decide_operations).await.map(drop)
     }
+
+    /// Reads the dates of `records`, which another cluster may have analyzed, in the cluster's time
+    /// zone, so that searches, walls and holds have their day as soon as they are stored.
+    pub(crate) fn redate_imported_records<'a>(
+        &self,
+        records: impl IntoIterator<Item = &'a mut Record>,
+    ) -> Result<()> {
+        let Some(time_zone) = self.get_time_zone()? else { return Ok(()) };
+        let holds = self.0.holds.load_table(&self.0.cluster)?;
+        for record in records {
+            if let Some(new) = redate_record(record, &time_zone, &holds) {
+                *record = new;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns `record` in `time_zone` and under each of `holds` that covers it, unless it is unchanged.
+fn redate_record(record: &Record, time_zone: &TimeZone, holds: &HoldTable) -> Option<Record> {
+    // Most records have no such date, and this test does not decode their words.
+    record.get_details()?.zoneless_dates?;
+    Some(holds.kept.keep_all_coverage(record, record.apply_time_zone(time_zone)?))
 }
 
 async fn write_time_zone(time_zone: &TimeZone, version: u64, attempt: &Attempt) -> Result<bool> {

@@ -11,7 +11,10 @@
 | **A setting, and records that list their dates without a zone** | Chosen |
 
 A record with such dates has the terms `M:zoneless-dates` and `Z:NAME`. Each gateway searches for those with another name and rewrites only their records: at once after a change, and then at most every 5 seconds while the log advances.
-That one rule also covers restores, imports, and uploads that overlap with a change. A cluster without the setting makes no such search. Servers see the updates, as they see any.
+That also covers uploads and imports that overlap with a change. A cluster without the setting makes no such search. Servers see that search, and which records are read again.
+
+**A wrong guess.** That pass was to cover imports and restores too. A model tester imported a message into a cluster with another zone: until the next pass, `date:` missed it, a key that denied
+its day could read it, and a hold on that day let it be deleted. So both now apply the zone to each record before they store it.
 
 An instant (`Z`, `-0000`, MSG) can change its day. A local time without a zone keeps its day and changes its instant. The program contains the IANA database, so gateways agree.
 

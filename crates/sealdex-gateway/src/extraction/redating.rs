@@ -1,7 +1,7 @@
 //! Moves the stored dates without a zone into the cluster's time zone, in the background.
 //!
-//! The index lists the documents in another zone. They follow a change of the zone, an upload that
-//! overlapped with one, an import or a restore.
+//! The index lists the documents in another zone. They follow a change of the zone, or an upload
+//! or an import that overlapped with one.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -50,6 +50,36 @@ async fn a_restore_keeps_the_zone_unless_the_cluster_has_its_own() {
         api.request("POST /v1/restore").body(backup.clone()).expect_json().await;
         let reply = api.request("GET /v1/time-zone").expect_json().await;
         assert_eq!(reply["time_zone"], own_zone.unwrap_or("America/New_York"));
-        wait_until(async || api.search_ids(&format!("date:{day}")).await == ["a.eml"]).await;
+        assert_eq!(api.search_ids(&format!("date:{day}")).await, ["a.eml"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loaded_dates_are_walled_and_held_in_the_zone_from_the_start() {
+    let (_source_system, source) = start_single_server().await;
+    upload_message(&source, "a.eml", "-0000").await;
+    let export = source.request("GET /v1/export").expect_bytes().await;
+    let backup = source.request("GET /v1/backup").expect_bytes().await;
+    for (route, body) in [
+        ("POST /v1/import", &export),
+        ("POST /v1/import?atomic=true", &export),
+        ("POST /v1/restore?trust_labels=true", &backup),
+    ] {
+        let (_system, api) = start_single_server().await;
+        put_time_zone(&api, "America/New_York").expect_json().await;
+        let key = json!({"name": "walled", "scope": "read", "deny": ["date:2031-03-04"]});
+        let walled = api.create_key(key).await;
+        for (name, day) in [("source day", "date:2031-03-05"), ("own day", "date:2031-03-04")] {
+            api.request("POST /v1/holds")
+                .json(&json!({"name": name, "query": day}))
+                .expect_json()
+                .await;
+        }
+        api.request(route).body(body.clone()).expect_json().await;
+        assert_eq!(api.search_ids("date:2031-03-04").await, ["a.eml"], "{route}");
+        assert!(walled.search_ids("sign").await.is_empty(), "{route}");
+        api.request("DELETE /v1/documents/a.eml").expect_error(409, "source day").await;
+        api.request("DELETE /v1/holds/source%20day").expect_json().await;
+        api.request("DELETE /v1/documents/a.eml").expect_error(409, "own day").await;
     }
 }

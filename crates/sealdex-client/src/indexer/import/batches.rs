@@ -149,6 +149,8 @@ impl BatchImporter {
                 Some((put.get_hash(), put.record.as_ref()?))
             })?;
         }
+        let puts = all.operations.iter_mut().flat_map(|put| &mut put.record);
+        self.client.redate_imported_records(puts)?;
         let is_imported = !self.import.fence.is_atomic.load(Relaxed);
         all.operations.iter_mut().for_each(|put| put.is_imported = is_imported);
         let all = Arc::new(all);

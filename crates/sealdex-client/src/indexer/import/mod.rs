@@ -152,15 +152,16 @@ impl Importer {
     }
 
     /// Adds `documents`. If the spool is full, this publishes all documents so far.
-    pub async fn add_documents(&mut self, documents: EncodedDocuments) -> Result<()> {
+    pub async fn add_documents(&mut self, mut documents: EncodedDocuments) -> Result<()> {
         assert!(
             self.import.fence.fingerprint.get().is_none(),
             "`publish_documents` ends the input"
         );
-        let cluster = self.indexer.cluster.clone();
+        let client = self.import.client.clone();
         let documents = run_blocking(documents.byte_count / 16, move || {
+            client.redate_imported_records(&mut documents.records)?;
             let mut records = documents.records.iter().filter(|_| !documents.is_restored);
-            records.try_for_each(|record| check_build_memory(record, &cluster.memory))?;
+            records.try_for_each(|record| check_build_memory(record, &client.0.cluster.memory))?;
             Ok::<_, Error>(documents)
         })
         .await??;
