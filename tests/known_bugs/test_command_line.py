@@ -142,13 +142,15 @@ def test_edit_that_keeps_the_size_and_the_times_is_found_by_one_of_30_runs(
 ):
     statement = "result->stx_mtime = result->stx_ctime = (struct statx_timestamp){1};"
     variables = replace_statx(cluster, directory, statement)
-    paths = [write_file(drive / f"{index}.txt", f"draft {index}") for index in range(40)]
+    paths = [write_file(drive / f"sub/{index}.txt", f"draft {index}") for index in range(40)]
+    other = write_file(drive / "other/a.txt", "notes").parent
     assert run_binary("add", drive, variables=variables).returncode == 0
     for index, path in enumerate(paths):
         path.write_text(f"final {index}")
     counts = []
     for _ in range(30):
-        assert run_binary("add", drive, "--sync", variables=variables).returncode == 0
+        for root in [paths[0].parent, other]:
+            assert run_binary("add", root, "--sync", variables=variables).returncode == 0
         counts.append(len(cluster.search_ids("final")))
     assert counts[0] < len(paths) == counts[-1]
 

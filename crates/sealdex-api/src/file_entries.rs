@@ -254,6 +254,8 @@ pub struct Drive {
     pub aliases: Vec<String>,
     /// The version that the last synchronization wrote into its marker.
     pub marker_version: u64,
+    /// For each recently synchronized directory, the [`hash_text`] of its source and its number of runs.
+    pub directory_sync_counts: Vec<[u64; 2]>,
     pub sync_count: u64,
 }
 

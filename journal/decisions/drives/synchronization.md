@@ -23,7 +23,7 @@ Entries are ordered by the digests of their paths' names, and the walk sorts eac
 
 ## Moves
 
-- A file that takes the bytes of a path which also has a new version (`memo.bak`, `memo`) is stored as a copy, and the edit waits for it. With a rename, an interruption would leave the new version without its labels. A renamed mailbox is the exception, because only a rename keeps its members' labels.
+- A file that takes the bytes of a path which also has a new version (`memo.bak`, `memo`) is stored as a copy, and the edit waits for it. With a rename, an interruption would leave the new version without its labels. A mailbox fails in that case, because only one of the two files can keep its members' labels. Renaming it was right for a rotation and wrong for a compaction with a backup.
 - A document moves out of a directory that was never synchronized only if the birth time is equal. Otherwise a script that stages equal files under different names would lose the first document.
 - To find a file that moves during the walk, I considered comparing the change times of directories with the start of the run. A file server's clock makes that unreliable. A deletion needs two listings instead, which doubles the time of a night with deletions.
 
@@ -61,6 +61,8 @@ The model above missed all of these, because it runs only the nightly command on
 |---|---|
 | A directory counted as new only without any entry, so one `add FILE` or a former file hid its rename | It is new unless a listing of it has recorded an existing file. A path in such a directory is compared with eight files around it |
 | A refused edit of a deleted file was stored after a move, or as a copy | The refusal is an entry |
-| A copied walled directory with one edited file | Copies count like moved files where they are the majority |
+| A copied walled directory with one edited file | Protected copies count like moved files where they are half of the files |
+| A held file with a settled stamp went to the planner without its hash, and failed every night. Test files are too young for a stamp | It is hashed |
+| Two commands for parts of one drive shared a counter, so each verified only half of its files | A counter for each given directory |
 | A new file could not take the path of a held document | It gets a temporary ID |
 | The old document of an earlier release's unfinished move was deleted with its walled label | It fails |

@@ -223,7 +223,19 @@ fn rotated_or_rewritten_mailbox_keeps_the_labels_and_deletions_of_its_messages()
     run_commands(&cluster, &[&format!("delete {}", cluster.search_ids("erased")[0])]);
     move_path(&cluster, "d/in.mbox", "d/2025.mbox");
     cluster.write_file("d/in.mbox", format_mailbox(&["vega", "orion"]));
-    run_commands(&cluster, &[SYNC]);
+    let command = "add d/2025.mbox --moved-from d/in.mbox";
+    cluster.run_command(SYNC).assert_failure(&[command]);
+    run_commands(&cluster, &[command, SYNC]);
+    // A mail client keeps a backup when it compacts a mailbox.
+    for words in [["erased", "falcon"], ["falcon", "erased"]] {
+        move_path(&cluster, "d/2025.mbox", "d/2025.bak");
+        cluster.write_file("d/2025.mbox", format_mailbox(&words));
+        if words[0] == "erased" {
+            cluster.run_command(SYNC).assert_failure(&["add d/2025.bak --skip"]);
+            run_commands(&cluster, &["add d/2025.bak --skip"]);
+        }
+        run_commands(&cluster, &[SYNC]);
+    }
     cluster.write_file("d/old/2025.mbox", format_mailbox(&["erased", "falcon", "later"]));
     fs::remove_file(cluster.get_path("d/2025.mbox")).unwrap();
     let command = "add d/old/2025.mbox --moved-from d/2025.mbox";
@@ -240,6 +252,8 @@ fn new_file_at_the_former_path_of_a_held_document_gets_its_id_after_the_release(
     cluster.write_file("d/scan", "first");
     run_commands(&cluster, &[SYNC, "hold create h first"]);
     move_path(&cluster, "d/scan", "d/done");
+    // Only a file that has not changed for 2 seconds gets a stamp, and is then not read.
+    std::thread::sleep(std::time::Duration::from_secs(3));
     run_commands(&cluster, &[SYNC]);
     cluster.write_file("d/scan", "second");
     run_commands(&cluster, &["add d/scan --replace", SYNC]);

@@ -226,3 +226,38 @@ fn edited_file_of_a_copied_walled_directory_fails() {
     cluster.run_command("add d --sync").assert_failure(&["add d/copy/b --keyword client:acme"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["d/other"]);
 }
+
+#[test]
+fn single_moved_file_stays_walled_if_its_path_was_reused() {
+    let cluster = start_with_files(&["d/acme/draft", "d/beta/b"]);
+    run_commands(&cluster, &["add d --path-labels {client}", SET_WALL]);
+    move_path(&cluster, "d/acme/draft", "d/beta/draft");
+    cluster.write_file("d/acme/draft", "second draft");
+    run_commands(&cluster, &["add d/beta/draft", "add d --sync"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/acme/draft", "d/beta/draft"]);
+}
+
+#[test]
+fn emptied_public_directory_takes_no_rule_of_the_files_that_move_there() {
+    let cluster = start_with_files(&["d/beta/a", "d/outbox/old", "d/other"]);
+    run_commands(&cluster, &["add d", "add d/beta -k client:beta", "add d/outbox --public"]);
+    move_path(&cluster, "d/outbox/old", "d/old");
+    move_path(&cluster, "d/beta", "d/outbox");
+    write_files(&cluster, &["d/outbox/new"]);
+    run_commands(&cluster, &["add d --sync"]);
+    assert_eq!(cluster.search_ids("client:beta"), ["d/outbox/a"]);
+}
+
+#[test]
+fn file_that_is_saved_with_a_backup_in_a_renamed_directory_needs_its_walled_label() {
+    let cluster = start_with_files(&["d/old/memo", "d/old/a", "d/old/b"]);
+    run_commands(&cluster, &["add d --public", "label d/old/memo --add client:acme", SET_WALL]);
+    move_path(&cluster, "d/old/memo", "d/old/memo.bak");
+    cluster.write_file("d/old/memo", "amended");
+    move_path(&cluster, "d/old", "d/new");
+    for _ in 0..2 {
+        cluster
+            .run_command("add d --sync")
+            .assert_failure(&["add d/new/memo --keyword client:acme"]);
+    }
+}

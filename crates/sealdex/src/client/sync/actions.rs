@@ -81,11 +81,28 @@ impl<'a> ActionChooser<'a> {
                 false => Action::Update { document, entry, is_adopted: true, overwritten: None },
             };
         }
+        let original = match matching.origins[index] {
+            Origin::Copied(origin) => Some(&evidence.entries[origin]),
+            _ => None,
+        };
+        let container = original
+            .filter(|entry| entry.presence == Presence::Overwritten)
+            .and_then(|entry| entry.document.as_ref())
+            .filter(|document| document.is_container);
         if self.options.sync
-            && !matches!(matching.origins[index], Origin::Copied(_))
+            && (original.is_none() || container.is_some())
             && let Some(action) = self.check_deletions(changed, own_document, policy)
         {
             return action;
+        }
+        if let Some(container) = container.filter(|_| !self.options.allow_missing_labels) {
+            let (path, id) = (quote_path(&file.path), quote_word(&container.id));
+            return Action::Fail(format!(
+                "it has the former bytes of the container {:?}, and only one of the two keeps the labels \
+     and deletions of its members; run `sealdex add {path} --moved-from {id}` if this is that \
+     container, or `sealdex add {path} --skip` if it is a backup",
+                container.id
+            ));
         }
         match own_document {
             Some(_) => Action::Put { replaced: own_document },
@@ -102,7 +119,9 @@ impl<'a> ActionChooser<'a> {
             .find(|document| document.is_container && !self.options.allow_missing_labels)?;
         let (path, id) = (quote_path(&changed.file.path), quote_word(&document.id));
         Some(Action::Fail(format!(
-            "it may be the vanished container {:?}, whose members have labels and deletions of their own; run `sealdex add {path} --moved-from {id}`, or `sealdex add {path} --allow-missing-labels` if it is a new file",
+            "it may be the vanished container {:?}, whose members have labels and deletions of \
+             their own; run `sealdex add {path} --moved-from {id}`, or \
+             `sealdex add {path} --allow-missing-labels` if it is a new file",
             document.id
         )))
     }

@@ -107,7 +107,10 @@ impl ListedFile {
     fn has_recorded_stamp(&self) -> bool {
         let stamp = self.file.state.stamp;
         let mut entries = self.iter_current_entries().peekable();
-        stamp != 0 && entries.peek().is_some() && entries.all(|entry| entry.state.stamp == stamp)
+        // A pending rename needs a decision, and so the hash.
+        stamp != 0
+            && entries.peek().is_some()
+            && entries.all(|entry| entry.state.stamp == stamp && !entry.state.is_rename_pending)
     }
 }
 

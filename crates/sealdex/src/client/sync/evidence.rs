@@ -91,6 +91,8 @@ impl Evidence {
         let files_by_path: HashMap<_, _> =
             files.iter().map(|file| (&file.path_digest, file)).collect();
         let files_by_id: HashMap<_, _> = files.iter().map(|file| (&file.id, file)).collect();
+        let births: HashSet<_> =
+            files.iter().map(|file| file.state.birth_time).filter(|&time| time != 0).collect();
         let mut entries = Vec::new();
         for FoundEntry { entry, document, protected_labels } in found_entries {
             let alias = document.as_ref().and_then(|document| {
@@ -108,6 +110,14 @@ impl Evidence {
                 None if document.is_none() && !is_file_expected(&entry.state) => Presence::Missing,
                 None if is_listed => Presence::Present,
                 None => match prober.probe_path(&path) {
+                    PathKind::File
+                        if births.contains(&entry.state.birth_time)
+                            && prober
+                                .probe_birth_time(&path)
+                                .is_some_and(|time| time != entry.state.birth_time) =>
+                    {
+                        Presence::Overwritten
+                    }
                     PathKind::File => Presence::Present,
                     PathKind::Directory | PathKind::Missing => Presence::Missing,
                     PathKind::Unknown => Presence::Unknown,

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use sealdex_api::{
-    ContentDigest, EntryDocument, PathDigest, ProtectedLabel, decode_day_hash, hash_label,
-    hash_labels, is_label_replaced,
+    ContentDigest, EntryDocument, LABEL_MARKER, PathDigest, ProtectedLabel, decode_day_hash,
+    hash_label, hash_labels, is_label_replaced,
 };
 use sealdex_text::DocumentDate;
 
@@ -83,6 +83,14 @@ impl LabelChooser<'_> {
         self.require_labels_of_vanished_files(&mut choices);
         // What a file needs since, its copies need too.
         self.follow_equal_files(&mut choices);
+        // This hash stands for a label that an earlier release may not have recorded.
+        for choice in &mut choices {
+            if !self.options.keywords.is_empty()
+                || !self.select_protected(&choice.labels).is_empty()
+            {
+                choice.requirements.retain(|(label, _)| label.hash != LABEL_MARKER);
+            }
+        }
         choices
     }
 
@@ -222,17 +230,25 @@ impl LabelChooser<'_> {
             ancestors.take_while(|ancestor| self.new_directories.contains(*ancestor))
         };
         let mut common_labels = HashMap::<_, Vec<String>>::new();
-        // Copies count only where they are most of the files.
-        let is_copy = |index| {
+        // Protected copies count only where they are several, and half of the files.
+        let is_copy = |index: usize| {
             self.is_new_file(index)
                 && self.relations.iter_equal_entries(self.get_file(index)).next().is_some()
+                && !self.select_protected(&choices[index].labels).is_empty()
         };
-        let mut copy_surplus = HashMap::<_, isize>::new();
+        let mut counts = HashMap::<_, (usize, usize)>::new();
         for index in 0..choices.len() {
             for ancestor in iter_new_ancestors(index) {
-                *copy_surplus.entry(ancestor).or_default() += if is_copy(index) { 1 } else { -1 };
+                let (copy_count, file_count) = counts.entry(ancestor).or_default();
+                (*copy_count, *file_count) =
+                    (*copy_count + usize::from(is_copy(index)), *file_count + 1);
             }
         }
+        let is_copied = |path: &[u64]| {
+            counts.get(path).is_some_and(|&(copy_count, file_count)| {
+                copy_count > 1 && copy_count * 2 >= file_count
+            })
+        };
         for (index, choice) in choices.iter().enumerate() {
             let mut labels = choice.labels.clone();
             match self.relations.matching.origins[index] {
@@ -244,13 +260,17 @@ impl LabelChooser<'_> {
                 _ => continue,
             }
             for ancestor in
-                iter_new_ancestors(index).filter(|path| !is_copy(index) || copy_surplus[path] > 0)
+                iter_new_ancestors(index).filter(|path| !is_copy(index) || is_copied(path))
             {
                 let common = common_labels.entry(ancestor).or_insert_with(|| labels.clone());
                 common.retain(|label| labels.contains(label));
             }
         }
-        for index in (0..choices.len()).filter(|&index| self.is_new_file(index)) {
+        let is_unknown = |index: usize| {
+            self.is_new_file(index)
+                && self.relations.iter_equal_entries(self.get_file(index)).next().is_none()
+        };
+        for index in (0..choices.len()).filter(|&index| is_unknown(index)) {
             if let Some(common) = iter_new_ancestors(index).find_map(|path| common_labels.get(path))
             {
                 let is_required = |label: &&String| {
@@ -269,7 +289,9 @@ impl LabelChooser<'_> {
         let vanished = evidence.entries.iter().enumerate().filter(|(index, entry)| {
             entry.is_listed && entry.is_newly_missing() && !matching.successors.contains_key(index)
         });
-        let labels = vanished.flat_map(|(_, entry)| self.list_protected(entry));
+        let labels = vanished
+            .flat_map(|(_, entry)| self.list_protected(entry))
+            .filter(|label| label.hash != LABEL_MARKER);
         let labels = BTreeMap::from_iter(labels.map(|label| (label.hash, label)));
         for (index, choice) in choices.iter_mut().enumerate() {
             if self.is_new_file(index)

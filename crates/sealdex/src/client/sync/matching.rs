@@ -273,14 +273,9 @@ impl<'a> Matcher<'a> {
     }
 
     fn pair_files_of_renamed_directories(&mut self) {
-        let renames = self.matching.renames.iter();
-        let new_paths: HashMap<_, _> = renames
-            .map(|rename| (rename.old_path.clone(), digest_path(&rename.new_source)))
-            .collect();
+        let new_paths = index_renames(&self.matching.renames);
         self.pair_edited_files(|path, _| {
-            let map_path =
-                |length| Some([new_paths.get(&path[..length])?, &path[length..]].concat());
-            (0..path.len()).rev().find_map(map_path).or_else(|| Some(path.to_vec()))
+            map_path(&new_paths, path).or_else(|| Some(path.to_vec()))
         });
     }
 
@@ -300,10 +295,6 @@ impl<'a> Matcher<'a> {
                 && let Some(&successor) = successors.get(&own_entry)
                 && !matches!(origins[index], Origin::Moved(_))
                 && matches!(origins[successor], Origin::Moved(_))
-                && !is_renamed_container(
-                    &evidence.entries[own_entry],
-                    &evidence.files[successor].file,
-                )
             {
                 origins[successor] = Origin::Copied(own_entry);
                 stored_files.push(successor);
@@ -312,12 +303,24 @@ impl<'a> Matcher<'a> {
     }
 }
 
-/// The labels and deletions of members follow only a move, so a rotated mailbox is one.
-fn is_renamed_container(entry: &KnownEntry, file: &LocalFile) -> bool {
-    entry.document.as_ref().is_some_and(|document| document.is_container && !document.is_held)
-        && file.has_birth_time(&entry.state)
-}
-
 fn count_ancestors<'a>(counts: &mut HashMap<&'a [u64], usize>, path: &'a [u64]) {
     (1..path.len()).for_each(|length| *counts.entry(&path[..length]).or_default() += 1);
+}
+
+/// Returns the new paths of the renamed directories, by their old paths.
+pub(super) fn index_renames(renames: &[Rename]) -> HashMap<PathDigest, PathDigest> {
+    renames
+        .iter()
+        .map(|rename| (rename.old_path.clone(), digest_path(&rename.new_source)))
+        .collect()
+}
+
+/// Returns what `path` has become, if one of its directories is in `new_paths`.
+pub(super) fn map_path(
+    new_paths: &HashMap<PathDigest, PathDigest>,
+    path: &[u64],
+) -> Option<PathDigest> {
+    (0..path.len())
+        .rev()
+        .find_map(|length| Some([new_paths.get(&path[..length])?, &path[length..]].concat()))
 }

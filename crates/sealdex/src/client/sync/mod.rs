@@ -98,7 +98,10 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     }
     let mut deletion = Ok(());
     if options.sync {
-        count_synchronization(&mut session.registry, paths).await?;
+        let directories = paths.iter().filter(|path| path.is_directory);
+        for source in BTreeSet::from_iter(directories.map(|path| &path.position.source)) {
+            session.registry.count_synchronization(source).await?;
+        }
         deletion = vanished.process_documents(session, lost_directories).await;
     }
     let summary = session.report.print_summary();
@@ -183,17 +186,6 @@ async fn open_paths(
     }
     let is_complete = given_paths.len() == paths.len();
     Ok((given_paths, is_complete))
-}
-
-/// Advances the part of each given drive that the next synchronization reads in full.
-async fn count_synchronization(registry: &mut Registry<'_>, paths: &[GivenPath]) -> Result<()> {
-    let directories = paths.iter().filter(|path| path.is_directory);
-    let drives =
-        directories.filter_map(|path| registry.iter_enclosing_drives(&path.position.source).next());
-    for name in BTreeSet::from_iter(drives.map(|drive| drive.name.clone())) {
-        registry.count_synchronization(&name).await?;
-    }
-    Ok(())
 }
 
 /// Returns the source of the local `directory`, which its rules have.

@@ -13,7 +13,7 @@ use super::labels::LabelChooser;
 use super::listing_depth::update_depth;
 use super::local_file::LocalFile;
 use super::lost_directories::LostDirectories;
-use super::matching::Origin;
+use super::matching::{Origin, index_renames, map_path};
 use super::report::Outcome;
 use super::rules::DirectoryPolicy;
 
@@ -90,8 +90,7 @@ impl<'a> Planner<'a> {
                 .zip(files)
                 .filter_map(|(action, changed)| record_refusal(action, &changed.file)),
         );
-        let renamed =
-            relations.matching.renames.iter().map(|rename| &rename.old_path[..]).collect();
+        let renamed = index_renames(&relations.matching.renames);
         let plans =
             actions.into_iter().zip(choices).enumerate().map(|(index, (action, choice))| {
                 let request =
@@ -166,7 +165,7 @@ impl<'a> Planner<'a> {
         action: Action,
         labels: Vec<String>,
         is_blocked: bool,
-        renamed_directories: &HashSet<&[u64]>,
+        renamed_directories: &HashMap<PathDigest, PathDigest>,
     ) -> Request {
         let ActionChooser { relations, options, .. } = self.chooser;
         let changed = &relations.evidence.files[index];
@@ -246,7 +245,7 @@ impl<'a> Planner<'a> {
                 let keys = self.list_superseded_keys(file).into_iter();
                 operations.extend(keys.map(|key| EntryOperation::Remove { key }));
                 operations.extend(
-                    entry.and_then(|entry| self.mark_former_path(entry, renamed_directories)),
+                    entry.and_then(|entry| self.mark_former_path(entry, file, renamed_directories)),
                 );
                 Request::Commit { operations, outcome, needs_upload }
             }
@@ -278,13 +277,15 @@ impl<'a> Planner<'a> {
     fn mark_former_path(
         &self,
         entry: &KnownEntry,
-        renamed_directories: &HashSet<&[u64]>,
+        file: &LocalFile,
+        renamed_directories: &HashMap<PathDigest, PathDigest>,
     ) -> Option<EntryOperation> {
-        let is_renamed =
-            (0..entry.path.len()).any(|length| renamed_directories.contains(&entry.path[..length]));
         let is_needed = entry.has_left() && !entry.protected_labels.is_empty();
-        (is_needed && !is_renamed && !self.is_restricted)
-            .then(|| retire_labels(entry, entry.key.path.clone()))
+        let path = match map_path(renamed_directories, &entry.path) {
+            Some(path) if path == file.path_digest => return None,
+            path => path.unwrap_or_else(|| entry.key.path.clone()),
+        };
+        (is_needed && !self.is_restricted).then(|| retire_labels(entry, path))
     }
 
     /// Records the labels of the bytes that uploads replace, for a copy of them that appears later.

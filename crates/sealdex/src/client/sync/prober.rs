@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use sealdex_api::{PathDigest, digest_path, hash_text};
 
+use super::local_file::build_file_state;
 use super::registry::Registry;
 
 const MAX_CACHED_DIRECTORIES: usize = 4096;
@@ -59,11 +60,17 @@ impl Prober {
         self.find_root(path_digest).is_some_and(|root| root.is_synchronized)
     }
 
-    pub fn probe_path(&mut self, path_digest: &[u64]) -> PathKind {
+    /// Returns the digest of the birth time of the file `path_digest`.
+    pub fn probe_birth_time(&mut self, path_digest: &[u64]) -> Option<u64> {
+        let metadata = self.find_path(path_digest).ok()?.metadata().ok()?;
+        Some(build_file_state(&metadata, 0).birth_time)
+    }
+
+    fn find_path(&mut self, path_digest: &[u64]) -> Result<PathBuf, PathKind> {
         let Some(Root { path_digest: root, directory: Some(directory), .. }) =
             self.find_root(path_digest)
         else {
-            return PathKind::Unknown;
+            return Err(PathKind::Unknown);
         };
         let (mut path, depth) = (directory.clone(), root.len());
         if self.listings.len() >= MAX_CACHED_DIRECTORIES {
@@ -73,11 +80,19 @@ impl Prober {
             match self.listings.entry(path.clone()).or_insert_with_key(|path| list_names(path)) {
                 Ok(names) => match names.get(name_digest) {
                     Some(name) => path.push(name),
-                    None => return PathKind::Missing,
+                    None => return Err(PathKind::Missing),
                 },
-                Err(kind) => return *kind,
+                Err(kind) => return Err(*kind),
             }
         }
+        Ok(path)
+    }
+
+    pub fn probe_path(&mut self, path_digest: &[u64]) -> PathKind {
+        let path = match self.find_path(path_digest) {
+            Ok(path) => path,
+            Err(kind) => return kind,
+        };
         match path.symlink_metadata() {
             Ok(_) if path.is_dir() => PathKind::Directory,
             Ok(_) => PathKind::File,

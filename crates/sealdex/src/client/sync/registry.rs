@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use reqwest::Method;
 use sealdex_api::{
-    Drive, DriveList, DriveLocation, ErrorCode, FindDrivesBody, iter_source_directories,
+    Drive, DriveList, DriveLocation, ErrorCode, FindDrivesBody, hash_text, iter_source_directories,
 };
 
 use super::marker::{has_marker, read_marker, write_marker};
@@ -15,6 +15,7 @@ use crate::client::error::has_error_code;
 
 /// A job in a container can have a new host name each night.
 const MAX_LOCATIONS: usize = 8;
+const MAX_COUNTED_DIRECTORIES: usize = 1000;
 
 pub(super) struct Registry<'a> {
     pub gateway: &'a GatewayClient,
@@ -61,12 +62,25 @@ impl<'a> Registry<'a> {
         self.get_drive(name).map_or(0, |drive| drive.marker_version)
     }
 
-    /// Counts a synchronization of the drive `name`, also in its marker.
-    pub async fn count_synchronization(&mut self, name: &str) -> Result<()> {
-        let Some(mut drive) = self.get_drive(name).filter(|_| !self.is_dry_run).cloned() else {
+    /// Returns how often the directory `source` has been given to `--sync`.
+    pub fn get_sync_count(&self, source: &str) -> u64 {
+        let drive = self.iter_enclosing_drives(source).next();
+        let mut counts = drive.into_iter().flat_map(|drive| &drive.directory_sync_counts);
+        counts.find(|[hash, _]| *hash == hash_text(source)).map_or(0, |[_, count]| *count)
+    }
+
+    /// Counts a synchronization of the directory `source`, also in the marker of its drive.
+    pub async fn count_synchronization(&mut self, source: &str) -> Result<()> {
+        let Some(mut drive) =
+            self.iter_enclosing_drives(source).next().filter(|_| !self.is_dry_run).cloned()
+        else {
             return Ok(());
         };
+        let (name, hash) = (&drive.name.clone(), hash_text(source));
         drive.sync_count += 1;
+        drive.directory_sync_counts.retain(|[other, _]| *other != hash);
+        drive.directory_sync_counts.insert(0, [hash, self.get_sync_count(source) + 1]);
+        drive.directory_sync_counts.truncate(MAX_COUNTED_DIRECTORIES);
         if let Some(root) = self.find_root(&drive).filter(|root| has_marker(root, name))
             && write_marker(&root, name, drive.marker_version + 1)?
         {

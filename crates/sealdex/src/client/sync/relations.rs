@@ -2,11 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use sealdex_api::{ContentDigest, FileStatus};
+use sealdex_api::{ContentDigest, FileStatus, PathDigest};
 
 use super::evidence::{ChangedFile, Evidence, KnownEntry, Presence};
 use super::local_file::LocalFile;
-use super::matching::Matching;
+use super::matching::{Matching, index_renames, map_path};
 
 pub(super) struct Relations<'a> {
     pub evidence: &'a Evidence,
@@ -16,17 +16,25 @@ pub(super) struct Relations<'a> {
     by_name: HashMap<u64, Vec<usize>>,
     /// The entries whose birth time neither their own path nor their successor has.
     by_birth_time: HashMap<u64, Vec<usize>>,
+    /// The entries of renamed directories, by their paths under the new names.
+    by_renamed_path: HashMap<PathDigest, Vec<usize>>,
 }
 
 impl<'a> Relations<'a> {
     pub fn new(evidence: &'a Evidence, matching: &'a Matching) -> Self {
-        let (by_content, by_name, by_birth_time) = Default::default();
-        let mut relations = Self { evidence, matching, by_content, by_name, by_birth_time };
+        let (by_content, by_name, by_birth_time, by_renamed_path) = Default::default();
+        let mut relations =
+            Self { evidence, matching, by_content, by_name, by_birth_time, by_renamed_path };
+        let new_paths = index_renames(&matching.renames);
         let files = evidence.files.iter().map(|changed| &changed.file);
         let births: HashSet<_> =
             files.map(|file| (&file.path_digest, file.state.birth_time)).collect();
         for (index, entry) in evidence.entries.iter().enumerate() {
             relations.by_content.entry(entry.key.content).or_default().push(index);
+            if let Some(path) = map_path(&new_paths, &entry.path).filter(|_| !entry.state.has_moved)
+            {
+                relations.by_renamed_path.entry(path).or_default().push(index);
+            }
             let successor = matching.successors.get(&index).map(|&file| &evidence.files[file].file);
             if entry.presence == Presence::Missing && successor.is_none() && !entry.state.has_moved
             {
@@ -70,7 +78,12 @@ impl<'a> Relations<'a> {
     ) -> Vec<(&'a KnownEntry, &'static str)> {
         let ChangedFile { file, own_entry } = changed;
         let own_entry = own_entry.map(|index| &self.evidence.entries[index]);
-        if own_entry.is_some_and(|own| file.has_birth_time(&own.state)) {
+        // Files that were created together share a birth time, so the file's own entry decides.
+        let equal_entries = self
+            .iter_equal_entries(file)
+            .map(|(_, entry)| entry)
+            .filter(|entry| !entry.state.is_refused);
+        if own_entry.into_iter().chain(equal_entries).any(|own| file.has_birth_time(&own.state)) {
             return Vec::new();
         }
         let by_birth_time = self.iter_entries(self.by_birth_time.get(&file.state.birth_time));
@@ -81,7 +94,12 @@ impl<'a> Relations<'a> {
                 || entry.state.status == FileStatus::Retired && !has_rule
         });
         let by_birth_time = by_birth_time.map(|(_, entry)| (entry, "birth time"));
-        by_birth_time.chain(by_name.map(|(_, entry)| (entry, "file name"))).collect()
+        let by_path = self.iter_entries(self.by_renamed_path.get(&file.path_digest));
+        by_path
+            .map(|(_, entry)| (entry, "path"))
+            .chain(by_birth_time)
+            .chain(by_name.map(|(_, entry)| (entry, "file name")))
+            .collect()
     }
 
     /// Iterates over the entries whose file `file` may be: by its bytes, its name or its birth time.

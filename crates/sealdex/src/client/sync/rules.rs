@@ -102,6 +102,13 @@ impl<'a> Rules<'a> {
 
     /// Gives each renamed directory its rules, and the walled or held labels that it got from above.
     pub async fn follow_renames(&mut self, renames: &[Rename]) -> Result<()> {
+        // Someone has stated that the files of a public directory need no label.
+        let is_public = |source: Option<&String>| {
+            self.stored.iter().any(|rule| !has_labels(rule) && Some(&rule.directory) == source)
+        };
+        let renames = Vec::from_iter(renames.iter().filter(|rename| {
+            !is_public(Some(&rename.new_source)) || is_public(rename.old_source.as_ref())
+        }));
         let stored = self.stored.iter().map(|rule| (digest_path(&rule.directory), rule.clone()));
         let stored = Vec::from_iter(stored.filter(|_| !renames.is_empty()));
         for (path, rule) in stored {

@@ -1,10 +1,11 @@
 //! A given path can be in a directory that was renamed or copied since the last synchronization, and
 //! so has no entries and no rules yet. Its other files tell which labels belong there.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::Result;
-use sealdex_api::{FileQuery, FindEntriesBody, digest_path, iter_source_directories};
+use sealdex_api::{FileQuery, FindEntriesBody, PathDigest, digest_path, iter_source_directories};
 use walkdir::WalkDir;
 
 use super::entries::{EntryCursor, find_entries};
@@ -18,10 +19,11 @@ const MAX_SAMPLE_FILE_BYTES: u64 = 16 << 20;
 const MAX_VISITED_PATHS: usize = 1000;
 
 /// Returns the protected labels that the stored bytes around `position` have in common, if its
-/// directory was never listed.
+/// directory was never listed. Adds that one and each such ancestor to `new_directories`.
 pub(super) async fn find_surrounding_labels(
     registry: &Registry<'_>,
     position: &Position,
+    new_directories: &mut HashSet<PathDigest>,
 ) -> Result<Vec<String>> {
     let mut new_directory = None;
     let directories = iter_source_directories(&position.source);
@@ -32,6 +34,7 @@ pub(super) async fn find_surrounding_labels(
         {
             break;
         }
+        new_directories.insert(digest_path(source));
         new_directory = Some((source, path));
     }
     let Some((source, path)) = new_directory else { return Ok(Vec::new()) };

@@ -43,6 +43,8 @@ struct Tree {
     link_parents: Vec<PathBuf>,
     /// Whether only files that have documents count. An earlier release gave them a second source.
     is_secondary: bool,
+    /// That of the given directory, which selects the unchanged files to read.
+    sync_count: u64,
 }
 
 struct Walker<'a, 'b> {
@@ -72,13 +74,19 @@ pub(super) async fn find_differences(
         verified_remainder: None,
     };
     for GivenPath { path, is_directory, position } in paths {
-        let surrounding_labels = &mut walker.comparison.differences.surrounding_labels;
+        let Differences { surrounding_labels, new_directories, .. } =
+            &mut walker.comparison.differences;
         if !surrounding_labels.contains_key(&position.source) {
-            let labels = find_surrounding_labels(&walker.session.registry, position).await?;
+            let labels =
+                find_surrounding_labels(&walker.session.registry, position, new_directories)
+                    .await?;
             surrounding_labels.insert(position.source.clone(), labels);
         }
         match is_directory {
-            true => walker.queue.push_back(Tree::new(path.clone(), position.clone())),
+            true => {
+                let sync_count = walker.session.registry.get_sync_count(&position.source);
+                walker.queue.push_back(Tree::new(path.clone(), position.clone(), sync_count));
+            }
             false => walker.visit_given_file(path, position).await?,
         }
     }
@@ -89,8 +97,15 @@ pub(super) async fn find_differences(
 }
 
 impl Tree {
-    fn new(path: PathBuf, position: Position) -> Self {
-        Self { path, position, id_filter: None, link_parents: Vec::new(), is_secondary: false }
+    fn new(path: PathBuf, position: Position, sync_count: u64) -> Self {
+        Self {
+            path,
+            position,
+            id_filter: None,
+            link_parents: Vec::new(),
+            is_secondary: false,
+            sync_count,
+        }
     }
 }
 
@@ -122,8 +137,7 @@ impl Walker<'_, '_> {
     fn start_tree(&mut self, tree: &Tree) {
         let (source, id_filter) = (tree.position.source.clone(), tree.id_filter.clone());
         let path_digest = digest_path(&source);
-        let drive = self.session.registry.iter_enclosing_drives(&source).next();
-        let remainder = drive.map_or(0, |drive| drive.sync_count % VERIFICATION_PERIOD);
+        let remainder = tree.sync_count % VERIFICATION_PERIOD;
         self.verified_remainder = (!self.session.report.is_second_listing).then_some(remainder);
         self.listing_depth = path_digest.len();
         self.cursor = EntryCursor::new(self.session.gateway, path_digest.clone());
@@ -144,7 +158,7 @@ impl Walker<'_, '_> {
             };
             let Some(drive) = registry.iter_drives().find(is_missing) else { return Ok(()) };
             let position = Position { source: drive.name.clone(), ..Position::default() };
-            self.start_tree(&Tree::new(PathBuf::new(), position));
+            self.start_tree(&Tree::new(PathBuf::new(), position, 0));
             self.skip_entries(|_| true, true).await?;
         }
     }
