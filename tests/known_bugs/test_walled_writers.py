@@ -77,8 +77,9 @@ def test_deleting_an_unlabelled_copy_does_not_keep_a_walled_file_out_silently(
 def test_ordinary_deletions_stay_skipped_beside_a_walled_writer(cluster, directory, walled_key):
     walled, _ = create_walled_file(cluster, directory)
     empty = write_file(walled.with_name("empty.txt"), "")
-    own = write_file(directory / "open/notes.txt", "notes")
     cluster.run_cli("add", walled.parent, "--sync")
+    # A restricted writer's file fails if it has the birth time of a hidden one.
+    own = write_file(directory / "open/notes.txt", "notes")
     cluster.run_cli("add", own.parent, "--api-key", walled_key)
     cluster.run_cli("delete", walled, empty, own)
     cluster.run_cli("add", walled.parent, "--sync")
