@@ -79,7 +79,7 @@ struct Slot {
 
 impl HeadFile {
     /// Loads the head at `path`. A file that is missing, damaged or of another cluster has none.
-    /// Fails if a file exists and cannot be read.
+    /// Fails if a file exists and cannot be read, or has a later format version.
     pub fn open(path: PathBuf, cluster_id: ClusterId) -> Result<Self> {
         use io::ErrorKind::{IsADirectory, NotADirectory, NotFound};
         let bytes = match fs::read(&path) {
@@ -93,8 +93,14 @@ impl HeadFile {
                 ),
             })?,
         };
-        let slots = bytes.chunks(SLOT_BYTES).take(2).enumerate().filter_map(|(index, bytes)| {
-            let slot = decode_slot(bytes).filter(|slot| slot.cluster_id == cluster_id)?;
+        let payloads = Vec::from_iter(bytes.chunks(SLOT_BYTES).take(2).map(verify_checksum));
+        if let Some(&version) = payloads.iter().flat_map(|&payload| payload?.first()).max()
+            && version > VERSION
+        {
+            return Err(Error::UnsupportedFormat { name: "head file", version });
+        }
+        let slots = payloads.into_iter().enumerate().filter_map(|(index, payload)| {
+            let slot = decode_slot(payload?).filter(|slot| slot.cluster_id == cluster_id)?;
             Some((index, slot))
         });
         let slots = Vec::from_iter(slots);
@@ -320,9 +326,14 @@ impl Writer {
     }
 }
 
-fn decode_slot(bytes: &[u8]) -> Option<Slot> {
+/// Returns the payload of an intact slot. In every format, its first byte is the version.
+fn verify_checksum(bytes: &[u8]) -> Option<&[u8]> {
     let (checksum, payload): ([u8; blake3::OUT_LEN], &[u8]) = codec::decode(bytes).ok()?;
-    let mut rest = Some(payload).filter(|payload| blake3::hash(payload) == checksum)?;
+    (blake3::hash(payload) == checksum).then_some(payload)
+}
+
+fn decode_slot(payload: &[u8]) -> Option<Slot> {
+    let mut rest = payload;
     let (version, cluster_id, change_count, head): (_, _, _, GatewayHead) =
         codec::decode_next(&mut rest).ok()?;
     // Earlier releases stored the head before each acknowledgment too.
@@ -420,6 +431,32 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn later_version_in_either_slot_is_refused_by_name() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("head");
+        let file = HeadFile::open(path.clone(), CLUSTER_ID).unwrap();
+        file.update_head(|head| head.seen.index = 7);
+        assert!(file.flush().await);
+        let current = fs::read(&path).unwrap();
+        // Only the version's position is known in a later layout.
+        let payload = vec![VERSION + 1];
+        let slot = codec::encode(&(blake3::hash(&payload).as_bytes(), &payload));
+        for offset in [0, SLOT_BYTES] {
+            let mut bytes = current.clone();
+            bytes[offset..][..slot.len()].copy_from_slice(&slot);
+            fs::write(&path, &bytes).unwrap();
+            let error = HeadFile::open(path.clone(), CLUSTER_ID).err().expect("expected a refusal");
+            let expected = format!("the head file has format version {}", VERSION + 1);
+            assert!(error.to_string().starts_with(&expected), "{error}");
+
+            // With a wrong checksum, the version means nothing.
+            bytes[offset] ^= 1;
+            fs::write(&path, &bytes).unwrap();
+            assert_eq!(HeadFile::open(path.clone(), CLUSTER_ID).unwrap().get_head().seen.index, 7);
+        }
+    }
+
     #[test]
     fn unreadable_file_is_an_error() {
         let directory = tempfile::TempDir::new().unwrap();
@@ -449,7 +486,7 @@ mod tests {
     fn slot_of_the_previous_version_keeps_its_head() {
         let head = GatewayHead::default();
         let payload = codec::encode(&(1u8, CLUSTER_ID, 9u64, head));
-        let slot = decode_slot(&codec::encode(&(blake3::hash(&payload).as_bytes(), &payload)));
+        let slot = decode_slot(&payload);
         assert!(slot.is_some_and(|slot| slot.head == head && slot.change_count == 9));
     }
 
