@@ -39,11 +39,12 @@ pub(crate) async fn record_sealed_writes(
     let Some(job) = cluster.read_state(|state| state.added.jobs.find_first_tracking_job()) else {
         return Ok(());
     };
-    let mut last_indexes = BTreeMap::new();
+    let (mut last_indexes, mut write_count) = (BTreeMap::new(), 0);
     for (index, update) in updates.iter().filter(|(index, _)| *index > job.0) {
         for operation in update.operations.iter().filter(|operation| !operation.is_imported) {
             let hash = operation.get_hash().0.to_be_bytes();
             last_indexes.insert((hash, operation.replaced_version), *index);
+            write_count += 1;
         }
     }
     if last_indexes.is_empty() {
@@ -57,7 +58,8 @@ pub(crate) async fn record_sealed_writes(
             replaced_version: version.unwrap_or_default(),
         }));
     let entry_bytes = size_of::<SealedWrite>();
-    documents.resize(pad_length(documents.len() * entry_bytes) / entry_bytes, Default::default());
+    // The number of distinct documents would show the servers that some were written twice.
+    documents.resize(pad_length(write_count * entry_bytes) / entry_bytes, Default::default());
     let bytes = codec::encode(&documents);
     let mut writer = ObjectWriter::new(&cluster.servers, session);
     let payload = match bytes.len() {

@@ -414,3 +414,21 @@ async fn quarantine_label_does_not_hide_that_a_delete_saw_the_version_of_a_line(
     assert!(client.get_document("deleted").await.unwrap().is_none());
     assert_eq!(search_ids(&client, QUARANTINE_LABEL).await, ["absent"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recorded_writes_do_not_show_that_a_document_was_written_again() {
+    let (_servers, client) = start_cluster(1).await;
+    let attempt = client.begin_attempt(Some("key"), None);
+    let mut running = RunningImport::begin(&client, attempt, false).await.unwrap();
+    running.add_step(0).await.unwrap();
+    let job = client.0.cluster.read_state(|state| state.added.jobs.find_first_tracking_job());
+    for distinct_count in [1, 20] {
+        for index in 0..20 {
+            client.delete_document(&(index % distinct_count).to_string()).await.unwrap();
+        }
+        client.seal().await.unwrap();
+    }
+    let seals = client.0.cluster.read_state(|state| state.added.jobs.list_sealed_writes(job?));
+    let counts = Vec::from_iter(seals.unwrap().iter().map(|sealed| sealed.document_count));
+    assert!(matches!(counts[..], [repeated, distinct] if repeated == distinct), "{counts:?}");
+}
