@@ -93,6 +93,14 @@ A wall on a word covered all messages of a mailbox. Copying the word to the memb
 phrases or dates. Instead a member stores a hash of each denied keyword that covered the whole file, and each such keyword also denies that
 term. Holds use the term that already kept them through reindexing. What the labels alone cover is not inherited, so removing a label still works.
 
+## Speed
+
+Measured with a development build, 3 servers and messages of 200 words, on 32 cores with a load average of about 40: 2,000 messages take 7.6 s to add, 0.5 s to
+replace with one more, 0.2 s to relabel and 0.1 s to delete. Each new member starts a parser process, which is most of that time.
+
+With a load average of about 190, 400 messages took 9.6, 8.4 and 7.4 s with 4 extractions at once, and 6.6, 6.4 and 6.1 s with 8, in alternating runs. The
+second build also had later fixes. A split whose gateway was killed after 1,000 of 3,500 messages was complete 13.4 s later.
+
 ## What a model tester found
 
 | Find | Fix |

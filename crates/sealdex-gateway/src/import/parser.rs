@@ -294,5 +294,22 @@ fn parse_document(
     if let Some(analysis) = analysis {
         document.body = apply_analysis(document.body, &analysis)?;
     }
+    if is_container_without_analysis(&document.body) {
+        return Err(ApiError::invalid_input(
+            "the line is that of an exported container, and only its unedited `analysis` ties it to \
+             its members; restore that field, or omit the line",
+        ));
+    }
     Ok((document, spooled))
+}
+
+/// As an ordinary file without words, it would give the bytes of its members to every reader.
+fn is_container_without_analysis(body: &Body) -> bool {
+    let Body::File { media_type, words, extracted: Some(extracted), .. } = body else {
+        return false;
+    };
+    ["application/zip", "application/gzip", "application/mbox"].contains(&media_type.as_str())
+        && words.is_empty()
+        && extracted.warning.is_none()
+        && !extracted.text.contains(char::is_alphanumeric)
 }

@@ -389,6 +389,9 @@ async fn import_with_prefixed_ids_keeps_members_in_their_container() {
     api.import_lines(lines).expect_json().await;
     api.change_labels("copy/a.mbox", &["team:b"], &[]).expect_json().await;
     assert_eq!(api.search_ids("team:b").await.len(), 2);
+    let mut line = api.export_documents().await.remove("a.mbox").unwrap();
+    line.as_object_mut().unwrap().remove("analysis");
+    api.import_lines([line]).expect_error(400, "exported container").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
