@@ -115,7 +115,7 @@ second build also had later fixes. A split whose gateway was killed after 1,000 
 | A member stored the length of its container's ID, which a prefix in an import broke | It stores the length of its own suffix |
 | A second copy of a message in its mailbox revived it, or lacked its label | A new copy takes the labels or the deletion of the first. Storing it once would lose headers that are indexed but not in the key, such as a blind recipient |
 | A search with `source` found no member | The gateway adds the members of each container in that directory. A source in each member would make `add` take them for files |
-| A backup of an earlier release brought a removed member back without its walled label | The members of such a container inherit from equal members |
+| A backup of an earlier release brought a removed member back without its walled label | The members of such a container inherit the labels that equal members were given by themselves. All rules for copies, the first attempt, would have let an upgrade spread a mailbox's wall to the circulars in others |
 | A deletion by query met a held sibling only in a later batch | Each container is checked before the first batch |
 | A deletion by query of a whole archive was refused if its unreadable members were in different batches | The first batch with a member also takes those |
 | In concatenated mailboxes, a byte order mark joined two messages, and a part with carriage returns was dropped as an envelope line | Both separate messages |

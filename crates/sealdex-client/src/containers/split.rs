@@ -169,7 +169,12 @@ impl ContainerSplit {
 
     /// Whether the split needs [`SplitMember::is_copy_of_deleted`] and [`SplitMember::inherited_labels`].
     pub fn has_copy_rules(&self) -> bool {
-        self.change.pending.split_options.inherits_labels
+        self.change.pending.split_options.inherits_labels || self.inherits_only_own_labels()
+    }
+
+    /// Whether the labels of other containers and of files stay out of [`SplitMember::inherited_labels`].
+    pub fn inherits_only_own_labels(&self) -> bool {
+        self.change.pending.split_options.inherits_own_labels
     }
 
     /// Stores the next `members` of the file, except those that are deleted or unchanged.

@@ -88,6 +88,8 @@ pub(crate) struct PendingChange {
 pub(crate) struct SplitOptions {
     /// Whether a new member gets the protected labels of equal files and members.
     pub inherits_labels: bool,
+    /// Whether it gets only the protected labels that a request gave to an equal member itself.
+    pub inherits_own_labels: bool,
     /// Whether a new member is omitted if an equal file or member was deleted.
     pub skips_deleted: bool,
     /// The SHA-256 of the version whose held members the writer has found unchanged in the file.
@@ -160,7 +162,7 @@ impl Relation {
     /// Returns the relation of a container of an earlier release. It may come from a backup that
     /// precedes the labels of its members, so those inherit from their earlier versions.
     pub fn for_stored_container() -> Self {
-        let split_options = SplitOptions { inherits_labels: true, ..SplitOptions::default() };
+        let split_options = SplitOptions { inherits_own_labels: true, ..SplitOptions::default() };
         let pending =
             PendingChange { stored_count: Some(0), split_options, ..PendingChange::generate() };
         Self { role: Role::Unexpanded, inherited_walls: Vec::new(), pending: Some(pending) }

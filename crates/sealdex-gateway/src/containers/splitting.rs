@@ -143,7 +143,7 @@ impl<'a> Splitter<'a> {
         if !split.has_copy_rules() {
             return Ok(group.iter().map(|_| MemberOrigin::default()).collect());
         }
-        let evidence = MemberEvidence::load(self.state, split.get_document()).await?;
+        let evidence = MemberEvidence::load(self.state, split).await?;
         let members =
             group.iter().map(|member| (member.key.clone(), hex::encode(member.content_hash)));
         let members = Vec::from_iter(members);

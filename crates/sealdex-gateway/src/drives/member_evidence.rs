@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use sealdex_api::{FileEntry, FileStatus, hash_labels};
-use sealdex_client::{QUARANTINE_LABEL, StoredDocument};
+use sealdex_client::{ContainerSplit, QUARANTINE_LABEL};
 
 use super::evidence::{EMPTY_FILE_SHA256, Evidence};
 use super::protected_hashes::ProtectedHashes;
+use super::protection::ProtectedLabels;
 use crate::backup::quarantine::list_protected_labels;
 use crate::context::GatewayState;
 use crate::error::ApiError;
@@ -25,19 +26,29 @@ pub(crate) struct MemberEvidence {
     container_hashes: Vec<u64>,
     /// The protected ones among them, if a hold covers the container.
     held_hashes: Vec<u64>,
+    /// See [`ContainerSplit::inherits_only_own_labels`].
+    inherits_only_own_labels: bool,
 }
 
 impl MemberEvidence {
-    pub async fn load(state: &GatewayState, container: &StoredDocument) -> Result<Self, ApiError> {
+    pub async fn load(state: &GatewayState, split: &ContainerSplit) -> Result<Self, ApiError> {
+        let (container, inherits_only_own_labels) =
+            (split.get_document(), split.inherits_only_own_labels());
         let entries = state.client.load_file_entries().await?;
-        let protected = ProtectedHashes::new(list_protected_labels(state, false)?);
-        let evidence = Evidence { entries, protected };
+        // A restore also keeps the labels that only an API key denies, but `add` does not.
+        let protected = if inherits_only_own_labels {
+            list_protected_labels(state, false)?
+        } else {
+            let directory_entries = state.access.directory.list_replica_entries()?;
+            ProtectedLabels::new(&directory_entries, &state.client.get_hold_query()?).0
+        };
+        let evidence = Evidence { entries, protected: ProtectedHashes::new(protected) };
         let container_hashes = hash_labels(&container.keywords);
         let held_hashes = match state.client.is_held(container)? {
             true => evidence.protected.select_hashes(&container_hashes),
             false => Vec::new(),
         };
-        Ok(Self { evidence, container_hashes, held_hashes })
+        Ok(Self { evidence, container_hashes, held_hashes, inherits_only_own_labels })
     }
 
     /// May block. `sha256` is hexadecimal.
@@ -46,11 +57,15 @@ impl MemberEvidence {
             return MemberOrigin::default();
         }
         let Evidence { entries, protected } = &self.evidence;
-        let members =
+        let mut members =
             Vec::from_iter(entries.iter_member_entries(key, sha256).map(|file| file.entry));
         let copies = self.evidence.list_by_content(sha256).into_iter().map(|file| file.entry);
-        let copies =
+        let mut copies =
             Vec::from_iter(copies.filter(|copy| members.iter().all(|own| own.key != copy.key)));
+        if self.inherits_only_own_labels {
+            members.retain(|entry| entry.key.id_hash == 0);
+            copies.clear();
+        }
         // What was deleted before it came under the container's hold is another document.
         let is_deletion = |entry: &FileEntry| {
             !entry.has_document

@@ -558,6 +558,17 @@ async fn further_copy_of_a_message_has_its_labels_or_stays_deleted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn stored_container_takes_no_label_from_another_with_an_equal_message() {
+    let (_system, api) = start_single_server().await;
+    let wall = json!({"deny": ["team:hr"], "everyone": true});
+    api.request("PUT /v1/walls/hr").json(&wall).expect_json().await;
+    api.upload_file("hr.mbox", &build_mailbox(&["circular"]), "team:hr").expect_json().await;
+    let line = build_stored_mailbox_line("a.mbox", &["circular", "other"]);
+    api.import_lines([line]).expect_json().await;
+    assert_eq!(api.search_ids("client:acme NOT team:hr").await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn stored_container_brings_a_member_back_with_its_walled_label() {
     let (_system, api) = start_single_server().await;
     let reader = api.create_key(json!({"name": "r", "scope": "read", "deny": ["team:hr"]})).await;
