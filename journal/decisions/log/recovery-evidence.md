@@ -62,6 +62,13 @@ It has three servers and no change of membership, revocation or write count.
   openraft appended after it. A test showed that. The check now compares the IDs.
 - A relayed append does renew openraft's lease, against a comment. Only new commits are relayed, so a vote is late by one lease, 200 ms, at most. Only the comment changed.
 
+## A race at the start
+
+`founder_abandons_the_second_log_that_it_began_while_the_others_were_down` timed out in 4 of 8 runs on a loaded machine. The first guess was
+that a client had reported the head of the second log. The files showed instead that one server had become active at once, without its listening period.
+`Raft::new` returns before the core publishes its metrics, so that server's first verification had an empty configuration. It took the founder's
+for the newest, and required the founder's forked log of every candidate. `Replica::start` now waits for the core, whose start does no I/O.
+
 ## What remains
 
 A gateway whose disk is old at the same time as a server's looks like one that restarted. Garbage collection waits until its state is safe,

@@ -143,6 +143,8 @@ impl Replica {
         // The stores return no I/O errors, so a failure means that log and snapshot do not match.
         let raft = Raft::new(node, config, network.clone(), store.clone(), machine.clone());
         let raft = raft.await.map_err(create_corruption_error)?;
+        // The metrics have an empty configuration until the core runs, which precedes any reply.
+        raft.with_raft_state(|_| ()).await.map_err(create_corruption_error)?;
         let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
         tasks.spawn(close_on_stop(stop.clone(), raft.clone(), files));
         Ok(Arc::new(Self {

@@ -74,6 +74,15 @@ async fn append_entries(
     follower.raft.append_entries(request).await.unwrap().unwrap();
 }
 
+/// With an empty configuration, its first verification would follow the leader of a forked log.
+#[tokio::test]
+async fn replica_knows_its_configuration_at_the_start() {
+    let directory = format_directory();
+    let follower = start_follower(&directory).await;
+    assert_eq!(follower.get_configuration().voter_ids().count(), 3);
+    follower.shut_down().await;
+}
+
 #[tokio::test]
 async fn purge_ends_when_a_new_leader_removes_its_last_entry() {
     let directory = format_directory();
