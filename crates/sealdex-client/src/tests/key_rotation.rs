@@ -391,11 +391,15 @@ async fn log_request_of_earlier_release(client: &Client, idempotency_key: &str) 
 #[tokio::test(flavor = "multi_thread")]
 async fn request_of_an_earlier_release_keeps_its_idempotency_key() {
     let (_servers, client) = start_cluster(1).await;
+    client.put_document(create_document("a", "all")).await.unwrap();
     log_request_of_earlier_release(&client, "earlier").await;
     let attempt = client.begin_attempt(Some("earlier"), None);
     let operations = vec![Operation::Delete("a".into())];
     let result = client.apply_attempt(operations, &attempt, &Restriction::default()).await;
-    assert!(matches!(result, Err(Error::IdempotencyKeyReused)), "{result:?}");
+    let error = result.unwrap_err();
+    assert!(matches!(error, Error::InvalidInput { .. }), "{error:?}");
+    assert!(error.to_string().contains("a request from before the upgrade"), "{error}");
+    assert_eq!(search_ids(&client, "all").await, ["a"]);
 }
 
 /// A known issue: the request's ID can be computed only with the removed key.
