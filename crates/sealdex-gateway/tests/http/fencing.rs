@@ -43,7 +43,8 @@ const UNCHANGING_OPERATIONS: &[&str] = &[
 /// The operations that nothing can undo, so that a late attempt finds nothing to change.
 const IRREVERSIBLE_OPERATIONS: &[&str] = &["cancel_job"];
 /// With the documents and the servers, these are the state that a late attempt must not change.
-const LISTINGS: &[&str] = &["holds", "api-keys", "groups", "walls", "sign-on", "directory-rules"];
+const LISTINGS: &[&str] =
+    &["holds", "api-keys", "groups", "walls", "sign-on", "directory-rules", "time-zone"];
 
 /// A route, such as `GET /health`, and a body.
 type Call = (String, Vec<u8>);
@@ -53,6 +54,8 @@ struct Scenario {
     request: Call,
     /// Reverts `request` as far as that is possible. It also runs first, and may fail then.
     undo: Vec<Call>,
+    /// Runs once, between the first `undo` and `request`.
+    preparation: Vec<Call>,
     sender: Sender,
     /// With this call that sets a provider, `undo` ends with a sign-in.
     sign_on: Option<Call>,
@@ -104,7 +107,35 @@ fn create_call(route: &str, body: Value) -> Call {
 
 fn create_scenario(operation: &'static str, request: &Call, undo: &[&Call]) -> Scenario {
     let undo = undo.iter().map(|&call| call.clone()).collect();
-    Scenario { operation, request: request.clone(), undo, sender: Sender::Admin, sign_on: None }
+    Scenario {
+        operation,
+        request: request.clone(),
+        undo,
+        preparation: Vec::new(),
+        sender: Sender::Admin,
+        sign_on: None,
+    }
+}
+
+/// The members inherit a wall, so the release rewrites them. A late write would undo their deletion.
+fn create_release_scenario() -> Scenario {
+    let bodies = ["omega", "other"];
+    let mailbox = bodies.map(|body| {
+        format!("From ann@a.example Tue Mar  4 10:00:00 2031\nFrom: ann@a.example\nTo: bob@a.example\n\n{body}\n\n")
+    });
+    let content = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, mailbox.concat());
+    let members = [0, 1].map(|index| {
+        json!({"parts": {"start": index, "end": index + 1}, "from": [], "to": [], "date": null})
+    });
+    let file = json!({"name": "a.mbox", "media_type": "application/mbox", "words": [],
+        "extracted": {"text": bodies.join("\u{1e}"), "members": members}, "content_base64": content});
+    let preparation = vec![
+        create_call("PUT /v1/walls/w", json!({"deny": ["omega"], "people": ["p"]})),
+        create_call("POST /v1/import", json!({"id": "a", "file": file})),
+    ];
+    let [release, delete] = ["POST /v1/documents/a/release", "DELETE /v1/documents/a"]
+        .map(|route| create_call(route, Value::Null));
+    Scenario { preparation, ..create_scenario("release_container", &release, &[&delete]) }
 }
 
 fn list_document_scenarios() -> Vec<Scenario> {
@@ -131,13 +162,8 @@ fn list_document_scenarios() -> Vec<Scenario> {
         create_call("POST /v1/update-by-query", json!({"query": "all", "add_keywords": ["new"]}));
     let delete_matches =
         create_call("POST /v1/delete-by-query", json!({"query": "all", "expected_count": 2001}));
-    let mailbox = b"From ann@a.example Tue Mar  4 10:00:00 2031\nFrom: ann@a.example\nTo: bob@a.example\n\nNote\n";
-    let content = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, mailbox);
-    let file = json!({"name": "a.mbox", "media_type": "", "words": [], "content_base64": content});
-    let put_mailbox = create_call("POST /v1/import?atomic=true", json!({"id": "a", "file": file}));
-    let release = create_call("POST /v1/documents/a/release", Value::Null);
     vec![
-        create_scenario("release_container", &release, &[&put_mailbox]),
+        create_release_scenario(),
         create_scenario("put_document", &put, &[&delete]),
         create_scenario("delete_document", &delete, &[&put]),
         create_scenario("patch_document", &patch, &[&put]),
@@ -389,6 +415,9 @@ impl Scenario {
             build_request(admin, call).expect_json().await;
         }
         let person = self.undo_request(admin, true).await;
+        for call in &self.preparation {
+            build_request(admin, call).expect_json().await;
+        }
         match self.sender {
             Sender::Admin => admin.clone(),
             Sender::RestrictedKey => {
@@ -449,7 +478,6 @@ impl Scenario {
     async fn check_pause(&self, point: usize, key: Option<&str>, timing: RetryTiming) -> bool {
         let case = format!("{} at point {point} with the key {key:?}", self.request.0);
         let system = TestSystem::start(1).await;
-        let paused = system.start_gateway_with(build_config(&system, "paused")).await;
         let mut config = build_config(&system, "other");
         let is_window_small = timing == RetryTiming::BeyondWindow;
         config.client.indexer.deduplication_window = is_window_small.then_some(SMALL_WINDOW);
@@ -463,7 +491,10 @@ impl Scenario {
             futures::stream::iter(0..SMALL_WINDOW).for_each_concurrent(4, delete).await;
         };
         let other = self.create_sender(&admin).await;
+        // If it ran earlier, its expander could compete for the container of the preparation.
+        let paused = system.start_gateway_with(build_config(&system, "paused")).await;
         let paused = paused.with_key(&other.key);
+        let is_release = self.operation == "release_container";
         let build_attempt = |api, call| {
             key.iter().fold(build_request(api, call), |request, key| {
                 request.header("idempotency-key", *key)
@@ -478,6 +509,7 @@ impl Scenario {
         if first_attempt.is_finished() {
             assert_eq!(first_attempt.await.unwrap().unwrap().status(), 200, "{case}");
             assert!(point >= 2, "{case} committed nothing");
+            assert!(!is_release || point >= 6, "{case} did not rewrite the members");
             return false;
         }
 
@@ -527,11 +559,17 @@ impl Scenario {
         let status = first_attempt.await.unwrap().unwrap().status();
         assert_ne!(status, 500, "{case}");
         assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
-        let has_committed = breakpoint.state.lock().last_change_index > expected_index;
+        let BreakpointState { last_change_index, last_change, .. } = &*breakpoint.state.lock();
+        // After its first commit, a release applies the container's pending change, as any gateway
+        // may, and so without the key. Readers refuse such a batch if it read before the deletion.
+        let is_refused_batch = is_release
+            && point >= 2
+            && matches!(last_change.as_deref(), Some(Command::Update(update))
+                if update.read_index.is_some_and(|index| index < expected_index));
+        let has_committed = *last_change_index > expected_index && !is_refused_batch;
         assert!(
             !(key.is_some() && has_committed),
-            "{case} committed {:?} after its retry",
-            breakpoint.state.lock().last_change
+            "{case} committed {last_change:?} after its retry"
         );
         true
     }
