@@ -9,4 +9,5 @@ The nightly command then stores a new file there as `./new.txt`, and not as `/dr
 
 **A possible fix.** Take the prefix from a stored document of that directory.
 
-**Test.** None was written. It needs a cluster of the fourth release with absolute IDs.
+**Test.** `test_first_add_after_an_upgrade_keeps_the_prefix_of_ids` in `tests/known_bugs/test_drives.py`. It restores the backups of the fourth release, and names the
+drives with `drive attach`, because the fixture is not at its original path. With the nightly command first, the same steps gave the right ID.

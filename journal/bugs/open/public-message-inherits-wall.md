@@ -9,4 +9,4 @@ People behind that wall do not find the copy, and cannot download its mailbox. N
 
 **A possible fix.** Write an entry for every member. That adds a row for each message of the collection, and was not built or measured.
 
-**Test.** None was written. The steps above reproduce it with three mailboxes.
+**Test.** `test_public_message_inherits_no_label_of_a_walled_copy` in `tests/known_bugs/test_drives.py`.

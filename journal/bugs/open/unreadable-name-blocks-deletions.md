@@ -9,4 +9,4 @@ and keeps the documents of all vanished files. `add FILE --skip` fails too, so o
 
 **A possible fix.** Hash the file with such a name, and keep only the documents that it may continue. Let `--skip` record a link or a pipe.
 
-**Test.** None was written. To reproduce it, synchronize a drive, remove a file, and run `ln -s missing .#lock` there.
+**Test.** `test_unreadable_name_does_not_block_deletions` in `tests/known_bugs/test_drives.py`, for such a name and for a link after `--skip`.
