@@ -2,7 +2,7 @@
 
 Found by a model tester.
 
-**How it shows.** Import only the line of a mailbox from an export. The container is `complete`, but no search finds its messages. To split it, remove `analysis` from the line, or upload the file.
+**How it shows.** Import only the line of a mailbox from an export. The container is `complete`, but no search finds its messages. To split it, upload the file.
 
 **Cause.** The analysis says that the container was split, so the import expects the members in other lines.
 
