@@ -1,4 +1,7 @@
-"""Measure a gateway under overload, on a new local cluster. See journal/decisions/resources/overload.md."""
+"""Measure a gateway under overload, on a new local cluster.
+
+See journal/decisions/resources/overload.md.
+"""
 
 import argparse
 import asyncio

@@ -45,7 +45,9 @@ fn list_other_readings(label: &str) -> Vec<String> {
     let is_list = split_items(value).len() > 1 || split_items(name).len() > 1;
     let unquoted = value.trim_start().split(QUOTES).step_by(2);
     let mut further_words = unquoted.flat_map(|part| part.split(' ').skip(1));
-    let has_several_names = further_words.any(|word| split_label(word).is_some());
+    // A colon before a space is punctuation, unless the first name is written that way too.
+    let is_name = |word: &str| value.starts_with(' ') || !word.ends_with(':');
+    let has_several_names = further_words.any(|word| split_label(word).is_some() && is_name(word));
     let tight = format!("{name}:{}", value.trim_start());
     if is_list || has_several_names {
         let mut readings = Vec::from_iter(list_label_readings(&tight));

@@ -52,6 +52,7 @@ fn an_unambiguous_label_is_unchanged() {
         "sent:2024-03-01 10:00",
         "url:https://example.com/a",
         "todo:",
+        "subject:New hearing date: 2003-05-06",
     ] {
         assert_eq!(parse_typed_label(label).as_deref(), Ok(label));
     }
