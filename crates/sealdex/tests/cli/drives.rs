@@ -3,6 +3,7 @@
 use std::fs;
 
 use crate::harness::{Cluster, capture_output};
+use crate::sync_evidence::wait_for_new_birth_time;
 
 /// Starts a cluster, and writes files with distinct contents that all have the word `lease`.
 pub fn start_with_files(paths: &[&str]) -> Cluster {
@@ -292,7 +293,10 @@ fn moved_file_of_a_deleted_document_is_walled_or_refused_under_a_later_wall() {
 
 #[test]
 fn walled_content_stays_walled_at_a_stored_path() {
-    let cluster = start_with_files(&["d/a/seen", "d/a/late", "d/first", "d/second", "d/third"]);
+    let cluster = start_with_files(&["d/a/seen", "d/a/late"]);
+    // A hidden file with an equal birth time would be another reason to refuse these.
+    wait_for_new_birth_time();
+    write_files(&cluster, &["d/first", "d/second", "d/third"]);
     let writer = create_writer(&cluster, "writer");
     run_commands(
         &cluster,
@@ -308,6 +312,7 @@ fn walled_content_stays_walled_at_a_stored_path() {
     cluster.write_file("d/third", "amended lease");
     let output = cluster.run_command(&format!("add d/first d/second d/third {writer}"));
     output.assert_failure(&["failed: d/first", "failed: d/second"]);
+    assert_eq!(cluster.search_ids("amended"), ["d/third"]);
     assert_eq!(cluster.search_ids("seen|late"), ["d/a/late", "d/a/seen"]);
     run_commands(&cluster, &["add d/first", "add --sync d"]);
     assert_eq!(cluster.search_ids("client:acme"), ["d/a/late", "d/a/seen", "d/first", "d/second"]);
