@@ -150,3 +150,27 @@ async fn a_hold_of_an_earlier_release_covers_both_meanings() {
     }
     client.delete_document("free").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_of_the_previous_analyzer_is_searched_until_the_switch_and_waits_after_it() {
+    let (_servers, client) = start_cluster(1).await;
+    let put_previous_file = async |id| {
+        let record = crate::record::Record::encode(&create_outdated_file(id, "")).unwrap();
+        let previous = record.analyze_by_version("lease", sealdex_text::ANALYZER_VERSION - 1);
+        let (kind, analysis) = (previous.get_kind(), previous.get_stored_analysis().unwrap());
+        let body = Body::Analyzed { kind, content: Bytes::new().into(), source: None, analysis };
+        client.put_document(Document { body, ..create_document(id, "client:a") }).await.unwrap();
+    };
+    put_previous_file("a").await;
+    assert!(!client.activate_current_analyzer().await.unwrap());
+    assert_eq!(search_ids(&client, "lease").await, ["a"]);
+    client.seal().await.unwrap();
+    assert_eq!(search_ids(&client, "lease").await, ["a"]);
+
+    client.delete_document("a").await.unwrap();
+    assert!(client.activate_current_analyzer().await.unwrap());
+    put_previous_file("b").await;
+    let error = client.search(create_search("lease")).await.err().unwrap();
+    assert!(error.to_string().contains("being indexed again"), "{error}");
+    assert_eq!(search_ids(&client, "client:a").await, ["b"]);
+}
