@@ -32,7 +32,7 @@ fn list_ids(has_case: impl Fn(&u32) -> bool, file_ids: &[&str]) -> BTreeSet<Stri
 
 fn assert_documents(fixture: &Fixture) {
     if fixture.release == Release::Third {
-        fixture.wait_for_expansion();
+        odd_documents::assert_members(fixture);
     }
     let export = fixture.run_command(&["export"]);
     let documents = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
@@ -245,6 +245,8 @@ fn second_released_cluster_rotates_its_key_and_restores_its_old_backup() {
     for hold in ["labels", "lower-case-or", "lower-case-not"] {
         fixture.run_command(&["hold", "release", hold]);
     }
+    fixture.run_command(&["restore", "base.backup", "cluster.backup"]);
+    assert_eq!(fixture.run_command(&["search", "restored:unreviewed"]), "late.txt\n");
     fixture.run_command(&["restore", "--trust-labels", "base.backup", "cluster.backup"]);
     assert_documents(&fixture);
 }

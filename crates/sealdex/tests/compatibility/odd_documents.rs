@@ -35,6 +35,13 @@ pub fn assert_protection(fixture: &Fixture) {
     }
 }
 
+/// Asserts that a search finds both members of the mailbox and of the archive.
+pub fn assert_members(fixture: &Fixture) {
+    fixture.wait_for_expansion();
+    let output = fixture.run_command(&["search", "set:odd"]);
+    assert_eq!(output.lines().filter(|id| get_container_id(id) != *id).count(), 4, "{output}");
+}
+
 /// The release rebuilt the text of this file with other amounts than it has.
 pub fn assert_amounts(fixture: &Fixture) {
     let search = |query| fixture.run_command(&["search", "name:amounts", query]);
