@@ -1,12 +1,10 @@
 """Mailboxes on a synchronized drive."""
 
-import pytest
 from harness import check_behavior, write_file
 
 HEAD = "From a Tue Mar  4 10:00:00 2031\nFrom: a@a.example\nTo: b@a.example\nSubject: Note\n\n"
 
 
-@pytest.mark.known_bug("deleted-mailbox-returns-through-another")
 def test_grown_copy_of_a_deleted_mailbox_does_not_revive_its_messages(cluster, directory):
     drive = directory / "drive"
     mailbox = write_file(drive / "inbox.mbox", f"{HEAD}erased\n\n")

@@ -289,7 +289,10 @@ impl ContainerChange {
     pub async fn delete_all_members(&self) -> Result<()> {
         let query = select_members(&self.id, &[IS_MEMBER, IS_DELETED]);
         self.delete_members(&self.client.list_matching_ids(query).await?).await?;
-        self.end_step(|pending| pending.deletes_members = false).await
+        self.end_step(|pending| {
+            (pending.deletes_members, pending.is_user_deletion) = (false, false)
+        })
+        .await
     }
 
     /// Changes the labels of all members, and releases them from their inherited protection.

@@ -63,6 +63,7 @@ impl Client {
         &self,
         operations: &mut Vec<LoggedOperation>,
         related: &RelatedRecords,
+        is_user_deletion: bool,
         rules: (&Restriction, &HoldTable),
     ) -> Result<bool> {
         let mut deleted_members = BTreeMap::<_, Vec<_>>::new();
@@ -71,7 +72,7 @@ impl Client {
             if let Some(old) = old.filter(|_| operation.record.is_none()) {
                 match old.get_container_id() {
                     Some(id) => deleted_members.entry(id).or_default().push((index, old)),
-                    None => operation.record = adapt_delete(old, false),
+                    None => operation.record = adapt_delete(old, false, is_user_deletion),
                 }
             }
         }
@@ -97,7 +98,7 @@ impl Client {
             let container = container.filter(|record| record.get_role().keeps_members());
             let mut deleted_ids = Vec::new();
             for (index, old) in members {
-                operations[index].record = adapt_delete(old, container.is_some());
+                operations[index].record = adapt_delete(old, container.is_some(), is_user_deletion);
                 deleted_ids.extend((!old.get_role().is_deleted()).then(|| old.get_id()));
             }
             let Some(container) = container.filter(|_| !deleted_ids.is_empty()) else { continue };

@@ -85,8 +85,13 @@ impl Client {
             let mut operations =
                 Vec::from_iter(records.keys().map(|&hash| LoggedOperation::new(hash, None)));
             let related = RelatedRecords::extract(&mut records);
-            self.complete_container_operations(&mut operations, &related, (restriction, &holds))
-                .await?;
+            self.complete_container_operations(
+                &mut operations,
+                &related,
+                true,
+                (restriction, &holds),
+            )
+            .await?;
         }
         Ok(())
     }

@@ -42,6 +42,14 @@ impl RelatedRecords {
     }
 }
 
+impl Record {
+    /// Whether the members at this ID belong to a container that a user has deleted.
+    pub(crate) fn is_deleted_by_user(&self) -> bool {
+        let pending = self.get_relation().and_then(|relation| relation.pending);
+        pending.is_some_and(|pending| pending.is_user_deletion)
+    }
+}
+
 /// Whether `new` is a file that is empty or has a warning. Only a mailbox can become empty.
 fn may_be_damaged_copy(new: &Record, container: &Record) -> bool {
     let is_mailbox = matches!(container.get_kind(), BodyKind::File { media_type, .. } if media_type == "application/mbox");
@@ -110,28 +118,36 @@ pub(super) fn adapt_put(old: Option<&Record>, new: &Record) -> Result<Record> {
         }
         (_, false) => {
             let relation = new_relation.unwrap_or_default();
-            Ok(new
-                .replace_relation(Some(Relation { pending: Some(create_deletion()), ..relation })))
+            let pending = Some(create_deletion(old.is_deleted_by_user()));
+            Ok(new.replace_relation(Some(Relation { pending, ..relation })))
         }
     }
 }
 
 /// Returns what a delete stores in place of `old`. `has_container` says whether the container of a
-/// member exists.
-pub(super) fn adapt_delete(old: &Record, has_container: bool) -> Option<Record> {
+/// member exists, and `is_user_deletion` whether the request is not a synchronization.
+pub(super) fn adapt_delete(
+    old: &Record,
+    has_container: bool,
+    is_user_deletion: bool,
+) -> Option<Record> {
     let relation = old.get_relation()?;
     let (role, pending) = match relation.role {
         Role::Member { suffix_bytes, .. } | Role::DeletedMember { suffix_bytes } => {
             (has_container.then_some(Role::DeletedMember { suffix_bytes })?, None)
         }
         Role::Single if relation.pending.is_none() => return None,
-        _ => (Role::DeletedContainer, Some(create_deletion())),
+        role => {
+            let is_user_deletion =
+                is_user_deletion && role.keeps_members() || old.is_deleted_by_user();
+            (Role::DeletedContainer, Some(create_deletion(is_user_deletion)))
+        }
     };
     Some(Record::encode_deleted(old.get_id(), Relation { role, pending, ..Relation::default() }))
 }
 
-pub(super) fn create_deletion() -> PendingChange {
-    PendingChange { deletes_members: true, ..PendingChange::generate() }
+pub(super) fn create_deletion(is_user_deletion: bool) -> PendingChange {
+    PendingChange { deletes_members: true, is_user_deletion, ..PendingChange::generate() }
 }
 
 /// Returns `new` with the change that turns the members of `old` into its own.

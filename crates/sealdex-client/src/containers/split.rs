@@ -246,7 +246,7 @@ impl ContainerSplit {
     pub async fn keep_single_document(self) -> Result<()> {
         let replace_container = |record: &Record, relation| {
             let relation =
-                Relation { role: Role::Single, pending: Some(create_deletion()), ..relation };
+                Relation { role: Role::Single, pending: Some(create_deletion(false)), ..relation };
             Some(record.replace_relation(Some(relation)))
         };
         self.change.commit_container(replace_container).await?;

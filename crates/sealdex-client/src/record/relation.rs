@@ -70,6 +70,8 @@ pub(crate) struct PendingChange {
     pub batch_count: u64,
     /// Whether the members belong to a container that was deleted or replaced.
     pub deletes_members: bool,
+    /// Whether a user has deleted that container, which counts as a deletion of each member.
+    pub is_user_deletion: bool,
     /// The new ID of the container that the members belong to.
     pub moved_to: Option<String>,
     /// The former ID of this container, where its members still are.

@@ -237,8 +237,16 @@ impl Client {
             .await??;
         let rows = self.derive_rows(dependency, &records, &operations).await?;
         let rules = (update.restriction, &*holds);
+        // Only a synchronization writes the entries of its deletes itself.
+        let is_user_deletion = !matches!(dependency, Dependency::Rows(_));
         if let Some(related) = &related
-            && Box::pin(self.complete_container_operations(&mut operations, related, rules)).await?
+            && Box::pin(self.complete_container_operations(
+                &mut operations,
+                related,
+                is_user_deletion,
+                rules,
+            ))
+            .await?
         {
             resolution = Resolution::default();
         }

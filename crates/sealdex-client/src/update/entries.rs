@@ -39,7 +39,9 @@ impl Client {
                 self.run_row_writer(&writer, records, operations).await?
             }
         };
-        let follow_container = matches!(dependency, Dependency::Analysis);
+        // A user who deletes a container deletes each of its members.
+        let follow_container = matches!(dependency, Dependency::Analysis)
+            && !records.values().any(Record::is_deleted_by_user);
         if iter_changed_members(records, operations, follow_container).next().is_some() {
             let writer: RowWriter = Arc::new(move |view, records, operations| {
                 Ok(list_member_rows(view, records, operations, follow_container))

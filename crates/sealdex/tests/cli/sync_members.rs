@@ -69,6 +69,26 @@ fn messages_keep_their_deletion_and_their_walled_label_in_other_mailboxes() {
 }
 
 #[test]
+fn messages_of_a_mailbox_stay_deleted_only_if_a_user_has_deleted_it() {
+    let cluster = Cluster::start(1);
+    for word in ["erased", "retired", "moved"] {
+        cluster.write_file(&format!("d/{word}.mbox"), build_mailbox(&[word], "O"));
+    }
+    run_commands(&cluster, &["add d --public", "delete d/erased.mbox"]);
+    fs::remove_file(cluster.get_path("d/retired.mbox")).unwrap();
+    move_path(&cluster, "d/moved.mbox", "d/renamed.mbox");
+    run_commands(&cluster, &[SYNC]);
+    assert!(cluster.search_ids("erased|retired").is_empty());
+
+    cluster.write_file("d/all.mbox", build_mailbox(&["erased", "retired", "moved", "new"], "RO"));
+    run_commands(&cluster, &[SYNC]);
+    assert!(cluster.search_ids("erased").is_empty());
+    assert_eq!(cluster.search_ids("retired|moved|new").len(), 4);
+    run_commands(&cluster, &["add d/erased.mbox", SYNC]);
+    assert_eq!(cluster.search_ids("erased").len(), 1);
+}
+
+#[test]
 fn files_keep_their_deletion_and_their_walled_label_when_they_are_zipped_or_unzipped() {
     for is_zipped_first in [false, true] {
         let cluster = Cluster::start(1);
