@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use rand::seq::SliceRandom;
-use sealdex_client::Client;
+use sealdex_client::{Client, JobKind, JobStatus};
+use sealdex_protocol::job::JobOutcome;
 use tokio::time::{Instant, sleep};
 
 use super::splitting::Splitter;
@@ -47,6 +48,9 @@ pub(crate) async fn run_expander(state: Arc<GatewayState>) -> Infallible {
 async fn run_pass(state: &GatewayState, observations: &mut Observations) -> Result<bool, ApiError> {
     let client = &state.client;
     let mut ids = client.list_stored_containers().await?;
+    if !ids.is_empty() && has_unfinished_restore(client).await? {
+        ids.clear();
+    }
     // Each gateway has its own order, so two seldom take the same container at once.
     ids.shuffle(&mut rand::rng());
     ids.truncate(MAX_PASS_CONTAINERS);
@@ -72,6 +76,19 @@ async fn run_pass(state: &GatewayState, observations: &mut Observations) -> Resu
         account: state.client.get_memory_budget().get_background_account(),
     };
     finish_containers(&splitter, ids).await.map(|()| is_finished)
+}
+
+/// A restore installs its API keys last, and members inherit the words that those deny. So no stored
+/// container is expanded until the latest restore has finished, or an admin has canceled it.
+async fn has_unfinished_restore(client: &Client) -> Result<bool, ApiError> {
+    let mut restores = client.list_jobs(None).await?;
+    restores.retain(|job| job.kind == JobKind::Restore);
+    let latest_id = restores.iter().map(|job| job.id).max();
+    Ok(restores.iter().any(|job| match job.status {
+        JobStatus::Running | JobStatus::Interrupted => true,
+        JobStatus::Ended(JobOutcome::Failed | JobOutcome::Expired) => Some(job.id) == latest_id,
+        JobStatus::Ended(JobOutcome::Finished | JobOutcome::Canceled) => false,
+    }))
 }
 
 /// One container's failure does not stop the others.

@@ -582,3 +582,34 @@ async fn stored_container_brings_a_member_back_with_its_walled_label() {
         assert_eq!(reader.search_ids("client:acme").await, [api.find_only_id("other").await]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expansion_waits_for_the_keys_of_an_interrupted_restore() {
+    let (system, api) = start_single_server().await;
+    let client = Client::connect(system.build_config("client").client).await.unwrap();
+    let attempt = client.begin_attempt(Some("restore"), None);
+    let kind = sealdex_client::JobKind::Restore;
+    let _job = client.begin_job(&attempt, kind, attempt.hash_request(b"backup")).await.unwrap();
+    let line = build_stored_mailbox_line("a.mbox", &["falcon", "sibling"]);
+    let body = Body::File {
+        name: "a.mbox".into(),
+        media_type: "application/mbox".into(),
+        words: Vec::new(),
+        content: bytes::Bytes::from(build_mailbox(&["falcon", "sibling"])).into(),
+        source: None,
+        extracted: serde_json::from_value(line["file"]["extracted"].clone()).unwrap(),
+    };
+    client
+        .put_document(Document { id: "a.mbox".into(), keywords: Vec::new(), body })
+        .await
+        .unwrap();
+    // The expander looks once a second.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    assert_eq!(api.search_ids("sibling").await, ["a.mbox"]);
+
+    let reader = api.create_key(json!({"name": "r", "scope": "read", "deny": ["falcon"]})).await;
+    let id = client.list_jobs(None).await.unwrap()[0].id;
+    api.request(&format!("POST /v1/jobs/{id}/cancel")).expect_json().await;
+    wait_until(async || api.search_ids("sibling NOT falcon").await.len() == 1).await;
+    assert!(reader.search_ids("sibling").await.is_empty());
+}
