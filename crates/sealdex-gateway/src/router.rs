@@ -131,7 +131,7 @@ async fn serve_request(
         }
         Err(error) => (Err(error), None),
     };
-    let mut response = result.into_response();
+    let mut response = result.map_err(|error| error.with_migration(&state.client)).into_response();
     if reports_log_index && context.is_some() {
         response.headers_mut().insert(LOG_INDEX_HEADER, state.client.get_log_index().into());
     }
@@ -149,7 +149,7 @@ async fn serve_request(
     drop(context);
     match audit_write.await {
         Ok(()) => response,
-        Err(error) => error.qualify(may_have_applied).with_migration(&state.client).into_response(),
+        Err(error) => error.qualify(may_have_applied).into_response(),
     }
 }
 

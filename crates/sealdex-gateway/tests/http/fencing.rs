@@ -291,9 +291,8 @@ struct BreakpointState {
     commits: Vec<(u64, RequestId)>,
     is_reached: bool,
     is_resumed: bool,
-    /// The index of the last command that changed what a user can read.
-    last_change_index: u64,
-    last_change: Option<Arc<Command>>,
+    /// The commands that changed what a user can read, by their indexes.
+    changes: BTreeMap<u64, Arc<Command>>,
 }
 
 impl Breakpoint {
@@ -329,9 +328,7 @@ impl Breakpoint {
         self.pass_point(2 * number);
         Box::new(move |result| {
             if let (true, Ok(Response::Committed { index, .. })) = (is_change, result) {
-                let mut state = self.state.lock();
-                state.last_change_index = state.last_change_index.max(*index);
-                state.last_change = Some(command);
+                self.state.lock().changes.insert(*index, command);
             }
             self.pass_point(2 * number + 1);
         })
@@ -553,23 +550,23 @@ impl Scenario {
             overflow_window().await;
         }
         let expected = read_state(&admin, &person).await;
-        let expected_index = breakpoint.state.lock().last_change_index;
+        let expected_index = breakpoint.state.lock().changes.keys().copied().max().unwrap_or(0);
 
         drop(pause);
         let status = first_attempt.await.unwrap().unwrap().status();
         assert_ne!(status, 500, "{case}");
         assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
-        let BreakpointState { last_change_index, last_change, .. } = &*breakpoint.state.lock();
+        let mut late_changes = breakpoint.state.lock().changes.split_off(&(expected_index + 1));
         // After its first commit, a release applies the container's pending change, as any gateway
         // may, and so without the key. Readers refuse such a batch if it read before the deletion.
-        let is_refused_batch = is_release
-            && point >= 2
-            && matches!(last_change.as_deref(), Some(Command::Update(update))
+        late_changes.retain(|_, command| {
+            let has_early_read = matches!(&**command, Command::Update(update)
                 if update.read_index.is_some_and(|index| index < expected_index));
-        let has_committed = *last_change_index > expected_index && !is_refused_batch;
+            !(is_release && point >= 2 && has_early_read)
+        });
         assert!(
-            !(key.is_some() && has_committed),
-            "{case} committed {last_change:?} after its retry"
+            key.is_none() || late_changes.is_empty(),
+            "{case} committed {late_changes:?} after its retry"
         );
         true
     }
