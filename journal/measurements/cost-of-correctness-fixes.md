@@ -103,3 +103,43 @@ Closed-loop searches lost another 8%, in the gateways' CPU time. No profile was 
 
 The second `peak` was meant to show that the audit log's fsync causes the searches' p99. It does not: the updates' stalls vanished too, so the two runs differ in more than that directory.
 It does show that the stalls are not permanent.
+
+## Containers and the fixes around them
+
+`d5e956bc` and `7ef561d4` alternated three times on an otherwise idle 32-core AMD EPYC virtual machine, with 500,000 documents on 5 servers and 2 gateways.
+No search or update failed, and no answer was wrong. These steps ran in one cluster, under `DOCUMENTS=500000 GATEWAYS=2 scripts/benchmark-local.sh`:
+
+```sh
+sealdex bench run --mix firm --concurrency 256 --duration 5
+sealdex bench run --mix peak --rate 3000 --duration 6 --seed 1
+sealdex bench run --mix peak --rate 3000 --duration 6 --seed 2
+sealdex add small.zip --keyword client:acme    # two one-line files, 228 bytes
+sealdex bench run --mix peak --rate 3000 --duration 6 --seed 3
+```
+
+`d5e956bc` has no containers and stores the ZIP file as one document. `7ef561d4` listed both members, so by its code every later update takes the guarded path.
+
+| | `d5e956bc` | `7ef561d4` |
+|---|---|---|
+| Import, documents a second | 75,357; 94,972; 93,181 | 86,057; 84,545; 84,672 |
+| the merges that follow, s | 18.1; 17.5; 17.6 | 13.9; 6.1; 5.3 |
+| documents per gateway CPU-second | 5,749; 7,132; 7,178 | 6,788; 6,451; 6,898 |
+| `firm`, searches a second | 55,759; 53,675; 55,922 | 54,969; 54,869; 58,451 |
+| searches per CPU-second | 8,271; 7,448; 7,577 | 7,636; 7,584; 8,131 |
+| First `peak`, search p99, ms | 100.9; 3.6; 3.0 | 3.9; 3.2; 3.3 |
+| update p99 | 156.7; 11.4; 11.0 | 12.0; 11.3; 11.5 |
+| Second `peak`, search p99, ms | 3.2; 3.1; 2.9 | 3.7; 3.1; 3.4 |
+| update p50 | 7.3; 7.3; 7.0 | 7.9; 7.4; 7.5 |
+| update p99 | 11.1; 11.0; 10.7 | 11.8; 11.1; 11.3 |
+| searches per CPU-second | 782; 782; 810 | 699; 763; 713 |
+| `add` of the ZIP file, ms | 69; 83; 63 | **832; 815; 848** |
+| `peak` after it, search p99, ms | 3.6; 3.4; 3.2 | 3.6; 3.6; 3.9 |
+| update p50 | 7.7; 7.6; 7.2 | 7.8; 7.6; 8.0 |
+| update p99 | 11.8; 11.4; 10.8 | 11.6; 11.8; 12.0 |
+| searches per CPU-second | 715; 731; 775 | 713; 726; 693 |
+
+Closed-loop searches are unchanged. By the medians the import lost 9%, inside the old range, and the merges after it end sooner. The second `peak` completes 9% fewer searches per CPU-second,
+and its update p50 rose by 0.2 ms; neither range overlaps the old one. At 800 updates a second, the median update p50 and p99 rose by 0.3 and 0.5 ms after the ZIP file, and by 0.3 and 0.4 ms on the old commit, so no cost of the guarded path is visible.
+A cluster's first ZIP file takes 0.8 s instead of 0.07 s.
+
+No profile was taken, and the changes were not timed one by one. Not timed: a second ZIP file, updates at saturation, imports after a container, and text corpora.
