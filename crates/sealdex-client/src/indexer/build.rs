@@ -232,7 +232,7 @@ impl Indexer {
         let ((data, data_uploads), segment) = tokio::try_join!(write_data, write_segment)?;
         objects.extend(data.iter_objects());
         uploads.extend(data_uploads);
-        let format = RunFormat::Segment8(sections, min_analyzer_version);
+        let format = RunFormat::Segment9(sections, min_analyzer_version);
         let descriptor =
             RunDescriptor { document_count, pair_count, data, has_foreign_content, purged, format };
         Ok(BuiltRun { id, shard, descriptor, segment, records, table_entries, objects, uploads })
@@ -269,7 +269,7 @@ impl Indexer {
         let mut data = writer.append_bytes(&table).await?;
         run.uploads.extend(writer.finish_uploads().await?);
         run.objects.extend(data.iter_objects());
-        let RunFormat::Segment8(sections, _) = &mut run.descriptor.format else {
+        let RunFormat::Segment9(sections, _) = &mut run.descriptor.format else {
             unreachable!("a built run has the current format")
         };
         data.append_extents(run.descriptor.data.slice(sections.table_bytes, u64::MAX));

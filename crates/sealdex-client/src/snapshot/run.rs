@@ -59,7 +59,7 @@ pub(crate) enum RunFormat {
     /// Its index has the terms of record format 3.
     Segment8Record3(RunSections),
     /// Has the lowest analyzer version of any text or file.
-    Segment8(RunSections, u8),
+    Segment9(RunSections, u8),
     /// The data is a [`RowTable`], and the run has no documents.
     Rows,
 }
@@ -103,7 +103,7 @@ impl RunDescriptor {
         match self.format {
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
-            | RunFormat::Segment8(sections, _) => sections.key_epoch,
+            | RunFormat::Segment9(sections, _) => sections.key_epoch,
             RunFormat::Segment5 | RunFormat::Segment6(_) | RunFormat::Rows => 0,
         }
     }
@@ -113,7 +113,7 @@ impl RunDescriptor {
         match self.format {
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
-            | RunFormat::Segment8(sections, _) => sections.weighted_pair_count,
+            | RunFormat::Segment9(sections, _) => sections.weighted_pair_count,
             RunFormat::Segment5 | RunFormat::Segment6(_) | RunFormat::Rows => self.pair_count,
         }
     }
@@ -126,14 +126,14 @@ impl RunFormat {
             Self::Segment6(sections) => Some(sections.table_bytes),
             Self::Segment7Record2(sections)
             | Self::Segment8Record3(sections)
-            | Self::Segment8(sections, _) => Some(sections.table_bytes),
+            | Self::Segment9(sections, _) => Some(sections.table_bytes),
         }
     }
 
     /// Returns a lower bound of the analyzer versions of the run's texts and files.
     pub fn get_min_analyzer(self) -> u8 {
         match self {
-            Self::Segment8(_, version) => version,
+            Self::Segment9(_, version) => version,
             Self::Segment8Record3(RunSections { outdated_record_count: 0, .. }) => 4,
             _ => 0,
         }
@@ -233,7 +233,7 @@ impl RunView {
 
     /// Whether the index has every term that [`Record::upgrade`] derives.
     pub fn has_current_format(&self) -> bool {
-        matches!(self.descriptor.format, RunFormat::Segment8(..))
+        matches!(self.descriptor.format, RunFormat::Segment9(..))
     }
 
     /// Returns `None` until the index is loaded, and for an outdated run.
@@ -455,7 +455,7 @@ impl RunView {
             RunFormat::Rows => self.descriptor.data.get_length(),
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
-            | RunFormat::Segment8(sections, _) => sections.table_bytes,
+            | RunFormat::Segment9(sections, _) => sections.table_bytes,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::catalog::{Run, SegmentLayout};
@@ -85,7 +86,10 @@ impl RunIndex {
         let store = store.clone();
         let byte_count = bytes.len();
         let open_index = move || {
-            let stored = store.store_table(bytes, |bytes| Ok(reader.copy_resident_data(bytes)))?;
+            // Each section is copied, so that it stays in memory or goes to a file by itself.
+            let resident = Bytes::copy_from_slice(reader.get_resident_section(&bytes));
+            let stored =
+                store.store_table(resident, |bytes| Ok(ResidentIndex::get_data(bytes).to_vec()))?;
             let resident = match stored.file {
                 Some(data) => ResidentIndex::open_with_data(&stored.plaintext, data),
                 None => ResidentIndex::open(&stored.plaintext),

@@ -36,8 +36,8 @@ fn split_directory(bytes: &[u8]) -> (Directory<'_>, &[u8]) {
 }
 
 impl ResidentIndex {
-    /// Returns what follows the directory in the encoded index `bytes`.
-    pub(crate) fn get_data(bytes: &[u8]) -> &[u8] {
+    /// Returns what follows the directory in the encoded index `bytes`. It has no name or word.
+    pub fn get_data(bytes: &[u8]) -> &[u8] {
         split_directory(bytes).1
     }
 

@@ -1,6 +1,6 @@
-//! The encrypted resident index, at the start of a segment's attachment.
+//! A segment's attachment: the [sections](AttachmentSection) that every client reads whole.
 //!
-//! It is a sequence of *parts*. Each is authenticated by itself, so that a false reply names its
+//! Their concatenation is padded and divided into *parts*. Each is authenticated by itself, so that a false reply names its
 //! server, and no reply is large.
 
 use std::ops::Range;
@@ -12,6 +12,33 @@ use crate::keys::{Keys, Purpose};
 
 /// The plaintext of a full part. With its length prefix, it needs no padding.
 pub(super) const PART_BYTES: usize = (1 << 20) - 4;
+
+/// The sections of an attachment, in their order. A segment of format 8 has only the first two.
+#[derive(Clone, Copy, Debug)]
+pub enum AttachmentSection {
+    /// The resident index, and the overflow list of the cross-tags as its appendix.
+    ResidentIndex,
+    /// The directory of the text lists.
+    TextDirectory,
+    /// The weights and statistics that order matches by relevance.
+    Ranking,
+    /// The names of the labels that facets count.
+    Facets,
+}
+
+pub(super) const SECTION_COUNT: usize = AttachmentSection::Facets as usize + 1;
+
+/// Concatenates `sections`, and returns the end of each.
+pub(super) fn join_sections(
+    sections: [Vec<u8>; SECTION_COUNT],
+) -> (Vec<u8>, [usize; SECTION_COUNT]) {
+    let mut plaintext = Vec::with_capacity(sections.iter().map(Vec::len).sum());
+    let ends = sections.map(|section| {
+        plaintext.extend(section);
+        plaintext.len()
+    });
+    (plaintext, ends)
+}
 
 /// Returns the size of the parts that hold `plaintext_bytes`.
 pub(super) fn count_encrypted_bytes(plaintext_bytes: usize) -> usize {

@@ -17,6 +17,7 @@ mod summary;
 mod tags;
 mod text;
 
+pub use attachment::AttachmentSection;
 pub use build::{
     BuildOptions, CommonResidents, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS,
     SegmentSource, SourceText, build_segment,

@@ -3,7 +3,7 @@
 use sealdex_segment::format::layout::Header;
 use serde::{Deserialize, Serialize};
 
-use super::attachment::count_encrypted_bytes;
+use super::attachment::{SECTION_COUNT, count_encrypted_bytes};
 use super::cross_tags::TableShape;
 use crate::envelope::{AuthenticationError, decrypt_message, encrypt_message, get_message_length};
 use crate::keys::{Keys, Purpose};
@@ -11,16 +11,17 @@ use crate::keys::{Keys, Purpose};
 /// Bounds the size of an encoded summary, which is padded to it.
 const SUMMARY_BYTES: usize = 248;
 
+/// Format 8 ends after the second of `section_ends`, so its padding gives later fields the value 0.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Summary {
     pub document_count: u32,
     pub dimensions: Dimensions,
     /// The size of the overflow list of the cross-tags, which starts the resident index's appendix.
     pub overflow_bytes: usize,
-    /// The offset of the text lists' directory in the resident index.
-    pub text_directory_start: usize,
-    /// The size of the resident index without its padding.
-    pub unpadded_resident_bytes: usize,
+    /// The end of each section in the attachment's plaintext, or 0 if the format lacks it.
+    pub section_ends: [usize; SECTION_COUNT],
+    /// The number of formats since format 8.
+    pub format_increment: u32,
 }
 
 /// The padded sizes of a file. [`Header`] shows all but the columns and `table`.
@@ -40,8 +41,9 @@ pub(super) struct Dimensions {
 }
 
 impl Dimensions {
-    pub fn create_header(&self, segment_id: [u8; 16]) -> Header {
+    pub fn create_header(&self, version: u32, segment_id: [u8; 16]) -> Header {
         Header {
+            version,
             segment_id,
             summary_bytes: get_message_length(SUMMARY_BYTES) as u32,
             entry_count: self.entry_count,
@@ -54,6 +56,12 @@ impl Dimensions {
 }
 
 impl Summary {
+    pub const FIRST_FORMAT: u32 = 8;
+
+    pub fn get_format(&self) -> u32 {
+        Self::FIRST_FORMAT + self.format_increment
+    }
+
     /// Returns a ciphertext of a fixed size.
     pub fn encrypt(&self, keys: &Keys, segment_id: &[u8; 16]) -> Vec<u8> {
         let mut plaintext = [0; SUMMARY_BYTES];

@@ -10,7 +10,9 @@ use super::wire::{take_array, take_u32};
 use crate::IndexError;
 
 /// The version of the file format, and of the requests and replies for such a file.
-pub const FORMAT_VERSION: u32 = 8;
+pub const FORMAT_VERSION: u32 = 9;
+/// The earliest version that is still evaluated, while merges rewrite its files.
+pub const MIN_FORMAT_VERSION: u32 = 8;
 /// The size of each of [`Layout::pages`].
 pub const PAGE_BYTES: usize = 480;
 /// The size of each of [`Layout::text_blocks`].
@@ -22,6 +24,8 @@ pub(crate) const HEADER_BYTES: usize = 52;
 /// Everything that a segment stores in the clear.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Header {
+    /// From [`MIN_FORMAT_VERSION`] to [`FORMAT_VERSION`].
+    pub version: u32,
     /// The random ID from which the segment's keys derive.
     pub segment_id: [u8; 16],
     /// The size of the encrypted summary.
@@ -50,7 +54,7 @@ impl Header {
             self.text_block_count,
         ]
         .map(u32::to_le_bytes);
-        [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &self.segment_id, sizes.as_flattened()].concat()
+        [&MAGIC[..], &self.version.to_le_bytes(), &self.segment_id, sizes.as_flattened()].concat()
     }
 
     pub(crate) fn decode(mut bytes: &[u8]) -> Result<Self, IndexError> {
@@ -59,10 +63,11 @@ impl Header {
             return Err(IndexError::Corrupt { reason: "the magic number is wrong" });
         }
         let version = take_u32(input)?;
-        if version != FORMAT_VERSION {
+        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
             return Err(IndexError::UnsupportedVersion(version));
         }
         Ok(Self {
+            version,
             segment_id: take_array(input)?,
             summary_bytes: take_u32(input)?,
             entry_count: take_u32(input)?,

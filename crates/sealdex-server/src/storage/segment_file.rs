@@ -13,7 +13,7 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::{FileKey, NewFile};
 use sealdex_segment::format::blocks::BLOCK_BYTES;
-use sealdex_segment::format::layout::FORMAT_VERSION;
+use sealdex_segment::format::layout::MIN_FORMAT_VERSION;
 use sealdex_segment::{IndexError, Segment};
 
 use super::directory::{Directory, SegmentState, convert_io_error};
@@ -134,7 +134,7 @@ pub fn verify(
 /// but never evaluated, until a gateway has rebuilt its run from the records.
 fn is_obsolete(directory: &Directory, key: FileKey) -> bool {
     let result = read(directory, key, 0..BLOCK_BYTES as u64).map(Segment::open);
-    matches!(result, Ok(Err(IndexError::UnsupportedVersion(..FORMAT_VERSION))))
+    matches!(result, Ok(Err(IndexError::UnsupportedVersion(..MIN_FORMAT_VERSION))))
 }
 
 /// Classifies an error of `sealdex-segment`.

@@ -241,6 +241,7 @@ pub fn generate_bytes(length: usize) -> Bytes {
 /// Returns a well-formed segment whose regions hold random bytes.
 pub fn create_segment(id: SegmentId, heap_bytes: u32) -> Bytes {
     let header = Header {
+        version: sealdex_segment::format::layout::FORMAT_VERSION,
         segment_id: id.0,
         entry_count: 16,
         heap_pages: heap_bytes.div_ceil(480),

@@ -5,7 +5,7 @@ use sealdex_protocol::command::Task;
 use sealdex_protocol::message::Request;
 use sealdex_protocol::storage_message::{ChunkSource, FileKey, NewFile, StorageRequest};
 use sealdex_segment::format::blocks::{BLOCK_BYTES, insert_checksums};
-use sealdex_segment::format::layout::FORMAT_VERSION;
+use sealdex_segment::format::layout::{FORMAT_VERSION, MIN_FORMAT_VERSION};
 
 use crate::fixture::{Fixture, create_segment};
 
@@ -16,7 +16,7 @@ async fn copy_of_an_earlier_format_is_stored_and_of_a_later_one_refused() {
     let fixture = Fixture::start(1).await;
     let session = fixture.open_session(Task::Import).await;
     let server = fixture.get_state().await.membership.members[0].id;
-    for (version, is_stored) in [(FORMAT_VERSION - 1, true), (FORMAT_VERSION + 1, false)] {
+    for (version, is_stored) in [(MIN_FORMAT_VERSION - 1, true), (FORMAT_VERSION + 1, false)] {
         let id = SegmentId::generate();
         let mut data = Vec::from(create_segment(id, 100));
         data[VERSION_OFFSET] = version as u8;

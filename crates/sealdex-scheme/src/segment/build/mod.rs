@@ -16,7 +16,7 @@ mod vocabulary;
 use bytes::Bytes;
 use rayon::prelude::*;
 use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, insert_checksums};
-use sealdex_segment::format::layout::Layout;
+use sealdex_segment::format::layout::{FORMAT_VERSION, Layout};
 
 use self::cross_tag_table::CrossTagTable;
 use self::inverted_index::InvertedIndex;
@@ -24,7 +24,7 @@ pub use self::residents::CommonResidents;
 pub use self::source::{
     MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource, SourceText,
 };
-use super::attachment::encrypt_parts;
+use super::attachment::{encrypt_parts, join_sections};
 use super::ciphers::SegmentCiphers;
 use super::summary::Summary;
 use super::text::dictionary::TextCiphers;
@@ -86,8 +86,8 @@ pub fn build_segment(
     let overflow_bytes = overflow_list.len();
     let mut resident = Vec::from(resident);
     resident.extend(overflow_list);
-    let text_directory_start = resident.len();
-    resident.extend(text_directory);
+    let (mut resident, section_ends) =
+        join_sections([resident, text_directory, Vec::new(), Vec::new()]);
     let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
     let heap_bytes_per_pair = dimensions::get_heap_bytes_per_pair(options.resident_keyword_count);
     let mut dimensions = dimensions::choose_dimensions(
@@ -106,7 +106,7 @@ pub fn build_segment(
         heap_bytes_per_pair,
     );
     let classes = index.take_classes(dimensions.has_resident_columns);
-    let header = dimensions.create_header(segment_id);
+    let header = dimensions.create_header(FORMAT_VERSION, segment_id);
     let layout = Layout::new(&header);
 
     // The pages of `file` take memory only once written. The regions that need the most temporary
@@ -114,7 +114,6 @@ pub fn build_segment(
     let mut file = vec![0; layout.get_file_length()];
     text_lists.write_blocks(text_ciphers, &mut file[layout.text_blocks.clone()]);
     cross_tags.write_buckets(ciphers, &mut file[layout.cross_tags.clone()]);
-    let unpadded_resident_bytes = resident.len();
     resident.reserve_exact(dimensions.resident_bytes as usize - resident.len());
     resident.resize(dimensions.resident_bytes as usize, 0);
     encrypt_parts(keys, &segment_id, &resident, &mut file[layout.attachment.clone()]);
@@ -134,8 +133,8 @@ pub fn build_segment(
         document_count,
         dimensions,
         overflow_bytes,
-        text_directory_start,
-        unpadded_resident_bytes,
+        section_ends,
+        format_increment: FORMAT_VERSION - Summary::FIRST_FORMAT,
     };
     file[..layout.summary.start].copy_from_slice(&header.encode());
     file[layout.summary].copy_from_slice(&summary.encrypt(keys, &segment_id));

@@ -4,11 +4,13 @@ use sealdex_segment::format::layout::Layout;
 use sealdex_segment::format::wire::{opcode, take_bytes, take_varint, write_varint};
 
 use crate::keys::Keys;
-use crate::segment::attachment::{PART_BYTES, decrypt_part, locate_part};
+use crate::segment::attachment::{AttachmentSection, PART_BYTES, decrypt_part, locate_part};
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::error::SchemeError;
 use crate::segment::summary::Summary;
 use crate::segment::text::TextIndex;
+
+const IN_EVERY_FORMAT: &str = "every format has this section";
 
 /// The keys and the summary of one segment.
 pub struct SegmentReader {
@@ -32,25 +34,41 @@ impl SegmentReader {
     ) -> Result<Self, SchemeError> {
         let length = take_varint(&mut summary_reply)? as usize;
         let summary = Summary::decrypt(keys, &segment_id, take_bytes(&mut summary_reply, length)?)?;
-        let layout = Layout::new(&summary.dimensions.create_header(segment_id));
+        let layout =
+            Layout::new(&summary.dimensions.create_header(summary.get_format(), segment_id));
         Ok(Self { ciphers: SegmentCiphers::new(keys, &segment_id), summary, layout, segment_id })
     }
 
-    /// Opens the text lists, given all of the `resident` index.
-    pub fn open_text_index(&self, keys: &Keys, resident: &[u8]) -> TextIndex {
-        TextIndex::open(keys, &self.segment_id, &resident[self.summary.text_directory_start..])
+    /// Returns the format version of the segment.
+    pub fn get_format(&self) -> u32 {
+        self.summary.get_format()
     }
 
-    /// Returns the data for [`ResidentIndex::open_with_data`](crate::resident::ResidentIndex::open_with_data).
-    /// It lacks the directories of `resident`, which have names, words and dates.
-    pub fn copy_resident_data(&self, resident: &[u8]) -> Vec<u8> {
-        crate::resident::ResidentIndex::get_data(&resident[..self.summary.text_directory_start])
-            .to_vec()
+    /// Returns `section` of the whole `attachment`, or `None` if the segment's format lacks it.
+    pub fn get_section<'a>(
+        &self,
+        attachment: &'a [u8],
+        section: AttachmentSection,
+    ) -> Option<&'a [u8]> {
+        let (ends, index) = (&self.summary.section_ends, section as usize);
+        let start = index.checked_sub(1).map_or(0, |previous| ends[previous]);
+        (ends[index] > 0).then(|| &attachment[start..ends[index]])
     }
 
-    /// Returns the size of the segment's resident index, without its padding.
+    /// Returns the encoded resident index in the whole `attachment`.
+    pub fn get_resident_section<'a>(&self, attachment: &'a [u8]) -> &'a [u8] {
+        self.get_section(attachment, AttachmentSection::ResidentIndex).expect(IN_EVERY_FORMAT)
+    }
+
+    /// Opens the text lists, given the whole `attachment`.
+    pub fn open_text_index(&self, keys: &Keys, attachment: &[u8]) -> TextIndex {
+        let directory = self.get_section(attachment, AttachmentSection::TextDirectory);
+        TextIndex::open(keys, &self.segment_id, directory.expect(IN_EVERY_FORMAT))
+    }
+
+    /// Returns the size of the segment's attachment, without its padding.
     pub fn count_resident_bytes(&self) -> usize {
-        self.summary.unpadded_resident_bytes
+        self.summary.section_ends.into_iter().fold(0, usize::max)
     }
 
     /// Returns the number of parts whose concatenation is the resident index. A client must read
