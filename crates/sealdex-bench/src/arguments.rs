@@ -19,6 +19,8 @@ pub struct BenchArguments {
 pub(crate) enum BenchCommand {
     /// Generate the benchmark corpus and import it
     Load(LoadArguments),
+    /// Write texts of the archive corpus as JSONL for `sealdex import`, without a cluster
+    Generate(GenerateArguments),
     /// Send a request mix, report latency and check every answer
     Run(Box<RunArguments>),
     /// Combine the reports of the partitions of one run
@@ -38,6 +40,9 @@ pub(crate) struct LoadArguments {
     /// Draw half of each document's terms from one of its client's topics
     #[arg(long, conflicts_with = "text_file")]
     pub correlated: bool,
+    /// Load the corpus of the archive mix: texts of about 1,000 words, with 6 labels
+    #[arg(long, conflicts_with_all = ["correlated", "text_file"])]
+    pub archive: bool,
     /// Load the corpus of the text mix, synthesized from the texts in this JSONL file
     #[arg(long)]
     pub text_file: Option<PathBuf>,
@@ -62,6 +67,19 @@ pub(crate) struct LoadArguments {
 }
 
 #[derive(Args, Debug)]
+pub(crate) struct GenerateArguments {
+    /// Number of texts
+    #[arg(long)]
+    pub documents: u32,
+    /// Seed of the corpus
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The JSONL file to write
+    #[arg(long)]
+    pub output: PathBuf,
+}
+
+#[derive(Args, Debug)]
 pub(crate) struct RunArguments {
     /// The request mix
     #[arg(long, value_enum, default_value_t = Mix::Peak)]
@@ -81,7 +99,7 @@ pub(crate) struct RunArguments {
     /// Seconds of load before each step that are checked but not measured
     #[arg(long, default_value = "2", value_parser = parse_seconds)]
     pub warmup: Duration,
-    /// Updates a second, all sent by partition 0 [default: 800 for peak and day, 100 for text, otherwise 0]
+    /// Updates a second, all sent by partition 0 [default: 800 for peak and day, 1000 for archive, 100 for text, otherwise 0]
     #[arg(long, conflicts_with = "file")]
     pub update_rate: Option<u32>,
     /// Bytes of content in each put, sent as a multipart file
@@ -96,6 +114,8 @@ pub(crate) struct RunArguments {
     /// The file from which the corpus of the text mix was loaded
     #[arg(long, required_if_eq("mix", "text"), conflicts_with_all = ["file", "background", "content_bytes"])]
     pub text_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub archive: ArchiveOptions,
     /// Users of the day mix over all partitions. Each is an API key with its own walls
     #[arg(long, default_value = "6000")]
     pub users: NonZeroUsize,
@@ -126,6 +146,19 @@ pub(crate) struct RunArguments {
     /// Write a JSON report with histograms and a timeline to this file
     #[arg(long)]
     pub report: Option<PathBuf>,
+}
+
+#[derive(Args, Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ArchiveOptions {
+    /// Share of the archive mix's conjunctions that are sorted by relevance, with three facets
+    #[arg(long, default_value_t = 0.0, value_parser = parse_share)]
+    pub ranked_fraction: f64,
+    /// Request no facets in ranked searches
+    #[arg(long)]
+    pub no_facets: bool,
+    /// Share of the archive mix's searches that are a page of a phrase, a prefix or a proximity
+    #[arg(long, default_value_t = 0.0, value_parser = parse_share)]
+    pub positional_fraction: f64,
 }
 
 #[derive(Args, Debug)]
@@ -161,6 +194,8 @@ pub(crate) enum Mix {
     Day,
     /// Words, phrases, prefixes and proximity in full text; 20 IDs, with 100 updates a second
     Text,
+    /// 3 or 4 labels and words of the archive corpus; the count and 100 IDs, with 1,000 text updates a second
+    Archive,
     /// 1 to 6 words of a random document of --file; every ID
     Real,
     /// Every ID of the commonest keyword; use with --concurrency
@@ -202,6 +237,7 @@ impl RunArguments {
     pub fn get_update_rate(&self) -> u32 {
         self.update_rate.unwrap_or(match self.mix {
             Mix::Peak | Mix::Day => 800,
+            Mix::Archive => 1000,
             Mix::Text => 100,
             _ => 0,
         })
@@ -221,4 +257,9 @@ fn parse_rate(text: &str) -> Result<f64, &'static str> {
 fn parse_fraction(text: &str) -> Result<f64, &'static str> {
     let fraction = text.parse().ok().filter(|&fraction| fraction > 0.0 && fraction <= 1.0);
     fraction.ok_or("expected a number above 0 and at most 1")
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("expected a number from 0 to 1")
 }

@@ -42,6 +42,7 @@ pub async fn run_bench<E: From<BenchError>>(
 ) -> Result<(), E> {
     let result = match arguments.command {
         BenchCommand::Load(load) => load::load_corpus(&load, &resolve_settings()?).await,
+        BenchCommand::Generate(generate) => load::write_archive(&generate),
         BenchCommand::Run(run) => run::run_workload(*run, &resolve_settings()?).await,
         BenchCommand::Operations(arguments) => {
             let settings = resolve_settings()?;

@@ -22,13 +22,13 @@ use serde::Serialize;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::arguments::{LoadArguments, Partition};
+use crate::arguments::{GenerateArguments, LoadArguments, Partition};
 use crate::http::{Gateway, GatewayPool, Request, parse_reply};
 use crate::report::{print_usage, write_json_file};
 use crate::requests::encode_json;
 use crate::state::ModelState;
 use crate::status::{ClusterUsage, StatusSample};
-use crate::workload::{Corpus, DocumentId, Passages};
+use crate::workload::{Corpus, DocumentId, TextSource};
 use crate::{BenchError, GatewaySettings, RequestError};
 
 const DOCUMENTS_PER_FRAME: u32 = 1024;
@@ -57,7 +57,7 @@ pub(crate) struct Importer {
     /// Precedes every ID and keyword. A non-empty prefix keeps the documents out of the model.
     prefix: &'static str,
     /// The source of the text that replaces a document's terms.
-    passages: Option<Arc<Passages>>,
+    texts: Option<TextSource>,
     /// The numbers of a partition's documents, into which ranges then index.
     selection: Option<Arc<[u32]>>,
     sent_count: Arc<AtomicU64>,
@@ -73,6 +73,7 @@ pub(crate) async fn load_corpus(
     )?;
     let corpus = Corpus {
         is_correlated: arguments.correlated,
+        is_archive: arguments.archive,
         ..Corpus::new(arguments.seed, arguments.documents)
     };
     let state = ModelState::new(corpus);
@@ -88,9 +89,8 @@ pub(crate) async fn load_corpus(
     };
     let numbers =
         0..selection.as_ref().map_or(corpus.document_count, |numbers| numbers.len() as u32);
-    let passages = arguments.text_file.as_deref().map(Passages::read_file).transpose()?;
-    let importer =
-        Importer { passages: passages.map(Arc::new), selection, ..Importer::new(corpus, "") };
+    let texts = TextSource::open_source(arguments.archive, arguments.text_file.as_deref())?;
+    let importer = Importer { texts, selection, ..Importer::new(corpus, "") };
     if let Some(path) = &arguments.output {
         importer.write_file(path, numbers).map_err(BenchError::for_file(path))?;
         pool.send_control_request(&state.build_put()).await?;
@@ -115,9 +115,16 @@ pub(crate) async fn load_corpus(
     arguments.report.as_ref().map_or(Ok(()), |path| write_json_file(path, &report))
 }
 
+pub(crate) fn write_archive(arguments: &GenerateArguments) -> Result<(), BenchError> {
+    let corpus = Corpus::new(arguments.seed, arguments.documents);
+    let importer = Importer { texts: Some(TextSource::Archive), ..Importer::new(corpus, "") };
+    let result = importer.write_file(&arguments.output, 0..arguments.documents);
+    result.map_err(BenchError::for_file(&arguments.output))
+}
+
 impl Importer {
     pub fn new(corpus: Corpus, prefix: &'static str) -> Self {
-        Self { corpus, prefix, passages: None, selection: None, sent_count: Arc::default() }
+        Self { corpus, prefix, texts: None, selection: None, sent_count: Arc::default() }
     }
 
     /// Imports documents `numbers` in one request.
@@ -182,10 +189,11 @@ impl Importer {
     }
 
     fn write_file(&self, path: &Path, numbers: Range<u32>) -> std::io::Result<()> {
-        let file = Mutex::new(File::create(path)?);
-        split_range(numbers, DOCUMENTS_PER_FRAME).par_bridge().try_for_each(|numbers| {
-            let lines = self.encode_documents(numbers);
-            file.lock().write_all(&lines)
+        let mut file = File::create(path)?;
+        let frames = Vec::from_iter(split_range(numbers, DOCUMENTS_PER_FRAME));
+        frames.chunks(rayon::current_num_threads()).try_for_each(|frames| {
+            let encoded = frames.par_iter().map(|numbers| self.encode_documents(numbers.clone()));
+            encoded.collect::<Vec<_>>().iter().try_for_each(|lines| file.write_all(lines))
         })
     }
 
@@ -195,16 +203,14 @@ impl Importer {
         let mut lines = String::new();
         for index in numbers {
             let number = self.selection.as_ref().map_or(index, |numbers| numbers[index as usize]);
-            let document = self.corpus.generate_document(number);
-            if let Some(passages) = &self.passages {
-                let line = serde_json::json!({
-                    "id": document.id().as_str(),
-                    "keywords": self.corpus.get_text_labels(document.number),
-                    "text": passages.generate_text(document.number, 0),
-                });
+            if let Some(texts) = &self.texts {
+                let (labels, text) = texts.generate_version(&self.corpus, number, 0);
+                let id = DocumentId::new(number);
+                let line = serde_json::json!({"id": id.as_str(), "keywords": labels, "text": text});
                 lines.extend([&line.to_string(), "\n"]);
                 continue;
             }
+            let document = self.corpus.generate_document(number);
             lines.extend([r#"{"id":""#, self.prefix, document.id().as_str(), r#"","keywords":["#]);
             for keyword in document.keywords.map(|keyword| keyword.as_str()) {
                 lines.extend(["\"", self.prefix, keyword, "\","]);
@@ -221,17 +227,24 @@ impl LoadReport {
         let (usage, document_count) = (&self.usage, self.imported_documents as f64);
         println!(
             "load: {document_count} documents in {:.1} s ({:.0}/s), then {:.1} s of merges; \
-             {:.0} documents per gateway CPU-second",
+             {:.0} documents per gateway CPU-second, {:.0} with the servers' time",
             self.import_seconds,
             document_count / self.import_seconds,
             self.merge_wait_seconds,
             document_count / usage.sum_gateway_cpu_seconds(),
+            document_count / (usage.sum_gateway_cpu_seconds() + usage.sum_server_cpu_seconds()),
         );
         print_usage(usage, self.import_seconds + self.merge_wait_seconds);
         println!(
             "  bytes a pair: {:.1} in one copy of the index, {:.1} on all disks",
             usage.size.index_bytes as f64 / usage.size.pair_count as f64,
             usage.disk_bytes as f64 / usage.size.pair_count as f64,
+        );
+        let total_count = f64::from(self.corpus.document_count);
+        println!(
+            "  bytes a document: {:.0} in one copy of the index, {:.0} on all disks",
+            usage.size.index_bytes as f64 / total_count,
+            usage.disk_bytes as f64 / total_count,
         );
     }
 }

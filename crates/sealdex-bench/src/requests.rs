@@ -132,7 +132,7 @@ impl<F: Fn(&str) -> Option<u32>> AnswerParser<F> {
         let visit_id = Self::collect_into(&mut self.numbers, &self.find_number);
         // A missing count fails every check that needs one.
         let count = self.parser.finish_reply(visit_id)?.count.unwrap_or(u64::MAX);
-        Ok(Answer { count, numbers: self.numbers.into() })
+        Ok(Answer { count, numbers: self.numbers.into(), facets: Vec::new() })
     }
 
     fn collect_into(numbers: &mut Vec<u32>, find_number: &F) -> impl FnMut(&str) {

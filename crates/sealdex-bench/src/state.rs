@@ -63,6 +63,7 @@ impl ModelState {
             format!("bench-acknowledged:{}", self.acknowledged),
             format!("bench-reserved:{}", self.reserved),
             format!("bench-correlated:{}", u8::from(self.corpus.is_correlated)),
+            format!("bench-archive:{}", u8::from(self.corpus.is_archive)),
             format!("bench-holds-start:{}", self.corpus.holds_start_sequence),
         ];
         requests::build_put(STATE_DOCUMENT_ID, &keywords).with_idempotency_key()
@@ -93,6 +94,7 @@ impl ModelState {
             seed: find_field("bench-seed:")?,
             document_count,
             is_correlated: find_field("bench-correlated:") == Some(1),
+            is_archive: find_field("bench-archive:") == Some(1),
             holds_start_sequence: find_field("bench-holds-start:").unwrap_or(reserved),
         };
         Some(Self { corpus, acknowledged: find_field("bench-acknowledged:")?, reserved })

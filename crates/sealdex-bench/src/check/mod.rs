@@ -3,37 +3,27 @@
 //! An update acknowledged before a search started must be visible to it, one sent after the search
 //! ended must not be, and any other may be either.
 
+mod answer;
+mod archive;
 mod evaluate;
 mod history;
 #[cfg(test)]
 mod tests;
 mod text;
 
-use std::fmt::Debug;
 use std::time::Instant;
 
+use answer::check_id_list;
+pub(crate) use answer::{Answer, CheckSummary, UNKNOWN_DOCUMENT, Violation};
+pub(crate) use archive::{RecordedArchiveSearch, check_archive_searches};
 use evaluate::{Matches, ModelQuery, compute_digest, evaluate_queries};
 use history::History;
 pub(crate) use history::{UpdateLog, UpdateWindow};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 pub(crate) use text::{RecordedTextSearch, check_text_searches};
 
-use crate::BenchError;
 use crate::workload::{Corpus, Keyword, Query, Walls};
-
-/// The document number recorded for an ID that is not in the corpus.
-pub(crate) const UNKNOWN_DOCUMENT: u32 = u32::MAX;
-
-const EXAMPLE_LIMIT: usize = 10;
-
-/// A search reply, with IDs translated to document numbers.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Answer {
-    pub count: u64,
-    pub numbers: Box<[u32]>,
-}
 
 /// A successful search of the generated corpus.
 #[derive(Clone, Debug)]
@@ -44,67 +34,6 @@ pub(crate) struct RecordedSearch {
     pub start: Instant,
     pub end: Instant,
     pub answer: Answer,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct CheckSummary {
-    pub checked_answers: u64,
-    pub wrong_answers: u64,
-    /// Descriptions of some wrong answers.
-    pub examples: Vec<String>,
-}
-
-/// How an answer differs from the model.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Violation {
-    #[error("{actual} IDs were returned, but count and limit require {expected}")]
-    IdCount { actual: usize, expected: u64 },
-    #[error("document {0} was returned twice")]
-    Duplicate(u32),
-    #[error("an ID outside the corpus was returned")]
-    UnknownId,
-    #[error("document {0} was returned, but no visible version of it matches")]
-    Extra(u32),
-    #[error("document {0} is missing")]
-    Missing(u32),
-    #[error("a matching document that this run did not update is missing")]
-    MissingStable,
-    #[error("count is {actual}, expected {minimum} to {maximum}")]
-    Count { actual: u64, minimum: u64, maximum: u64 },
-    #[error("the documents are not sorted by date")]
-    Order,
-    #[error("the content differs from what was put")]
-    Content,
-}
-
-impl CheckSummary {
-    pub fn record_result(&mut self, query: &impl Debug, result: Result<(), Violation>) {
-        self.checked_answers += 1;
-        if let Err(violation) = result {
-            self.wrong_answers += 1;
-            if self.examples.len() < EXAMPLE_LIMIT {
-                self.examples.push(format!("{query:?}: {violation}"));
-            }
-        }
-    }
-
-    /// Prints the summary. Fails unless there are checked answers and all of them are right.
-    pub fn report_result(&self) -> Result<(), BenchError> {
-        self.examples.iter().for_each(|example| println!("WRONG ANSWER {example}"));
-        println!("check: {} answers, {} wrong", self.checked_answers, self.wrong_answers);
-        match (self.checked_answers, self.wrong_answers) {
-            (0, _) => Err(BenchError::NoAnswers),
-            (_, 0) => Ok(()),
-            (_, wrong_answers) => Err(BenchError::WrongAnswers(wrong_answers)),
-        }
-    }
-
-    pub fn merge_from(&mut self, other: Self) {
-        self.checked_answers += other.checked_answers;
-        self.wrong_answers += other.wrong_answers;
-        self.examples.extend(other.examples);
-        self.examples.truncate(EXAMPLE_LIMIT);
-    }
 }
 
 /// Checks every one of `searches`, on all cores. Each document is regenerated at most twice.
@@ -150,7 +79,7 @@ pub(crate) fn check_searches(
 /// Checks an answer without `limit` against the ascending `expected` numbers of a static corpus.
 pub(crate) fn check_static_answer(mut answer: Answer, expected: &[u32]) -> Result<(), Violation> {
     answer.numbers.sort_unstable();
-    check_id_list(&answer, None)?;
+    check_id_list(&answer.numbers, answer.count, None)?;
     if *answer.numbers == *expected {
         return Ok(());
     }
@@ -191,8 +120,8 @@ fn check_search(
     search: &RecordedSearch,
     matches: &Matches,
 ) -> Result<(), Violation> {
-    check_id_list(&search.answer, search.limit)?;
-    let Answer { count, ref numbers } = search.answer;
+    let Answer { count, ref numbers, .. } = search.answer;
+    check_id_list(numbers, count, search.limit)?;
     let has_every_id = numbers.len() as u64 == count;
     let (mut minimum, mut maximum) = (matches.stable_count, matches.stable_count);
     let mut returned_updated = Vec::new();
@@ -221,19 +150,6 @@ fn check_search(
         return Err(Violation::Count { actual: count, minimum, maximum });
     }
     if has_every_id && !has_expected_ids { Err(Violation::MissingStable) } else { Ok(()) }
-}
-
-/// The checks that need no model. The numbers of `answer` must be sorted.
-fn check_id_list(answer: &Answer, limit: Option<usize>) -> Result<(), Violation> {
-    let expected = limit.map_or(answer.count, |limit| answer.count.min(limit as u64));
-    if answer.numbers.len() as u64 != expected {
-        return Err(Violation::IdCount { actual: answer.numbers.len(), expected });
-    }
-    if answer.numbers.last() == Some(&UNKNOWN_DOCUMENT) {
-        return Err(Violation::UnknownId);
-    }
-    let duplicate = answer.numbers.windows(2).find(|pair| pair[0] == pair[1]);
-    duplicate.map_or(Ok(()), |pair| Err(Violation::Duplicate(pair[0])))
 }
 
 /// Regenerates each returned document, to find one without a visible matching version.

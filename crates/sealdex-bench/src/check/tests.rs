@@ -50,7 +50,7 @@ fn find_violation(
         end: (sequence != UNACKNOWLEDGED_SEQUENCE).then(|| get_time(10 * sequence + 5)),
     });
     let log = UpdateLog { first_sequence: FIRST_SEQUENCE, windows: windows.collect() };
-    let answer = Answer { count: count as u64, numbers: numbers.into() };
+    let answer = Answer { count: count as u64, numbers: numbers.into(), ..Answer::default() };
     let (start, end) = (get_time(seconds.start), get_time(seconds.end));
     let search =
         RecordedSearch { query: query.clone(), walls: Walls::default(), limit, start, end, answer };
@@ -152,7 +152,7 @@ fn document_behind_a_wall_is_neither_returned_nor_counted() {
         (visible.len(), hidden[0], 1),
         (all_matches.len(), visible[0], 1),
     ] {
-        let answer = Answer { count: count as u64, numbers: [number].into() };
+        let answer = Answer { count: count as u64, numbers: [number].into(), ..Answer::default() };
         let start = Instant::now();
         let search = RecordedSearch {
             query: query.clone(),

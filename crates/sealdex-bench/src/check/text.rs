@@ -8,8 +8,8 @@ use foldhash::quality::FixedState;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use super::answer::{Answer, CheckSummary, Violation, check_id_list};
 use super::history::{History, UpdateLog};
-use super::{Answer, CheckSummary, Violation, check_id_list};
 use crate::workload::{Corpus, Passages, TEXT_LIMIT, TextClause};
 
 /// A successful search of the `text` mix.
@@ -43,8 +43,7 @@ pub(crate) fn check_text_searches(
         let days =
             Vec::from_iter(answer.numbers.iter().rev().map(|&number| corpus.get_day(number)));
         answer.numbers.sort_unstable();
-        answer.count = answer.numbers.len() as u64;
-        check_id_list(answer, Some(TEXT_LIMIT))?;
+        check_id_list(&answer.numbers, answer.numbers.len() as u64, Some(TEXT_LIMIT))?;
         let list_outcomes = |number| {
             history.list_visible_states(number, period.start, period.end).map(move |state| {
                 state.is_some_and(|version| passages.matches_document(clauses, number, version))
@@ -125,7 +124,7 @@ mod tests {
             clauses: vec![TextClause::Phrase(words.into())],
             is_sorted,
             period: Instant::now()..Instant::now(),
-            answer: Answer { count: 0, numbers: numbers.into() },
+            answer: Answer { numbers: numbers.into(), ..Answer::default() },
         };
         let log = UpdateLog { first_sequence: 0, windows: Vec::new() };
         check_text_searches(CORPUS, &create_passages(), &log, [search].into_par_iter())

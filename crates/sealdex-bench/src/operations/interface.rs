@@ -231,7 +231,8 @@ async fn call_library(client: &Client, call: Call<'_>) -> sealdex_client::Result
                     ids.iter().map(|id| parse_number_suffix(id).unwrap_or(UNKNOWN_DOCUMENT)),
                 );
             }
-            output.answer = Answer { count: results.count(), numbers: numbers.into() };
+            output.answer =
+                Answer { count: results.count(), numbers: numbers.into(), ..Answer::default() };
         }
     }
     Ok(output)

@@ -13,10 +13,11 @@ pub(crate) use latency::Latencies;
 use serde::{Deserialize, Serialize};
 pub(crate) use summary::{merge_report_files, print_usage};
 
-use crate::arguments::{Background, Mix};
+use crate::arguments::{ArchiveOptions, Background, Mix};
 use crate::check::CheckSummary;
 use crate::status::ClusterUsage;
 use crate::workload::TextForm;
+use crate::workload::archive::ArchiveClass;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunReport {
@@ -31,6 +32,8 @@ pub(crate) struct RunReport {
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RunSettings {
     pub mix: Mix,
+    #[serde(default)]
+    pub archive: ArchiveOptions,
     pub seed: u64,
     pub searches_per_request: usize,
     pub update_rate: u32,
@@ -63,6 +66,8 @@ pub(crate) enum RequestKind {
     /// A `day` search without one.
     Broad,
     Commonest,
+    /// An `archive` conjunction that is sorted by relevance.
+    Ranked,
     Update,
     Compact,
     Import,
@@ -70,6 +75,9 @@ pub(crate) enum RequestKind {
     /// Reported under the name of its form.
     #[serde(untagged)]
     Text(TextForm),
+    /// Reported under the name of its class.
+    #[serde(untagged)]
+    Archive(ArchiveClass),
 }
 
 pub(crate) type LatenciesByKind = BTreeMap<RequestKind, Latencies>;

@@ -79,6 +79,7 @@ fn print_step(settings: &RunSettings, step: &StepReport) {
             "  {:<9} p50 {p50:.2}  p99 {p99:.2}  p99.9 {p999:.2}  max {max:.2} ms; {} ok, {} errors",
             match kind {
                 RequestKind::Text(form) => format_name(form),
+                RequestKind::Archive(class) => format_name(class),
                 _ => format_name(kind),
             },
             latencies.count_successes(),

@@ -1,5 +1,6 @@
 //! `sealdex bench run`: sends a request mix at each level of load, then checks the answers.
 
+mod archive_model;
 mod background;
 mod holds;
 mod recorder;
@@ -13,6 +14,7 @@ mod users;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use archive_model::ArchiveModel;
 use search::{GeneratedModel, RealModel, SearchModel};
 use step::RunContext;
 use text_model::TextModel;
@@ -23,11 +25,11 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use update::UpdateTracker;
 use update::{UpdateWriter, complete_reserved_updates};
 
-use crate::arguments::{Mix, RunArguments};
+use crate::arguments::{ArchiveOptions, Background, Mix, RunArguments};
 use crate::http::GatewayPool;
 use crate::report::{Load, RunReport, RunSettings, StepReport};
 use crate::state::ModelState;
-use crate::workload::{Passages, RealCorpus, create_rng};
+use crate::workload::{RealCorpus, TextSource, create_rng};
 use crate::{BenchError, GatewaySettings};
 
 const CONTROL_CONNECTION_LIMIT: usize = 64;
@@ -46,6 +48,18 @@ pub(crate) async fn run_workload(
     if arguments.text_file.is_some() && arguments.mix != Mix::Text {
         return Err(BenchError::InvalidArguments("--text-file requires --mix text".to_owned()));
     }
+    let is_archive = arguments.mix == Mix::Archive;
+    if !is_archive && arguments.archive != ArchiveOptions::default() {
+        let message =
+            "--ranked-fraction, --no-facets and --positional-fraction require --mix archive";
+        return Err(BenchError::InvalidArguments(message.to_owned()));
+    }
+    if is_archive
+        && (arguments.content_bytes > 0 || arguments.background.contains(&Background::Commonest))
+    {
+        let message = "--mix archive takes neither --content-bytes nor --background commonest";
+        return Err(BenchError::InvalidArguments(message.to_owned()));
+    }
     match &arguments.file {
         None => run_on_generated_corpus(arguments, settings).await,
         Some(path) if arguments.mix == Mix::Real => {
@@ -62,8 +76,8 @@ async fn run_on_generated_corpus(
     settings: &GatewaySettings,
 ) -> Result<(), BenchError> {
     let update_pool = GatewayPool::new(settings, arguments.connections.get())?;
-    let passages =
-        arguments.text_file.as_deref().map(Passages::read_file).transpose()?.map(Arc::new);
+    let is_archive = arguments.mix == Mix::Archive;
+    let texts = TextSource::open_source(is_archive, arguments.text_file.as_deref())?;
     let users = Arc::<[_]>::from(match arguments.mix {
         Mix::Day => users::create_users(&update_pool, &arguments).await?,
         _ => Vec::new(),
@@ -78,12 +92,17 @@ async fn run_on_generated_corpus(
     }
     let mut state_read_start = Instant::now();
     let mut state = ModelState::fetch_required(&update_pool).await?;
+    if state.corpus.is_archive != is_archive {
+        let message =
+            "--mix archive, and no other mix, runs on the corpus of `bench load --archive`";
+        return Err(BenchError::UnexpectedState(message.to_owned()));
+    }
     let state_file = arguments.state_file.clone();
     let save_state =
         |state: ModelState| state_file.as_ref().map_or(Ok(()), |path| state.advance_file(path));
     save_state(state)?;
     if is_first_partition {
-        complete_reserved_updates(&update_pool, passages.as_deref(), &mut state).await?;
+        complete_reserved_updates(&update_pool, texts.as_ref(), &mut state).await?;
         let update_load = Load::Rate(arguments.get_update_rate().into());
         update_pool.open_connections(count_initial_connections(update_load, 1)).await;
     }
@@ -92,13 +111,18 @@ async fn run_on_generated_corpus(
         Arc::new(UpdateWriter::new(
             update_pool,
             tracker.clone(),
-            passages.clone(),
+            texts.clone(),
             users.clone(),
             &arguments,
         ))
     });
-    let model: Arc<dyn SearchModel> = match passages {
-        Some(passages) => {
+    let model: Arc<dyn SearchModel> = match texts {
+        Some(TextSource::Archive) => Arc::new(ArchiveModel::new(
+            tracker.clone(),
+            arguments.archive,
+            arguments.check_fraction,
+        )),
+        Some(TextSource::Passages(passages)) => {
             Arc::new(TextModel::new(tracker.clone(), passages, arguments.check_fraction))
         }
         None => Arc::new(GeneratedModel::new(tracker.clone(), users, arguments.check_fraction)),
@@ -209,6 +233,7 @@ impl RunContext {
             spawn_blocking(move || model.finish_check()).await.expect("the check does not panic");
         let settings = RunSettings {
             mix: arguments.mix,
+            archive: arguments.archive,
             seed: arguments.seed,
             searches_per_request: arguments.searches_per_request.get(),
             update_rate: arguments.get_update_rate(),

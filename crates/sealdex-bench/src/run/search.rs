@@ -25,8 +25,8 @@ use crate::workload::{
 };
 
 const PEAK_COMMON_FRACTION: f64 = 0.01;
-/// The fraction of `firm` searches that target the most recently acknowledged update.
-const RECENT_UPDATE_FRACTION: f64 = 0.05;
+/// The fraction of the searches of one document that target the most recently acknowledged update.
+pub(super) const RECENT_UPDATE_FRACTION: f64 = 0.05;
 
 /// Takes the answer of a search that ran during a period, for the check.
 type AnswerHandler = Box<dyn FnOnce(Answer, Range<Instant>) + Send + Sync>;

@@ -28,6 +28,9 @@ pub struct Corpus {
     /// Whether half of a document's terms come from one of its client's topics.
     #[serde(default)]
     pub is_correlated: bool,
+    /// Whether the documents are the texts of [`archive`](super::archive).
+    #[serde(default)]
+    pub is_archive: bool,
     /// Updates from this sequence number on leave out the documents of held clients.
     #[serde(default)]
     pub holds_start_sequence: u64,
@@ -49,7 +52,13 @@ pub struct DocumentId([u8; ID_LENGTH]);
 impl Corpus {
     /// Describes a corpus. Nothing is generated until it is requested.
     pub const fn new(seed: u64, document_count: u32) -> Self {
-        Self { seed, document_count, is_correlated: false, holds_start_sequence: 0 }
+        Self {
+            seed,
+            document_count,
+            is_correlated: false,
+            is_archive: false,
+            holds_start_sequence: 0,
+        }
     }
 
     /// Generates the first version of document `number`.

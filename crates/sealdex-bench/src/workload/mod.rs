@@ -12,6 +12,7 @@
 //! assert!(query[0].as_str().starts_with("client:"));
 //! ```
 
+pub mod archive;
 mod corpus;
 mod day;
 mod distribution;
@@ -19,6 +20,7 @@ mod keyword;
 mod query;
 mod real;
 mod text;
+mod text_source;
 mod update;
 
 pub use corpus::{Corpus, Document, DocumentId, KEYWORDS_PER_DOCUMENT};
@@ -29,6 +31,7 @@ use rand::{RngCore, SeedableRng};
 use rand_xoshiro::{SplitMix64, Xoshiro256PlusPlus};
 pub use real::{RealCorpus, RealDocument, intersect_lists};
 pub use text::{Passages, TEXT_LIMIT, TextClause, TextForm};
+pub use text_source::TextSource;
 pub use update::Update;
 
 /// A generator whose output is the same on every platform.

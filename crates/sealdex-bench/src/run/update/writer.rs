@@ -12,7 +12,7 @@ use crate::arguments::RunArguments;
 use crate::http::{GatewayPool, Request};
 use crate::run::users::User;
 use crate::state::ModelState;
-use crate::workload::{Corpus, DocumentId, Passages, Update, create_rng, get_keyword_names};
+use crate::workload::{Corpus, DocumentId, TextSource, Update, create_rng, get_keyword_names};
 use crate::{RequestError, requests};
 
 /// Sequence numbers are reserved for this many seconds of updates.
@@ -22,7 +22,7 @@ const RECOVERY_BATCH_LENGTH: u64 = 1000;
 pub(crate) struct UpdateWriter {
     pool: GatewayPool,
     tracker: Arc<UpdateTracker>,
-    passages: Option<Arc<Passages>>,
+    texts: Option<TextSource>,
     /// Their keys send the updates. Empty unless the mix is `day`.
     users: Arc<[User]>,
     content: Vec<u8>,
@@ -37,7 +37,7 @@ impl UpdateWriter {
     pub fn new(
         pool: GatewayPool,
         tracker: Arc<UpdateTracker>,
-        passages: Option<Arc<Passages>>,
+        texts: Option<TextSource>,
         users: Arc<[User]>,
         arguments: &RunArguments,
     ) -> Self {
@@ -46,16 +46,7 @@ impl UpdateWriter {
         let reservation_length = RESERVATION_SECONDS * u64::from(arguments.get_update_rate());
         let first_sequence = tracker.get_state().acknowledged;
         let (next_sequence, reserved) = (first_sequence.into(), watch::Sender::new(first_sequence));
-        Self {
-            pool,
-            tracker,
-            passages,
-            users,
-            content,
-            reservation_length,
-            next_sequence,
-            reserved,
-        }
+        Self { pool, tracker, texts, users, content, reservation_length, next_sequence, reserved }
     }
 
     /// Publishes the progress so far and reserves the next sequence numbers.
@@ -133,8 +124,8 @@ impl UpdateWriter {
     }
 
     fn build_request(&self, update: Update) -> Request {
-        if let Some(passages) = &self.passages {
-            return build_text_update(&self.tracker.corpus, passages, update);
+        if let Some(texts) = &self.texts {
+            return build_text_update(&self.tracker.corpus, texts, update);
         }
         match describe_update(&self.tracker.corpus, update) {
             (id, None) => requests::build_delete(id.as_str()),
@@ -149,14 +140,14 @@ impl UpdateWriter {
 /// Applies every update that an interrupted run may or may not have applied.
 pub(crate) async fn complete_reserved_updates(
     pool: &GatewayPool,
-    passages: Option<&Passages>,
+    texts: Option<&TextSource>,
     state: &mut ModelState,
 ) -> Result<(), RequestError> {
-    while let Some(passages) = passages
+    while let Some(texts) = texts
         && state.acknowledged < state.reserved
     {
         if let Some(update) = state.corpus.get_update(state.acknowledged) {
-            let request = build_text_update(&state.corpus, passages, update);
+            let request = build_text_update(&state.corpus, texts, update);
             pool.send_control_request(&request.with_idempotency_key()).await?;
         }
         state.acknowledged += 1;
@@ -179,11 +170,11 @@ pub(crate) async fn complete_reserved_updates(
     Ok(())
 }
 
-fn build_text_update(corpus: &Corpus, passages: &Passages, update: Update) -> Request {
+fn build_text_update(corpus: &Corpus, texts: &TextSource, update: Update) -> Request {
     let id = DocumentId::new(update.number);
     let Some(version) = update.version else { return requests::build_delete(id.as_str()) };
-    let labels = corpus.get_text_labels(update.number);
-    requests::build_text_put(id.as_str(), &labels, &passages.generate_text(update.number, version))
+    let (labels, text) = texts.generate_version(corpus, update.number, version);
+    requests::build_text_put(id.as_str(), &labels, &text)
 }
 
 /// Returns the ID that `update` targets, and the new keywords unless it is a delete.
