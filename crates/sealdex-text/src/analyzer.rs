@@ -1,6 +1,6 @@
 //! Turns a document's text into its index terms and its token stream.
 
-use indexmap::IndexSet;
+use std::ops::Range;
 
 use crate::PART_SEPARATOR;
 use crate::address::list_addresses;
@@ -10,17 +10,18 @@ use crate::fold::{
     locate_soft_hyphens,
 };
 use crate::joined_words::{list_joined_words, spell_soft_hyphens};
-use crate::limits::{MAX_FIELD_WORDS, MAX_STREAM_BYTES};
+use crate::limits::{MAX_FIELD_WORDS, MAX_STREAM_BYTES, MAX_TERM_BYTES};
 use crate::stream::{Symbol, iter_symbols};
-use crate::term::{Field, Term, WORD_BREAK, has_label_term};
-use crate::tokenizer::{Token, join_group, visit_token_spans};
+use crate::term::{Field, WORD_BREAK, has_label_term};
+use crate::tokenizer::{SpanReader, Token, join_group};
+use crate::word_set::WordSet;
 
 /// Version of the analyzer and its Unicode data. It changes whenever a text would give other terms.
 pub const ANALYZER_VERSION: u8 = 5;
 
 /// The words and the token stream of one document, as its parts are added.
 pub struct Analyzer {
-    words: IndexSet<Term, foldhash::fast::RandomState>,
+    words: WordSet,
     stream: Vec<u8>,
     max_words: usize,
     remaining_word_bytes: usize,
@@ -39,7 +40,7 @@ impl Analyzer {
     /// Skips new words of the text after `max_words` distinct ones, or `max_word_bytes` of them.
     pub fn with_limits(max_words: usize, max_word_bytes: usize) -> Self {
         Self {
-            words: IndexSet::default(),
+            words: WordSet::default(),
             stream: Vec::new(),
             max_words,
             remaining_word_bytes: max_word_bytes,
@@ -57,7 +58,8 @@ impl Analyzer {
 
     /// Adds `text` to `field`. No phrase spans two calls or a [`PART_SEPARATOR`].
     pub fn add_text(&mut self, field: Field, text: &str) {
-        self.words.reserve((text.len() / 16).min(2048));
+        self.words.reserve((text.len() / 10).min(2048));
+        self.stream.reserve((text.len() / 3).min(1 << 16));
         for part in text.strip_suffix(PART_SEPARATOR).unwrap_or(text).split(PART_SEPARATOR) {
             let mut folded = fold_for_tokenizer(part, self.get_rules());
             let has_compounds = field == Field::Text && self.get_rules() == Rules::Current;
@@ -70,7 +72,7 @@ impl Analyzer {
             if has_compounds {
                 // Any soft hyphen may be the hyphen of a compound, even if it splits no token.
                 for word in fold_soft_hyphenated_words(part) {
-                    visit_broken_compounds(&word, |compound| _ = self.insert_word(compound.into()));
+                    visit_broken_compounds(&word, |compound| _ = self.insert_word(compound));
                 }
             }
         }
@@ -109,32 +111,32 @@ impl Analyzer {
         // A record has no searchable term for such a keyword, since that would be a label's.
         if has_label_term(keyword) {
             self.add_text(Field::Text, keyword);
-            self.words.extend(extract_words(keyword).into_iter().map(Term::from));
-            self.words.insert(keyword.into());
+            extract_words(keyword).iter().for_each(|word| self.words.insert_word(word));
+            self.words.insert_word(keyword);
             return;
         }
         if keyword.bytes().all(|byte| byte.is_ascii_alphanumeric())
             || !is_word_or_compound(&fold_words(keyword))
         {
-            self.words.insert(keyword.into());
+            self.words.insert_word(keyword);
             return;
         }
-        self.words.extend(extract_words(keyword).into_iter().map(Term::from));
+        extract_words(keyword).iter().for_each(|word| self.words.insert_word(word));
         // Without positions, only its own term finds a word of several unspaced characters.
         if keyword.contains(is_unspaced) {
-            self.words.insert(keyword.into());
+            self.words.insert_word(keyword);
         }
     }
 
     /// Adds exactly `word`, which an analyzer has derived. The limits do not apply.
     pub fn add_stored_word(&mut self, word: &str) {
-        self.words.insert(word.into());
+        self.words.insert_word(word);
     }
 
     /// Appends the `symbols` of another token stream, whose indexes refer to `words`.
     pub fn add_stored_symbols(&mut self, words: &[&str], symbols: impl Iterator<Item = Symbol>) {
         for symbol in symbols {
-            let mut insert_word = |index: u32| self.insert_word(words[index as usize].into());
+            let mut insert_word = |index: u32| self.insert_word(words[index as usize]);
             let symbol = match symbol {
                 Symbol::Word(index) => insert_word(index).map_or(Symbol::PartEnd, Symbol::Word),
                 Symbol::JoinedWord { word_index, token_count } => {
@@ -149,12 +151,12 @@ impl Analyzer {
 
     /// Whether `word` is one of the terms.
     pub fn contains_word(&self, word: &str) -> bool {
-        self.words.contains(word)
+        self.words.contains_word(word)
     }
 
     /// Returns the distinct terms in the order by which the token stream numbers them.
     pub fn iter_words(&self) -> impl ExactSizeIterator<Item = &str> {
-        self.words.iter().map(Term::as_str)
+        self.words.iter_words()
     }
 
     /// Returns the token stream.
@@ -165,7 +167,7 @@ impl Analyzer {
     /// Describes what the limits have left out, if anything.
     pub fn describe_omission(&self) -> Option<String> {
         if self.has_skipped_words {
-            let word_count = self.words.len().min(self.max_words);
+            let word_count = self.words.count_words().min(self.max_words);
             return Some(format!("only the first {word_count} distinct words are indexed"));
         }
         (self.stream.len() >= self.max_stream_bytes).then(|| {
@@ -180,7 +182,7 @@ impl Analyzer {
 
     fn add_compounds(&mut self, field: Field, folded: &str) {
         let rules = self.get_rules();
-        let mut add_compound = |compound: &str| _ = self.insert_word(field.build_term(compound));
+        let mut add_compound = |compound: &str| _ = self.insert_word(&field.build_term(compound));
         match field {
             Field::Text => {
                 visit_compounds(folded, &mut add_compound);
@@ -199,15 +201,21 @@ impl Analyzer {
     fn add_tokens(&mut self, field: Field, folded: &str, hyphen_offsets: &[usize]) {
         let mut previous: Option<Token> = None;
         let rules = self.get_rules();
-        visit_token_spans(folded, rules, |span, term| {
+        let mut reader = SpanReader::new(folded, rules);
+        loop {
+            let add_word = |range| self.add_word(field, folded, range);
+            if reader.read_plain_words(hyphen_offsets, add_word) {
+                previous = None;
+            }
+            let Some((span, term)) = reader.read_span() else { break };
             // Amounts and abbreviations with spaces came with version 3.
-            let term = term.filter(|_| self.version >= 3);
+            let term = term.as_deref().filter(|_| self.version >= 3);
             let mut words = list_joined_words(span, term, rules).into_iter().peekable();
             for (index, &token) in span.iter().enumerate() {
                 while let Some((range, word)) = words.next_if(|(range, _)| range.start == index) {
                     // Only the text has proximities.
                     if field == Field::Text || word != WORD_BREAK {
-                        self.add_joined_word(field.build_term(&word), range.len() as u32);
+                        self.add_joined_word(&field.build_term(&word), range.len() as u32);
                     }
                 }
                 if term.is_none()
@@ -215,9 +223,9 @@ impl Analyzer {
                 {
                     let digit_count = token.count_footnote_digits() as u32;
                     if digit_count > 0 {
-                        self.add_joined_word(compound.as_str().into(), 1 + digit_count);
+                        self.add_joined_word(&compound, 1 + digit_count);
                     }
-                    self.add_joined_word(compound.into(), 1);
+                    self.add_joined_word(&compound, 1);
                 }
                 self.add_token(field, previous, token);
                 // The unspaced characters around a footnote number may be in one word.
@@ -225,10 +233,10 @@ impl Analyzer {
                     previous = Some(token);
                 }
             }
-        });
+        }
     }
 
-    fn add_joined_word(&mut self, word: Term, token_count: u32) {
+    fn add_joined_word(&mut self, word: &str, token_count: u32) {
         if let Some(word_index) = self.insert_word(word) {
             self.append_symbol(Symbol::JoinedWord { word_index, token_count });
         }
@@ -240,27 +248,47 @@ impl Analyzer {
                 if token.is_attached()
                     || token.is_wrapped() && self.get_rules() == Rules::Current =>
             {
-                self.insert_word(field.build_term(&join_group(&[previous, token])));
+                self.insert_word(&field.build_term(&join_group(&[previous, token])));
             }
             Some(_) => self.append_symbol(Symbol::Gap),
             None => {}
         }
-        let word_index = self.insert_word(field.build_term(token.word));
+        self.add_word(field, token.word, 0..token.word.len());
+    }
+
+    /// Gives the next position to the word `text[range]`.
+    #[inline(always)]
+    fn add_word(&mut self, field: Field, text: &str, range: Range<usize>) {
+        let word_index = match field {
+            Field::Text if range.len() <= MAX_TERM_BYTES => self.insert_range(text, range),
+            _ => self.insert_word(&field.build_term(&text[range])),
+        };
         self.append_symbol(word_index.map_or(Symbol::PartEnd, Symbol::Word));
     }
 
-    fn insert_word(&mut self, word: Term) -> Option<u32> {
-        if let Some(word_index) = self.words.get_index_of(&word) {
-            return Some(word_index as u32);
+    fn insert_word(&mut self, word: &str) -> Option<u32> {
+        self.insert_range(word, 0..word.len())
+    }
+
+    /// Returns the index of the term `text[range]`, unless it is new and exceeds a limit.
+    #[inline(always)]
+    fn insert_range(&mut self, text: &str, range: Range<usize>) -> Option<u32> {
+        if let Some(word_index) = self.words.find_index(text, range.clone()) {
+            return Some(word_index);
         }
-        if self.words.len() >= self.max_words || word.len() > self.remaining_word_bytes {
+        self.push_range(text, range)
+    }
+
+    fn push_range(&mut self, text: &str, range: Range<usize>) -> Option<u32> {
+        if self.words.count_words() >= self.max_words || range.len() > self.remaining_word_bytes {
             self.has_skipped_words = true;
             return None;
         }
-        self.remaining_word_bytes -= word.len();
-        Some(self.words.insert_full(word).0 as u32)
+        self.remaining_word_bytes -= range.len();
+        Some(self.words.push_word(text, range))
     }
 
+    #[inline]
     fn append_symbol(&mut self, symbol: Symbol) {
         if self.stream.len() < self.max_stream_bytes {
             symbol.append_to(&mut self.stream);
@@ -272,5 +300,5 @@ impl Analyzer {
 pub fn extract_words(text: &str) -> Vec<String> {
     let mut analyzer = Analyzer::default();
     analyzer.add_text(Field::Text, text);
-    analyzer.words.into_iter().filter(|word| word != WORD_BREAK).map(String::from).collect()
+    analyzer.iter_words().filter(|&word| word != WORD_BREAK).map(String::from).collect()
 }

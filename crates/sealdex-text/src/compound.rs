@@ -2,6 +2,9 @@
 //!
 //! Each is an index term, so that a keyword of a search or of an access rule finds it in one list.
 
+use crate::byte_search::{
+    iter_offsets, match_alphanumeric, match_byte, match_non_ascii, match_range,
+};
 use crate::fold::{
     Rules, SOFT_HYPHEN, is_digit, is_letter, is_letter_or_digit, is_mark, is_unspaced,
 };
@@ -19,9 +22,7 @@ pub(crate) fn visit_compounds(folded: &str, mut on_compound: impl FnMut(&str)) {
             on_compound(compound);
         }
     };
-    let chunks = folded.split_ascii_whitespace();
-    for mut chunk in chunks.filter(|chunk| !chunk.bytes().all(|byte| byte.is_ascii_alphanumeric()))
-    {
+    for mut chunk in iter_connected_chunks(folded) {
         while let Some(start) = chunk.find(is_letter_or_digit) {
             let (compound, rest) = split_compound(&chunk[start..]);
             visit_parts(compound, &mut on_indexed_compound);
@@ -33,12 +34,39 @@ pub(crate) fn visit_compounds(folded: &str, mut on_compound: impl FnMut(&str)) {
     }
 }
 
+/// Returns those parts of `folded` between ASCII white space that may have a connector.
+fn iter_connected_chunks(folded: &str) -> impl Iterator<Item = &str> {
+    let bytes = folded.as_bytes();
+    let offsets = iter_offsets(bytes, 0, |[previous, byte, next]| {
+        let match_word = |bytes| match_alphanumeric(bytes) | match_non_ascii(bytes);
+        let punctuation = match_range(byte, b'!', b'~') & !match_alphanumeric(byte);
+        // The only connector outside ASCII is U+200C, which is E2 80 8C in UTF-8.
+        punctuation & match_word(previous) & match_word(next)
+            | match_byte(byte, 0x80) & match_byte(next, 0x8c)
+    });
+    let mut end = 0;
+    offsets.filter_map(move |offset| {
+        if offset < end {
+            return None;
+        }
+        let preceding_space = bytes[..offset].iter().rposition(u8::is_ascii_whitespace);
+        end =
+            offset + bytes[offset..].iter().take_while(|byte| !byte.is_ascii_whitespace()).count();
+        Some(&folded[preceding_space.map_or(0, |index| index + 1)..end])
+    })
+}
+
 /// Like [`visit_compounds`], for those with a soft hyphen or a hyphenated line end. Either may be a
 /// hyphen, as in `attorney-client`, or inside a word, as in the second one of `non-com-pete`.
 pub(crate) fn visit_broken_compounds(folded: &str, mut on_compound: impl FnMut(&str)) {
     let is_space = |next: char| next.is_whitespace();
     let mut visited_end = 0;
-    for (index, _) in folded.match_indices(['-', SOFT_HYPHEN]) {
+    // A soft hyphen is C2 AD in UTF-8.
+    let possible_breaks = iter_offsets(folded.as_bytes(), 0, |[_, byte, next]| {
+        match_byte(byte, b'-') & !match_alphanumeric(next)
+            | match_byte(byte, 0xc2) & match_byte(next, 0xad)
+    });
+    for index in possible_breaks {
         if index < visited_end || measure_break(&folded[index..]).is_none() {
             continue;
         }

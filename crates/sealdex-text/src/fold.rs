@@ -9,6 +9,8 @@ use icu_properties::props::{
     GeneralCategoryGroup, LineBreak, Script,
 };
 
+use crate::byte_search::{iter_offsets, match_byte, measure_ascii_prefix};
+
 pub(crate) const SOFT_HYPHEN: char = '\u{ad}';
 /// They are punctuation like `®`, although they decompose into letters.
 pub(crate) const TRADEMARK_SIGNS: [char; 4] = ['™', '℠', '🅪', '🅫'];
@@ -72,7 +74,8 @@ fn fold_with_marks(text: &str, keeps_soft_hyphens: bool) -> String {
     let (rules, marks) = (Rules::Current, Marks { keeps_soft_hyphens, marks_superscripts: true });
     let mut folded = String::new();
     let mut start = 0;
-    for (index, _) in text.match_indices("V.") {
+    let match_initial = |[_, byte, next]: [_; 3]| match_byte(byte, b'V') & match_byte(next, b'.');
+    for index in iter_offsets(text.as_bytes(), 0, match_initial) {
         if index == 0 || text[..index].ends_with(|last: char| last.is_whitespace() || last == '(') {
             folded += &fold_by_rules(&text[start..index], rules, marks);
             folded.push('V');
@@ -114,10 +117,17 @@ fn fold_by_rules(text: &str, rules: Rules, marks: Marks) -> String {
         return text.to_ascii_lowercase();
     }
     let mut folded = String::with_capacity(text.len());
-    for chunk in text.split_inclusive([' ', '\n']) {
-        if chunk.is_ascii() {
-            folded.push_str(chunk);
-        } else if chunk.ends_with('\n')
+    let is_chunk_end = |byte: u8| matches!(byte, b' ' | b'\n');
+    let mut rest = text;
+    while let ascii_length = measure_ascii_prefix(rest.as_bytes())
+        && ascii_length < rest.len()
+    {
+        let start = rest[..ascii_length].bytes().rposition(is_chunk_end).map_or(0, |end| end + 1);
+        let length = rest[start..].bytes().position(is_chunk_end).map(|end| end + 1);
+        folded.push_str(&rest[..start]);
+        let chunk;
+        (chunk, rest) = rest[start..].split_at(length.unwrap_or(rest.len() - start));
+        if chunk.ends_with('\n')
             && let Some(word_start) = chunk.trim_ascii_end().strip_suffix(SOFT_HYPHEN)
         {
             // A soft hyphen is visible at a line end.
@@ -127,23 +137,34 @@ fn fold_by_rules(text: &str, rules: Rules, marks: Marks) -> String {
             append_folded_chunk(chunk, rules, marks, &mut folded);
         }
     }
+    folded.push_str(rest);
     folded.make_ascii_lowercase();
     folded
 }
 
 fn append_folded_chunk(chunk: &str, rules: Rules, marks: Marks, output: &mut String) {
+    // These are most of the characters outside ASCII in English text. None of them decomposes,
+    // composes or has a case.
+    let is_punctuation = |next| matches!(next, '§' | '¶' | '–' | '—' | '‘' | '’' | '“' | '”' | '•');
+    if chunk.chars().all(|next| next.is_ascii() || is_punctuation(next)) {
+        return append_replacements(chunk, rules, marks, output);
+    }
     let isolated = isolate_symbols(chunk, rules, marks);
     // Decomposition exposes capitals (℡ is TEL) and accents.
     let decomposed = DecomposingNormalizer::new_nfkd().normalize(&isolated);
     let mut plain = String::with_capacity(decomposed.len());
-    for character in CaseMapper::new().fold_string(&decomposed).chars() {
+    append_replacements(&CaseMapper::new().fold_string(&decomposed), rules, marks, &mut plain);
+    output.push_str(&ComposingNormalizer::new_nfc().normalize(&plain));
+}
+
+fn append_replacements(text: &str, rules: Rules, marks: Marks, output: &mut String) {
+    for character in text.chars() {
         match get_replacement(character, rules) {
-            _ if marks.keeps_soft_hyphens && character == SOFT_HYPHEN => plain.push(character),
-            Some(replacement) => plain.push_str(replacement),
-            None => plain.push(character),
+            _ if marks.keeps_soft_hyphens && character == SOFT_HYPHEN => output.push(character),
+            Some(replacement) => output.push_str(replacement),
+            None => output.push(character),
         }
     }
-    output.push_str(&ComposingNormalizer::new_nfc().normalize(&plain));
 }
 
 /// Separates the symbols that decomposition would merge into the preceding word: `Acme℡` must not

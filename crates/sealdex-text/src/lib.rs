@@ -12,6 +12,7 @@
 mod address;
 mod amount;
 mod analyzer;
+mod byte_search;
 mod compound;
 mod date;
 mod extracted;
@@ -32,6 +33,7 @@ pub mod stream;
 pub mod term;
 mod time_zone;
 mod tokenizer;
+mod word_set;
 
 pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;

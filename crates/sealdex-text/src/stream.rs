@@ -22,13 +22,17 @@ pub enum Symbol {
 }
 
 impl Symbol {
+    #[inline(always)]
     pub(crate) fn append_to(self, stream: &mut Vec<u8>) {
         let mut append_number = |mut number: u32| {
-            while number >= 0x80 {
+            while number >= 0x4000 {
                 stream.push(number as u8 | 0x80);
                 number >>= 7;
             }
-            stream.push(number as u8);
+            // A branch between one and two bytes would often be mispredicted.
+            let has_two_bytes = u8::from(number >= 0x80);
+            stream.extend_from_slice(&[number as u8 | has_two_bytes << 7, (number >> 7) as u8]);
+            stream.truncate(stream.len() - usize::from(1 - has_two_bytes));
         };
         match self {
             Self::Word(word_index) => append_number(FIRST_WORD + word_index),

@@ -128,7 +128,7 @@ pub fn is_range_term(term: &str) -> bool {
 
 /// Whether `keyword` has a form that a word of a text can have.
 pub fn can_be_word(keyword: &str) -> bool {
-    !keyword.contains([':', ' '])
+    !keyword.bytes().any(|byte| matches!(byte, b':' | b' '))
 }
 
 /// Whether the imported `word` has a form that only a label can have.

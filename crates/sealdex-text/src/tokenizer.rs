@@ -1,6 +1,9 @@
 //! Splits folded text into tokens. Documents and queries both go through it.
 
+use std::ops::Range;
+
 use crate::amount::{find_symbol, find_wrapped_symbol, format_amount};
+use crate::byte_search::{iter_offsets, match_alphanumeric, measure_ascii_prefix};
 use crate::fold::{
     Rules, SOFT_HYPHEN, SUPERSCRIPT_MARK, is_digit, is_hangul, is_invisible, is_letter,
     is_letter_or_digit, is_line_end, is_mark, is_mark_of, is_unspaced, split_at_line_end,
@@ -212,22 +215,96 @@ pub(crate) fn visit_token_spans<'text>(
     rules: Rules,
     mut on_span: impl FnMut(&[Token<'text>], Option<&str>),
 ) {
-    let mut tokens = Tokens { previous: None, next: read_token(folded), rules };
-    let mut span = Vec::new();
-    while tokens.next.is_some() {
+    let mut reader = SpanReader::new(folded, rules);
+    while let Some((span, term)) = reader.read_span() {
+        on_span(span, term.as_deref());
+    }
+}
+
+/// Reads the spans of [`visit_token_spans`].
+pub(crate) struct SpanReader<'text> {
+    folded: &'text str,
+    tokens: Tokens<'text>,
+    span: Vec<Token<'text>>,
+    /// If it follows the last token, the text between them is ASCII.
+    ascii_end: usize,
+}
+
+impl<'text> SpanReader<'text> {
+    pub fn new(folded: &'text str, rules: Rules) -> Self {
+        let tokens = Tokens { previous: None, next: read_token(folded), rules };
+        Self { folded, tokens, span: Vec::new(), ascii_end: 0 }
+    }
+
+    /// Returns the next span and its term.
+    pub fn read_span(&mut self) -> Option<(&[Token<'text>], Option<String>)> {
+        let Self { tokens, span, .. } = self;
+        tokens.next?;
         let previous_word = tokens.previous.map(|previous| previous.word);
         let is_inside_number = tokens.is_between_digits(&[".", ",", "/", "⁄"]);
         span.clear();
-        tokens.read_group(&mut span);
+        tokens.read_group(span);
         let term = if span[0].is_superscript() {
             None
         } else if span[0].word.starts_with(is_digit) && !span[0].is_unspaced {
-            (!is_inside_number).then(|| tokens.read_amount(&mut span, previous_word)).flatten()
+            (!is_inside_number).then(|| tokens.read_amount(span, previous_word)).flatten()
         } else {
-            are_initials(&span).then(|| tokens.read_abbreviation(&mut span)).flatten()
+            are_initials(span).then(|| tokens.read_abbreviation(span)).flatten()
         };
-        on_span(&span, term.as_deref());
+        Some((span, term))
     }
+
+    /// Calls `on_word` with the range of each of the next spans that [`is_plain_word`] accepts, and
+    /// that has none of the ascending `excluded_offsets` inside. Returns whether there was any.
+    ///
+    /// It is about five times as fast as [`Self::read_span`], and reads most spans of English text.
+    #[inline]
+    pub fn read_plain_words(
+        &mut self,
+        excluded_offsets: &[usize],
+        mut on_word: impl FnMut(Range<usize>),
+    ) -> bool {
+        let Some(next) = self.tokens.next.filter(|next| next.word.is_ascii()) else { return false };
+        let start =
+            self.folded.len() - next.following.len() - next.word.len() - next.separator.len();
+        if self.ascii_end <= start {
+            self.ascii_end = start + measure_ascii_prefix(&self.folded.as_bytes()[start..]);
+        }
+        let excluded = excluded_offsets.get(excluded_offsets.partition_point(|&at| at <= start));
+        let end = excluded.map_or(self.ascii_end, |&offset| offset.min(self.ascii_end));
+        let (text, mut word_start) = (&self.folded.as_bytes()[..end], start + next.separator.len());
+        let mut boundaries = iter_offsets(text, word_start + 1, |[previous, byte, _]| {
+            match_alphanumeric(previous) ^ match_alphanumeric(byte)
+        });
+        let mut last = start..start;
+        while let Some(word_end) = boundaries.next()
+            && let Some(next_start) = boundaries.next()
+            && is_plain_word(text, last.end, word_start..word_end, next_start)
+        {
+            on_word(word_start..word_end);
+            last = std::mem::replace(&mut word_start, next_start)..word_end;
+        }
+        if !last.is_empty() {
+            let (word, following) = self.folded[last.start..].split_at(last.len());
+            self.tokens.previous = Some(Token { separator: "", word, following, ..next });
+            self.tokens.next = read_token(following);
+        }
+        !last.is_empty()
+    }
+}
+
+/// Whether the token `word` of the ASCII `text` is certainly a span by itself, without a term. The
+/// previous token ends at `previous_end`, and the next one starts at `next_start`.
+#[inline]
+fn is_plain_word(text: &[u8], previous_end: usize, word: Range<usize>, next_start: usize) -> bool {
+    let (terminator, is_adjacent) = (text[word.end], next_start == word.end + 1);
+    let may_be_initial = (terminator == b'.') & (word.len() <= 2);
+    let may_be_hyphenated = (terminator == b'-') & !is_adjacent;
+    let may_be_amount = || {
+        is_adjacent && matches!(terminator, b'.' | b',')
+            || text[previous_end..next_start].iter().any(|byte| matches!(byte, b'$' | b'%'))
+    };
+    !(may_be_initial | may_be_hyphenated || text[word.start].is_ascii_digit() && may_be_amount())
 }
 
 /// Splits `span` into its groups.

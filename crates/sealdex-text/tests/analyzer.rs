@@ -112,6 +112,42 @@ fn terms_of_every_character_are_pinned() {
     assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (5, 14_499_480_011_297_919_005));
 }
 
+/// The hash is that of an analyzer that read every token, compound and character one at a time.
+#[test]
+fn terms_and_streams_of_random_texts_are_pinned() {
+    const PIECES: &str = "a|b|v|V|V.|U|S|I|s|'s|of|the|Word|abcdefghijklmno|abcdefghijklmnop|0|00|1|\
+        25|500|.|.|,|-|-|'|’|‘|/|@|_|&|(|)|[|*|$|%|€|£| | | | | | |  |\n|\r\n|\t|\x0b|\x0c|\0|\x1e|;|:|§|\
+        ¶|–|—|“|”|•|…|²|¹|\u{1680}|\u{ad}|\u{200b}|\u{200c}|\u{2010}|\u{2028}|\u{a0}|\u{301}|\u{338}|=|\
+        é|ß|合|관|ก|™|½|⁄|٣|д";
+    let pieces = Vec::from_iter(PIECES.split('|'));
+    // Unlike those of `rand`, these numbers are the same in every release.
+    let mut numbers = blake3::Hasher::new().finalize_xof();
+    let mut choose_index = |count: usize| {
+        let mut byte = [0];
+        numbers.fill(&mut byte);
+        usize::from(byte[0]) % count
+    };
+    let mut hasher = blake3::Hasher::new();
+    for index in 0..50_000 {
+        let mut alphabet = Vec::from([" ", " ", "ab", "1", "."]);
+        alphabet.truncate(index % 2 * 5);
+        alphabet.extend((0..3 + choose_index(25)).map(|_| pieces[choose_index(pieces.len())]));
+        let text = String::from_iter(
+            (0..choose_index(90)).map(|_| alphabet[choose_index(alphabet.len())]),
+        );
+        let max_words = if index % 11 == 0 { 5 } else { usize::MAX };
+        let version = [5, 5, 5, 3, 2][index % 5];
+        let mut analyzer = Analyzer::with_limits(max_words, usize::MAX).with_version(version);
+        analyzer.add_text(if index % 7 == 0 { Field::From } else { Field::Text }, &text);
+        hasher.update(Vec::from_iter(analyzer.iter_words()).join(" ").as_bytes());
+        hasher.update(analyzer.get_stream());
+    }
+    assert_eq!(
+        (sealdex_text::ANALYZER_VERSION, &hasher.finalize().to_hex()[..16]),
+        (5, "17f622087cdf2028")
+    );
+}
+
 #[test]
 fn words_beyond_the_limit_of_a_file_are_reported() {
     let text = String::from_iter((0..=MAX_FILE_WORDS).map(|number| format!("{number} ")));

@@ -289,8 +289,10 @@ impl<'a> Parts<'a> {
         }
         terms.append_terms(BTreeSet::from_iter(labels.clone().flat_map(list_range_terms)));
         let mut missing = HashSet::from_iter(labels.clone());
-        for word in self.words.iter().filter(|word| term::can_be_word(word)) {
-            missing.remove(word);
+        if labels.clone().any(term::can_be_word) {
+            self.words.iter().filter(|word| term::can_be_word(word)).for_each(|word| {
+                missing.remove(word);
+            });
         }
         for label in labels.filter(|label| missing.remove(label)) {
             terms.append_terms([label]);
