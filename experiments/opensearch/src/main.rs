@@ -1,7 +1,7 @@
 //! Translates the requests of `sealdex bench` for OpenSearch, so that both systems get the same load
 //! and the same check. `/v1/status` reports the CPU time of the OpenSearch nodes alone.
 //!
-//! Usage: `opensearch-adapter LISTEN_ADDRESS NODE_URL...`
+//! Usage: `opensearch-adapter LISTEN_ADDRESS NODE_URL...`, with `HAS_TEXT` set for the archive corpus.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,13 +11,16 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 /// The check requires that a search sees every acknowledged update. This waits for the periodic
 /// refresh, which is the cheapest way to get that.
 const REFRESH: &str = "refresh=wait_for";
+const FACETS: [&str; 3] = ["client", "type", "year"];
 
 struct Nodes {
+    /// Whether a keyword without a colon is a word of the field `text`.
+    has_text: bool,
     client: reqwest::Client,
     urls: Vec<String>,
     next_index: AtomicUsize,
@@ -27,8 +30,12 @@ struct Nodes {
 async fn main() -> Result<()> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     ensure!(arguments.len() >= 2, "usage: opensearch-adapter LISTEN_ADDRESS NODE_URL...");
-    let nodes =
-        Nodes { client: reqwest::Client::new(), urls: arguments[1..].into(), next_index: 0.into() };
+    let nodes = Nodes {
+        has_text: std::env::var_os("HAS_TEXT").is_some(),
+        client: reqwest::Client::new(),
+        urls: arguments[1..].into(),
+        next_index: 0.into(),
+    };
     let router = Router::new().fallback(handle_request).layer(DefaultBodyLimit::disable());
     let listener = tokio::net::TcpListener::bind(&arguments[0]).await?;
     let listener = listener.tap_io(|socket| _ = socket.set_nodelay(true));
@@ -86,38 +93,61 @@ impl Nodes {
 
     async fn search_documents(&self, body: &str, walls: &[&str]) -> Result<Value> {
         let search: Value = serde_json::from_str(body)?;
-        let filters =
-            iter_array(&search["keywords"]).map(|keyword| json!({"term": {"keywords": keyword}}));
-        let mut query = json!({"filter": Vec::from_iter(filters)});
+        let is_ranked = search["sort"] == "relevance";
+        let (mut filters, mut scored_terms) = (Vec::new(), Vec::new());
+        for keyword in iter_array(&search["keywords"]).filter_map(Value::as_str) {
+            let field = if self.has_text && !keyword.contains(':') { "text" } else { "keywords" };
+            let terms = if is_ranked && field == "text" { &mut scored_terms } else { &mut filters };
+            terms.push(json!({"term": {field: keyword}}));
+        }
+        let mut query = json!({"filter": filters, "must": scored_terms});
         if !walls.is_empty() {
             query["must_not"] = json!({"terms": {"keywords": walls}});
         }
-        let body = json!({
+        let fields = iter_array(&search["facets"]).filter_map(Value::as_str);
+        let aggregations = fields.map(|field| (field.into(), json!({"terms": {"field": field, "size": search["facet_limit"]}})));
+        let mut body = json!({
             "query": {"bool": query},
             "size": search["limit"].as_u64().unwrap_or(10_000),
             "track_total_hits": true,
-            "sort": "_doc",
+            "sort": if is_ranked { "_score" } else { "_doc" },
             "stored_fields": "_none_",
             "docvalue_fields": ["id"],
         });
-        let path = "files/_search?preference=_local&filter_path=hits.total.value,hits.hits.fields";
-        let hits = &self.send_request(Method::POST, path, body.to_string()).await?["hits"];
+        if search["facets"].is_array() {
+            body["aggs"] = Map::from_iter(aggregations).into();
+        }
+        let path = "files/_search?preference=_local&\
+                    filter_path=hits.total.value,hits.hits.fields,aggregations.*.buckets";
+        let reply = self.send_request(Method::POST, path, body.to_string()).await?;
+        let facets =
+            reply["aggregations"].as_object().into_iter().flatten().map(|(field, facet)| {
+                let values = iter_array(&facet["buckets"])
+                    .map(|bucket| json!({"value": bucket["key"], "count": bucket["doc_count"]}));
+                (field.clone(), Value::from_iter(values))
+            });
+        let (hits, facets) = (&reply["hits"], Map::from_iter(facets));
         let ids = Vec::from_iter(iter_array(&hits["hits"]).map(|hit| &hit["fields"]["id"][0]));
-        Ok(json!({"ids": ids, "count": hits["total"]["value"], "cursor": null}))
+        Ok(json!({"ids": ids, "count": hits["total"]["value"], "cursor": null, "facets": facets}))
     }
 
     async fn import_documents(&self, lines: &str) -> Result<Value> {
         let mut body = String::new();
         for line in lines.lines() {
-            let id = &serde_json::from_str::<Value>(line)?["id"];
-            body += &format!("{}\n{line}\n", json!({"index": {"_id": id}}));
+            let document = self.add_facet_fields(serde_json::from_str(line)?);
+            body += &format!("{}\n{document}\n", json!({"index": {"_id": document["id"]}}));
         }
-        self.send_request(
-            Method::POST,
-            &format!("files/_bulk?filter_path=errors,error&{REFRESH}"),
-            body,
-        )
-        .await
+        self.send_request(Method::POST, "files/_bulk?filter_path=errors,error", body).await
+    }
+
+    /// Copies the labels of a text that have facets into fields of their own.
+    fn add_facet_fields(&self, mut document: Value) -> Value {
+        let labels = document["keywords"].clone();
+        let labels = iter_array(&labels).filter_map(|label| label.as_str()?.split_once(':'));
+        for (field, value) in labels.filter(|label| self.has_text && FACETS.contains(&label.0)) {
+            document[field] = value.into();
+        }
+        document
     }
 
     async fn access_document(&self, method: Method, id: &str, mut body: String) -> Result<Value> {
@@ -130,22 +160,31 @@ impl Nodes {
         if method == Method::PUT {
             let mut document: Value = serde_json::from_str(&body)?;
             document["id"] = id.into();
-            body = document.to_string();
+            body = self.add_facet_fields(document).to_string();
         }
-        self.send_request(method, &format!("files/_doc/{id}?{REFRESH}"), body).await
+        // The generator's own state is only read by its ID, which needs no refresh.
+        let refresh = if id.starts_with("sealdex-bench-state") { "" } else { REFRESH };
+        self.send_request(method, &format!("files/_doc/{id}?{refresh}"), body).await
     }
 
     async fn get_status(&self) -> Result<Value> {
-        let statistics =
-            self.send_request(Method::GET, "_nodes/stats/process", String::new()).await?;
-        let nodes = statistics["nodes"].as_object().into_iter().flatten();
-        let servers = nodes.map(|(_, node)| {
+        let statistics = self
+            .send_request(
+                Method::GET,
+                "_nodes/stats/process,indices/store,merge,segments",
+                String::new(),
+            )
+            .await?;
+        let nodes = statistics["nodes"].as_object().into_iter().flat_map(Map::values);
+        let sum_field =
+            |path| nodes.clone().filter_map(|node| node.pointer(path)?.as_u64()).sum::<u64>();
+        let servers = nodes.clone().map(|node| {
             let milliseconds = node["process"]["cpu"]["total_in_millis"].as_f64();
             json!({
                 "number": node["name"].as_str().and_then(|name| name.parse::<u16>().ok()),
                 "reachable": true,
                 "cpu_seconds": milliseconds.map(|milliseconds| milliseconds / 1e3),
-                "disk_bytes": 0,
+                "disk_bytes": node["indices"]["store"]["size_in_bytes"],
                 "search_reply_bytes": 0,
             })
         });
@@ -153,7 +192,9 @@ impl Nodes {
         Ok(json!({
             "servers": Vec::from_iter(servers),
             "gateway_cpu_seconds": 0, "gateway_memory_bytes": 0, "document_count": 0, "pair_count": 0,
-            "segment_count": 0, "index_bytes": 0, "tail_operations": 0, "pending_merges": 0,
+            "index_bytes": 0, "tail_operations": 0,
+            "segment_count": sum_field("/indices/segments/count"),
+            "pending_merges": sum_field("/indices/merges/current"),
         }))
     }
 }

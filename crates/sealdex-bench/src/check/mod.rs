@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use answer::check_id_list;
 pub(crate) use answer::{Answer, CheckSummary, UNKNOWN_DOCUMENT, Violation};
-pub(crate) use archive::{RecordedArchiveSearch, check_archive_searches};
+pub(crate) use archive::{FACET_LIMIT, RecordedArchiveSearch, check_archive_searches};
 use evaluate::{Matches, ModelQuery, compute_digest, evaluate_queries};
 use history::History;
 pub(crate) use history::{UpdateLog, UpdateWindow};

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::search::{PreparedSearch, RECENT_UPDATE_FRACTION, SearchModel};
 use super::update::UpdateTracker;
 use crate::arguments::{ArchiveOptions, Mix};
-use crate::check::{CheckSummary, RecordedArchiveSearch, check_archive_searches};
+use crate::check::{CheckSummary, FACET_LIMIT, RecordedArchiveSearch, check_archive_searches};
 use crate::http::Request;
 use crate::report::RequestKind;
 use crate::requests::encode_json;
@@ -76,6 +76,7 @@ impl SearchModel for ArchiveModel {
         }
         if has_facets {
             body["facets"] = FACET_FIELDS.map(Field::get_name).into();
+            body["facet_limit"] = FACET_LIMIT.into();
         }
         let handle_answer = Box::new(move |answer, period| {
             if is_checked {

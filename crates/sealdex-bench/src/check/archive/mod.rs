@@ -18,7 +18,7 @@ use super::history::{History, UpdateLog};
 use crate::workload::Corpus;
 use crate::workload::archive::{ARCHIVE_LIMIT, Clause, FACET_FIELDS, Field, Label};
 
-/// The number of values that a search requests of each facet, which is the API's default.
+/// The number of values that a search requests of each facet.
 pub(crate) const FACET_LIMIT: usize = 10;
 const CHUNK_LENGTH: u32 = 16_384;
 
