@@ -36,10 +36,13 @@ pub struct IndexerConfig {
     /// A seal, merge or import of fewer keyword-document pairs builds no segment. Every client
     /// indexes its documents in memory instead.
     pub min_segment_pairs: u64,
-    /// Every client holds the lists of this many of a segment's commonest keywords, and servers see no
+    /// Every client holds the lists of at least this many of the commonest keywords, and servers see no
     /// search of them. Fewer need less memory, and make searches move more bytes and reveal more.
-    /// A segment of long documents has twice as many.
+    /// Long documents have four times as many. With 0, servers hold every list.
     pub resident_keyword_count: usize,
+    /// Clients also hold the list of each keyword with this many documents. A list on the servers can
+    /// grow to twice as many before it moves.
+    pub max_stored_list_documents: u64,
     /// An interrupted job expires once this client has seen no attempt of it for this long.
     pub job_expiry_seconds: u64,
     /// For tests: makes the whole cluster remember only this many commands, until a client sets
@@ -56,8 +59,19 @@ impl Default for IndexerConfig {
             import_chunk_bytes: 64 << 30,
             min_segment_pairs: 1_000_000,
             resident_keyword_count: BuildOptions::default().resident_keyword_count,
+            max_stored_list_documents: BuildOptions::default().max_stored_list_documents,
             job_expiry_seconds: 24 * 3600,
             deduplication_window: None,
+        }
+    }
+}
+
+impl IndexerConfig {
+    pub(crate) fn get_build_options(&self) -> BuildOptions {
+        BuildOptions {
+            resident_keyword_count: self.resident_keyword_count,
+            max_stored_list_documents: self.max_stored_list_documents,
+            ..BuildOptions::default()
         }
     }
 }

@@ -21,6 +21,8 @@ use crate::{Error, Result};
 pub const REFUSALS_SETTING: &str = "refused-updates";
 /// Holds the Unix time in seconds at which the last periodic purge began.
 pub const PURGE_TIME_SETTING: &str = "purge-time";
+/// The setting that lists the keywords whose lists new segments leave to the clients.
+pub const RESIDENT_SET_SETTING: &str = "resident-set";
 
 /// A command that is harmless however late it applies. See the [`Command`] of the same name.
 pub enum Maintenance {
@@ -46,6 +48,11 @@ pub enum Maintenance {
     },
     /// Writes [`PURGE_TIME_SETTING`].
     RecordPurgeTime {
+        expected_version: u64,
+        value: Envelope,
+    },
+    /// Writes [`RESIDENT_SET_SETTING`].
+    RecordResidentSet {
         expected_version: u64,
         value: Envelope,
     },
@@ -112,6 +119,9 @@ impl FencedProposal {
             }
             Maintenance::RecordPurgeTime { expected_version, value } => {
                 Command::PutSetting { name: PURGE_TIME_SETTING.into(), expected_version, value }
+            }
+            Maintenance::RecordResidentSet { expected_version, value } => {
+                Command::PutSetting { name: RESIDENT_SET_SETTING.into(), expected_version, value }
             }
             Maintenance::ReencryptSetting { name, expected_version, value, uploads } => {
                 Command::PutLargeSetting { name, expected_version, value, uploads }

@@ -9,7 +9,7 @@ use sealdex_protocol::command::Upload;
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_scheme::segment::{BuildOptions, SegmentSource, SourceText, build_segment};
+use sealdex_scheme::segment::{PreparedSegment, SegmentSource, SourceText, Vocabulary};
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::DocumentDate;
 
@@ -291,16 +291,17 @@ impl Indexer {
 
         let id = SegmentId::generate();
         let keys = self.cluster.keys.derive_run_keys(run, key_epoch)?;
-        let options = BuildOptions {
-            resident_keyword_count: self.config.resident_keyword_count,
-            common_residents: match self.snapshots.get_cached_catalog().find_typical_index() {
-                Some(index) => self.common_residents.follow_index(index),
-                None => self.common_residents.clone(),
-            },
-            ..BuildOptions::default()
-        };
+        let options = self.config.get_build_options();
         let _memory = self.workers.reserve_memory(weight * options.get_size_factor()).await?;
-        let build = move || build_segment(&keys, id.0, &records, &options);
+        let read_vocabulary = move || (Vocabulary::new(&keys, &records), keys, records);
+        let (vocabulary, keys, records) =
+            self.workers.run_build(weight, self.is_throttled(), read_vocabulary).await?;
+        let (vocabulary, set) = self.select_resident_set(session, shard, vocabulary).await?;
+        let build = move || {
+            let segment = PreparedSegment::new(&keys, id.0, &records, vocabulary, &set, &options);
+            drop(records);
+            segment.into_bytes()
+        };
         let bytes = self.workers.run_build(weight, self.is_throttled(), build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;
         Ok(self.cluster.servers.upload_segment(session, id, shard, bytes, replica_count).await?)

@@ -49,6 +49,7 @@ impl Client {
             indexer.wait_for_session_end(session).await?;
         }
         indexer.snapshots.wait_for_transition().await?;
+        retry_operation(|| indexer.purge_resident_set(Duration::ZERO)).await?;
         indexer.purge_servers().await
     }
 

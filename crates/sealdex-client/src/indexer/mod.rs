@@ -15,6 +15,8 @@ mod publish;
 mod purge;
 mod reencryption;
 mod relocation;
+mod resident_set;
+mod resident_setting;
 mod retired_objects;
 mod row_runs;
 mod scheduler;
@@ -35,7 +37,6 @@ use parking_lot::Mutex;
 pub(crate) use policy::MergePlan;
 use policy::RunSummary;
 use sealdex_protocol::RunId;
-use sealdex_scheme::segment::CommonResidents;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::sync::Semaphore;
 pub(crate) use vocabulary::check_build_memory;
@@ -55,7 +56,7 @@ pub(crate) struct Indexer {
     config: IndexerConfig,
     pub hold_coverage: CoverageCache,
     workers: workers::BuildWorkers,
-    common_residents: CommonResidents,
+    resident_set: resident_setting::ResidentSetting,
     last_seal: last_seal::LastSeal,
     pub watchdog: watchdog::Watchdog,
     retired_objects: Mutex<retired_objects::RetiredObjects>,
@@ -68,13 +69,16 @@ impl Indexer {
         if config.purge_deadline_seconds == 0 {
             return Err(Error::from_input("purge_deadline_seconds", "must be at least 1"));
         }
+        if config.max_stored_list_documents == 0 {
+            return Err(Error::from_input("max_stored_list_documents", "must be at least 1"));
+        }
         let indexer = Arc::new(Self {
             cluster: snapshots.cluster.clone(),
             config,
             workers: workers::BuildWorkers::new(&snapshots.cluster.memory)?,
             retired_objects: retired_objects::RetiredObjects::new(snapshots.cluster.clone()).into(),
             snapshots,
-            common_residents: CommonResidents::default(),
+            resident_set: resident_setting::ResidentSetting::default(),
             last_seal: last_seal::LastSeal::default(),
             hold_coverage: CoverageCache::default(),
             watchdog: watchdog::Watchdog::default(),
@@ -98,15 +102,15 @@ impl Indexer {
         let outdated = summaries.iter().zip(&catalog.runs).filter(|(_, run)| run.is_outdated());
         let rewrites =
             Vec::from_iter(outdated.map(|(run, _)| MergePlan::from_run(run, Repacking::Sparse)));
-        if rewrites.is_empty() {
-            policy::plan_merges(
-                &summaries,
-                self.count_servers(),
-                self.workers.get_max_build_weight(),
-            )
-        } else {
-            rewrites
+        if !rewrites.is_empty() {
+            return rewrites;
         }
+        let max_weight = self.workers.get_max_build_weight();
+        let mut plans = policy::plan_merges(&summaries, self.count_servers(), max_weight);
+        let runs = summaries.iter().zip(&catalog.runs);
+        let outdated = runs.filter(|(_, run)| self.has_outdated_residents(run));
+        policy::add_routine_rewrites(&mut plans, outdated.map(|(run, _)| run));
+        plans
     }
 
     fn summarize_runs(&self, catalog: &CatalogView, compaction_version: u64) -> Vec<RunSummary> {

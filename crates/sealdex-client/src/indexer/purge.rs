@@ -48,7 +48,11 @@ impl Indexer {
     /// Like [`Self::purge_servers`], and stores the time for [`Self::is_purge_overdue`].
     pub(super) async fn run_periodic_purge(&self) -> Result<()> {
         let time = codec::encode(&get_unix_seconds());
-        let errors = self.request_purges(PURGE_TIMEOUT).await?;
+        // A set that an import has just created has keywords of documents that no run has yet.
+        let max_set_age = Duration::from_secs(self.config.purge_deadline_seconds) / 4;
+        let set_error = self.purge_resident_set(max_set_age).await.err();
+        let mut errors = self.request_purges(PURGE_TIMEOUT).await?;
+        errors.extend(set_error);
         let expected_version =
             self.cluster.read_state(|state| state.get_setting_version(PURGE_TIME_SETTING));
         let value = encrypt_setting(&self.cluster, PURGE_TIME_SETTING, expected_version + 1, &time);

@@ -14,7 +14,6 @@
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
-use sealdex_scheme::segment::MIN_LONG_DOCUMENT_KEYWORDS;
 use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, MailFields, Member, ZonelessDates};
 use serde::{Deserialize, Serialize};
 
@@ -198,7 +197,7 @@ impl Record {
     pub fn count_weighted_pairs(&self) -> u64 {
         let stream_bytes = self.get_details().map_or(0, |details| details.stream.len() as u64);
         let pair_count = u64::from(self.get_header().keyword_count);
-        let is_long = pair_count >= MIN_LONG_DOCUMENT_KEYWORDS as u64;
+        let is_long = pair_count >= 512;
         let keyword_weight = if is_long { pair_count / 2 } else { pair_count };
         pair_count.max(keyword_weight + stream_bytes / STREAM_BYTES_PER_PAIR)
     }

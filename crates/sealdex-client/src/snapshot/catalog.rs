@@ -8,7 +8,6 @@ use futures::future::try_join;
 use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
 use sealdex_scheme::keys::{KeywordDigest, Purpose};
-use sealdex_scheme::resident::ResidentIndex;
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_transport::Lane;
 
@@ -115,15 +114,6 @@ impl CatalogView {
                 << run.run.shard.depth.min(SAMPLE_DEPTH)
         })
         .sum()
-    }
-
-    /// Returns the first loaded index of a segment with at least half the documents of the largest.
-    pub fn find_typical_index(&self) -> Option<&ResidentIndex> {
-        let mut runs = self.runs.iter().filter(|run| run.run.has_segment());
-        let min_count = runs.clone().map(|run| run.descriptor.document_count).max()? / 2;
-        runs.find_map(|run| {
-            run.get_resident_index().filter(|index| index.document_count() >= min_count)
-        })
     }
 
     pub fn get_run_index(&self, run: RunId) -> Option<usize> {

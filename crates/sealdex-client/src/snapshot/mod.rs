@@ -7,6 +7,7 @@ mod date_stamps;
 mod deletions;
 mod disk_cache;
 mod keystream;
+mod keyword_counts;
 mod lookup;
 mod migration;
 mod own_updates;

@@ -1,12 +1,13 @@
 //! Reads an encoded resident index.
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 
 use super::encode::Directory;
 use super::field::{FieldName, LabelField};
 use super::list::ResidentList;
-use super::samples::{KeywordSamples, Sample};
+use super::samples::{KeywordSamples, Sample, get_set_key};
 use crate::keys::KeywordDigest;
 
 /// The resident lists, the label fields and the estimated counts of one run.
@@ -108,9 +109,19 @@ impl ResidentIndex {
         self.samples.is_none() || self.lists.contains_key(&keyword.to_integer())
     }
 
-    /// Iterates over the digests of the keywords with resident lists.
-    pub(crate) fn iter_resident_digests(&self) -> impl Iterator<Item = u128> {
-        self.lists.keys().copied()
+    /// Iterates over the [set key](get_set_key) and the estimated count of each keyword, except the
+    /// resident ones whose documents are all `deleted`.
+    pub(super) fn iter_counts(&self, deleted: &FixedBitSet) -> impl Iterator<Item = (u32, u32)> {
+        let deleted_count = deleted.count_ones(..);
+        let resident = self.lists.iter().filter_map(move |(&digest, &(length, _))| {
+            let keyword = KeywordDigest(digest.to_le_bytes());
+            let has_live_document = length as usize > deleted_count || {
+                let members = self.get_list(keyword)?.decode_ordinals(self.document_count);
+                members.iter_from(0).any(|ordinal| !deleted.contains(ordinal as usize))
+            };
+            has_live_document.then_some((get_set_key(keyword), length))
+        });
+        resident.chain(self.samples.iter().flat_map(KeywordSamples::iter_counts))
     }
 
     /// Returns the number of documents in the resident list of `keyword`, or 0.

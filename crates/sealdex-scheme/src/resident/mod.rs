@@ -8,10 +8,13 @@ mod field;
 mod index;
 mod list;
 mod samples;
+mod set;
 
 pub use self::encode::encode_resident_index;
 pub use self::field::KeywordList;
 pub(crate) use self::field::{FieldName, LabelField, get_field_name};
 pub(crate) use self::index::FieldCoverage;
 pub use self::index::ResidentIndex;
+pub(crate) use self::set::has_long_documents;
+pub use self::set::{KeywordCounts, ResidentLimits, ResidentSet};
 pub(crate) use encode::get_max_field_bytes;

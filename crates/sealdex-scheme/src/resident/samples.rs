@@ -35,6 +35,11 @@ fn get_fingerprint(keyword: KeywordDigest) -> u128 {
     keyword.to_integer() >> (u128::BITS + FINGERPRINT_SHIFT - 8 * ENTRY_BYTES as u32)
 }
 
+/// Returns the bits of a digest that a resident set stores, which are the highest of its fingerprint.
+pub(super) fn get_set_key(keyword: KeywordDigest) -> u32 {
+    (keyword.to_integer() >> (u128::BITS - u32::BITS)) as u32
+}
+
 impl KeywordSamples {
     pub fn encode<'a>(lists: impl ExactSizeIterator<Item = KeywordList<'a>>) -> Vec<u8> {
         let group_count = lists.len().div_ceil(MEAN_GROUP_ENTRIES);
@@ -61,6 +66,15 @@ impl KeywordSamples {
         let entry_count = u32::from_le_bytes(*entries.last_chunk()?) as usize;
         let group_starts = entries.split_off(entry_count * ENTRY_BYTES);
         (entry_count > 0).then_some(Self { entries, group_starts })
+    }
+
+    /// Iterates over the [set key](get_set_key) and the count of each keyword.
+    pub fn iter_counts(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.entries.as_chunks::<ENTRY_BYTES>().0.iter().map(|&entry| {
+            let entry = decode_integer(entry);
+            let key = entry >> (8 * ENTRY_BYTES as u32 - u32::BITS);
+            (key as u32, decode_count((entry >> ORDINAL_BITS) as u8))
+        })
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 //! Their concatenation is padded and divided into *parts*. Each is authenticated by itself, so that a false reply names its
 //! server, and no reply is large.
 
+use std::io;
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -51,25 +52,25 @@ pub(super) fn locate_part(plaintext_bytes: usize, part_index: usize) -> Range<us
     start..start + get_message_length(PART_BYTES.min(plaintext_bytes - part_index * PART_BYTES))
 }
 
-/// Writes the parts of `plaintext` to the start of `attachment`.
-pub(super) fn encrypt_parts(
+/// Pads `plaintext` with zeros to `padded_bytes`, and passes each of its parts to `write_part`.
+pub(super) fn write_parts(
     keys: &Keys,
     segment_id: &[u8; 16],
-    plaintext: &[u8],
-    attachment: &mut [u8],
-) {
-    let outputs = attachment.par_chunks_mut(get_message_length(PART_BYTES));
-    plaintext.par_chunks(PART_BYTES).zip(outputs).enumerate().for_each(
-        |(index, (part, output))| {
-            let message = encrypt_message(
-                keys,
-                Purpose::ResidentIndex,
-                &identify_part(segment_id, index),
-                part,
-            );
-            output[..message.len()].copy_from_slice(&message);
-        },
-    );
+    plaintext: Vec<u8>,
+    padded_bytes: usize,
+    mut write_part: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    const BATCH_PARTS: usize = 16;
+    let encrypt_part = |&index: &usize| {
+        let mut part = plaintext.chunks(PART_BYTES).nth(index).unwrap_or_default().to_vec();
+        part.resize(PART_BYTES.min(padded_bytes - index * PART_BYTES), 0);
+        encrypt_message(keys, Purpose::ResidentIndex, &identify_part(segment_id, index), &part)
+    };
+    for indexes in Vec::from_iter(0..padded_bytes.div_ceil(PART_BYTES)).chunks(BATCH_PARTS) {
+        let parts: Vec<_> = indexes.par_iter().map(encrypt_part).collect();
+        parts.iter().try_for_each(|part| write_part(part))?;
+    }
+    Ok(())
 }
 
 pub(super) fn decrypt_part(

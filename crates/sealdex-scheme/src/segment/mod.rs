@@ -19,8 +19,8 @@ mod text;
 
 pub use attachment::AttachmentSection;
 pub use build::{
-    BuildOptions, CommonResidents, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS,
-    SegmentSource, SourceText, build_segment,
+    BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, PreparedSegment, SegmentSource, SourceText,
+    Vocabulary, build_segment,
 };
 pub use error::{FailedCheck, SchemeError};
 pub use reader::{Operation, POSTINGS_PER_PROBE, PendingOperation, Postings, SegmentReader};

@@ -22,6 +22,8 @@ pub(super) struct Summary {
     pub section_ends: [usize; SECTION_COUNT],
     /// The number of formats since format 8.
     pub format_increment: u32,
+    /// The generation of the resident set that the segment follows.
+    pub resident_generation: u32,
 }
 
 /// The padded sizes of a file. [`Header`] shows all but the columns and `table`.

@@ -113,9 +113,10 @@ fn file_has_at_most_77_bytes_a_pair_and_long_documents_equal_the_model() {
         for (resident_count, max_bytes) in
             [(0, 154), (BuildOptions::default().resident_keyword_count, 77)]
         {
+            let file_bytes = corpus.build_file(1, resident_count).len();
             assert!(
-                corpus.build_file(1, resident_count).len() <= max_bytes * pair_count,
-                "{max_length}, {resident_count}"
+                file_bytes <= max_bytes * pair_count,
+                "{max_length}, {resident_count}: {file_bytes} bytes for {pair_count} pairs"
             );
             check_random_queries(&corpus, 1, 30_000, resident_count, 100);
         }

@@ -194,6 +194,19 @@ pub(crate) fn plan_merges(
     plans
 }
 
+/// Plans to rewrite each of `runs` that is no input of `plans`, at the pace of routine merges.
+pub(crate) fn add_routine_rewrites<'a>(
+    plans: &mut Vec<MergePlan>,
+    runs: impl Iterator<Item = &'a RunSummary>,
+) {
+    for run in runs {
+        if !plans.iter().any(|plan| plan.inputs.contains(&run.id)) {
+            let is_paced = run.weight >= MIN_PACED_WEIGHT;
+            plans.push(MergePlan { is_paced, ..MergePlan::from_run(run, Repacking::Sparse) });
+        }
+    }
+}
+
 fn get_ancestor(shard: Shard, shift: u8) -> Shard {
     Shard { depth: shard.depth - shift, prefix: shard.prefix >> shift }
 }

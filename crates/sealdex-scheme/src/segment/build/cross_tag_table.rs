@@ -1,9 +1,12 @@
 //! Fills, encrypts and tags the cross-tag table.
 
+use std::io;
+
 use rayon::prelude::*;
 use sealdex_segment::format::blocks::{PAYLOAD_BYTES, prefetch_element};
 use sealdex_segment::format::cross_tags::BUCKET_BYTES;
 
+use super::block_writer::BlockWriter;
 use super::inverted_index::InvertedIndex;
 use super::mapped_array::MappedArray;
 use crate::resident::ResidentIndex;
@@ -16,6 +19,7 @@ const BATCH_PAIRS: usize = 4096;
 /// The number of buckets that are prefetched ahead of the one being written.
 const PREFETCH_DISTANCE: usize = 24;
 const TASK_BUCKETS: usize = 256;
+const BATCH_FILLER_BYTES: usize = 1 << 20;
 
 /// The table before its encryption.
 pub(super) struct CrossTagTable(MappedArray<u8>);
@@ -32,10 +36,10 @@ impl CrossTagTable {
         let buckets: &mut [Bucket] = bytes.as_chunks_mut().0;
         let mut entry_counts = vec![0_u16; buckets.len()];
         let mut overflow_list = Vec::new();
-        let mut pairs = index.get_stored_ranks().flat_map(|rank| {
-            let number = resident.find_keyword_number(index.keywords[rank].into());
+        let mut pairs = index.get_stored_lists().flat_map(|list_index| {
+            let number = resident.find_keyword_number(index.get_keyword(list_index).into());
             let number = number.expect("each stored keyword has a number");
-            index.postings.get_row(rank).iter().map(move |&ordinal| (number, ordinal))
+            index.postings.get_row(list_index).iter().map(move |&ordinal| (number, ordinal))
         });
         let mut buffer = vec![CrossTag::default(); BATCH_PAIRS];
         for ordinals in index.postings.values[index.get_stored_pairs()].chunks(BATCH_PAIRS) {
@@ -59,15 +63,16 @@ impl CrossTagTable {
         (Self(bytes), overflow_list.into_flattened())
     }
 
-    /// Fills `output` with the encrypted buckets and their tags, and then with filler.
-    pub fn write_buckets(self, ciphers: &SegmentCiphers, output: &mut [u8]) {
-        let (output, filler) = output.split_at_mut(self.0.len());
-        RandomStream::new(&ciphers.randomness, Domain::CrossTagFiller, 0).fill_bytes(filler);
-        let outputs = output.as_chunks_mut().0.par_chunks_mut(TASK_BUCKETS);
-        let tasks = outputs.zip(self.0.as_chunks().0.par_chunks(TASK_BUCKETS));
-        tasks.enumerate().for_each(|(task, (buckets, plaintext))| {
+    /// Writes the encrypted buckets with their tags, and then filler up to `region_bytes`.
+    pub fn write_buckets(
+        mut self,
+        ciphers: &SegmentCiphers,
+        region_bytes: usize,
+        writer: &mut BlockWriter,
+    ) -> io::Result<()> {
+        let tasks = self.0.as_chunks_mut().0.par_chunks_mut(TASK_BUCKETS);
+        tasks.enumerate().for_each(|(task, buckets)| {
             let bucket_indexes = (task * TASK_BUCKETS) as u32..;
-            buckets.copy_from_slice(plaintext);
             apply_bucket_pads(&ciphers.bucket, bucket_indexes.clone(), buckets);
             let mut tags = TagSum::new(&ciphers.tag);
             for (tagged, bucket_index) in buckets.iter_mut().zip(bucket_indexes) {
@@ -76,5 +81,14 @@ impl CrossTagTable {
                 tag.copy_from_slice(&tags.take_tag().to_le_bytes());
             }
         });
+        writer.write_payload(&self.0)?;
+        let mut random = RandomStream::new(&ciphers.randomness, Domain::CrossTagFiller, 0);
+        let mut filler = Vec::new();
+        for start in (self.0.len()..region_bytes).step_by(BATCH_FILLER_BYTES) {
+            filler.resize(BATCH_FILLER_BYTES.min(region_bytes - start), 0);
+            random.fill_bytes(&mut filler);
+            writer.write_payload(&filler)?;
+        }
+        Ok(())
     }
 }

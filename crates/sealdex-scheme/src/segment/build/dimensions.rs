@@ -33,21 +33,24 @@ const HEAP_BYTES_PER_PAIR: usize = 44;
 const HEAP_BYTES_PER_DEMOTED_PAIR: usize = 112;
 /// Bounds a resident index's bytes for 4 pairs: each may have a sample, and its cross-tag may overflow.
 const RESIDENT_BYTES_PER_FOUR_PAIRS: usize = 53;
-/// Bounds the bytes of the resident index's directory, with the names of the fields.
-const RESIDENT_DIRECTORY_BYTES: usize = 320 << 10;
+/// Bounds the bytes of the resident index's directory without its lists.
+const RESIDENT_DIRECTORY_BYTES: usize = 80 << 10;
+/// What a resident list with one document takes beyond the bound for its pair.
+const BYTES_PER_RESIDENT_LIST: usize = 13;
 /// In a small segment, this bounds the bytes of the directory and the fields for each pair.
 const MAX_DIRECTORY_BYTES_PER_PAIR: usize = 32;
 /// The 30-bit indexes of page tags cover 12 GiB, which the heap shares with the dictionary.
 const MAX_HEAP_BYTES: usize = 11 << 30;
 
-/// Returns the padded length of the list of each keyword that is not resident, by rank.
+/// Returns the padded length of the list of each keyword that is not resident.
 pub(super) fn pad_list_lengths(ciphers: &SegmentCiphers, index: &InvertedIndex) -> Vec<u32> {
     let mut random = RandomStream::new(&ciphers.randomness, Domain::ListPadding, 0);
-    let lengths = index.get_stored_ranks().map(|rank| {
+    let lengths = index.get_stored_lists().map(|list_index| {
         // Without the fraction, the gaps between a keyword's lengths would reveal its factor.
         let fraction = random.generate_below(1 << 16) as f64 / 65_536.0;
-        let count = index.postings.get_row(rank).len() as f64;
-        let length = ((count + fraction) * index.keywords[rank].get_padding_factor()) as u32;
+        let count = index.postings.get_row(list_index).len() as f64;
+        let length =
+            ((count + fraction) * index.get_keyword(list_index).get_padding_factor()) as u32;
         if length <= MIN_FILTERED_LENGTH / 2 { length } else { length.next_multiple_of(u8::BITS) }
     });
     lengths.collect()
@@ -66,7 +69,7 @@ fn pad_pair_counts(index: &InvertedIndex) -> (usize, usize) {
 
 pub(super) fn choose_table_shape(index: &InvertedIndex) -> TableShape {
     let (_, stored_pair_count) = pad_pair_counts(index);
-    let keyword_count = index.get_stored_ranks().len() as u32;
+    let keyword_count = index.get_stored_lists().len() as u32;
     TableShape::new(stored_pair_count as u32, keyword_count, index.count_documents())
 }
 
@@ -96,7 +99,7 @@ pub(super) fn choose_dimensions(
         sizes.sum::<usize>().max(1).next_multiple_of(2 * pair_count)
     };
     let default_resident_pairs =
-        index.postings.offsets[DEFAULT_RESIDENT_COUNT.min(index.keywords.len())];
+        index.vocabulary.counts.iter().take(DEFAULT_RESIDENT_COUNT).sum::<u32>();
     let demoted_pair_count =
         (default_resident_pairs as usize).saturating_sub(index.get_stored_pairs().start);
     let max_heap_bytes = max_pair_bytes * pair_count
@@ -145,13 +148,16 @@ pub(super) fn pad_for_distinct_labels(
     index: &InvertedIndex,
     word_pair_count: usize,
     heap_bytes_per_pair: usize,
+    max_resident_count: usize,
 ) {
     let (all_pair_count, _) = pad_pair_counts(index);
     let step = all_pair_count / 16;
     let pair_count = all_pair_count.saturating_sub(word_pair_count / step * step);
     let heap_bytes = (heap_bytes_per_pair * pair_count).next_multiple_of(2 * all_pair_count);
     let document_count = pad_count(index.count_documents() as usize, 256);
-    let directory_bytes = RESIDENT_DIRECTORY_BYTES + get_max_field_bytes(document_count);
+    let directory_bytes = RESIDENT_DIRECTORY_BYTES
+        + BYTES_PER_RESIDENT_LIST * max_resident_count
+        + get_max_field_bytes(document_count);
     let resident_bytes = RESIDENT_BYTES_PER_FOUR_PAIRS * pair_count / 4
         + directory_bytes.min(MAX_DIRECTORY_BYTES_PER_PAIR * pair_count);
     for (size, min_size) in [

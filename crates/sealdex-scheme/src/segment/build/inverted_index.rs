@@ -3,68 +3,88 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
+use sealdex_segment::format::blocks::prefetch_element;
 
 use super::partition::{Rows, split_slice};
-use super::residents::CommonResidents;
-use super::source::SegmentSource;
-use super::vocabulary::{Ranking, has_long_documents, rank_keywords};
-use crate::keys::Keys;
-use crate::resident::{KeywordList, encode_resident_index};
+use super::vocabulary::Vocabulary;
+use crate::resident::{KeywordList, ResidentSet, encode_resident_index, has_long_documents};
 use crate::segment::ciphers::Keyword;
 
 const TASK_DOCUMENTS: usize = 1024;
+/// The number of pairs whose cursors are prefetched ahead of the one being written.
+const PREFETCH_DISTANCE: usize = 32;
 
-/// The resident keywords have the lowest ranks.
+/// The documents of each keyword. The resident lists come first, and both kinds ascend by rank.
 pub(super) struct InvertedIndex<'a> {
-    /// The digest of each rank.
-    pub keywords: Vec<Keyword>,
-    /// The text of each rank.
-    texts: Vec<&'a [u8]>,
-    /// The ordinals of each rank, ascending.
+    pub vocabulary: &'a Vocabulary,
+    /// The ascending ordinals of each list.
     pub postings: Rows<u32>,
-    /// The ranks of each ordinal, ascending.
-    documents: Rows<u32>,
-    /// Lower ranks are resident, and the others are stored in the heap.
+    /// The rank of each list.
+    ranks: Vec<u32>,
+    /// The list of each rank.
+    list_indexes: Vec<u32>,
     resident_count: usize,
 }
 
+/// What the heap is generated from.
+pub(super) struct StoredLists {
+    /// The keywords that are not resident.
+    pub keywords: Vec<Keyword>,
+    /// The ascending ordinals of each of `keywords`.
+    pub postings: Rows<u32>,
+    /// For each document, the classes of its keywords that the columns hold.
+    pub classes: Rows<u16>,
+    /// The number of pairs that precede each document, then that of all pairs.
+    pub pair_offsets: Vec<u32>,
+}
+
 impl<'a> InvertedIndex<'a> {
-    pub fn new(
-        keys: &Keys,
-        source: &'a impl SegmentSource,
-        target_resident_count: usize,
-        common: &CommonResidents,
-    ) -> Self {
-        let Ranking { ranked, documents, resident_count } =
-            rank_keywords(keys, source, target_resident_count, common);
-        let postings = invert_documents(&documents, ranked.iter().map(|keyword| keyword.count));
-        let (keywords, texts) = ranked.iter().map(|keyword| (keyword.digest, keyword.text)).unzip();
-        Self { keywords, texts, postings, documents, resident_count }
+    pub fn new(vocabulary: &'a Vocabulary, resident_set: &ResidentSet) -> Self {
+        let is_resident =
+            |&rank: &u32| resident_set.contains(vocabulary.digests[rank as usize].into());
+        let (mut ranks, stored): (Vec<u32>, Vec<u32>) =
+            (0..vocabulary.digests.len() as u32).into_par_iter().partition(is_resident);
+        let resident_count = ranks.len();
+        ranks.extend(stored);
+        let mut list_indexes = vec![0; ranks.len()];
+        (0..).zip(&ranks).for_each(|(index, &rank)| list_indexes[rank as usize] = index);
+        let mut postings = Rows::new(ranks.iter().map(|&rank| vocabulary.counts[rank as usize]));
+        invert_documents(&vocabulary.documents, &list_indexes, &mut postings);
+        Self { vocabulary, postings, ranks, list_indexes, resident_count }
+    }
+
+    pub fn is_resident(&self, rank: usize) -> bool {
+        (self.list_indexes[rank] as usize) < self.resident_count
+    }
+
+    pub fn get_keyword(&self, list_index: usize) -> Keyword {
+        self.vocabulary.digests[self.ranks[list_index] as usize]
     }
 
     pub fn has_long_documents(&self) -> bool {
-        has_long_documents(&self.documents)
+        has_long_documents(self.postings.values.len() as u64, self.count_documents().into())
     }
 
     pub fn count_documents(&self) -> u32 {
-        self.documents.offsets.len() as u32 - 1
+        self.vocabulary.count_documents()
     }
 
     /// Returns the keyword count of the median pair's document. Lists favor long documents, so the
     /// mean document would be too short.
     pub fn find_median_length(&self) -> usize {
-        let mut lengths = Vec::from_iter(self.documents.iter_lengths());
+        let mut lengths = Vec::from_iter(self.vocabulary.documents.iter_lengths());
         lengths.sort_unstable();
         let mut pair_count = 0;
         let median = lengths.into_iter().find(|length| {
             pair_count += length;
-            2 * pair_count >= self.postings.values.len()
+            2 * pair_count >= self.vocabulary.documents.values.len()
         });
         median.unwrap_or(0)
     }
 
-    pub fn get_stored_ranks(&self) -> Range<usize> {
-        self.resident_count..self.keywords.len()
+    /// Returns the indexes of the lists that are not resident.
+    pub fn get_stored_lists(&self) -> Range<usize> {
+        self.resident_count..self.ranks.len()
     }
 
     /// Returns the range in `postings.values` of the keywords that are not resident.
@@ -73,56 +93,76 @@ impl<'a> InvertedIndex<'a> {
     }
 
     pub fn encode_resident_index(&self) -> Vec<u8> {
-        let lists = (0..self.keywords.len()).map(|rank| KeywordList {
-            keyword: self.texts[rank],
-            digest: self.keywords[rank].into(),
-            ordinals: self.postings.get_row(rank),
+        let lists = (0..self.ranks.len()).map(|index| KeywordList {
+            keyword: self.vocabulary.get_text(self.ranks[index] as usize),
+            digest: self.get_keyword(index).into(),
+            ordinals: self.postings.get_row(index),
         });
         encode_resident_index(self.count_documents(), lists, self.resident_count)
     }
 
-    /// Returns the classes of each document's keywords, and frees the documents' ranks.
-    pub fn take_classes(&mut self, includes_resident: bool) -> Rows<u16> {
-        let min_rank = if includes_resident { 0 } else { self.resident_count as u32 };
-        let get_ranks = |ordinal: usize| {
-            let ranks = self.documents.get_row(ordinal);
-            &ranks[ranks.partition_point(|&rank| rank < min_rank)..]
-        };
-        let classes_by_rank =
-            Vec::from_iter(self.keywords.iter().map(|keyword| keyword.get_class()));
-        let ordinals = 0..self.count_documents() as usize;
-        let mut classes = Rows::new(ordinals.map(|ordinal| get_ranks(ordinal).len() as u32));
-        let lengths = Vec::from_iter(classes.iter_lengths()).into_iter();
-        let rows = split_slice(&mut classes.values, lengths).into_par_iter();
-        rows.enumerate().with_min_len(TASK_DOCUMENTS).for_each(|(ordinal, row)| {
-            for (class, &rank) in row.iter_mut().zip(get_ranks(ordinal)) {
-                *class = classes_by_rank[rank as usize];
+    /// Frees the resident lists. With `has_resident_columns`, their keywords have classes too.
+    pub fn into_stored_lists(self, has_resident_columns: bool) -> StoredLists {
+        let keywords = self.get_stored_lists().map(|index| self.get_keyword(index)).collect();
+        let lengths = self.postings.iter_lengths().skip(self.resident_count);
+        let mut postings = Rows::new(lengths.map(|length| length as u32));
+        postings.values.copy_from_slice(&self.postings.values[self.get_stored_pairs()]);
+        let classes_by_rank = self.vocabulary.digests.iter().enumerate().map(|(rank, keyword)| {
+            if has_resident_columns || !self.is_resident(rank) {
+                keyword.get_class()
+            } else {
+                NO_CLASS
             }
         });
-        self.documents.values = super::mapped_array::MappedArray::zeroed(0);
-        classes
+        let classes_by_rank = Vec::from_iter(classes_by_rank);
+        let documents = &self.vocabulary.documents;
+        drop(self);
+        let classes = list_classes(documents, &classes_by_rank);
+        StoredLists { keywords, postings, classes, pair_offsets: documents.offsets.clone() }
     }
 }
 
-/// Each task reads every document, and fills the lists of its own range of ranks.
-fn invert_documents(documents: &Rows<u32>, counts: impl Iterator<Item = u32>) -> Rows<u32> {
-    let mut postings = Rows::new(counts);
-    let tasks = postings.divide_rows(1);
-    let offsets = &postings.offsets;
-    let lengths = tasks.iter().map(|ranks| (offsets[ranks.end] - offsets[ranks.start]) as usize);
-    let parts = split_slice(&mut postings.values, lengths);
-    tasks.into_par_iter().zip(parts).for_each(|(ranks, part)| {
-        let mut cursors: Vec<u32> =
-            offsets[ranks.clone()].iter().map(|offset| offset - offsets[ranks.start]).collect();
-        for ordinal in 0..documents.offsets.len() - 1 {
-            let row = documents.get_row(ordinal);
-            let row = &row[row.partition_point(|&rank| (rank as usize) < ranks.start)..];
-            for &rank in row.iter().take_while(|&&rank| (rank as usize) < ranks.end) {
-                let cursor = &mut cursors[rank as usize - ranks.start];
-                part[*cursor as usize] = ordinal as u32;
+/// Stands for the class of a keyword that no column holds.
+const NO_CLASS: u16 = u16::MAX;
+
+fn list_classes(documents: &Rows<u32>, classes_by_rank: &[u16]) -> Rows<u16> {
+    let ordinals = (0..documents.offsets.len() - 1).into_par_iter().with_min_len(TASK_DOCUMENTS);
+    let iter_classes =
+        |ordinal| documents.get_row(ordinal).iter().map(|&rank| classes_by_rank[rank as usize]);
+    let count_classes = |ordinal| iter_classes(ordinal).filter(|&class| class != NO_CLASS).count();
+    let lengths: Vec<_> = ordinals.clone().map(count_classes).collect();
+    let mut classes = Rows::new(lengths.iter().map(|&length| length as u32));
+    let rows = split_slice(&mut classes.values, lengths.into_iter());
+    ordinals.zip(rows).for_each(|(ordinal, row)| {
+        // Each class is written, and a later one replaces `NO_CLASS`. A branch would be mispredicted.
+        let mut length = 0;
+        for class in iter_classes(ordinal) {
+            let Some(output) = row.get_mut(length) else { break };
+            *output = class;
+            length += usize::from(class != NO_CLASS);
+        }
+    });
+    classes
+}
+
+/// Fills `postings`, in which each rank has the row `list_indexes[rank]`.
+fn invert_documents(documents: &Rows<u32>, list_indexes: &[u32], postings: &mut Rows<u32>) {
+    // For each rank, the next index in `values` and the last ordinal, whose document may repeat it.
+    let starts = list_indexes.iter().map(|&index| (postings.offsets[index as usize], u32::MAX));
+    let mut cursors = Vec::from_iter(starts);
+    let (ranks, values) = (&documents.values[..], &mut postings.values[..]);
+    for (ordinal, bounds) in (0..).zip(documents.offsets.windows(2)) {
+        for pair in bounds[0] as usize..bounds[1] as usize {
+            if let Some(&later) = ranks.get(pair + PREFETCH_DISTANCE) {
+                prefetch_element(&cursors, later as usize);
+                let sooner = ranks[pair + PREFETCH_DISTANCE / 2];
+                prefetch_element(values, cursors[sooner as usize].0 as usize);
+            }
+            let (cursor, last_ordinal) = &mut cursors[ranks[pair] as usize];
+            if std::mem::replace(last_ordinal, ordinal) != ordinal {
+                values[*cursor as usize] = ordinal;
                 *cursor += 1;
             }
         }
-    });
-    postings
+    }
 }

@@ -4,12 +4,12 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use fixedbitset::FixedBitSet;
 use sealdex_segment::format::blocks::{prefetch_element, prefetch_value};
 use sealdex_segment::format::list::{
-    LIST_HEADER_BYTES, ListShape, MAX_COLUMN_COUNT, POSTING_BYTES, TAGGED_POSTING_BYTES,
-    encode_header, expand_token, get_mask_input,
+    LIST_HEADER_BYTES, ListShape, MAX_COLUMN_COUNT, MIN_FILTERED_LENGTH, POSTING_BYTES,
+    TAGGED_POSTING_BYTES, encode_header, expand_token, get_mask_input,
 };
 use sealdex_segment::format::modular::TAG_BYTES;
 
-use super::inverted_index::InvertedIndex;
+use super::inverted_index::StoredLists;
 use super::partition::Rows;
 use crate::segment::ciphers::{IS_PADDING, Keyword, SegmentCiphers};
 use crate::segment::columns::{BLOCK_CLASSES, CLASS_COUNT, rotate_column, select_column};
@@ -26,9 +26,7 @@ const MAX_KEYWORDS_PER_COLUMN: usize = 2;
 /// Writes lists. The vectors are buffers that are reused between them.
 pub(super) struct ListWriter<'a> {
     ciphers: &'a SegmentCiphers,
-    index: &'a InvertedIndex<'a>,
-    /// For each document, the classes of its keywords that the columns hold.
-    classes: &'a Rows<u16>,
+    stored: &'a StoredLists,
     random: RandomStream<'a>,
     /// The ordinal at each position, with its [`IS_PADDING`] flag.
     postings: Vec<u32>,
@@ -42,19 +40,13 @@ pub(super) struct ListWriter<'a> {
 }
 
 impl<'a> ListWriter<'a> {
-    pub fn new(
-        ciphers: &'a SegmentCiphers,
-        index: &'a InvertedIndex,
-        classes: &'a Rows<u16>,
-        task: usize,
-    ) -> Self {
+    pub fn new(ciphers: &'a SegmentCiphers, stored: &'a StoredLists) -> Self {
         Self {
             ciphers,
-            index,
-            classes,
-            random: RandomStream::new(&ciphers.randomness, Domain::PostingOrder, task),
+            stored,
+            random: RandomStream::new(&ciphers.randomness, Domain::PostingOrder, 0),
             postings: Vec::new(),
-            is_listed: FixedBitSet::with_capacity(index.count_documents() as usize),
+            is_listed: FixedBitSet::with_capacity(stored.pair_offsets.len()),
             columns: Vec::new(),
             choices: Vec::new(),
             tokens: Vec::new(),
@@ -62,13 +54,31 @@ impl<'a> ListWriter<'a> {
         }
     }
 
-    /// Fills `output` with the list of the keyword `rank`, and returns its locator.
-    pub fn write_list(&mut self, rank: usize, shape: ListShape, output: &mut [u8]) -> u128 {
+    /// Makes the next lists draw from the random stream `stream_index`, which no others may use.
+    pub fn select_stream(&mut self, stream_index: usize) {
+        self.random =
+            RandomStream::new(&self.ciphers.randomness, Domain::PostingOrder, stream_index);
+    }
+
+    /// Prefetches for later lists. `get_index` returns the index of the one that is so many ahead.
+    pub fn prefetch_lists(&self, get_index: impl Fn(usize) -> Option<usize>) {
+        let StoredLists { keywords, postings, .. } = self.stored;
+        if let Some(index) = get_index(4) {
+            prefetch_element(keywords, index);
+            prefetch_element(&postings.offsets, index);
+        }
+        if let Some(index) = get_index(2) {
+            prefetch_element(&postings.values, postings.offsets[index] as usize);
+        }
+    }
+
+    /// Fills `output` with the stored list at `index`.
+    pub fn write_list(&mut self, index: usize, shape: ListShape, output: &mut [u8]) {
         let ciphers = self.ciphers;
-        let keyword = self.index.keywords[rank];
-        self.draw_postings(rank, shape.length as usize);
+        let keyword = self.stored.keywords[index];
+        self.draw_postings(index, shape.length as usize);
         let token = ciphers.token.encrypt_block(keyword.get_list_input());
-        let [locator, header_mask] = expand_token(&ciphers.public_hash, token);
+        let [_, header_mask] = expand_token(&ciphers.public_hash, token);
         output[..LIST_HEADER_BYTES].copy_from_slice(&encode_header(header_mask, shape));
         let mut tags = TagSum::new(&ciphers.tag);
         tags.add_length(keyword, shape.length);
@@ -78,48 +88,47 @@ impl<'a> ListWriter<'a> {
             self.write_chunks(keyword, shape, output);
         }
         self.write_postings(keyword, &mut output[shape.locate_postings()]);
-        locator
     }
 
-    /// Sets `postings` to the list of `rank` and its padding, in random order. The padding draws
+    /// Sets `postings` to the list at `index` and its padding, in random order. The padding draws
     /// documents in proportion to their keywords, as a real list does.
-    fn draw_postings(&mut self, rank: usize, length: usize) {
-        let Self { index, random, postings, is_listed, .. } = self;
-        let pairs = &index.postings.values[..];
+    fn draw_postings(&mut self, index: usize, length: usize) {
+        let Self { stored, random, postings, is_listed, .. } = self;
+        let pair_count = *stored.pair_offsets.last().expect("offsets start with 0") as usize;
+        let mut draw_document = || {
+            let pair = random.generate_below(pair_count) as u32;
+            stored.pair_offsets.partition_point(|&offset| offset <= pair) as u32 - 1
+        };
         postings.clear();
-        postings.extend_from_slice(index.postings.get_row(rank));
+        postings.extend_from_slice(stored.postings.get_row(index));
         let member_count = postings.len();
-        postings.resize_with(length, || {
-            let pair = random.generate_below(pairs.len());
-            prefetch_element(pairs, pair);
-            pair as u32
-        });
+        postings.resize_with(length, &mut draw_document);
         let (members, padding) = postings.split_at_mut(member_count);
         is_listed.extend(members.iter().map(|&ordinal| ordinal as usize));
-        for posting in padding {
-            let mut ordinal = pairs[*posting as usize];
+        for ordinal in padding {
             let mut draw_count = 1;
-            while is_listed.put(ordinal as usize) && draw_count < MAX_PADDING_DRAWS {
-                ordinal = pairs[random.generate_below(pairs.len())];
+            while is_listed.put(*ordinal as usize) && draw_count < MAX_PADDING_DRAWS {
+                *ordinal = draw_document();
                 draw_count += 1;
             }
-            *posting = ordinal | IS_PADDING;
+            *ordinal |= IS_PADDING;
         }
         for ordinal in postings.iter().map(|posting| (posting % IS_PADDING) as usize) {
             is_listed.remove(ordinal);
-            prefetch_element(&self.classes.offsets, ordinal);
+            prefetch_element(&stored.classes.offsets, ordinal);
         }
         random.shuffle_values(postings);
-        postings
-            .iter()
-            .take(PREFETCH_DISTANCE)
-            .for_each(|&posting| prefetch_classes(self.classes, posting));
+        if length >= MIN_FILTERED_LENGTH as usize {
+            let first_postings = postings.iter().take(PREFETCH_DISTANCE);
+            first_postings.for_each(|&posting| prefetch_classes(&stored.classes, posting));
+        }
     }
 
     /// Sets `columns` to the masked columns of `postings`, before their rotation.
     #[inline(never)]
     fn compute_columns(&mut self, keyword: Keyword, column_count: u32) {
-        let Self { ciphers, classes, postings, columns, choices, tokens, blocks: masks, .. } = self;
+        let Self { ciphers, stored, postings, columns, choices, tokens, blocks: masks, .. } = self;
+        let classes = &stored.classes;
         choices.clear();
         choices
             .extend((0..CLASS_COUNT / BLOCK_CLASSES).map(|index| keyword.get_choice_input(index)));

@@ -1,5 +1,6 @@
 //! Builds a segment file from plaintext documents.
 
+mod block_writer;
 mod cross_tag_table;
 mod dimensions;
 mod hash_table;
@@ -8,36 +9,38 @@ mod inverted_index;
 mod lists;
 mod mapped_array;
 mod partition;
-mod residents;
 mod source;
 mod text;
 mod vocabulary;
 
+use std::io::{self, Write};
+
 use bytes::Bytes;
-use rayon::prelude::*;
-use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, insert_checksums};
 use sealdex_segment::format::layout::{FORMAT_VERSION, Layout};
 
+use self::block_writer::BlockWriter;
 use self::cross_tag_table::CrossTagTable;
-use self::inverted_index::InvertedIndex;
-pub use self::residents::CommonResidents;
-pub use self::source::{
-    MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource, SourceText,
-};
-use super::attachment::{encrypt_parts, join_sections};
+use self::heap::Heap;
+use self::inverted_index::{InvertedIndex, StoredLists};
+use self::mapped_array::MappedArray;
+pub use self::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, SourceText};
+use self::text::TextStore;
+pub use self::vocabulary::Vocabulary;
+use super::attachment::{join_sections, write_parts};
 use super::ciphers::SegmentCiphers;
 use super::summary::Summary;
 use super::text::dictionary::TextCiphers;
 use crate::keys::Keys;
-use crate::resident::ResidentIndex;
+use crate::resident::{KeywordCounts, ResidentIndex, ResidentLimits, ResidentSet};
 
-/// Settings of [`build_segment`]. A reader needs none of them.
+/// Settings of a build. A reader needs none of them.
 #[derive(Debug, Clone)]
 pub struct BuildOptions {
-    /// About how many of the commonest keywords have lists that clients hold, and servers never search.
+    /// At least this many of the commonest keywords have lists that clients hold, and servers never
+    /// search. With 0, none has.
     pub resident_keyword_count: usize,
-    /// Which those are, near the last rank.
-    pub common_residents: CommonResidents,
+    /// A keyword with this many documents in the collection is resident too.
+    pub max_stored_list_documents: u64,
     /// A phrase with this many occurrences has text lists for the words that extend it.
     pub min_common_phrase_count: u32,
 }
@@ -46,110 +49,158 @@ impl Default for BuildOptions {
     fn default() -> Self {
         Self {
             resident_keyword_count: dimensions::DEFAULT_RESIDENT_COUNT,
-            common_residents: CommonResidents::default(),
+            max_stored_list_documents: 1 << 15,
             min_common_phrase_count: 1 << 15,
         }
     }
 }
 
 impl BuildOptions {
+    /// Returns what the options ask of a [`ResidentSet`].
+    pub fn get_resident_limits(&self) -> ResidentLimits {
+        ResidentLimits {
+            min_keyword_count: self.resident_keyword_count,
+            max_stored_list_documents: self.max_stored_list_documents,
+        }
+    }
+
     /// Bounds the size of a segment, as a multiple of its size with the default options.
     pub fn get_size_factor(&self) -> u64 {
         if self.resident_keyword_count < dimensions::DEFAULT_RESIDENT_COUNT { 3 } else { 1 }
     }
 }
 
-/// Builds the segment file of `source` on the current rayon thread pool.
-///
-/// `segment_id` must be random and must never be used for a second build.
-///
-/// # Panics
-/// If `source` exceeds [`MAX_DOCUMENT_COUNT`] or [`MAX_PAIR_COUNT`].
+/// Returns the segment file of a collection that consists of `source`. See [`PreparedSegment::new`].
 pub fn build_segment(
     keys: &Keys,
     segment_id: [u8; 16],
     source: &impl SegmentSource,
     options: &BuildOptions,
 ) -> Vec<u8> {
-    let document_count = source.document_count();
-    assert!(document_count <= MAX_DOCUMENT_COUNT, "{document_count} documents exceed a segment");
-    let ciphers = &SegmentCiphers::new(keys, &segment_id);
-    let text_ciphers = &TextCiphers::new(keys, &segment_id);
-    let (text_directory, text_lists) =
-        text::build_text_lists(text_ciphers, source, options.min_common_phrase_count);
-    let mut index =
-        InvertedIndex::new(keys, source, options.resident_keyword_count, &options.common_residents);
-    let resident = Bytes::from(index.encode_resident_index());
-    let table_shape = dimensions::choose_table_shape(&index);
-    let (cross_tags, overflow_list) =
-        CrossTagTable::new(ciphers, &index, &ResidentIndex::open(&resident), table_shape);
-    let overflow_bytes = overflow_list.len();
-    let mut resident = Vec::from(resident);
-    resident.extend(overflow_list);
-    let (mut resident, section_ends) =
-        join_sections([resident, text_directory, Vec::new(), Vec::new()]);
-    let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
-    let heap_bytes_per_pair = dimensions::get_heap_bytes_per_pair(options.resident_keyword_count);
-    let mut dimensions = dimensions::choose_dimensions(
-        &index,
-        &list_lengths,
-        heap_bytes_per_pair,
-        resident.len(),
-        text_lists.count_blocks(),
-    );
-    let word_counts = (0..document_count).filter_map(|ordinal| source.get_text(ordinal));
-    let word_pair_count = word_counts.map(|text| text.word_count as usize).sum();
-    dimensions::pad_for_distinct_labels(
-        &mut dimensions,
-        &index,
-        word_pair_count,
-        heap_bytes_per_pair,
-    );
-    let classes = index.take_classes(dimensions.has_resident_columns);
-    let header = dimensions.create_header(FORMAT_VERSION, segment_id);
-    let layout = Layout::new(&header);
-
-    // The pages of `file` take memory only once written. The regions that need the most temporary
-    // memory come first, which keeps the peak near the size of the file.
-    let mut file = vec![0; layout.get_file_length()];
-    text_lists.write_blocks(text_ciphers, &mut file[layout.text_blocks.clone()]);
-    cross_tags.write_buckets(ciphers, &mut file[layout.cross_tags.clone()]);
-    resident.reserve_exact(dimensions.resident_bytes as usize - resident.len());
-    resident.resize(dimensions.resident_bytes as usize, 0);
-    encrypt_parts(keys, &segment_id, &resident, &mut file[layout.attachment.clone()]);
-    drop(resident);
-    heap::write_lists(
-        ciphers,
-        &index,
-        &classes,
-        &list_lengths,
-        dimensions.column_count,
-        &layout,
-        &mut file,
-    );
-    drop((classes, index));
-
-    let summary = Summary {
-        document_count,
-        dimensions,
-        overflow_bytes,
-        section_ends,
-        format_increment: FORMAT_VERSION - Summary::FIRST_FORMAT,
-    };
-    file[..layout.summary.start].copy_from_slice(&header.encode());
-    file[layout.summary].copy_from_slice(&summary.encrypt(keys, &segment_id));
-    convert_to_blocks(&mut file);
-    file
+    let vocabulary = Vocabulary::new(keys, source);
+    let mut counts = KeywordCounts::default();
+    vocabulary.add_counts(0, &mut counts);
+    let set = ResidentSet::default().add_common_keywords(&counts, options.get_resident_limits());
+    drop(counts);
+    PreparedSegment::new(keys, segment_id, source, vocabulary, &set.unwrap_or_default(), options)
+        .into_bytes()
 }
 
-/// Spreads the payload at the start of `file` over checksummed blocks, in place.
-fn convert_to_blocks(file: &mut [u8]) {
-    const CHUNK_BLOCKS: usize = 2048;
-    let block_count = file.len() / BLOCK_BYTES;
-    for first in (0..block_count).step_by(CHUNK_BLOCKS).rev() {
-        let end = block_count.min(first + CHUNK_BLOCKS);
-        file.copy_within(first * PAYLOAD_BYTES..end * PAYLOAD_BYTES, first * BLOCK_BYTES);
+/// The plaintext of a segment without its padding and columns, which is much smaller than its file.
+pub struct PreparedSegment {
+    keys: Keys,
+    segment_id: [u8; 16],
+    summary: Summary,
+    layout: Layout,
+    stored_lists: StoredLists,
+    /// The padded length of each of `stored_lists`.
+    list_lengths: Vec<u32>,
+    cross_tags: CrossTagTable,
+    attachment: Vec<u8>,
+    text_lists: TextStore,
+}
+
+impl PreparedSegment {
+    /// Indexes `source`, which has `vocabulary`, on the current rayon thread pool.
+    ///
+    /// `segment_id` must be random and must never be used for a second build.
+    pub fn new(
+        keys: &Keys,
+        segment_id: [u8; 16],
+        source: &impl SegmentSource,
+        vocabulary: Vocabulary,
+        resident_set: &ResidentSet,
+        options: &BuildOptions,
+    ) -> Self {
+        let document_count = source.document_count();
+        let ciphers = &SegmentCiphers::new(keys, &segment_id);
+        let text_ciphers = &TextCiphers::new(keys, &segment_id);
+        let (text_directory, text_lists) =
+            text::build_text_lists(text_ciphers, source, options.min_common_phrase_count);
+        let index = InvertedIndex::new(&vocabulary, resident_set);
+        let resident = Bytes::from(index.encode_resident_index());
+        let table_shape = dimensions::choose_table_shape(&index);
+        let (cross_tags, overflow_list) =
+            CrossTagTable::new(ciphers, &index, &ResidentIndex::open(&resident), table_shape);
+        let overflow_bytes = overflow_list.len();
+        let mut resident = Vec::from(resident);
+        resident.extend(overflow_list);
+        let (attachment, section_ends) =
+            join_sections([resident, text_directory, Vec::new(), Vec::new()]);
+
+        let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
+        let heap_bytes_per_pair =
+            dimensions::get_heap_bytes_per_pair(options.resident_keyword_count);
+        let mut dimensions = dimensions::choose_dimensions(
+            &index,
+            &list_lengths,
+            heap_bytes_per_pair,
+            attachment.len(),
+            text_lists.count_blocks(),
+        );
+        let word_counts = (0..document_count).filter_map(|ordinal| source.get_text(ordinal));
+        let word_pair_count = word_counts.map(|text| text.word_count as usize).sum();
+        dimensions::pad_for_distinct_labels(
+            &mut dimensions,
+            &index,
+            word_pair_count,
+            heap_bytes_per_pair,
+            resident_set.get_capacity(),
+        );
+        Self {
+            keys: keys.clone(),
+            segment_id,
+            summary: Summary {
+                document_count,
+                dimensions,
+                overflow_bytes,
+                section_ends,
+                format_increment: FORMAT_VERSION - Summary::FIRST_FORMAT,
+                resident_generation: resident_set.get_generation(),
+            },
+            layout: Layout::new(&dimensions.create_header(FORMAT_VERSION, segment_id)),
+            stored_lists: index.into_stored_lists(dimensions.has_resident_columns),
+            list_lengths,
+            cross_tags,
+            attachment,
+            text_lists,
+        }
     }
-    let chunks = file.par_chunks_mut(CHUNK_BLOCKS * BLOCK_BYTES).enumerate();
-    chunks.for_each(|(index, chunk)| insert_checksums(chunk, index * CHUNK_BLOCKS));
+
+    /// Returns the number of bytes that [`Self::write_file`] writes.
+    pub fn get_file_length(&self) -> usize {
+        self.layout.get_file_length()
+    }
+
+    /// Returns the whole file.
+    pub fn into_bytes(self) -> Vec<u8> {
+        let mut file = Vec::with_capacity(self.get_file_length());
+        self.write_file(&mut file).expect("a write to a vector succeeds");
+        file
+    }
+
+    /// Pads and encrypts the segment on the current rayon thread pool, and writes it to `output`
+    /// a few MiB at a time.
+    pub fn write_file(self, output: &mut dyn Write) -> io::Result<()> {
+        let Self { ref keys, ref segment_id, ref summary, ref layout, .. } = self;
+        let ciphers = &SegmentCiphers::new(keys, segment_id);
+        let dimensions = summary.dimensions;
+        let mut prefix = dimensions.create_header(FORMAT_VERSION, *segment_id).encode();
+        prefix.extend(summary.encrypt(keys, segment_id));
+
+        let writer = &mut BlockWriter::new(output);
+        Heap::new(ciphers, layout, self.stored_lists, self.list_lengths, dimensions.column_count)
+            .write_regions(&prefix, writer)?;
+        writer.finish_block()?;
+        self.cross_tags.write_buckets(ciphers, layout.cross_tags.len(), writer)?;
+        let padded_bytes = dimensions.resident_bytes as usize;
+        write_parts(keys, segment_id, self.attachment, padded_bytes, |part| {
+            writer.write_payload(part)
+        })?;
+        let mut text_blocks = MappedArray::zeroed(layout.text_blocks.len());
+        self.text_lists.write_blocks(&TextCiphers::new(keys, segment_id), &mut text_blocks);
+        writer.write_payload(&text_blocks)?;
+        assert_eq!(writer.finish_block()?, layout.get_file_length(), "the regions fill the file");
+        Ok(())
+    }
 }

@@ -53,18 +53,4 @@ impl<T: bytemuck::Pod> Rows<T> {
     pub fn iter_lengths(&self) -> impl Iterator<Item = usize> {
         self.offsets.windows(2).map(|bounds| (bounds[1] - bounds[0]) as usize)
     }
-
-    /// Returns the row that holds `values[index]`.
-    pub fn find_row(&self, index: usize) -> usize {
-        self.offsets.partition_point(|&offset| offset as usize <= index) - 1
-    }
-
-    /// Divides the rows, none of which may be empty, into ranges with about equally many values.
-    pub fn divide_rows(&self, tasks_per_thread: usize) -> Vec<Range<usize>> {
-        divide_range(self.values.len(), count_tasks(self.values.len(), tasks_per_thread))
-            .into_iter()
-            .map(|range| self.find_row(range.start)..self.find_row(range.end))
-            .filter(|rows| !rows.is_empty())
-            .collect()
-    }
 }

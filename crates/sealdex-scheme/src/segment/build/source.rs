@@ -1,12 +1,14 @@
 //! The input of a build, and its limits.
 
+use sealdex_segment::format::cross_tags::ADDRESS_BYTES;
+
+use crate::segment::cross_tags::MEAN_BUCKET_PAIRS;
+
 /// The most documents in a segment.
 pub const MAX_DOCUMENT_COUNT: u32 = 1 << 23;
-/// The most keyword-document pairs in a segment. The indexes in its tags then fit 30 bits.
-pub const MAX_PAIR_COUNT: usize = 1 << 27;
-/// From this many keywords in a segment's median document, twice as many keywords are resident and
-/// the others get half the space. `journal/decisions/index/long-documents.md` has the measurements.
-pub const MIN_LONG_DOCUMENT_KEYWORDS: usize = 512;
+/// The most keyword-document pairs in a segment. Even if none is resident, the cross-tags' addresses
+/// then fit 3 bytes, the indexes in tags 30 bits, and the size of the attachment 32 bits.
+pub const MAX_PAIR_COUNT: usize = (MEAN_BUCKET_PAIRS as usize) << (8 * ADDRESS_BYTES);
 
 /// The documents of a segment, addressed by ordinal.
 pub trait SegmentSource: Sync {

@@ -1,4 +1,4 @@
-//! Replaces keywords by their ranks: first the resident ones, then the others, each by descending count.
+//! The one pass over the keywords of a segment's documents, which replaces each by its rank.
 
 use std::cmp::Reverse;
 use std::mem::take;
@@ -9,14 +9,27 @@ use rayon::prelude::*;
 use sealdex_segment::format::bits::{decode_integer, read_word};
 
 use super::partition::{Rows, divide_range, split_slice};
-use super::residents::CommonResidents;
-use super::source::{MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource};
-use crate::keys::Keys;
+use super::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource};
+use crate::keys::LookupKeys;
+use crate::resident::KeywordCounts;
 use crate::segment::ciphers::Keyword;
 
 /// Each task hashes its own distinct keywords, so more tasks cost more CPU time in total.
 const MAX_TASKS: usize = 8;
 const MIN_TASK_DOCUMENTS: usize = 256;
+
+/// The distinct keywords of a segment. Their *ranks* descend by the number of their documents.
+pub struct Vocabulary {
+    /// By rank.
+    pub(super) digests: Vec<Keyword>,
+    /// The number of documents of each rank.
+    pub(super) counts: Vec<u32>,
+    /// The rank of each keyword of each document, in the order of the source.
+    pub(super) documents: Rows<u32>,
+    text_bytes: Vec<u8>,
+    /// The start of each rank's text in `text_bytes`, then their length.
+    text_offsets: Vec<usize>,
+}
 
 /// The keywords of a range of documents, numbered in order of first appearance.
 #[derive(Default)]
@@ -24,23 +37,6 @@ struct LocalVocabulary<'a> {
     keywords: Vec<Keyword>,
     texts: Vec<&'a [u8]>,
     counts: Vec<u32>,
-    /// The keyword numbers of all documents.
-    numbers: Vec<u32>,
-    document_lengths: Vec<u32>,
-}
-
-pub(super) struct RankedKeyword<'a> {
-    pub text: &'a [u8],
-    pub digest: Keyword,
-    pub count: u32,
-}
-
-pub(super) struct Ranking<'a> {
-    /// The keyword of each rank.
-    pub ranked: Vec<RankedKeyword<'a>>,
-    /// The ascending ranks of each document's keywords.
-    pub documents: Rows<u32>,
-    pub resident_count: usize,
 }
 
 struct InternedKeyword {
@@ -50,13 +46,19 @@ struct InternedKeyword {
 }
 
 impl<'a> LocalVocabulary<'a> {
-    fn new(keys: &Keys, source: &'a impl SegmentSource, ordinals: Range<usize>) -> Self {
+    /// Fills `numbers` with those of the keywords of all `ordinals`.
+    fn new(
+        keys: &LookupKeys,
+        source: &'a impl SegmentSource,
+        ordinals: Range<usize>,
+        numbers: &mut [u32],
+    ) -> Self {
         let mut local = Self::default();
         let mut short_keywords = HashMap::default();
         let mut long_keywords = HashMap::default();
+        let mut numbers = numbers.iter_mut();
         for ordinal in ordinals.start as u32..ordinals.end as u32 {
-            let start = local.numbers.len();
-            for keyword in source.get_keywords(ordinal) {
+            for (keyword, output) in source.get_keywords(ordinal).zip(&mut numbers) {
                 let create_entry = || {
                     let number = local.keywords.len() as u32;
                     local.keywords.push(keys.digest_keyword(keyword).into());
@@ -67,12 +69,10 @@ impl<'a> LocalVocabulary<'a> {
                     Some(packed) => short_keywords.entry(packed).or_insert_with(create_entry),
                     None => long_keywords.entry(keyword).or_insert_with(create_entry),
                 };
-                if std::mem::replace(&mut entry.last_ordinal, ordinal) != ordinal {
-                    entry.count += 1;
-                    local.numbers.push(entry.number);
-                }
+                entry.count +=
+                    u32::from(std::mem::replace(&mut entry.last_ordinal, ordinal) != ordinal);
+                *output = entry.number;
             }
-            local.document_lengths.push((local.numbers.len() - start) as u32);
         }
         local.counts.resize(local.keywords.len(), 0);
         for entry in short_keywords.values().chain(long_keywords.values()) {
@@ -110,80 +110,101 @@ pub(super) fn divide_documents(source: &impl SegmentSource) -> Vec<Range<usize>>
     divide_range(document_count, (document_count / MIN_TASK_DOCUMENTS).clamp(1, max_tasks))
 }
 
-/// Whether most pairs are in long `documents`.
-pub(super) fn has_long_documents(documents: &Rows<u32>) -> bool {
-    let lengths = documents.iter_lengths().filter(|&length| length >= MIN_LONG_DOCUMENT_KEYWORDS);
-    2 * lengths.sum::<usize>() > documents.values.len()
-}
+impl Vocabulary {
+    /// Reads the keywords of `source`, on the current rayon thread pool.
+    ///
+    /// # Panics
+    /// If `source` exceeds [`MAX_DOCUMENT_COUNT`] or [`MAX_PAIR_COUNT`].
+    pub fn new(keys: &LookupKeys, source: &impl SegmentSource) -> Self {
+        let document_count = source.document_count();
+        assert!(
+            document_count <= MAX_DOCUMENT_COUNT,
+            "{document_count} documents exceed a segment"
+        );
+        let ordinals = (0..document_count).into_par_iter().with_min_len(MIN_TASK_DOCUMENTS);
+        let lengths: Vec<_> =
+            ordinals.map(|ordinal| source.get_keywords(ordinal).count()).collect();
+        let pair_count: usize = lengths.iter().sum();
+        assert!(pair_count <= MAX_PAIR_COUNT, "{pair_count} pairs exceed a segment");
 
-/// Makes about `target_resident_count` keywords resident, or twice as many for long documents.
-pub(super) fn rank_keywords<'a>(
-    keys: &Keys,
-    source: &'a impl SegmentSource,
-    target_resident_count: usize,
-    common: &CommonResidents,
-) -> Ranking<'a> {
-    let mut locals: Vec<_> = divide_documents(source)
-        .into_par_iter()
-        .map(|ordinals| LocalVocabulary::new(keys, source, ordinals))
-        .collect();
-    let pair_count: usize = locals.iter().map(|local| local.numbers.len()).sum();
-    assert!(pair_count <= MAX_PAIR_COUNT, "{pair_count} pairs exceed a segment");
-
-    let mut documents = Rows::new(locals.iter().flat_map(|local| &local.document_lengths).copied());
-    let factor = if has_long_documents(&documents) { 2 } else { 1 };
-    let (ranked, ranks_by_task, resident_count) =
-        merge_vocabularies(&mut locals, target_resident_count.saturating_mul(factor), common);
-    let parts = split_slice(&mut documents.values, locals.iter().map(|local| local.numbers.len()));
-    (locals, ranks_by_task, parts).into_par_iter().for_each(|(local, ranks, part)| {
-        for (rank, &number) in part.iter_mut().zip(&local.numbers) {
-            *rank = ranks[number as usize];
-        }
-        let lengths = local.document_lengths.iter().map(|&length| length as usize);
-        let rows = split_slice(part, lengths).into_par_iter().with_min_len(MIN_TASK_DOCUMENTS);
-        rows.for_each(|row| row.sort_unstable());
-    });
-    Ranking { ranked, documents, resident_count }
-}
-
-/// Returns the ranked keywords, the rank of each keyword number of each of `locals`, and the number
-/// of resident keywords. Frees the `keywords` and `counts` of `locals`.
-fn merge_vocabularies<'a>(
-    locals: &mut [LocalVocabulary<'a>],
-    target_resident_count: usize,
-    common: &CommonResidents,
-) -> (Vec<RankedKeyword<'a>>, Vec<Vec<u32>>, usize) {
-    let mut occurrences = Vec::with_capacity(locals.iter().map(|local| local.counts.len()).sum());
-    for (task, local) in (0_u32..).zip(&mut *locals) {
-        let entries = (0_u32..).zip(take(&mut local.keywords)).zip(take(&mut local.counts));
-        occurrences
-            .extend(entries.map(|((number, keyword), count)| (keyword, count, task, number)));
+        let mut documents = Rows::new(lengths.iter().map(|&length| length as u32));
+        let tasks = divide_documents(source);
+        let part_lengths = tasks.iter().map(|ordinals| lengths[ordinals.clone()].iter().sum());
+        let mut parts = split_slice(&mut documents.values, part_lengths);
+        let locals = (tasks, &mut parts).into_par_iter();
+        let locals =
+            locals.map(|(ordinals, part)| LocalVocabulary::new(keys, source, ordinals, part));
+        let (vocabulary, ranks_by_task) = Self::merge_locals(locals.collect());
+        (ranks_by_task, parts).into_par_iter().for_each(|(ranks, part)| {
+            part.iter_mut().for_each(|number| *number = ranks[*number as usize]);
+        });
+        Self { documents, ..vocabulary }
     }
-    occurrences.par_sort_unstable_by_key(|&(keyword, ..)| Reverse(keyword));
-    let get_group = |&(_, start, end): &(u32, u32, u32)| &occurrences[start as usize..end as usize];
-    // The count of each keyword, and the range of its occurrences.
-    let mut groups = Vec::with_capacity(occurrences.len());
-    let mut end = 0;
-    groups.extend(occurrences.chunk_by(|left, right| left.0 == right.0).map(|group| {
-        let start = end;
-        end += group.len() as u32;
-        (group.iter().map(|&(_, count, ..)| count).sum::<u32>(), start, end)
-    }));
-    groups.sort_by_key(|&(count, ..)| Reverse(count));
-    let get_digest = |group: &_| get_group(group)[0].0.into();
-    let resident_count = common.choose_residents(&mut groups, get_digest, target_resident_count);
 
-    let mut ranks_by_task: Vec<_> = locals.iter().map(|local| vec![0; local.texts.len()]).collect();
-    for (rank, group) in (0..).zip(&groups) {
-        for &(_, _, task, number) in get_group(group) {
-            ranks_by_task[task as usize][number as usize] = rank;
+    /// Returns a vocabulary without documents, and the rank of each number of each of `locals`.
+    fn merge_locals(mut locals: Vec<LocalVocabulary>) -> (Self, Vec<Vec<u32>>) {
+        let occurrence_count = locals.iter().map(|local| local.counts.len()).sum();
+        let mut occurrences = Vec::with_capacity(occurrence_count);
+        for (task, local) in (0_u32..).zip(&mut locals) {
+            let entries = (0_u32..).zip(take(&mut local.keywords)).zip(take(&mut local.counts));
+            occurrences
+                .extend(entries.map(|((number, keyword), count)| (keyword, count, task, number)));
         }
+        occurrences.par_sort_unstable_by_key(|&(keyword, ..)| Reverse(keyword));
+        // The count of each keyword, and the range of its occurrences.
+        let mut groups = Vec::with_capacity(occurrences.len());
+        let mut end = 0;
+        groups.extend(occurrences.chunk_by(|left, right| left.0 == right.0).map(|group| {
+            let start = end;
+            end += group.len() as u32;
+            (group.iter().map(|&(_, count, ..)| count).sum::<u32>(), start, end)
+        }));
+        groups.par_sort_by_key(|&(count, ..)| Reverse(count));
+
+        let mut ranks_by_task =
+            Vec::from_iter(locals.iter().map(|local| vec![0; local.texts.len()]));
+        let mut digests = Vec::with_capacity(groups.len());
+        let mut texts = Vec::with_capacity(groups.len());
+        for (rank, &(_, start, end)) in (0..).zip(&groups) {
+            let group = &occurrences[start as usize..end as usize];
+            for &(_, _, task, number) in group {
+                ranks_by_task[task as usize][number as usize] = rank;
+            }
+            let (digest, _, task, number) = group[0];
+            digests.push(digest);
+            texts.push(locals[task as usize].texts[number as usize]);
+        }
+        drop((occurrences, locals));
+        let mut end = 0;
+        let text_ends = texts.iter().map(|text| {
+            end += text.len();
+            end
+        });
+        let vocabulary = Self {
+            digests,
+            counts: groups.iter().map(|&(count, ..)| count).collect(),
+            documents: Rows::new(std::iter::empty()),
+            text_offsets: std::iter::once(0).chain(text_ends).collect(),
+            text_bytes: texts.concat(),
+        };
+        (vocabulary, ranks_by_task)
     }
-    let ranked = groups.iter().map(|group @ &(count, ..)| {
-        let (digest, _, task, number) = get_group(group)[0];
-        RankedKeyword { text: locals[task as usize].texts[number as usize], digest, count }
-    });
-    (ranked.collect(), ranks_by_task, resident_count)
+
+    /// Returns the number of documents.
+    pub fn count_documents(&self) -> u32 {
+        self.documents.offsets.len() as u32 - 1
+    }
+
+    /// Adds each keyword's documents to `counts`, as a sample of one in `2^depth`.
+    pub fn add_counts(&self, depth: u8, counts: &mut KeywordCounts) {
+        let keywords = self.digests.iter().zip(&self.counts);
+        let keywords = keywords.map(|(&digest, &count)| (digest.into(), count));
+        counts.add_keywords(self.count_documents(), depth, keywords);
+    }
+
+    pub(super) fn get_text(&self, rank: usize) -> &[u8] {
+        &self.text_bytes[self.text_offsets[rank]..self.text_offsets[rank + 1]]
+    }
 }
 
 #[cfg(test)]

@@ -44,6 +44,12 @@ impl SegmentReader {
         self.summary.get_format()
     }
 
+    /// Returns the [generation](crate::resident::ResidentSet::get_generation) of the resident set that
+    /// the segment follows.
+    pub fn get_resident_generation(&self) -> u32 {
+        self.summary.resident_generation
+    }
+
     /// Returns `section` of the whole `attachment`, or `None` if the segment's format lacks it.
     pub fn get_section<'a>(
         &self,
