@@ -14,6 +14,7 @@ use crate::containers::BacklogCache;
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
+use crate::packs::PackReader;
 use crate::search::Searcher;
 use crate::settings::{Setting, get_setting};
 use crate::snapshot::Snapshots;
@@ -41,6 +42,7 @@ pub(crate) struct Components {
     pub snapshots: Arc<Snapshots>,
     pub searcher: Arc<Searcher>,
     pub uploader: Uploader,
+    pub pack_reader: PackReader,
     pub holds: HoldCache,
     pub container_backlog: BacklogCache,
     pub contended_documents: ContendedDocuments,
@@ -137,6 +139,7 @@ impl Client {
             contended_documents: ContendedDocuments::default(),
             tail_reserve: TailReserve::default(),
             uploader: Uploader::start(cluster.clone()),
+            pack_reader: PackReader::new(cluster.clone()),
             indexer: Indexer::start(snapshots.clone(), indexer)?,
             clock: start_clock(&cluster),
             cluster,

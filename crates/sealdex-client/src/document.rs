@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::error::{Error, Result, check_limit};
+use crate::packs::{PackedContent, Uploaded};
 use crate::record::relation::{Relation, SplitOptions};
-use crate::update::Uploaded;
 
 /// Marks a restored document that may lack a walled label, until an admin has reviewed it.
 pub const QUARANTINE_LABEL: &str = "restored:unreviewed";
@@ -181,7 +181,7 @@ pub struct Content {
 #[derive(Clone)]
 pub(crate) enum ContentSource {
     Memory(Bytes),
-    Uploaded { uploaded: Uploaded, hash: [u8; 32] },
+    Uploaded { uploaded: Uploaded, content: Box<PackedContent>, hash: [u8; 32] },
 }
 
 impl Content {

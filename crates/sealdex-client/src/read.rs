@@ -1,32 +1,26 @@
-//! Reads documents and their contents.
+//! Reads documents.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use parking_lot::Mutex;
 use sealdex_protocol::command::{Rejection, Task};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use sealdex_text::term::is_internal;
 use sealdex_text::{DocumentDate, ExtractedText, FileFields};
 use sealdex_transport::Lane;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{
     Cluster, Layouts, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
 use crate::document::validate_id;
 use crate::drives::EntrySource;
+use crate::record::Record;
 use crate::record::relation::IS_DELETED;
-use crate::record::{ContentLocation, Record};
 use crate::snapshot::CatalogView;
 use crate::{BodyKind, Client, Restriction, Result, SettingsSnapshot, StoredAnalysis};
-
-const CONTENT_CHUNK_BYTES: u64 = 4 << 20;
-const READ_AHEAD_CHUNKS: usize = 6;
 
 /// One version of a stored document, without its content.
 #[derive(Clone)]
@@ -52,7 +46,8 @@ pub struct StoredDocument {
     /// What was extracted from its file besides the text.
     pub fields: FileFields,
     pub(crate) record: Record,
-    layouts: Layouts,
+    /// Those of a content that is not in packs yet.
+    pub(crate) layouts: Layouts,
     /// Keeps the content readable if the document came from a scan.
     _scan: Option<Arc<SessionGuard>>,
 }
@@ -102,12 +97,8 @@ impl StoredDocument {
     fn decode(cluster: &Cluster, record: Record) -> Self {
         let details = record.get_details().unwrap_or_default();
         let words = record.list_words().into_iter().filter(|word| !is_internal(word.as_bytes()));
-        let (content_length, layouts) = match record.get_content() {
-            ContentLocation::Inline(bytes) => (bytes.len() as u64, Layouts::default()),
-            ContentLocation::Stored { extents, .. } => {
-                (extents.get_length(), cluster.servers.get_layouts(extents.iter_objects()))
-            }
-        };
+        let content_length = record.get_content().get_length();
+        let layouts = cluster.servers.get_layouts(record.get_content_extents().iter_objects());
         Self {
             id: record.get_id(),
             words: words.map(str::to_owned).collect(),
@@ -180,24 +171,6 @@ impl Client {
         self.0.snapshots.retry_read(read_documents).await
     }
 
-    /// Streams the content of this version of `document`. The stream fails if the version is
-    /// replaced or deleted, and then purged, before the end.
-    pub fn read_content(&self, document: &StoredDocument) -> BoxStream<'static, Result<Bytes>> {
-        let offsets = (0..document.content_length).step_by(match document.record.get_content() {
-            ContentLocation::Inline(_) => usize::MAX,
-            ContentLocation::Stored { .. } => CONTENT_CHUNK_BYTES as usize,
-        });
-        let (client, document) = (self.clone(), Arc::new(Mutex::new(Arc::new(document.clone()))));
-        let chunks = stream::iter(offsets).map(move |offset| {
-            let (client, document) = (client.clone(), document.clone());
-            let task = AbortOnDropHandle::new(tokio::spawn(async move {
-                client.read_chunk(&document, offset).await
-            }));
-            async { task.await? }
-        });
-        chunks.buffered(READ_AHEAD_CHUNKS).boxed()
-    }
-
     /// Streams every document of one snapshot. The servers keep its contents until the stream and
     /// its documents are dropped.
     pub fn scan_documents(&self) -> BoxStream<'static, Result<StoredDocument>> {
@@ -242,11 +215,9 @@ impl Client {
                     // Reading contents by ordinal would show the servers the order of their hashes.
                     let sort_by_content = move || {
                         live.sort_by_cached_key(|record| {
-                            record
-                                .get_content_extents()
-                                .0
-                                .first()
-                                .map(|first| (first.object, first.range.start))
+                            let extents = record.get_content_extents();
+                            let extent = extents.0.first().map(|at| (at.object, at.range.start));
+                            (record.iter_addresses().next().map(|range| range.start), extent)
                         });
                         stream::iter(live).map(Ok)
                     };
@@ -329,35 +300,5 @@ impl Client {
             }
         }
         Ok(TailLookup { index: snapshot.index, catalog: snapshot.catalog.clone(), records, sealed })
-    }
-
-    /// Reads from `offset`, and updates `shared` if a merge has moved its content.
-    async fn read_chunk(&self, shared: &Mutex<Arc<StoredDocument>>, offset: u64) -> Result<Bytes> {
-        let mut remaining_attempts = 3;
-        loop {
-            let document = shared.lock().clone();
-            let (content_id, extents) = match document.record.get_content() {
-                ContentLocation::Inline(bytes) => return Ok(bytes),
-                ContentLocation::Stored { content_id, extents } => (content_id, extents),
-            };
-            let chunk = extents.slice(offset, CONTENT_CHUNK_BYTES);
-            let result = self
-                .0
-                .cluster
-                .servers
-                .read_extents_with(&chunk, &document.layouts, Lane::Bulk)
-                .await;
-            remaining_attempts -= 1;
-            if result.is_ok() || remaining_attempts == 0 {
-                return Ok(result?);
-            }
-            if let Some(current) = self.get_document(&document.id).await?
-                && let ContentLocation::Stored { content_id: current_id, .. } =
-                    current.record.get_content()
-                && current_id == content_id
-            {
-                *shared.lock() = Arc::new(current);
-            }
-        }
     }
 }

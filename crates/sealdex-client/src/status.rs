@@ -368,5 +368,6 @@ fn name_task(task: &Task) -> &'static str {
         Task::Upload | Task::ConditionalUpdate => "upload",
         Task::Scan | Task::LegacyScan => "scan",
         Task::Repair => "repair",
+        Task::Repack(_) => "repack",
     }
 }

@@ -44,9 +44,10 @@ pub struct Extraction {
 
 impl From<Extraction> for ExtractedText {
     fn from(extraction: Extraction) -> Self {
+        let readable_bytes = Some(extraction.readable_bytes);
         let Extraction { text, fields, warning, members, mail, has_ocr, zoneless_dates, .. } =
             extraction;
-        Self { text, fields, warning, members, mail, has_ocr, zoneless_dates }
+        Self { text, fields, warning, members, mail, has_ocr, zoneless_dates, readable_bytes }
     }
 }
 

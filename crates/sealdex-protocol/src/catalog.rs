@@ -45,7 +45,7 @@ pub struct Run {
     pub shard: Shard,
     /// The catalog version that added the run.
     pub version: u64,
-    /// Locates the records, and references every object that holds records or contents.
+    /// Locates the records, and references their objects. It references no pack.
     pub descriptor: Envelope,
     /// The encrypted index of the records, or [`SegmentLayout::ABSENT`].
     pub segment: SegmentLayout,

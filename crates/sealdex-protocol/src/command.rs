@@ -1,5 +1,6 @@
 //! The commands of the replicated log.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use crate::ids::Role;
 use crate::job::JobCommand;
 pub use crate::membership::MembershipCommand;
 use crate::membership::MembershipError;
+use crate::pack::{Address, PackReplacement};
 use crate::version::Version;
 use crate::{ObjectId, RunId, SegmentId, ServerId, SessionId};
 
@@ -63,6 +65,8 @@ pub enum Command {
     Job(JobCommand),
     /// For tests: replaces [`DEDUPLICATION_WINDOW`](crate::limits::DEDUPLICATION_WINDOW) with a smaller number.
     SetDeduplicationWindow(u64),
+    /// Replaces adjacent packs with one.
+    ReplacePacks(PackReplacement),
 }
 
 /// A gateway's statement that it has checked or written every fragment of `layout`.
@@ -112,7 +116,7 @@ impl Command {
     /// Returns the first version that has this command.
     pub fn get_min_version(&self) -> Version {
         match self {
-            Self::OpenSession(Task::Job) => Version::V10,
+            Self::OpenSession(Task::Job | Task::Repack(_)) | Self::ReplacePacks(_) => Version::V10,
             Self::Update(_)
             | Self::Publish(_)
             | Self::ReplaceSegment { .. }
@@ -157,6 +161,7 @@ impl Command {
             | Self::Job(_)
             | Self::SetDeduplicationWindow(_)
             | Self::FinishKeyRotation(_)
+            | Self::ReplacePacks(_)
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
             Self::RenewSession(_) | Self::CloseSession(_) => true,
@@ -209,9 +214,19 @@ pub enum Task {
     Scan,
     /// An attempt or a worker of a job that is no import.
     Job,
+    /// Rewrites the packs of this interval. Excludes other tasks on them.
+    Repack(Range<Address>),
 }
 
 impl Task {
+    /// Whether its session can have addresses.
+    pub fn can_upload_contents(&self) -> bool {
+        matches!(
+            self,
+            Self::Upload | Self::Seal | Self::Merge(_) | Self::Import | Self::PublishImport
+        )
+    }
+
     /// Returns the runs on which this task excludes others.
     pub fn get_claimed_runs(&self) -> &[RunId] {
         match self {

@@ -12,6 +12,7 @@ pub mod job;
 pub mod limits;
 pub mod membership;
 pub mod message;
+pub mod pack;
 pub mod placement;
 pub mod proposal;
 pub mod recovery;

@@ -84,6 +84,7 @@ fn format_proposals(version: Version) -> String {
             fence,
             cancellation_id,
             job: decode_sample(&[]).filter(|_| version >= Version::V10),
+            contents: decode_sample(&[]).filter(|_| version >= Version::V10),
             origin: Origin::Gateway(Authenticator { author: 4, seen, tag: Digest([1; 32]) }),
             ..Proposal::with_request_id(Command::Noop, 2, RequestId([1; 16]), 3)
         });

@@ -11,6 +11,7 @@ use sealdex_protocol::command::{
 };
 use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::job::JobCommand;
+use sealdex_protocol::pack::{ContentUploads, PackReplacement};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{KeyFingerprint, SegmentId, SessionId};
@@ -31,6 +32,9 @@ pub enum Maintenance {
     CloseSession(SessionId),
     BeginImportPublication(SessionId),
     Reorganize(Reorganization),
+    /// Adds packs that no record refers to yet.
+    AddPacks(ContentUploads),
+    ReplacePacks(PackReplacement),
     Checkpoint(Checkpoint),
     Restore {
         invalid: ChainHead,
@@ -81,14 +85,18 @@ pub enum Maintenance {
 }
 
 /// The publication of a seal or a merge.
-pub struct Reorganization(Publication);
+pub struct Reorganization(Publication, ContentUploads);
 
 impl Reorganization {
     /// Fails if the session of `publication` has another task in `state`, which includes its opening.
-    pub fn new(publication: Publication, state: &ClusterState) -> Result<Self> {
+    pub fn new(
+        publication: Publication,
+        contents: ContentUploads,
+        state: &ClusterState,
+    ) -> Result<Self> {
         match state.sessions.get(&publication.session).map(|session| &session.task) {
             // The servers reject the publication of a closed session.
-            Some(Task::Seal | Task::Merge(_)) | None => Ok(Self(publication)),
+            Some(Task::Seal | Task::Merge(_)) | None => Ok(Self(publication, contents)),
             Some(task) => Err(Error::Internal {
                 cause: format!("a publication of the task {task:?} needs its request's fence"),
             }),
@@ -103,12 +111,21 @@ pub struct FencedProposal(Proposal);
 impl FencedProposal {
     /// Wraps `maintenance` with a random request ID, when the log has reached `index`.
     pub(crate) fn from_maintenance(maintenance: Maintenance, index: u64) -> Self {
+        let mut contents = None;
         let command = match maintenance {
             Maintenance::OpenSession(task) => Command::OpenSession(task),
             Maintenance::RenewSession(id) => Command::RenewSession(id),
             Maintenance::CloseSession(id) => Command::CloseSession(id),
             Maintenance::BeginImportPublication(id) => Command::BeginImportPublication(id),
-            Maintenance::Reorganize(Reorganization(publication)) => Command::Publish(publication),
+            Maintenance::Reorganize(Reorganization(publication, uploads)) => {
+                contents = Some(uploads.into());
+                Command::Publish(publication)
+            }
+            Maintenance::AddPacks(uploads) => {
+                contents = Some(uploads.into());
+                Command::Noop
+            }
+            Maintenance::ReplacePacks(replacement) => Command::ReplacePacks(replacement),
             Maintenance::Checkpoint(checkpoint) => Command::Checkpoint(checkpoint),
             Maintenance::Restore { invalid, log } => Command::Restore { invalid, log },
             Maintenance::ReplaceSegment { session, previous, segment } => {
@@ -142,7 +159,7 @@ impl FencedProposal {
             #[cfg(any(test, feature = "test-hooks"))]
             Maintenance::Unfenced(command) => command,
         };
-        Self(Proposal::new(command, index))
+        Self(Proposal { contents, ..Proposal::new(command, index) })
     }
 
     /// Wraps the command of a request, and makes it cancelable. `proposal` must carry that request's

@@ -170,8 +170,11 @@ pub(crate) struct Cipher(LessSafeKey);
 
 impl Cipher {
     pub fn new(keys: &Keys, purpose: Purpose, scope: &[u8]) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM, keys.derive_key(purpose, scope).as_bytes());
-        Self(LessSafeKey::new(key.expect("derived keys have 256 bits")))
+        Self::from_key(keys.derive_key(purpose, scope).as_bytes())
+    }
+
+    pub fn from_key(key: &[u8; 32]) -> Self {
+        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits")))
     }
 
     /// Encrypts `buffer[start..]` and appends its tag.

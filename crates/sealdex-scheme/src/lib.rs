@@ -3,6 +3,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod content_cipher;
 pub mod envelope;
 pub mod keys;
 pub mod ordinals;

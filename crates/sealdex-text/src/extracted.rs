@@ -33,6 +33,10 @@ pub struct ExtractedText {
     /// Which of `fields.dates` state no time zone.
     #[serde(skip_serializing_if = "is_default")]
     pub zoneless_dates: ZonelessDates,
+    /// The length of the prefix of `text` that is stored for display. `None` if `text` may be
+    /// folded, as that of an export is.
+    #[serde(skip)]
+    pub readable_bytes: Option<usize>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -163,6 +167,11 @@ impl From<FileDate> for DocumentDate {
 }
 
 impl ExtractedText {
+    /// Returns the text for display, if there is one.
+    pub fn get_readable_text(&self) -> Option<&str> {
+        self.text.get(..self.readable_bytes?)
+    }
+
     /// Reads the dates that state no zone in `time_zone`.
     pub fn apply_time_zone(&mut self, time_zone: &TimeZone) {
         self.zoneless_dates.apply_time_zone(&mut self.fields.dates, time_zone);

@@ -1,8 +1,10 @@
 //! Commits the commands of a request, each with its fence.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sealdex_protocol::command::{Command, Rejection};
+use sealdex_protocol::pack::ContentUploads;
 use sealdex_protocol::proposal::{Proposal, SettingVersion};
 use sealdex_replica::FencedProposal;
 
@@ -63,6 +65,16 @@ impl Attempt {
     pub(crate) async fn commit_command(
         &self,
         command: Command,
+        identity: (RequestDigest, Guard),
+        required_setting: Option<SettingVersion>,
+    ) -> Result<Result<u64, Rejection>> {
+        self.commit_records((command, None), identity, required_setting).await
+    }
+
+    /// Like [`Self::commit_command`], with the uploads of the `contents` of its records.
+    pub(crate) async fn commit_records(
+        &self,
+        (command, contents): (Command, Option<Arc<ContentUploads>>),
         (digest, guard): (RequestDigest, Guard),
         required_setting: Option<SettingVersion>,
     ) -> Result<Result<u64, Rejection>> {
@@ -82,6 +94,7 @@ impl Attempt {
         };
         let mut proposal = Proposal {
             required_setting,
+            contents,
             job: self.create_job_condition(&command, next_step).map(Into::into),
             ..Proposal::new(command, cluster.get_index())
         };

@@ -13,14 +13,13 @@ use sealdex_scheme::segment::{PreparedSegment, SegmentSource, SourceText, Vocabu
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::DocumentDate;
 
-use super::contents::{Repacking, RunRecords, pack_contents};
 use super::vocabulary::{WeighedShard, split_into_shards};
 use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::{ObjectWriter, retry_operation, run_blocking};
 use crate::snapshot::{
     CatalogView, DateStamp, HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat,
-    RunSections, RunTable, UpdatedDates,
+    RunSections, RunTable, UpdatedDates, encode_content_table,
 };
 
 const MAX_CONCURRENT_RUNS: usize = 10;
@@ -96,23 +95,16 @@ fn count_pairs<'a>(records: impl IntoIterator<Item = &'a HashedRecord>) -> u64 {
 
 impl Indexer {
     /// Builds one run for each shard at `target.depth` that has any of the ascending `records`, or
-    /// several deeper ones if its build would exceed this client's memory.
+    /// several deeper ones if its build would exceed this client's memory. Their large contents must
+    /// be in packs.
     pub(super) async fn build_runs(
         &self,
         session: SessionId,
         records: Vec<HashedRecord>,
         target: BuildTarget,
-        repacking: Repacking,
         purged: PurgePoint,
     ) -> Result<Vec<BuiltRun>> {
-        self.build_updated_runs(
-            session,
-            (records, &UpdatedDates::default()),
-            target,
-            repacking,
-            purged,
-        )
-        .await
+        self.build_updated_runs(session, (records, &UpdatedDates::default()), target, purged).await
     }
 
     /// Like [`Self::build_runs`], for records that the updates of `updated` may have written.
@@ -121,7 +113,6 @@ impl Indexer {
         session: SessionId,
         (mut records, updated): (Vec<HashedRecord>, &UpdatedDates),
         BuildTarget { depth, task_weight }: BuildTarget,
-        repacking: Repacking,
         purged: PurgePoint,
     ) -> Result<Vec<BuiltRun>> {
         let max_weight = self.workers.get_max_build_weight();
@@ -131,11 +122,7 @@ impl Indexer {
             let size = count_pairs(&records)
                 .max((records.len() + record_bytes / RECORD_BYTES_PER_PAIR) as u64);
             let shards = split_into_shards(&records, depth, max_weight);
-            let runs = shards.iter().map(|(_, records)| RunRecords {
-                records: records.to_vec(),
-                uploads: Vec::new(),
-                has_foreign_content: false,
-            });
+            let runs = shards.iter().map(|(_, records)| records.to_vec());
             (Vec::from_iter(runs), Vec::from_iter(shards.iter().map(|(shard, _)| *shard)), size)
         });
         let (runs, shards, size) = runs.await?;
@@ -143,7 +130,6 @@ impl Indexer {
         let is_split =
             task_weight > max_weight || shards.iter().any(|weighed| weighed.shard.depth > depth);
         let needs_segments = is_split || self.needs_segments(size, depth).await?;
-        let runs = pack_contents(&self.cluster, session, runs, repacking).await?;
         let mut runs = Vec::from_iter(shards.into_iter().zip(runs));
         // In shard order, concurrent imports would all upload to the same servers at once.
         runs.shuffle(&mut rand::rng());
@@ -174,11 +160,10 @@ impl Indexer {
         &self,
         session: SessionId,
         WeighedShard { shard, weighted_pair_count }: WeighedShard,
-        (run, updated): (RunRecords, &UpdatedDates),
+        (records, updated): (Vec<HashedRecord>, &UpdatedDates),
         purged: PurgePoint,
         needs_segment: bool,
     ) -> Result<BuiltRun> {
-        let RunRecords { records, mut uploads, has_foreign_content } = run;
         let (id, document_count) = (RunId::generate(), records.len() as u32);
         let key_epoch = self.cluster.keys.get_data_keys().current.get_epoch();
         // A merge may remove a run before its table is read.
@@ -189,7 +174,7 @@ impl Indexer {
         })
         .await?;
         let stamps = (date_stamps.clone(), max_stamp);
-        let (pair_count, mut objects, (data, sections, located)) =
+        let (pair_count, mut objects, content_table, (data, sections, located)) =
             run_blocking(usize::MAX, move || {
                 let extents =
                     records.iter().flat_map(|hashed| hashed.record.get_content_extents().0);
@@ -198,6 +183,7 @@ impl Indexer {
                 (
                     count_pairs(&records),
                     Vec::from_iter(objects),
+                    encode_content_table(&records),
                     serialize_records(records, stamps, key_epoch, weighted_pair_count),
                 )
             })
@@ -211,7 +197,8 @@ impl Indexer {
         let table_entries = locations.zip(date_stamps).collect();
         let write_data = async move {
             let mut writer = ObjectWriter::new(&self.cluster.servers, session);
-            Ok((writer.append_bytes(&data).await?, writer.finish_uploads().await?))
+            let data = writer.append_bytes(&data).await?;
+            Ok((data, writer.append_bytes(&content_table).await?, writer.finish_uploads().await?))
         };
         let write_segment = async move {
             match needs_segment {
@@ -229,12 +216,20 @@ impl Indexer {
                 false => Ok(SegmentLayout::ABSENT),
             }
         };
-        let ((data, data_uploads), segment) = tokio::try_join!(write_data, write_segment)?;
-        objects.extend(data.iter_objects());
-        uploads.extend(data_uploads);
+        let ((data, content_table, uploads), segment) =
+            tokio::try_join!(write_data, write_segment)?;
+        let has_unpacked_contents = !objects.is_empty();
+        objects.extend(data.iter_objects().chain(content_table.iter_objects()));
         let format = RunFormat::Segment9(sections, min_analyzer_version);
-        let descriptor =
-            RunDescriptor { document_count, pair_count, data, has_foreign_content, purged, format };
+        let descriptor = RunDescriptor {
+            document_count,
+            pair_count,
+            data,
+            has_unpacked_contents,
+            purged,
+            format,
+            content_table: Some(content_table),
+        };
         Ok(BuiltRun { id, shard, descriptor, segment, records, table_entries, objects, uploads })
     }
 

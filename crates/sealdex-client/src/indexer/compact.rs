@@ -10,7 +10,7 @@ use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_replica::Maintenance;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Indexer, MergePlan, Repacking};
+use super::{Indexer, MergePlan};
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_concurrently};
 use crate::snapshot::CatalogView;
 use crate::{Client, Result};
@@ -67,8 +67,7 @@ impl Client {
                 |envelope: &Envelope| envelope.objects.iter().any(|id| objects.contains(id));
             let runs = indexer.summarize_runs(&catalog, 0).into_iter().zip(&catalog.runs);
             let runs = runs.filter(|(_, view)| is_affected(&view.run.descriptor));
-            let plans =
-                Vec::from_iter(runs.map(|(run, _)| MergePlan::from_run(&run, Repacking::Purge)));
+            let plans = Vec::from_iter(runs.map(|(run, _)| MergePlan::from_run(&run)));
             drop(catalog);
             let is_tail_affected = cluster
                 .read_state(|state| state.tail.iter().any(|next| is_affected(&next.records)));
@@ -158,7 +157,7 @@ impl Indexer {
         version: u64,
     ) {
         let purged_runs = catalog.runs.iter().filter(|run| {
-            !run.descriptor.has_foreign_content
+            !run.may_have_unpacked_contents()
                 && (run.descriptor.purged.version >= version || run.deleted_count == 0)
         });
         self.cluster.read_state(|state| {
@@ -171,6 +170,7 @@ impl Indexer {
             {
                 envelope.objects.iter().for_each(|object| _ = objects.remove(object));
             }
+            state.added.packs.iter_packs().for_each(|pack| _ = objects.remove(&pack.object));
             objects.retain(|&object| state.objects.get_layout(object).is_some());
         });
     }

@@ -13,6 +13,7 @@ use super::policy::MergePlan;
 use super::vocabulary::MAX_SPLIT_DEPTH;
 use crate::Result;
 use crate::cluster::run_blocking;
+use crate::packs::PackWriter;
 use crate::record::Record;
 use crate::snapshot::{HashedRecord, PurgePoint, RunView};
 
@@ -49,7 +50,7 @@ impl Indexer {
     /// Builds runs from the documents of `inputs` that are not deleted. `shards` cover `inputs`.
     pub(super) async fn merge_in_passes(
         &self,
-        session: SessionId,
+        (session, writer): (SessionId, &mut PackWriter),
         (inputs, shards): (Vec<RunView>, Vec<Shard>),
         plan: &MergePlan,
         purged: PurgePoint,
@@ -68,10 +69,11 @@ impl Indexer {
                     live.extend((!run.deleted.contains(manifest.len() - 1)).then_some(record));
                 }
             }
-            let live = run_blocking(usize::MAX, move || sort_live_records(live)).await?;
+            let mut live = run_blocking(usize::MAX, move || sort_live_records(live)).await?;
+            writer.pack_stored_contents(&self.cluster, &mut live).await?;
             let target =
                 BuildTarget { depth: plan.depth.max(shard.depth), task_weight: plan.weight };
-            for mut run in self.build_runs(session, live, target, plan.repacking, purged).await? {
+            for mut run in self.build_runs(session, live, target, purged).await? {
                 // The publication of a merge needs only their hashes.
                 run.records.iter_mut().for_each(|hashed| hashed.record = Record(Bytes::new()));
                 run.table_entries = Vec::new();

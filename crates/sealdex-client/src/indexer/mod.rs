@@ -5,11 +5,11 @@
 
 mod build;
 mod compact;
-mod contents;
 mod footprint;
 mod import;
 mod last_seal;
 mod merge_passes;
+mod packing;
 mod policy;
 mod publish;
 mod purge;
@@ -17,7 +17,6 @@ mod reencryption;
 mod relocation;
 mod resident_set;
 mod resident_setting;
-mod retired_objects;
 mod row_runs;
 mod scheduler;
 mod tasks;
@@ -28,12 +27,10 @@ mod workers;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use contents::Repacking;
 use footprint::InputSize;
 pub(crate) use import::get_bucket;
 pub(crate) use import::lines::{DoneLines, LineState};
 pub use import::{BatchImporter, EncodedDocuments, Importer};
-use parking_lot::Mutex;
 pub(crate) use policy::MergePlan;
 use policy::RunSummary;
 use sealdex_protocol::RunId;
@@ -59,7 +56,6 @@ pub(crate) struct Indexer {
     resident_set: resident_setting::ResidentSetting,
     last_seal: last_seal::LastSeal,
     pub watchdog: watchdog::Watchdog,
-    retired_objects: Mutex<retired_objects::RetiredObjects>,
     /// Bound the concurrent merges and rebuilds: the small ones, and the large ones.
     merge_permits: [Arc<Semaphore>; 2],
 }
@@ -76,7 +72,6 @@ impl Indexer {
             cluster: snapshots.cluster.clone(),
             config,
             workers: workers::BuildWorkers::new(&snapshots.cluster.memory)?,
-            retired_objects: retired_objects::RetiredObjects::new(snapshots.cluster.clone()).into(),
             snapshots,
             resident_set: resident_setting::ResidentSetting::default(),
             last_seal: last_seal::LastSeal::default(),
@@ -87,10 +82,9 @@ impl Indexer {
         indexer.cluster.spawn_task(maintain_jobs(indexer.cluster.clone(), indexer.config.clone()));
         if indexer.config.enabled {
             indexer.cluster.spawn_task(indexer.clone().schedule_tasks());
-            indexer
-                .cluster
-                .context
-                .spawn_task_on(get_bulk_runtime(), indexer.clone().run_reencryption());
+            let context = &indexer.cluster.context;
+            context.spawn_task_on(get_bulk_runtime(), indexer.clone().run_reencryption());
+            context.spawn_task_on(get_bulk_runtime(), indexer.clone().run_packing());
         }
         Ok(indexer)
     }
@@ -100,8 +94,7 @@ impl Indexer {
         let summaries = self.summarize_runs(catalog, compaction_version);
         // Searches wait for the rewrite of outdated runs, so it precedes every other merge.
         let outdated = summaries.iter().zip(&catalog.runs).filter(|(_, run)| run.is_outdated());
-        let rewrites =
-            Vec::from_iter(outdated.map(|(run, _)| MergePlan::from_run(run, Repacking::Sparse)));
+        let rewrites = Vec::from_iter(outdated.map(|(run, _)| MergePlan::from_run(run)));
         if !rewrites.is_empty() {
             return rewrites;
         }
@@ -122,11 +115,8 @@ impl Indexer {
                 let needs_compaction = descriptor.purged.version < compaction_version;
                 let position = policy::get_shard_position(run.shard);
                 let is_overdue = self.is_overdue(descriptor.purged.unix_seconds, position);
-                let may_have_garbage = || {
-                    deleted > 0
-                        || descriptor.has_foreign_content
-                        || last_seal::may_have_deletions(catalog, view, seal_version)
-                };
+                let may_have_garbage =
+                    || deleted > 0 || last_seal::may_have_deletions(catalog, view, seal_version);
                 RunSummary {
                     id: run.id,
                     shard: run.shard,
@@ -135,6 +125,7 @@ impl Indexer {
                         / stored,
                     needs_rewrite: deleted * 4 > stored
                         || !view.has_current_format()
+                        || view.may_have_unpacked_contents()
                         || ((is_overdue || needs_compaction) && may_have_garbage()),
                     needs_compaction,
                 }

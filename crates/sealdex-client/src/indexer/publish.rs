@@ -6,7 +6,8 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use futures::future::BoxFuture;
 use sealdex_protocol::catalog::Run;
-use sealdex_protocol::command::{Publication, Rejection, Task, Upload};
+use sealdex_protocol::command::{Publication, Rejection, Task};
+use sealdex_protocol::pack::ContentUploads;
 use sealdex_protocol::{RunId, SessionId, codec};
 use sealdex_replica::{Maintenance, Reorganization};
 use sealdex_scheme::keys::{DocumentHash, Purpose};
@@ -21,6 +22,7 @@ use crate::cluster::{
     ObjectWriter, POLL_INTERVAL, Payload, SessionGuard, retry_operation, run_blocking,
 };
 use crate::holds::ImportHoldCheck;
+use crate::packs::check_uploads;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{DateStamp, encode_run_identity, find_ordinals};
 
@@ -33,8 +35,8 @@ const MAX_INLINE_DELTA_BYTES: usize = 32 << 10;
 pub(crate) struct PendingPublication {
     pub session: SessionGuard,
     pub(super) runs: Vec<BuiltRun>,
-    /// Objects that the runs reference and that were uploaded under other sessions.
-    pub other_uploads: Vec<Upload>,
+    /// Those of the contents that no committed record has.
+    pub contents: ContentUploads,
     pub(super) replaces: Replaced,
     pub(super) import: Option<(Arc<ImportJob>, PendingPart)>,
     pub(super) label_keeper: Option<LabelKeeper>,
@@ -54,7 +56,7 @@ impl PendingPublication {
         Self {
             session,
             runs,
-            other_uploads: Vec::new(),
+            contents: ContentUploads::default(),
             replaces,
             import: None,
             label_keeper: None,
@@ -76,6 +78,7 @@ impl Indexer {
         let (mut superseded, mut failure_count) = (HashMap::default(), 0);
         let mut hold_check = ImportHoldCheck::default();
         let imported_records = &pending.list_imported_records();
+        check_uploads(imported_records.iter().map(|new| &new.record), &pending.contents)?;
         loop {
             let catalog = self.load_latest_catalog().await?;
             let holds = pending.import.as_ref().map(|(job, _)| job.load_holds()).transpose()?;
@@ -149,14 +152,15 @@ impl Indexer {
             {
                 self.order_after_conditional_updates(pending.session.id, imported_records).await?;
             }
+            let contents = pending.contents.clone();
             let result = match pending.import.as_ref().zip(next_step) {
                 Some(((job, _), step)) => {
-                    job.commit_publication(publication, step, required_setting).await?
+                    job.commit_publication((publication, contents), step, required_setting).await?
                 }
                 None => {
                     let cluster = &self.cluster;
-                    let checked =
-                        cluster.read_state(|state| Reorganization::new(publication, state));
+                    let checked = cluster
+                        .read_state(|state| Reorganization::new(publication, contents, state));
                     cluster.propose_command(Maintenance::Reorganize(checked?)).await?.map(drop)
                 }
             };
@@ -252,9 +256,7 @@ impl Indexer {
                 })
             },
         );
-        uploads.extend(
-            pending.runs.iter().flat_map(|run| &run.uploads).chain(&pending.other_uploads).cloned(),
-        );
+        uploads.extend(pending.runs.iter().flat_map(|run| &run.uploads).cloned());
         Ok(Publication {
             session,
             version,

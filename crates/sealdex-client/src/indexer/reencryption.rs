@@ -17,7 +17,6 @@ use sealdex_scheme::keys::Purpose;
 use sealdex_transport::Lane;
 use tokio::time::sleep;
 
-use super::contents::Repacking;
 use super::row_runs::summarize_row_run;
 use super::{FAILURE_BACKOFF, Indexer, MergePlan};
 use crate::Result;
@@ -126,23 +125,21 @@ impl Indexer {
         });
         let row_runs = catalog.row_runs.iter().map(|run| (summarize_row_run(run), run));
         let row_runs = row_runs.filter(|(_, run)| outdated.contains_envelope(&run.run.descriptor));
-        let mut plans = Vec::from_iter(runs.chain(row_runs).map(|(summary, run)| {
-            (MergePlan::from_run(&summary, Repacking::All), run.run.descriptor.objects.clone())
-        }));
+        let mut plans =
+            Vec::from_iter(runs.chain(row_runs).map(|(summary, _)| MergePlan::from_run(&summary)));
         plans.shuffle(&mut rand::rng());
         if catalog.source.deletions.iter().any(|delta| outdated.contains_envelope(delta)) {
-            let (inputs, repacking) = (Vec::new(), Repacking::All);
-            let plan = MergePlan { inputs, depth: 0, weight: 0, repacking, is_paced: false };
-            plans.push((plan, Vec::new()));
+            let inputs = Vec::new();
+            plans.push(MergePlan { inputs, depth: 0, weight: 0, is_purge: true, is_paced: false });
         }
         drop(catalog);
-        for (plan, objects) in &plans {
+        for plan in &plans {
             let _permit = self.get_merge_permits(plan.weight).acquire().await?;
-            if self.merge_runs(plan).await? {
-                let retired = objects.iter().filter(|object| outdated.objects.contains(object));
-                self.retired_objects.lock().add_overdue(retired.copied());
-            }
+            self.merge_runs(plan).await?;
         }
+        let packs = cluster.read_state(|state| state.added.packs.clone());
+        let packs = packs.iter_packs().filter(|pack| outdated.objects.contains(&pack.object));
+        self.rewrite_intervals(packs.map(|pack| pack.interval.clone()).collect()).await?;
         Ok(is_clean && plans.is_empty())
     }
 

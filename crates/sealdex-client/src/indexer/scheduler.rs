@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::row_runs::plan_row_merges;
 use super::workers::MAX_SMALL_WEIGHT;
-use super::{FAILURE_BACKOFF, Indexer, Repacking, policy};
+use super::{FAILURE_BACKOFF, Indexer, policy};
 use crate::cluster::POLL_INTERVAL;
 use crate::{Error, Result};
 
@@ -134,7 +134,7 @@ impl Indexer {
             plans.retain(|plan| {
                 let can_wait = plan.weight > MAX_SMALL_WEIGHT
                     && plan.inputs.len() < MIN_INPUTS_WHILE_BUSY
-                    && plan.repacking == Repacking::Sparse;
+                    && !plan.is_purge;
                 let is_claimed = plan.inputs.iter().any(|&run| state.is_run_claimed(run));
                 !(is_claimed || (is_busy && can_wait))
             });

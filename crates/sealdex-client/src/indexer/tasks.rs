@@ -10,7 +10,6 @@ use sealdex_scheme::keys::DocumentHash;
 use sealdex_transport::Lane;
 
 use super::build::{BuildTarget, LocatedRecords, count_weighted_pairs};
-use super::contents::Repacking;
 use super::footprint::InputSize;
 use super::merge_passes::{MergedRuns, sort_live_records};
 use super::policy::{self, MergePlan};
@@ -22,6 +21,7 @@ use crate::cluster::{
     POLL_INTERVAL, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
 use crate::jobs::record_sealed_writes;
+use crate::packs::PackWriter;
 use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, PurgePoint, RunView};
 use crate::snapshot::{
     UpdatedDates, clear_refused_updates, list_rows, load_updates, record_refusals,
@@ -78,7 +78,7 @@ impl Indexer {
         target: Option<BuildTarget>,
     ) -> Result<PendingPublication> {
         let catalog = self.load_latest_catalog().await?;
-        let (weight, records) = run_blocking(records.len() * 64, move || {
+        let (weight, mut records) = run_blocking(records.len() * 64, move || {
             (policy::get_weight(records.len() as u64, count_weighted_pairs(&records)), records)
         })
         .await?;
@@ -88,23 +88,17 @@ impl Indexer {
             task_weight: weight,
         });
         let purged = get_purge_point(&catalog);
-        let mut runs = self
-            .build_updated_runs(session.id, (records, updated), target, Repacking::Never, purged)
-            .await?;
-        // A relabeled document keeps an older run's object, and with it that run's deleted contents.
-        let mut retired = self.retired_objects.lock();
-        retired.apply_catalog(&catalog);
-        for run in &mut runs {
-            let objects = foldhash::HashSet::from_iter(&run.objects);
-            let sources = catalog.runs.iter().filter(|source| {
-                source.run.descriptor.objects.iter().any(|object| objects.contains(object))
-            });
-            let times = sources.map(|source| source.descriptor.purged.unix_seconds);
-            let times = times.chain(run.objects.iter().flat_map(|&id| retired.get_purge_time(id)));
-            run.descriptor.purged.unix_seconds = times.fold(purged.unix_seconds, u64::min);
-        }
-        let replaces = Replaced::Documents(Arc::new(hashes));
-        Ok(PendingPublication::new(session, runs, replaces))
+        // Released contents are left to a merge, so that a seal is quick.
+        let mut writer = PackWriter::new(&self.cluster, session.id);
+        writer.pack_inline_contents(&mut records).await?;
+        let (runs, packs) = tokio::try_join!(
+            self.build_updated_runs(session.id, (records, updated), target, purged),
+            writer.finish_uploads()
+        )?;
+        let mut pending =
+            PendingPublication::new(session, runs, Replaced::Documents(Arc::new(hashes)));
+        pending.contents.packs = packs;
+        Ok(pending)
     }
 
     /// Builds runs from the documents of the plan's inputs that are not deleted.
@@ -117,21 +111,20 @@ impl Indexer {
             inputs.collect::<Option<_>>().ok_or(Rejection::SessionClosed(session.id))?;
         let purged = get_purge_point(&catalog);
         let shards = self.list_pass_shards(&inputs);
-        let (inputs, mut runs) = match shards.is_empty() {
-            true => self.merge_in_memory(session.id, inputs, plan, purged).await?,
-            false => self.merge_in_passes(session.id, (inputs, shards), plan, purged).await?,
+        let mut writer = PackWriter::new(&self.cluster, session.id);
+        let output = (session.id, &mut writer);
+        let (inputs, runs) = match shards.is_empty() {
+            true => self.merge_in_memory(output, inputs, plan, purged).await?,
+            false => self.merge_in_passes(output, (inputs, shards), plan, purged).await?,
         };
-        let oldest = inputs.iter().map(|(run, _)| run.descriptor.purged).min().unwrap_or(purged);
-        for run in runs.iter_mut().filter(|run| run.descriptor.has_foreign_content) {
-            run.descriptor.purged = oldest;
-        }
-        let replaces = Replaced::Runs(inputs);
-        Ok(Some(PendingPublication::new(session, runs, replaces)))
+        let mut pending = PendingPublication::new(session, runs, Replaced::Runs(inputs));
+        pending.contents.packs = writer.finish_uploads().await?;
+        Ok(Some(pending))
     }
 
     async fn merge_in_memory(
         &self,
-        session: SessionId,
+        (session, writer): (SessionId, &mut PackWriter),
         inputs: Vec<RunView>,
         plan: &MergePlan,
         purged: PurgePoint,
@@ -140,7 +133,7 @@ impl Indexer {
             .into_iter()
             .map(|run| async { Ok((run.read_records(&self.cluster).await?, run)) });
         let sources = run_concurrently(4, reads.collect()).await?;
-        let (inputs, live) = run_blocking(usize::MAX, move || {
+        let (inputs, mut live) = run_blocking(usize::MAX, move || {
             let (mut inputs, mut live) = (Vec::new(), Vec::new());
             for (records, run) in sources {
                 let manifest = records.iter().map(|(record, _)| record.hash).collect();
@@ -152,8 +145,9 @@ impl Indexer {
             (inputs, sort_live_records(live))
         })
         .await?;
+        writer.pack_stored_contents(&self.cluster, &mut live).await?;
         let target = BuildTarget { depth: plan.depth, task_weight: plan.weight };
-        Ok((inputs, self.build_runs(session, live, target, plan.repacking, purged).await?))
+        Ok((inputs, self.build_runs(session, live, target, purged).await?))
     }
 
     pub(super) async fn seal_acknowledged_updates(&self) -> Result<()> {
@@ -202,8 +196,7 @@ impl Indexer {
             }
             let (inputs, depth) = (vec![id], run.run.shard.depth);
             drop(catalog);
-            let plan =
-                MergePlan { inputs, depth, weight, repacking: Repacking::Sparse, is_paced: false };
+            let plan = MergePlan { inputs, depth, weight, is_purge: false, is_paced: false };
             return self.merge_runs(&plan).await;
         }
         drop(catalog);

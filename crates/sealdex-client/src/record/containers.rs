@@ -7,8 +7,9 @@ use sealdex_text::query::Query;
 use sealdex_text::term::HAS_MEMBERS;
 use sealdex_text::{ANALYZER_VERSION, ExtractedText};
 
+use super::contents::{ContentLocation, Contents};
 use super::encode::Parts;
-use super::layout::{ContentLocation, Details, HoldId, Record};
+use super::layout::{Details, HoldId, Record};
 use super::relation::{MAX_CONTAINER_ID_BYTES, PendingChange, Relation, Role};
 use crate::document::{Body, BodyKind, Document};
 use crate::error::{Error, Result, check_limit};
@@ -83,16 +84,16 @@ impl Record {
                 ..Details::default()
             };
             parts.words.clear();
+            parts.contents.text = None;
         } else if role == Role::Single && matches!(self.get_role(), Role::Container { .. }) {
             // The content has to be indexed.
             parts.details.analyzer_version = 0;
         }
         parts.details.relation = relation;
-        let mut record = parts.encode();
         if role.get_deleted_content_hash().is_some() {
-            record.set_content(&ContentLocation::Inline(Bytes::new()));
+            parts.contents = Contents { body: ContentLocation::Inline(Bytes::new()), text: None };
         }
-        record
+        parts.encode()
     }
 
     /// Records that this version is `old` under another ID, so that its members follow it.

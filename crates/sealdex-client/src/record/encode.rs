@@ -12,22 +12,23 @@ use sealdex_text::previous_version::{
 };
 use sealdex_text::query::Query;
 use sealdex_text::term;
-use sealdex_text::{DocumentDate, MailFields, remove_label_quotes};
+use sealdex_text::{DocumentDate, ExtractedText, MailFields, remove_label_quotes};
 use sealdex_text::{
     build_variant_term, list_deniable_labels, list_label_variants, list_range_terms,
     may_have_range_terms, may_have_variants,
 };
 
 use super::analysis::Analysis;
+use super::contents::{ContentLocation, Contents};
 use super::escaped_words::escape_word;
 use super::layout::{
-    ContentLocation, Details, FIRST_FORMAT_WITH_DETAILS, HoldId, RECORD_FORMAT, Record,
-    get_equivalent_version,
+    Details, FIRST_FORMAT_WITH_DETAILS, HoldId, RECORD_FORMAT, Record, get_equivalent_version,
 };
 use crate::document::{Body, BodyKind, Content, ContentSource, Document, StoredAnalysis};
 use crate::document::{hash_content, validate_id, validate_keyword};
 use crate::error::{Error, Result, check_limit};
 use crate::limits::{MAX_STORED_WORDS, MAX_TEXT_TERMS};
+use crate::packs::PackedContent;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
@@ -73,6 +74,7 @@ impl Record {
             Body::File { name, words, content, source, extracted, .. } => {
                 parts.set_content_details(content, source)?;
                 parts.details.relation = content.relation.as_deref().cloned();
+                extracted.iter().for_each(|file| parts.set_readable_text(file));
                 let rebuilt = extracted.as_ref().filter(|file| {
                     origin == Origin::Backup
                         || !words.is_empty()
@@ -156,7 +158,7 @@ pub(super) struct Parts<'a> {
     pub words: Vec<&'a str>,
     pub details: Details<'a>,
     pub kind: BodyKind,
-    content: ContentLocation,
+    pub contents: Contents,
 }
 
 impl<'a> Parts<'a> {
@@ -167,7 +169,7 @@ impl<'a> Parts<'a> {
             words: Vec::new(),
             details: Details { labels, ..Details::default() },
             kind,
-            content,
+            contents: Contents { body: content, text: None },
         }
     }
 
@@ -178,7 +180,7 @@ impl<'a> Parts<'a> {
             words: record.list_words(),
             details: Details { labels, ..record.get_details().unwrap_or_default() },
             kind: record.get_kind(),
-            content: record.get_content(),
+            contents: record.get_contents(),
         }
     }
 
@@ -197,6 +199,13 @@ impl<'a> Parts<'a> {
         details.has_ocr = analysis.extracted.is_some_and(|text| text.has_ocr);
         let zoneless_dates = analysis.extracted.map(|text| &text.zoneless_dates);
         details.zoneless_dates = zoneless_dates.filter(|dates| !dates.is_empty()).cloned();
+    }
+
+    /// Stores the text of `file` for display, if it has one.
+    pub fn set_readable_text(&mut self, file: &ExtractedText) {
+        if let Some(text) = file.get_readable_text() {
+            self.contents.text = Some(ContentLocation::Inline(text.to_owned().into()));
+        }
     }
 
     fn set_content_details(&mut self, content: &Content, source: &'a Option<String>) -> Result<()> {
@@ -258,7 +267,8 @@ impl<'a> Parts<'a> {
         let mut bytes = Vec::with_capacity(self.id.len() + terms.bytes.len() + details.len() + 32);
         let header =
             (self.id, RECORD_FORMAT, explicit_count, terms.count, Bytes::from(terms.bytes));
-        codec::encode_into(&(header, Bytes::from(details), self.kind, self.content), &mut bytes);
+        codec::encode_into(&(header, Bytes::from(details), self.kind), &mut bytes);
+        self.contents.encode_into(&mut bytes);
         Record(bytes.into())
     }
 
@@ -427,8 +437,8 @@ fn describe_body(body: &Body) -> Result<(BodyKind, ContentLocation)> {
     }
     let location = match source {
         ContentSource::Memory(bytes) => store_inline(bytes.clone())?,
-        ContentSource::Uploaded { uploaded, .. } => {
-            ContentLocation::from_extents(uploaded.extents.clone())
+        ContentSource::Uploaded { content, .. } => {
+            ContentLocation::Packed(PackedContent::clone(content))
         }
     };
     Ok((kind, location))

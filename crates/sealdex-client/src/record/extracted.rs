@@ -24,6 +24,7 @@ impl Record {
             mail: details.mail.unwrap_or_default(),
             has_ocr: details.has_ocr,
             zoneless_dates: details.zoneless_dates.unwrap_or_default(),
+            readable_bytes: None,
         })
     }
 

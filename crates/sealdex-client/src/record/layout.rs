@@ -12,11 +12,15 @@
 //! without the last fields. To add one, append it with `deserialize_later_field`, and list it in
 //! [`Details::replace_analysis`] if it is derived from the content.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use sealdex_protocol::codec;
+use sealdex_protocol::pack::Address;
 use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, MailFields, Member, ZonelessDates};
 use serde::{Deserialize, Serialize};
 
+use super::contents::{ContentLocation, Contents};
 use super::escaped_words::unescape_word;
 use super::relation::Relation;
 use crate::cluster::Extents;
@@ -25,8 +29,6 @@ use crate::error::{Error, Result};
 
 pub(super) const RECORD_FORMAT: u8 = 4;
 pub(super) const FIRST_FORMAT_WITH_DETAILS: u8 = 2;
-/// Contents up to this size stay in the record when it is stored in an object.
-const MAX_INLINE_CONTENT_BYTES: usize = 256;
 /// A build needs as much memory for this many bytes of a token stream as for one index term.
 const STREAM_BYTES_PER_PAIR: u64 = 8;
 const WELL_FORMED: &str = "a record is well-formed: it was encoded here or authenticated";
@@ -124,22 +126,6 @@ fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result
     serializer.serialize_bytes(bytes)
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum ContentLocation {
-    Inline(Bytes),
-    /// `content_id` is random, and stays the same when a merge moves the content.
-    Stored {
-        content_id: u64,
-        extents: Extents,
-    },
-}
-
-impl ContentLocation {
-    pub fn from_extents(extents: Extents) -> Self {
-        Self::Stored { content_id: rand::random(), extents }
-    }
-}
-
 impl<'a> RecordHeader<'a> {
     pub fn iter_keywords(self) -> impl Iterator<Item = &'a [u8]> + Clone {
         let mut rest = self.keywords;
@@ -157,7 +143,8 @@ impl Record {
     pub fn split_from(records: &mut Bytes) -> Result<Self> {
         let mut rest = &records[..];
         split_details(&mut rest)?;
-        codec::decode_next::<(BodyKind, ContentLocation)>(&mut rest)?;
+        codec::decode_next::<BodyKind>(&mut rest)?;
+        Contents::decode_next(records, &mut rest)?;
         Ok(Self(records.split_to(records.len() - rest.len())))
     }
 
@@ -246,29 +233,45 @@ impl Record {
     }
 
     pub fn get_content(&self) -> ContentLocation {
-        codec::decode(&self.0[self.find_content().1..]).expect(WELL_FORMED)
+        self.get_contents().body
     }
 
-    /// Returns the extents of the content, which are empty if it is inline.
+    pub fn get_contents(&self) -> Contents {
+        Contents::decode_next(&self.0, &mut &self.0[self.find_content().1..]).expect(WELL_FORMED)
+    }
+
+    /// Iterates over the addresses of each content that is in packs.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = Range<Address>> + use<> {
+        self.get_contents().into_locations().filter_map(|location| match location {
+            ContentLocation::Packed(content) => Some(content.get_addresses()),
+            ContentLocation::Inline(_) | ContentLocation::Stored { .. } => None,
+        })
+    }
+
+    /// Returns the extents of a [`ContentLocation::Stored`], and otherwise none.
     pub fn get_content_extents(&self) -> Extents {
         match self.get_content() {
-            ContentLocation::Inline(_) => Extents::default(),
             ContentLocation::Stored { extents, .. } => extents,
+            ContentLocation::Inline(_) | ContentLocation::Packed(_) => Extents::default(),
         }
     }
 
-    /// Returns the content if it is inline, but too large to stay so.
-    pub fn get_oversized_content(&self) -> Option<Bytes> {
-        match self.get_content() {
-            ContentLocation::Inline(bytes) if bytes.len() > MAX_INLINE_CONTENT_BYTES => Some(bytes),
-            _ => None,
-        }
+    /// Returns the size of the contents that are inline, but too large to stay so.
+    pub fn count_oversized_bytes(&self) -> usize {
+        let locations = self.get_contents().into_locations();
+        locations.filter_map(|location| location.get_oversized_bytes().map(Bytes::len)).sum()
     }
 
-    pub fn set_content(&mut self, content: &ContentLocation) {
-        let mut bytes = self.0[..self.find_content().1].to_vec();
-        codec::encode_into(content, &mut bytes);
-        self.0 = bytes.into();
+    /// Keeps the location of the extracted text.
+    pub fn set_content(&mut self, body: ContentLocation) {
+        self.set_contents(&Contents { body, ..self.get_contents() });
+    }
+
+    pub fn set_contents(&mut self, contents: &Contents) {
+        let prefix = &self.0[..self.find_content().1];
+        let mut locations = Vec::new();
+        contents.encode_into(&mut locations);
+        self.0 = [prefix, &locations].concat().into();
     }
 
     /// Returns a hash that no move of the content changes, unless the content's own hash is unknown.
@@ -278,7 +281,8 @@ impl Record {
         if self.get_details().is_none_or(|details| details.content_hash.is_none()) {
             match self.get_content() {
                 ContentLocation::Inline(bytes) => hasher.update(&[0]).update(&bytes),
-                ContentLocation::Stored { content_id, .. } => {
+                location => {
+                    let content_id = location.get_content_id().unwrap_or_default();
                     hasher.update(&[1]).update(&content_id.to_le_bytes())
                 }
             };

@@ -2,6 +2,7 @@
 
 mod analysis;
 mod containers;
+mod contents;
 mod encode;
 mod escaped_words;
 mod extracted;
@@ -18,8 +19,9 @@ mod tests;
 mod unindexed_text;
 mod version;
 
+pub(crate) use contents::ContentLocation;
 pub(crate) use encode::build_kept_hold_term;
 pub use encode::build_source_query;
-pub(crate) use layout::{ContentLocation, HoldId, Record};
+pub(crate) use layout::{HoldId, Record};
 pub(crate) use unindexed_text::{assume_further_content, exclude_misread_text};
 pub(crate) use version::VersionId;

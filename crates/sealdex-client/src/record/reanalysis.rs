@@ -14,6 +14,9 @@ impl Record {
     /// Returns this version as indexed by `extracted`, with all its words.
     pub fn replace_analysis(&self, mut extracted: ExtractedText, content_hash: [u8; 32]) -> Self {
         let mut parts = Parts::decode(self);
+        if matches!(parts.kind, BodyKind::File { .. }) {
+            parts.set_readable_text(&extracted);
+        }
         let mut analysis = match &parts.kind {
             BodyKind::File { name, .. } => {
                 add_stored_fields(&mut extracted, &parts.details);

@@ -2,7 +2,8 @@
 
 use sealdex_protocol::codec;
 
-use super::layout::{ContentLocation, Record};
+use super::contents::ContentLocation;
+use super::layout::Record;
 use crate::document::BodyKind;
 
 /// Identifies the labels, the source and the content of a document.
@@ -33,7 +34,7 @@ impl Record {
         let identity = match (content_hash, self.get_content()) {
             (Some(hash), _) => (0, hash.to_vec()),
             (None, ContentLocation::Inline(bytes)) => (1, bytes.into()),
-            (None, ContentLocation::Stored { content_id, .. }) => (2, codec::encode(&content_id)),
+            (None, location) => (2, codec::encode(&location.get_content_id().unwrap_or_default())),
         };
         let name = match self.get_kind() {
             BodyKind::File { name, .. } => Some(name),

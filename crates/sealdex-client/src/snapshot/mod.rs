@@ -3,6 +3,7 @@
 mod active_analyzer;
 mod advance;
 mod catalog;
+mod content_table;
 mod date_stamps;
 mod deletions;
 mod disk_cache;
@@ -32,6 +33,7 @@ pub(crate) use active_analyzer::{ACTIVE_ANALYZER_SETTING, get_active_analyzer};
 pub(crate) use advance::Snapshot;
 use advance::can_keep_catalog;
 pub(crate) use catalog::CatalogView;
+pub(crate) use content_table::encode_content_table;
 pub(crate) use date_stamps::{DateStamp, UpdatedDates};
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals, find_replaced_versions};

@@ -39,12 +39,15 @@ pub(crate) struct RunDescriptor {
     pub pair_count: u64,
     /// What `format` describes, then the records in random order.
     pub data: Extents,
-    /// Whether the run's content objects may also hold contents that are not the run's.
-    pub has_foreign_content: bool,
+    /// Whether a record has the content location of a released format. Unknown without `content_table`.
+    pub has_unpacked_contents: bool,
     /// The run's files hold no document that was deleted before this point.
     pub purged: PurgePoint,
     #[serde(deserialize_with = "deserialize_format")]
     pub format: RunFormat,
+    /// See [`super::content_table`]. The descriptors of released formats end before this field.
+    #[serde(deserialize_with = "deserialize_content_table")]
+    pub content_table: Option<Extents>,
 }
 
 /// Named by the format of the run's segment. A merge rewrites a run of an earlier one. Until then it
@@ -169,6 +172,12 @@ fn deserialize_format<'a, D: Deserializer<'a>>(deserializer: D) -> Result<RunFor
     Ok(RunFormat::deserialize(deserializer).unwrap_or(RunFormat::Segment5))
 }
 
+fn deserialize_content_table<'a, D: Deserializer<'a>>(
+    deserializer: D,
+) -> Result<Option<Extents>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
+}
+
 /// A moment, as a catalog version and by the clock.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct PurgePoint {
@@ -234,6 +243,12 @@ impl RunView {
     /// Whether the index has every term that [`Record::upgrade`] derives.
     pub fn has_current_format(&self) -> bool {
         matches!(self.descriptor.format, RunFormat::Segment9(..))
+    }
+
+    /// Whether a merge has yet to move the run's contents into packs. Until then its objects may
+    /// hold deleted contents.
+    pub fn may_have_unpacked_contents(&self) -> bool {
+        self.descriptor.has_unpacked_contents || self.descriptor.content_table.is_none()
     }
 
     /// Returns `None` until the index is loaded, and for an outdated run.

@@ -93,6 +93,12 @@ impl Tail {
         }
     }
 
+    /// Iterates over the record of every put, superseded ones included.
+    pub fn iter_records(&self) -> impl Iterator<Item = &Record> {
+        let operations = self.updates.iter().flat_map(|(_, update)| &update.operations);
+        operations.flat_map(|operation| &operation.record)
+    }
+
     pub fn list_updated_dates(&self) -> UpdatedDates {
         UpdatedDates::new(&self.updates)
     }

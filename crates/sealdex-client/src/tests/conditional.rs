@@ -185,20 +185,6 @@ async fn update_reads_only_the_sealed_records_that_a_hold_may_cover() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn relabeling_does_not_postpone_the_purge_of_a_shared_object() {
-    let (_servers, client) = start_cluster(1).await;
-    let documents = ["d", "deleted"].map(|id| create_text(id, "", &"lease ".repeat(100)));
-    import_documents(&client, documents.into()).await;
-    client.delete_document("deleted").await.unwrap();
-    tokio::time::sleep(Duration::from_millis(1100)).await;
-    change_labels(&client, "key", "new", "").await.unwrap();
-    client.seal().await.unwrap();
-    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
-    let [old, new] = [0, 1].map(|index| catalog.runs[index].descriptor.purged.unix_seconds);
-    assert_eq!(new, old);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn label_change_during_an_import_does_not_restore_the_replaced_version() {
     let (_servers, client) = start_cluster(1).await;
     client.put_document(create_document("d", "old")).await.unwrap();

@@ -147,7 +147,8 @@ async fn purge_removes_the_bytes_of_a_container_whose_member_is_deleted() {
         let files = servers.data_directory(0).join("files").read_dir().unwrap().flatten();
         files.flat_map(|file| file.metadata()).map(|metadata| metadata.len()).sum()
     };
-    put_container(&client, "box", vec![7; CONTENT_BYTES as usize]).await;
+    put_container(&client, "box", super::contents::create_bytes(CONTENT_BYTES as usize).to_vec())
+        .await;
     let mut split = open_split(&client, "box").await;
     store_members(&mut split, &split_words("a b"), "word").await.unwrap();
     split.finish(true).await.unwrap();

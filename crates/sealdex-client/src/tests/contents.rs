@@ -1,6 +1,8 @@
 //! Streaming, repacking and purging of contents.
 
 use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 
 use super::*;
 
@@ -16,8 +18,11 @@ pub(super) fn create_file(id: &str, content: Content) -> Document {
     Document { body, ..create_document(id, "file") }
 }
 
+/// Returns the same incompressible bytes in each call.
 pub(super) fn create_bytes(length: usize) -> Bytes {
-    (0..length).map(|index| (index % 251 + index / 65_536) as u8).collect()
+    let mut bytes = vec![0; length];
+    StdRng::seed_from_u64(1).fill_bytes(&mut bytes);
+    bytes.into()
 }
 
 #[tokio::test(flavor = "multi_thread")]

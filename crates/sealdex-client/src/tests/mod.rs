@@ -4,6 +4,7 @@ mod bulk_transfers;
 mod commits;
 mod conditional;
 mod containers;
+mod content_migration;
 mod contents;
 mod date_page_model;
 mod date_pages;
@@ -32,6 +33,7 @@ mod optimistic;
 mod overflow_tables;
 mod overlapping_imports;
 mod oversized_records;
+mod packs;
 mod paused_import;
 mod preconditions;
 mod purge_delays;
@@ -40,7 +42,6 @@ mod queries;
 mod query_properties;
 mod races;
 mod reindexing;
-mod relocations;
 mod residents;
 mod restores;
 mod resumed_imports;
@@ -65,7 +66,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use sealdex_testkit::InProcessCluster;
 
-use crate::indexer::{MergePlan, Repacking};
+use crate::indexer::MergePlan;
 use crate::*;
 
 fn create_config(servers: &InProcessCluster) -> ClientConfig {
@@ -179,7 +180,7 @@ async fn read_bytes(client: &Client, document: &StoredDocument) -> Vec<u8> {
 async fn plan_full_merge(client: &Client, depth: u8) -> MergePlan {
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
     let inputs = catalog.runs.iter().map(|run| run.run.id).collect();
-    MergePlan { inputs, depth, weight: 0, repacking: Repacking::Sparse, is_paced: false }
+    MergePlan { inputs, depth, weight: 0, is_purge: false, is_paced: false }
 }
 
 /// Waits until no server is being added or removed.

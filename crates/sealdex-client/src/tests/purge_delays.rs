@@ -1,4 +1,4 @@
-//! Neither a restart nor an unfinished task keeps a deleted content beyond its purge.
+//! No unfinished task keeps a deleted content beyond its purge.
 
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Command, Task};
@@ -56,35 +56,4 @@ async fn compaction_purges_the_copy_of_an_import_that_ends_meanwhile() {
     let cluster = start_cluster(1).await;
     let session = cluster.1.0.cluster.open_session(Task::Import).await.unwrap();
     assert_copy_is_purged(&cluster, session.id, async move { drop(session) }).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn restart_does_not_extend_the_purge_deadline_of_a_relabeled_object() {
-    let (servers, client) = start_cluster(1).await;
-    let documents = ["kept", "deleted"].map(|id| Document {
-        body: Body::Text(format!("{id}{}", " ".repeat(200_000))),
-        ..create_document(id, "all")
-    });
-    import_documents(&client, documents.into()).await;
-    let document = client.get_document("kept").await.unwrap().unwrap();
-    let object = document.record.get_content_extents().0[0].object;
-    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
-    let original_time = catalog.runs[0].descriptor.purged.unix_seconds;
-    // Purge times are in seconds.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    client.delete_document("deleted").await.unwrap();
-    client.seal().await.unwrap();
-    let change = LabelChange::new(&["reviewed".into()], &[]).unwrap();
-    let (attempt, restriction) = (client.begin_attempt(None, None), Restriction::default());
-    let condition = Condition::default();
-    client.change_labels("kept", change, condition, &attempt, &restriction).await.unwrap();
-    merge_runs(&client, 0).await;
-    drop(client);
-
-    let successor = Client::connect(create_config(&servers)).await.unwrap();
-    successor.seal().await.unwrap();
-    let catalog = successor.0.indexer.load_latest_catalog().await.unwrap();
-    let holder = catalog.runs.iter().find(|view| view.run.descriptor.objects.contains(&object));
-    let holder = holder.expect("the relabeled record keeps the object");
-    assert!(holder.descriptor.purged.unix_seconds <= original_time);
 }

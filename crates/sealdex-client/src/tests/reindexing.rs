@@ -31,8 +31,9 @@ async fn read_reindexings(client: &Client) -> Vec<Reindexing> {
     let mut reindexings = Vec::new();
     for document in client.get_outdated_documents(&ids).await.unwrap() {
         let text = String::from_utf8(read_bytes(client, &document).await).unwrap();
+        let content_hash = crate::document::hash_content(text.as_bytes());
         let extracted = ExtractedText { text, ..ExtractedText::default() };
-        reindexings.push(Reindexing { content_hash: [0; 32], document, extracted });
+        reindexings.push(Reindexing { content_hash, document, extracted });
     }
     reindexings
 }

@@ -30,8 +30,7 @@ async fn list_row_runs(client: &Client) -> Vec<sealdex_protocol::RunId> {
 }
 
 async fn merge_row_runs(client: &Client, inputs: Vec<sealdex_protocol::RunId>, depth: u8) {
-    let plan =
-        MergePlan { inputs, depth, weight: 0, repacking: Repacking::Sparse, is_paced: false };
+    let plan = MergePlan { inputs, depth, weight: 0, is_purge: false, is_paced: false };
     assert!(client.0.indexer.merge_runs(&plan).await.unwrap());
 }
 

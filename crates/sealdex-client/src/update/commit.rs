@@ -1,21 +1,23 @@
 //! Stores an update's large parts, and appends it to the log.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Rejection, Update};
 use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
+use sealdex_protocol::pack::ContentUploads;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 
-use super::uploader::Uploaded;
 use crate::attempt::{Guard, RequestDigest};
-use crate::cluster::{Payload, retry_operation};
+use crate::cluster::{Payload, retry_operation, run_blocking};
 use crate::error::check_limit;
 use crate::holds::HoldTable;
-use crate::record::ContentLocation;
+use crate::packs::{InlineContents, Uploaded, check_uploads, select_uploads};
+use crate::record::Record;
 use crate::snapshot::{LoggedOperation, LoggedRule, LoggedUpdate, Resolution};
 use crate::{Attempt, Client, Result};
 
@@ -23,6 +25,8 @@ use crate::{Attempt, Client, Result};
 const MAX_REPLICATED_BYTES: usize = 160 << 10;
 /// A client with a small memory budget takes the tail for full earlier than the log does.
 const BUDGET_BYTES_PER_TAIL_BYTE: usize = 8;
+/// Compressing a byte takes as long as copying this many.
+const COMPRESSION_COST: usize = 8;
 /// After this long the writer leaves the lookup of earlier versions to the readers.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -86,15 +90,22 @@ impl Client {
             self.upload_contents(&mut operations, max_inline_bytes),
             resolve_documents
         );
-        let mut uploaded: Vec<Uploaded> = streamed.iter().cloned().chain(contents?).collect();
+        let uploaded = contents?;
         for operation in &mut operations {
             if let Some(&(run, ordinal)) = resolution.ordinals.get(&operation.get_hash()) {
                 operation.set_superseded(run, ordinal);
             }
         }
 
-        // A relabeled record keeps the content that another update stored.
         let records = operations.iter().flat_map(|operation| &operation.record);
+        let packs = streamed.iter().chain(&uploaded).flat_map(|uploaded| &uploaded.packs);
+        let contents =
+            ContentUploads { packs: select_uploads(records.clone(), packs), sessions: Vec::new() };
+        if read_index.is_none() {
+            check_uploads(records.clone(), &contents)?;
+        }
+        let contents = (!contents.packs.is_empty()).then(|| Arc::new(contents));
+        // A relabeled record keeps a released content where it is.
         let extents = records.flat_map(|record| record.get_content_extents().0);
         let mut objects = BTreeSet::from_iter(extents.map(|extent| extent.object));
         let resolved_version = resolution.version;
@@ -105,14 +116,13 @@ impl Client {
             check_limit("the IDs and keywords of the batch", bytes.len(), MAX_BATCH_RECORD_BYTES)?;
         }
         let record_bytes = pad_length(bytes.len()) as u64;
-        let payload = if bytes.len() <= max_inline_bytes {
-            Payload::Inline(bytes)
+        let (payload, stored) = if bytes.len() <= max_inline_bytes {
+            (Payload::Inline(bytes), None)
         } else {
-            let stored = self.0.uploader.upload_parts(vec![bytes]).await?;
-            uploaded.push(stored.clone());
-            Payload::Stored(stored.extents)
+            let stored = self.0.uploader.upload_records(bytes).await?;
+            (Payload::Stored(stored.extents.clone()), Some(stored))
         };
-        let uploads: Vec<_> = uploaded.iter().flat_map(|stored| stored.uploads.clone()).collect();
+        let uploads: Vec<_> = stored.iter().flat_map(|stored| stored.uploads.clone()).collect();
         objects.extend(uploads.iter().map(|upload| upload.object));
         let records = cluster.servers.encrypt_envelope(Purpose::Update, &[], &payload, objects);
         if let Payload::Stored(_) = payload {
@@ -123,8 +133,9 @@ impl Client {
         let update = Update { records, record_bytes, uploads, read_index };
         let setting = holds.map(HoldTable::get_required_setting);
         let guard = if read_index.is_some() { Guard::Present } else { Guard::Absent };
-        let commit_command =
-            |command| attempt.commit_command(command, (digest, guard), setting.clone());
+        let commit_command = |command| {
+            attempt.commit_records((command, contents.clone()), (digest, guard), setting.clone())
+        };
         let max_tail_bytes = (cluster.memory.get_total_bytes() / BUDGET_BYTES_PER_TAIL_BYTE) as u64;
         let mut result = match cluster.read_state(|state| state.tail_bytes < max_tail_bytes) {
             true => commit_command(Command::Update(update.clone())).await?,
@@ -149,7 +160,7 @@ impl Client {
         }
     }
 
-    /// Moves the contents into objects, unless the whole update fits in the log.
+    /// Moves the contents into a pack, unless the whole update fits in the log.
     async fn upload_contents(
         &self,
         operations: &mut [LoggedOperation],
@@ -160,20 +171,16 @@ impl Client {
         if records.iter().map(|record| record.0.len()).sum::<usize>() <= max_inline_bytes {
             return Ok(None);
         }
-        let (contents, records): (Vec<_>, Vec<_>) = records
-            .into_iter()
-            .filter_map(|record| Some((record.get_oversized_content()?, record)))
-            .unzip();
-        if contents.is_empty() {
+        let byte_count: usize = records.iter().map(|record| record.count_oversized_bytes()).sum();
+        if byte_count == 0 {
             return Ok(None);
         }
-        let uploaded = self.0.uploader.upload_parts(contents.clone()).await?;
-        let mut offset = 0;
-        for (record, content) in records.into_iter().zip(contents) {
-            let extents = uploaded.extents.slice(offset, content.len() as u64);
-            record.set_content(&ContentLocation::from_extents(extents));
-            offset += content.len() as u64;
-        }
+        let copies = Vec::from_iter(records.iter().map(|record| Record::clone(record)));
+        let encode = move || InlineContents::encode(&copies);
+        let contents = run_blocking(COMPRESSION_COST * byte_count, encode).await?;
+        let frames = contents.iter_frames().cloned().collect();
+        let (address, uploaded) = self.0.uploader.upload_frames(frames).await?;
+        contents.set_locations(records, address);
         Ok(Some(uploaded))
     }
 }

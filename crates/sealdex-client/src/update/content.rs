@@ -8,9 +8,10 @@ use sealdex_protocol::command::Task;
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use sha2::{Digest, Sha256};
 
-use super::uploader::{MAX_GROUP_BYTES, write_parts};
+use super::uploader::MAX_GROUP_BYTES;
 use crate::document::{Content, ContentSource};
 use crate::error::check_limit;
+use crate::packs::{PackWriter, Uploaded};
 use crate::{Client, Error, Result};
 
 impl Client {
@@ -40,7 +41,9 @@ impl Client {
         }
         let session = Arc::new(self.0.cluster.open_session(Task::Upload).await?);
         let parts = futures::stream::iter([Ok(prefix.into())]).chain(chunks);
-        let uploaded = write_parts(&self.0.cluster, session, parts).await?;
-        Ok(ContentSource::Uploaded { uploaded, hash: hasher.finalize().into() }.into())
+        let mut writer = PackWriter::new(&self.0.cluster, session.id);
+        let content = writer.append_stream(parts).await?.into();
+        let uploaded = Uploaded::new(writer.finish_uploads().await?, session);
+        Ok(ContentSource::Uploaded { uploaded, content, hash: hasher.finalize().into() }.into())
     }
 }

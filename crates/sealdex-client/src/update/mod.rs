@@ -24,10 +24,11 @@ pub(crate) use prepare::{PreparedBatch, hash_document};
 pub(crate) use request::{Dependency, RecordCache, Records, RowWriter, UpdateRequest};
 use sealdex_protocol::codec;
 pub(crate) use tail_reserve::TailReserve;
-pub(crate) use uploader::{Uploaded, Uploader};
+pub(crate) use uploader::Uploader;
 
 use crate::document::validate_id;
 use crate::holds::HoldTable;
+pub(crate) use crate::packs::Uploaded;
 use crate::record::Record;
 use crate::snapshot::LoggedOperation;
 use crate::{Attempt, Client, Document, Error, Operation, Restriction, Result};

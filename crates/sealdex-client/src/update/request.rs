@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use sealdex_protocol::RunId;
 use sealdex_scheme::keys::DocumentHash;
 
-use super::uploader::Uploaded;
+use crate::packs::Uploaded;
 use crate::record::Record;
 use crate::snapshot::{LoggedOperation, Row, RowView};
 use crate::{Attempt, RequestDigest, Restriction, Result};

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
+use itertools::{Either, Itertools};
 use sealdex_protocol::command::{Task, Upload};
+use sealdex_protocol::pack::Address;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::cluster::{Cluster, Extents, ObjectWriter, SessionGuard};
+use crate::packs::{PackWriter, Uploaded};
 use crate::{Error, Result};
 
 const MAX_QUEUED_UPLOADS: usize = 2048;
@@ -19,24 +21,28 @@ pub(super) const MAX_GROUP_BYTES: usize = 4 << 20;
 /// A session keeps its objects in the catalog, so it is replaced after this long.
 const SESSION_LIFETIME: Duration = Duration::from_secs(10);
 
-/// Durable bytes that no command references yet.
-#[derive(Clone)]
-pub(crate) struct Uploaded {
+/// Records in objects that no command references yet.
+pub(super) struct UploadedRecords {
     pub extents: Extents,
     pub uploads: Vec<Upload>,
     _session: Arc<SessionGuard>,
 }
 
-impl Uploaded {
-    /// Selects those of the `uploads` of `session` that hold `extents`.
-    pub fn from_extents(extents: Extents, uploads: &[Upload], session: Arc<SessionGuard>) -> Self {
-        let is_used = |upload: &&Upload| extents.iter_objects().any(|used| used == upload.object);
-        let uploads = uploads.iter().filter(is_used).cloned().collect();
-        Self { extents, uploads, _session: session }
-    }
+/// The bytes to store, and where to send the result.
+type Queued<T> = (Vec<Bytes>, oneshot::Sender<Result<T>>);
+
+/// A pack must have no record, because it outlives the keys in those.
+enum QueuedUpload {
+    Frames(Queued<(Address, Uploaded)>),
+    Records(Queued<UploadedRecords>),
 }
 
-type QueuedUpload = (Vec<Bytes>, oneshot::Sender<Result<Uploaded>>);
+impl QueuedUpload {
+    fn count_bytes(&self) -> usize {
+        let (Self::Frames((parts, _)) | Self::Records((parts, _))) = self;
+        count_bytes(parts)
+    }
+}
 
 pub(crate) struct Uploader {
     cluster: Arc<Cluster>,
@@ -50,32 +56,29 @@ impl Uploader {
         Self { cluster, queue }
     }
 
-    /// Uploads the concatenation of `parts`.
-    pub async fn upload_parts(&self, parts: Vec<Bytes>) -> Result<Uploaded> {
-        if count_bytes(&parts) > MAX_GROUP_BYTES {
-            let session = Arc::new(self.cluster.open_session(Task::Upload).await?);
-            return write_parts(&self.cluster, session, futures::stream::iter(parts).map(Ok)).await;
-        }
+    /// Uploads the `frames` of contents, and returns the address of the first.
+    pub(super) async fn upload_frames(&self, frames: Vec<Bytes>) -> Result<(Address, Uploaded)> {
         let (sender, receiver) = oneshot::channel();
-        let queued = self.queue.try_send((parts, sender));
-        queued.map_err(|_| Error::Overloaded {
-            reason: format!("{MAX_QUEUED_UPLOADS} uploads are waiting"),
-        })?;
+        self.submit_upload(QueuedUpload::Frames((frames, sender))).await?;
         receiver.await?
     }
-}
 
-pub(super) async fn write_parts(
-    cluster: &Arc<Cluster>,
-    session: Arc<SessionGuard>,
-    mut parts: impl Stream<Item = Result<Bytes>> + Unpin,
-) -> Result<Uploaded> {
-    let mut writer = ObjectWriter::new(&cluster.servers, session.id);
-    let mut extents = Extents::default();
-    while let Some(part) = parts.next().await {
-        extents.append_extents(writer.append_bytes(&part?).await?);
+    pub(super) async fn upload_records(&self, bytes: Bytes) -> Result<UploadedRecords> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_upload(QueuedUpload::Records((vec![bytes], sender))).await?;
+        receiver.await?
     }
-    Ok(Uploaded { extents, uploads: writer.finish_uploads().await?, _session: session })
+
+    async fn submit_upload(&self, upload: QueuedUpload) -> Result<()> {
+        if upload.count_bytes() > MAX_GROUP_BYTES {
+            let session = Arc::new(self.cluster.open_session(Task::Upload).await?);
+            write_group(&self.cluster, Ok(session), vec![upload]).await;
+            return Ok(());
+        }
+        self.queue.try_send(upload).map_err(|_| Error::Overloaded {
+            reason: format!("{MAX_QUEUED_UPLOADS} uploads are waiting"),
+        })
+    }
 }
 
 /// Serves the queue under a sequence of short sessions. No session is open while it is idle.
@@ -101,12 +104,12 @@ async fn group_uploads(cluster: Arc<Cluster>, mut queue: mpsc::Receiver<QueuedUp
                 current.insert((Arc::new(session), Instant::now() + SESSION_LIFETIME)).0.clone()
             }),
         };
-        let mut byte_count = count_bytes(&first.0);
+        let mut byte_count = first.count_bytes();
         let mut group = vec![first];
         while (byte_count < MAX_GROUP_BYTES || session.is_err())
             && let Ok(next) = queue.try_recv()
         {
-            byte_count += count_bytes(&next.0);
+            byte_count += next.count_bytes();
             group.push(next);
         }
         let writer = cluster.clone();
@@ -118,19 +121,69 @@ async fn group_uploads(cluster: Arc<Cluster>, mut queue: mpsc::Receiver<QueuedUp
 }
 
 async fn write_group(
-    cluster: &Arc<Cluster>,
+    cluster: &Cluster,
     session: Result<Arc<SessionGuard>>,
     group: Vec<QueuedUpload>,
 ) {
-    let parts: Vec<_> = group.iter().flat_map(|(parts, _)| parts).cloned().map(Ok).collect();
-    let result = async { write_parts(cluster, session?, futures::stream::iter(parts)).await }.await;
-    let mut offset = 0;
-    for (parts, sender) in group {
-        let length = count_bytes(&parts) as u64;
-        let select_part =
-            |all: Uploaded| Uploaded { extents: all.extents.slice(offset, length), ..all };
-        _ = sender.send(result.clone().map(select_part));
-        offset += length;
+    let (frames, records): (Vec<_>, Vec<_>) =
+        group.into_iter().partition_map(|upload| match upload {
+            QueuedUpload::Frames(queued) => Either::Left(queued),
+            QueuedUpload::Records(queued) => Either::Right(queued),
+        });
+    tokio::join!(
+        write_frames(cluster, session.clone(), frames),
+        write_records(cluster, session, records)
+    );
+}
+
+async fn write_frames(
+    cluster: &Cluster,
+    session: Result<Arc<SessionGuard>>,
+    group: Vec<Queued<(Address, Uploaded)>>,
+) {
+    let (frames, senders): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+    let write = async {
+        let session = session?;
+        let (mut writer, mut addresses) = (PackWriter::new(cluster, session.id), Vec::new());
+        for frames in frames {
+            addresses.push(writer.append_frames(&frames).await?);
+        }
+        let uploaded = Uploaded::new(writer.finish_uploads().await?, session);
+        Ok(addresses.into_iter().map(|address| (address, uploaded.clone())).collect())
+    };
+    send_results(senders, write.await);
+}
+
+async fn write_records(
+    cluster: &Cluster,
+    session: Result<Arc<SessionGuard>>,
+    group: Vec<Queued<UploadedRecords>>,
+) {
+    let (parts, senders): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+    let write = async {
+        let session = session?;
+        let (mut writer, mut all_extents) =
+            (ObjectWriter::new(&cluster.servers, session.id), Vec::new());
+        for bytes in parts.iter().flatten() {
+            all_extents.push(writer.append_bytes(bytes).await?);
+        }
+        let uploads = writer.finish_uploads().await?;
+        let create_result = |extents| UploadedRecords {
+            extents,
+            uploads: uploads.clone(),
+            _session: session.clone(),
+        };
+        Ok(all_extents.into_iter().map(create_result).collect())
+    };
+    send_results(senders, write.await);
+}
+
+fn send_results<T>(senders: Vec<oneshot::Sender<Result<T>>>, results: Result<Vec<T>>) {
+    match results {
+        Ok(results) => {
+            senders.into_iter().zip(results).for_each(|(sender, next)| _ = sender.send(Ok(next)))
+        }
+        Err(error) => senders.into_iter().for_each(|sender| _ = sender.send(Err(error.clone()))),
     }
 }
 

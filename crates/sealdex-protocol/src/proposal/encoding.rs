@@ -20,6 +20,7 @@ use crate::codec::{self, VERSION_MARKER, read_field, read_version};
 use crate::command::Command;
 use crate::ids::RequestId;
 use crate::job::JobCondition;
+use crate::pack::ContentUploads;
 use crate::version::Version;
 
 /// Is encoded where log format 5 has `first_index`, which never has this value.
@@ -40,6 +41,7 @@ struct Body {
     fence: Option<RequestId>,
     cancellation_id: Option<RequestId>,
     job: Option<Arc<JobCondition>>,
+    contents: Option<Arc<ContentUploads>>,
     command: Arc<Command>,
 }
 
@@ -65,6 +67,7 @@ impl From<Proposal> for EncodedProposal {
                 fence,
                 cancellation_id,
                 job,
+                contents,
             } = proposal.clone();
             let gateway = proposal.get_authenticator().map(|found| (found.author, found.seen));
             let body = Body {
@@ -74,6 +77,7 @@ impl From<Proposal> for EncodedProposal {
                 fence,
                 cancellation_id,
                 job,
+                contents,
                 command,
             };
             codec::encode(&body).into()
@@ -192,8 +196,16 @@ fn read_versioned_fields<'de, A: SeqAccess<'de>>(
 ) -> Result<EncodedProposal, A::Error> {
     let version = read_version(fields)?;
     let (body, tag): (Bytes, Option<Digest>) = read_field(fields)?;
-    let Body { gateway, first_index, required_setting, fence, cancellation_id, job, command } =
-        codec::decode(&body).map_err(de::Error::custom)?;
+    let Body {
+        gateway,
+        first_index,
+        required_setting,
+        fence,
+        cancellation_id,
+        job,
+        contents,
+        command,
+    } = codec::decode(&body).map_err(de::Error::custom)?;
     let origin = match (gateway, tag) {
         (Some((author, seen)), Some(tag)) => Origin::Gateway(Authenticator { author, seen, tag }),
         (None, None) => Origin::Unauthenticated,
@@ -209,6 +221,7 @@ fn read_versioned_fields<'de, A: SeqAccess<'de>>(
         fence,
         cancellation_id,
         job,
+        contents,
         origin,
     };
     Ok(EncodedProposal { proposal, body: Some(body) })

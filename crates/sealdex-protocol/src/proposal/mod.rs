@@ -11,6 +11,7 @@ use crate::chain::{ChainHead, Digest};
 use crate::command::Command;
 use crate::ids::RequestId;
 use crate::job::JobCondition;
+use crate::pack::ContentUploads;
 use crate::version::Version;
 
 /// A command with what the servers need to apply it at most once.
@@ -39,6 +40,8 @@ pub struct Proposal {
     pub cancellation_id: Option<RequestId>,
     /// The command is rejected with `JobChanged` unless this holds.
     pub job: Option<Arc<JobCondition>>,
+    /// Applies together with the command.
+    pub contents: Option<Arc<ContentUploads>>,
     /// Who created the proposal.
     pub origin: Origin,
 }
@@ -103,6 +106,7 @@ impl Proposal {
             fence: None,
             cancellation_id: None,
             job: None,
+            contents: None,
             origin,
         }
     }

@@ -10,6 +10,8 @@ mod key_rotation;
 mod members;
 mod object_table;
 mod objects;
+mod pack_table;
+mod packs;
 mod permissions;
 mod publication;
 mod repair;
@@ -23,6 +25,7 @@ pub use format5::Format5State;
 pub use job_table::JobTable;
 pub use key_rotation::KeyRotation;
 pub use object_table::ObjectTable;
+pub use pack_table::PackTable;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, Envelope, FileId, ObjectLayout};
@@ -86,6 +89,8 @@ pub struct Version10Fields {
     pub jobs: JobTable,
     /// See [`Command::SetDeduplicationWindow`].
     deduplication_window: Option<u64>,
+    /// Where the contents are.
+    pub packs: PackTable,
 }
 
 /// The sum of [`TailEntry::count_inline_bytes`] over the tail, from its first use until a seal.
@@ -156,10 +161,14 @@ impl ClusterState {
         {
             return Err(Rejection::Conflict);
         }
+        if let Some(contents) = &proposal.contents {
+            self.check_content_uploads(contents, &proposal.command)?;
+        }
         let removed = match &proposal.job {
             Some(condition) => self.apply_in_job(&proposal.command, condition)?,
             None => self.apply(&proposal.command)?,
         };
+        proposal.contents.iter().for_each(|contents| self.add_packs(contents));
         self.version = self.version.max(proposal.version);
         if proposal.origin == Origin::Format5 {
             self.initialize_format6_fields();
@@ -241,6 +250,7 @@ impl ClusterState {
                 let length = (*length).clamp(MIN_DEDUPLICATION_WINDOW, DEDUPLICATION_WINDOW);
                 self.added.deduplication_window = Some(length);
             }
+            Command::ReplacePacks(replacement) => self.replace_packs(replacement, &mut removed)?,
             Command::RequestPurge => self.purge_index = index,
             Command::Checkpoint(_) => self.is_adopted = true,
             Command::VerifyLayout(verification) => {

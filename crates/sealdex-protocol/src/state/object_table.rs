@@ -10,7 +10,7 @@ use crate::ObjectId;
 use crate::catalog::{FileId, ObjectLayout};
 use crate::command::{Rejection, Upload};
 
-/// The objects that a run, a deletion delta, a tail entry, a setting or a session references.
+/// The objects that a run, a deletion delta, a tail entry, a setting, a pack or a session references.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ObjectTable(BTreeMap<ObjectId, ObjectEntry>);
 

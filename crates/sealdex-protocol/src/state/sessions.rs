@@ -53,6 +53,7 @@ impl ClusterState {
         let mut pinned_objects = BTreeSet::new();
         match task {
             Task::Seal if self.has_task(task) => return Err(Rejection::TaskClaimed),
+            Task::Repack(interval) => self.check_repack_claim(interval)?,
             Task::Seal => self.min_read_index = index,
             Task::Scan => {
                 pinned_objects.extend(self.iter_envelopes().flat_map(|next| &next.objects));

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
 use futures::StreamExt;
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Task;
@@ -12,9 +11,9 @@ use super::label_keeper::LabelKeeper;
 use super::lines::{PendingLines, PendingPart};
 use super::plan::{Part, compute_max_shared_bytes, plan_parts};
 use super::spool::Spool;
-use crate::cluster::{ObjectWriter, run_blocking};
+use crate::cluster::run_blocking;
 use crate::indexer::Indexer;
-use crate::record::ContentLocation;
+use crate::packs::{PackWriter, select_uploads};
 use crate::snapshot::HashedRecord;
 use crate::update::Uploaded;
 use crate::{Error, Result};
@@ -75,7 +74,7 @@ impl Chunk {
             return Ok(());
         }
         let session = cluster.open_session(Task::Import).await?;
-        let mut writer = ObjectWriter::new(&cluster.servers, session.id);
+        let mut writer = PackWriter::new(cluster, session.id);
         let spills = self.read_spills(part, &mut writer).await?;
         let content_uploads = writer.finish_uploads().await?;
         let content_check = self.import.content_check.get().cloned();
@@ -125,12 +124,9 @@ impl Chunk {
                 Some(part.target),
             )
             .await?;
-        pending.other_uploads = content_uploads;
-        let objects = HashSet::from_iter(pending.runs.iter().flat_map(|run| &run.objects));
-        let streamed = self.streamed.iter().flat_map(|stored| &stored.uploads);
-        pending
-            .other_uploads
-            .extend(streamed.filter(|upload| objects.contains(&upload.object)).cloned());
+        let records = pending.runs.iter().flat_map(|run| &run.records).map(|new| &new.record);
+        let streamed = self.streamed.iter().flat_map(|stored| &stored.packs);
+        pending.contents.packs.extend(select_uploads(records, streamed.chain(&content_uploads)));
         pending.label_keeper = label_keeper;
         pending.excludes_conditional_updates = excludes_conditional_updates;
         let buckets = part.buckets.start as u8..=(part.buckets.end - 1) as u8;
@@ -143,7 +139,7 @@ impl Chunk {
     async fn read_spills(
         &self,
         part: &Part,
-        writer: &mut ObjectWriter,
+        writer: &mut PackWriter,
     ) -> Result<Vec<Vec<HashedRecord>>> {
         let mut spills = vec![Vec::new(); self.spool.count_spills()];
         let max_bytes = compute_max_shared_bytes(self.indexer.workers.get_max_build_weight());
@@ -154,17 +150,10 @@ impl Chunk {
             let read = run_blocking(usize::MAX, move || spool.read_records(spill_index, buckets));
             let mut records = read.await??;
             if part.size.content_bytes > max_bytes {
-                for record_index in shuffle_indexes(records.len()) {
-                    let record = &mut records[record_index].record;
-                    let location = match record.get_oversized_content() {
-                        Some(bytes) => {
-                            ContentLocation::from_extents(writer.append_bytes(&bytes).await?)
-                        }
-                        None => record.get_content(),
-                    };
-                    // This copies every record, and so frees the block that holds the contents.
-                    record.set_content(&location);
-                    tokio::task::coop::consume_budget().await;
+                writer.pack_inline_contents(&mut records).await?;
+                // This frees the block that holds the contents.
+                for HashedRecord { record, .. } in &mut records {
+                    record.0 = record.0.to_vec().into();
                 }
             }
             spills[spill_index] = records;

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use sealdex_protocol::command::{Command, Publication, Rejection};
+use sealdex_protocol::pack::ContentUploads;
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::keys::DocumentHash;
 
@@ -201,7 +202,7 @@ impl ImportJob {
     /// After a [`Rejection::Conflict`], the part needs a new plan.
     pub async fn commit_publication(
         &self,
-        publication: Publication,
+        (publication, contents): (Publication, ContentUploads),
         step: NextStep,
         required_setting: Option<SettingVersion>,
     ) -> Result<Result<(), Rejection>> {
@@ -210,9 +211,11 @@ impl ImportJob {
         }
         self.may_have_published.store(true, Relaxed);
         let attempt = self.fence.get_step().with_fixed_job_step(step);
-        let (command, identity) =
-            (Command::Publish(publication), (attempt.hash_request(&[]), Guard::Absent));
-        Ok(match attempt.commit_command(command, identity, required_setting).await? {
+        let (command, identity) = (
+            (Command::Publish(publication), Some(contents.into())),
+            (attempt.hash_request(&[]), Guard::Absent),
+        );
+        Ok(match attempt.commit_records(command, identity, required_setting).await? {
             Err(Rejection::JobChanged) => Err(Rejection::Conflict),
             result => result.map(drop),
         })

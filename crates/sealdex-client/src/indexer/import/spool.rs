@@ -56,7 +56,7 @@ impl Spool {
             let header = record.get_header();
             let hash = self.keys.hash_document_id(header.id);
             let bucket = usize::from(get_bucket(hash));
-            let content_bytes = record.get_oversized_content().map_or(0, |content| content.len());
+            let content_bytes = record.count_oversized_bytes();
             let size = &mut self.bucket_sizes[bucket];
             size.document_count += 1;
             size.weight += policy::get_weight(1, record.count_weighted_pairs());

@@ -9,8 +9,6 @@ use std::collections::BTreeMap;
 
 use sealdex_protocol::{RunId, Shard};
 
-use super::contents::Repacking;
-
 /// The largest mean weight of a leaf, which bounds the memory of a segment build.
 const MAX_LEAF_WEIGHT: u64 = 64_000_000;
 /// Data is spread over more leaves only while each keeps this weight.
@@ -47,16 +45,17 @@ pub(crate) struct MergePlan {
     /// The depth of the output runs.
     pub depth: u8,
     pub weight: u64,
-    pub repacking: Repacking,
+    /// Whether it drops deleted documents or a released format, and so cannot be postponed.
+    pub is_purge: bool,
     /// Whether it is a large merge or split that is barely due, and so can wait its turn.
     pub is_paced: bool,
 }
 
 impl MergePlan {
     /// Plans to rewrite `run` by itself, at its depth.
-    pub fn from_run(run: &RunSummary, repacking: Repacking) -> Self {
+    pub fn from_run(run: &RunSummary) -> Self {
         let (inputs, depth) = (vec![run.id], run.shard.depth);
-        Self { inputs, depth, weight: run.weight, repacking, is_paced: false }
+        Self { inputs, depth, weight: run.weight, is_purge: true, is_paced: false }
     }
 }
 
@@ -185,7 +184,7 @@ pub(crate) fn plan_merges(
             plans.push(MergePlan {
                 depth,
                 weight,
-                repacking: if is_purge { Repacking::Purge } else { Repacking::Sparse },
+                is_purge,
                 is_paced: is_routine && !is_purge && weight >= MIN_PACED_WEIGHT,
                 inputs: inputs.iter().map(|run| run.id).collect(),
             });
@@ -202,7 +201,7 @@ pub(crate) fn add_routine_rewrites<'a>(
     for run in runs {
         if !plans.iter().any(|plan| plan.inputs.contains(&run.id)) {
             let is_paced = run.weight >= MIN_PACED_WEIGHT;
-            plans.push(MergePlan { is_paced, ..MergePlan::from_run(run, Repacking::Sparse) });
+            plans.push(MergePlan { is_paced, is_purge: false, ..MergePlan::from_run(run) });
         }
     }
 }

@@ -203,7 +203,7 @@ fn overdue_run_does_not_wait_for_a_split_above_it() {
     runs[0].needs_rewrite = true;
     runs.push(create_run(Shard::ROOT, MAX_MERGE_WEIGHT / 2, false));
     let plans = plan_merges(&runs, 9, MAX_MERGE_WEIGHT);
-    let plans = Vec::from_iter(plans.into_iter().map(|plan| (plan.inputs, plan.repacking)));
-    let split = (vec![runs.last().unwrap().id], Repacking::Sparse);
-    assert_eq!(plans, [split, (vec![runs[0].id], Repacking::Purge)]);
+    let plans = Vec::from_iter(plans.into_iter().map(|plan| (plan.inputs, plan.is_purge)));
+    let split = (vec![runs.last().unwrap().id], false);
+    assert_eq!(plans, [split, (vec![runs[0].id], true)]);
 }

@@ -186,6 +186,7 @@ fn may_be_acknowledged(command: &Command) -> bool {
         Command::Update(_)
         | Command::ReserveUpdate(_)
         | Command::Publish(_)
+        | Command::ReplacePacks(_)
         | Command::PutSetting { .. }
         | Command::PutLargeSetting { .. }
         | Command::RotateKey(_) => true,

@@ -1,9 +1,44 @@
-//! Neither a document whose labels keep changing nor a later scan keeps a replaced object.
+//! The contents of released formats move into packs. Neither a document whose labels keep changing
+//! nor a later scan keeps a replaced object.
 
+use bytes::Bytes;
 use sealdex_protocol::ObjectId;
-use sealdex_protocol::command::Task;
+use sealdex_protocol::codec;
+use sealdex_protocol::command::{Command, Task, Update};
+use sealdex_protocol::limits::OBJECT_BYTES;
+use sealdex_scheme::keys::Purpose;
 
+use super::contents::{create_bytes, create_file};
+use super::packs::get_pack_object;
 use super::*;
+use crate::cluster::{ObjectWriter, Payload};
+use crate::record::{ContentLocation, Record};
+use crate::snapshot::{LoggedOperation, LoggedUpdate};
+
+/// Stores and seals `records` as a released format did, and returns the objects of their contents.
+async fn store_unpacked(client: &Client, records: Vec<Record>) -> Vec<ObjectId> {
+    let cluster = &client.0.cluster;
+    let session = cluster.open_session(Task::Upload).await.unwrap();
+    let mut writer = ObjectWriter::new(&cluster.servers, session.id);
+    let mut operations = Vec::new();
+    for mut record in records {
+        let bytes = record.get_content().get_oversized_bytes().unwrap().clone();
+        let extents = writer.append_bytes(&bytes).await.unwrap();
+        record.set_content(ContentLocation::Stored { content_id: rand::random(), extents });
+        let hash = cluster.keys.hash_document_id(record.get_header().id);
+        operations.push(LoggedOperation::new(hash, Some(record)));
+    }
+    let uploads = writer.finish_uploads().await.unwrap();
+    let objects = Vec::from_iter(uploads.iter().map(|upload| upload.object));
+    let update = codec::encode(&LoggedUpdate { operations, resolved_version: 0, guard: None });
+    let payload = Payload::Inline(update.into());
+    let records = cluster.servers.encrypt_envelope(Purpose::Update, &[], &payload, objects.clone());
+    let update = Update { records, record_bytes: 1, uploads, read_index: None };
+    cluster.propose_command(Command::Update(update)).await.unwrap().unwrap();
+    cluster.propose_command(Command::CloseSession(session.id)).await.unwrap().unwrap();
+    client.seal().await.unwrap();
+    objects
+}
 
 fn create_text(id: &str) -> String {
     format!("{id}{}", " ".repeat(200_000))
@@ -13,9 +48,8 @@ fn create_text(id: &str) -> String {
 async fn store_shared_object(client: &Client) -> ObjectId {
     let documents = ["kept", "deleted"]
         .map(|id| Document { body: Body::Text(create_text(id)), ..create_document(id, "all") });
-    import_documents(client, documents.into()).await;
-    let document = client.get_document("kept").await.unwrap().unwrap();
-    document.record.get_content_extents().0[0].object
+    let records = documents.iter().map(|document| Record::encode(document).unwrap());
+    store_unpacked(client, records.collect()).await[0]
 }
 
 fn has_object(client: &Client, object: ObjectId) -> bool {
@@ -63,12 +97,12 @@ async fn compaction_removes_the_object_of_a_document_whose_labels_keep_changing(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deadline_removes_the_object_of_a_document_whose_labels_keep_changing() {
-    let servers = InProcessCluster::start(1).await;
+    let (servers, client) = start_cluster(1).await;
     let mut config = create_config(&servers);
     config.indexer = IndexerConfig { enabled: true, purge_deadline_seconds: 8, ..config.indexer };
-    let client = Client::connect(config).await.unwrap();
     let object = store_shared_object(&client).await;
     change_labels_during(&client, async {
+        let _scheduler = Client::connect(config).await.unwrap();
         client.delete_document("deleted").await.unwrap();
         wait_until(async || !has_object(&client, object)).await;
     })
@@ -98,7 +132,7 @@ async fn compact_during_merge<'a>(
     compactor: &'a Client,
     retain_copy: impl Future<Output = ()>,
 ) -> (ObjectId, impl Future<Output = Result<()>> + Unpin + 'a) {
-    let original = store_shared_object(client).await;
+    store_shared_object(client).await;
     let indexer = &client.0.indexer;
     let merge = indexer.prepare_merge(&plan_full_merge(client, 0).await).await.unwrap();
     client.delete_document("deleted").await.unwrap();
@@ -106,13 +140,8 @@ async fn compact_during_merge<'a>(
     let mut compaction = Box::pin(compactor.compact());
     assert!(tokio::time::timeout(Duration::from_secs(1), &mut compaction).await.is_err());
     assert!(indexer.publish_if_claimed(merge).await.unwrap());
-    let mut copy = original;
-    wait_until(async || {
-        let document = client.get_document("kept").await.unwrap().unwrap();
-        copy = document.record.get_content_extents().0[0].object;
-        copy != original
-    })
-    .await;
+    wait_until(async || get_pack_object(client, "kept").await.is_some()).await;
+    let copy = get_pack_object(client, "kept").await.unwrap();
     retain_copy.await;
     (copy, compaction)
 }
@@ -141,16 +170,47 @@ async fn compaction_waits_for_a_scan_that_pins_the_copy_of_an_earlier_merge() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn deadline_removes_the_relabeled_copy_of_an_earlier_merge() {
+async fn seal_of_a_relabeled_record_makes_its_migration_due_on_any_client() {
     let (servers, client) = start_cluster(1).await;
-    let compactor = Client::connect(create_config(&servers)).await.unwrap();
-    let relabel = change_labels_during(&client, async {});
-    let (copy, compaction) = compact_during_merge(&client, &compactor, relabel).await;
-    drop(compaction);
-    let mut config = create_config(&servers);
-    config.indexer = IndexerConfig { enabled: true, purge_deadline_seconds: 8, ..config.indexer };
-    let _scheduler = Client::connect(config).await.unwrap();
-    change_labels_during(&client, wait_until(async || !has_object(&client, copy))).await;
+    let object = store_shared_object(&client).await;
+    change_labels_during(&client, async {}).await;
+    merge_runs(&client, 0).await;
+    drop(client);
+
+    let successor = connect_client(&servers).await;
+    successor.seal().await.unwrap();
+    let catalog = successor.0.indexer.load_latest_catalog().await.unwrap();
+    let holder = catalog.runs.iter().find(|view| view.run.descriptor.objects.contains(&object));
+    let holder = holder.expect("the relabeled record keeps the object").run.id;
+    let plans = successor.0.indexer.plan_merges(&catalog, 0);
+    assert!(plans.iter().any(|plan| plan.is_purge && plan.inputs.contains(&holder)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn migration_keeps_versions_and_reads_in_progress() {
+    let (_servers, client) = start_cluster(1).await;
+    let (large, small) = (create_bytes(OBJECT_BYTES + 5000), create_bytes(3000));
+    // The first release stored no hash of a content.
+    let header = ("unhashed", 1u8, 0u32, 0u32, Bytes::new());
+    let unhashed = (header, BodyKind::Text, ContentLocation::Inline(small.clone()));
+    let records = vec![
+        Record::encode(&create_file("large", large.clone().into())).unwrap(),
+        Record(codec::encode(&unhashed).into()),
+    ];
+    let objects = store_unpacked(&client, records).await;
+    let mut earlier = Vec::new();
+    for id in ["large", "unhashed"] {
+        earlier.push(client.get_document(id).await.unwrap().unwrap());
+    }
+    client.compact().await.unwrap();
+    assert!(!objects.iter().any(|&object| has_object(&client, object)));
+    for (before, expected) in earlier.iter().zip([large, small]) {
+        let after = client.get_document(&before.id).await.unwrap().unwrap();
+        assert_eq!(after.get_version(), before.get_version());
+        assert_eq!(after.compute_version_hash(), before.compute_version_hash());
+        assert!(read_bytes(&client, &after).await == expected);
+        assert!(read_bytes(&client, before).await == expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
