@@ -13,6 +13,7 @@ mod packing;
 mod policy;
 mod publish;
 mod purge;
+mod purge_schedule;
 mod reencryption;
 mod relocation;
 mod resident_set;
@@ -135,11 +136,13 @@ impl Indexer {
 
     /// Whether garbage from `unix_seconds` must be removed from the shard at `shard_position`.
     fn is_overdue(&self, unix_seconds: u64, shard_position: f64) -> bool {
-        // Half of the deadline is left for the merge and for the servers' purge. Later shards are
-        // due earlier, so that the runs of one import are not rewritten at once.
-        let fraction = 0.5 - shard_position / 8.0;
-        let max_age = (self.config.purge_deadline_seconds as f64 * fraction) as u64;
-        get_unix_seconds().abs_diff(unix_seconds) >= max_age
+        let deadline_seconds = self.config.purge_deadline_seconds;
+        purge_schedule::is_overdue(
+            deadline_seconds,
+            shard_position,
+            unix_seconds,
+            get_unix_seconds(),
+        )
     }
 
     pub async fn load_latest_catalog(&self) -> Result<Arc<CatalogView>> {
