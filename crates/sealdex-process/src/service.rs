@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use sealdex_transport::priority::ThreadPriority;
+use sealdex_transport::priority::{ThreadPriority, share_read_activity};
 use tokio_util::sync::CancellationToken;
 
 use crate::address::Address;
 use crate::allocator::{adapt_to_address_space_limit, start_purge_thread};
-use crate::files::create_private_directory;
+use crate::files::{create_private_directory, open_for_append};
 use crate::startup::{reserve_file_descriptors, run_main, watch_termination_signals};
 use crate::supervisor_lock::watch_supervisor;
 use crate::threads::choose_thread_count;
@@ -67,6 +67,7 @@ impl ServiceArguments {
         let shutdown = watch_termination_signals()?;
         if let Some(path) = &self.supervisor_lock {
             watch_supervisor(path, shutdown.clone())?;
+            share_read_activity(open_for_append(&path.with_file_name("reads.lock"))?);
         }
         Ok(shutdown)
     }

@@ -9,7 +9,6 @@ use sealdex_process::{Address, ServiceArguments};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{ClusterId, ServerAddress};
-use sealdex_transport::priority::separate_cores_permanently;
 use sealdex_transport::tls::TlsIdentity;
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +38,6 @@ pub struct ServerSettings {
 
 /// Runs the server of `arguments.bundle` until it is told to stop.
 pub async fn run_server_from_bundle(arguments: ServiceArguments) -> Result<()> {
-    separate_cores_permanently();
     let settings: ServerSettings = read_json_file(&arguments.bundle.join(SERVER_SETTINGS_FILE))?;
     let shutdown = arguments.watch_for_shutdown()?;
     let config = ServerConfig {

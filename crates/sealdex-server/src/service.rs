@@ -108,6 +108,7 @@ impl Service {
     }
 
     async fn evaluate_requests(&self, lane: Lane, requests: Vec<SegmentRequest>) -> Response {
+        sealdex_transport::priority::record_read();
         let witness = self.log.get_handle().ok().map(|log| log.get_witness());
         let replies = match self.get_storage() {
             _ if requests.is_empty() => Vec::new(),
@@ -191,6 +192,7 @@ impl Handler for Service {
         Ok(match request {
             Request::Evaluate(requests) => self.evaluate_requests(lane, requests).await,
             Request::Sync { after_index } => {
+                sealdex_transport::priority::record_read();
                 Response::Synced(self.log.get_handle()?.get_changes(after_index, false)?)
             }
             Request::DownloadBacklog { after_index } => {

@@ -5,7 +5,6 @@
 //! `journal/decisions/search/search-pauses.md` and `journal/decisions/resources/core-separation.md` have the measurements.
 
 use std::sync::Once;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,11 +12,9 @@ use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 
 use super::restriction::{Restriction, RestrictionPolicy};
-use super::workload::{IS_ALWAYS_SEPARATED, READ_COUNT, ThreadPriority};
+use super::workload::{ThreadPriority, sample_read_activity};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// Fewer reads than this in a sample end the restriction.
-const MIN_READS_PER_SAMPLE: u32 = 40;
 
 static REGISTRY: Mutex<Registry> =
     Mutex::new(Registry { threads: Vec::new(), restriction: Restriction::NONE });
@@ -52,9 +49,7 @@ fn monitor_load() {
     let mut policy = RestrictionPolicy::default();
     loop {
         std::thread::sleep(SAMPLE_INTERVAL);
-        let is_separated = READ_COUNT.swap(0, Ordering::Relaxed) >= MIN_READS_PER_SAMPLE
-            || IS_ALWAYS_SEPARATED.load(Ordering::Relaxed);
-        let restriction = if is_separated {
+        let restriction = if sample_read_activity() {
             let read_statistics = || std::fs::read_to_string("/proc/stat").unwrap_or_default();
             policy.choose_restriction(&list_allowed_cores(), read_statistics)
         } else {

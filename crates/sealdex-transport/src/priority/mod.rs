@@ -12,7 +12,7 @@ mod workload;
 
 use std::sync::LazyLock;
 
-pub use workload::{ThreadPriority, record_read, separate_cores_permanently};
+pub use workload::{ThreadPriority, record_read, share_read_activity};
 
 /// Returns the number of cores of the process, even on a thread that is restricted to fewer.
 pub fn get_core_count() -> usize {
