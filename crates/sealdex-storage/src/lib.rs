@@ -8,6 +8,7 @@ mod object_check;
 mod object_reader;
 mod object_writer;
 pub mod repair_plan;
+mod segment_file;
 mod segment_writer;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::storage_message::{ChunkSource, FileKey, StorageRequest, StorageResponse};
 use sealdex_protocol::{ObjectId, SegmentId, ServerAddress};
 use sealdex_transport::{CallError, Connections, Lane};
+pub use segment_file::{SegmentFile, SegmentSink};
 pub use segment_writer::write_segment;
 
 /// Transfers up to this size use [`Lane::Interactive`], so that they do not queue behind chunks.
@@ -40,6 +42,8 @@ pub enum StorageError {
     ObjectUnreadable { object: ObjectId, cause: Failures },
     #[error("no server stored segment {segment}: {cause}")]
     SegmentNotStored { segment: SegmentId, cause: Failures },
+    #[error("cannot read the temporary file of segment {segment}: {reason}")]
+    SegmentFileUnreadable { segment: SegmentId, reason: String },
     #[error("erasure coding failed: {0}")]
     Coding(#[from] reed_solomon_simd::Error),
 }

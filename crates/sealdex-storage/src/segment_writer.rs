@@ -4,10 +4,10 @@
 //! all of their connections. The other replicas fetch the chunk from its first recipient.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::membership::{Member, Membership};
@@ -21,6 +21,7 @@ use sealdex_transport::{CallError, Connections, Lane};
 use tokio::sync::{OnceCell, SetOnce};
 use tokio_util::sync::CancellationToken;
 
+use super::segment_file::SegmentFile;
 use super::{Failures, StorageError, call_storage, estimate_transfer_time, health, read_file};
 
 /// The least time after which a substitute is started for an unfinished replica.
@@ -36,13 +37,16 @@ pub async fn write_segment(
     session: SessionId,
     segment: SegmentId,
     shard: Shard,
-    data: Bytes,
+    data: impl Into<SegmentFile>,
     replica_count: usize,
 ) -> Result<Vec<ServerId>, StorageError> {
-    let length = data.len() as u64;
+    let data = data.into();
+    let length = data.get_length();
     let chunks = vec![Chunk::default(); length.div_ceil(CHUNK_BYTES) as usize];
     let stripes = Vec::from_iter((0..replica_count).map(|_| CancellationToken::new()));
-    let writer = &SegmentWriter { connections, session, segment, data, chunks, stripes };
+    let read_error = OnceLock::new();
+    let writer =
+        &SegmentWriter { connections, session, segment, data, read_error, chunks, stripes };
     let mut candidates = Vec::from_iter(
         placement::rank_servers(membership, shard)
             .into_iter()
@@ -83,6 +87,9 @@ pub async fn write_segment(
         let Some((member, result)) = upload else {
             return Err(StorageError::SegmentNotStored { segment, cause });
         };
+        if let Some(error) = writer.read_error.get() {
+            return Err(StorageError::SegmentFileUnreadable { segment, reason: error.to_string() });
+        }
         awaited.remove(&member.id);
         match result {
             Ok(()) => replicas.push(member),
@@ -113,7 +120,9 @@ struct SegmentWriter<'a> {
     connections: &'a Connections,
     session: SessionId,
     segment: SegmentId,
-    data: Bytes,
+    data: SegmentFile,
+    /// No server is to blame for it, so it ends the whole upload.
+    read_error: OnceLock<std::io::Error>,
     chunks: Vec<Chunk>,
     /// Replica `i` is the first recipient of stripe `i`, until it stalls or ends and that is cancelled.
     stripes: Vec<CancellationToken>,
@@ -132,7 +141,7 @@ impl SegmentWriter<'_> {
         let _release_stripe = self.stripes.get(stripe).map(CancellationToken::drop_guard_ref);
         let file = NewFile {
             key: FileKey::for_segment(self.segment),
-            length: self.data.len() as u64,
+            length: self.data.get_length(),
             session: self.session,
             server: member.id,
             is_repair: false,
@@ -183,10 +192,9 @@ impl SegmentWriter<'_> {
 
     /// Fails unless `member` has received the true hash, against which it checks the other bytes.
     async fn check_trailer(&self, member: &Member, file: NewFile) -> Result<(), CallError> {
-        let offset = self.data.len() - TRAILER_BYTES;
-        let range = offset as u64..file.length;
+        let range = file.length - TRAILER_BYTES as u64..file.length;
         let trailer = read_file(self.connections, &member.address, file.key, range, Lane::Bulk);
-        if trailer.await? != self.data[offset..] {
+        if trailer.await? != self.data.trailer {
             return Err(ServerError::Corrupt {
                 reason: "a replica has altered the trailer".into(),
             }
@@ -213,13 +221,19 @@ impl SegmentWriter<'_> {
         uses_peers: &AtomicBool,
     ) -> Result<(), CallError> {
         let range = file.get_chunk_range(chunk_index);
-        let chunk = self.data.slice(range.start as usize..range.end as usize);
         let send_request = |source: ChunkSource| {
             let request = StorageRequest::WriteChunk { file, chunk_index, source };
-            let call = call_storage(self.connections, &member.address, request, chunk.len() as u64);
+            let call =
+                call_storage(self.connections, &member.address, request, range.end - range.start);
             async { call.await.map(|_| member.id.number) }
         };
-        let send_inline = || send_request(ChunkSource::Inline(chunk.clone()));
+        let send_inline = || async {
+            let chunk = self.data.read_chunk(chunk_index as usize).await.map_err(|error| {
+                let reason = self.read_error.get_or_init(|| error).to_string();
+                ServerError::Internal { reason }
+            });
+            send_request(ChunkSource::Inline(chunk?)).await
+        };
         if uses_peers.load(Ordering::Relaxed) {
             let share_chunk = async {
                 let Chunk { holder, stored } = &self.chunks[chunk_index as usize];

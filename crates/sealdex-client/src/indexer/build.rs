@@ -292,14 +292,23 @@ impl Indexer {
         let (vocabulary, keys, records) =
             self.workers.run_build(weight, self.is_throttled(), read_vocabulary).await?;
         let (vocabulary, set) = self.select_resident_set(session, shard, vocabulary).await?;
+        let (servers, store) = (self.cluster.servers.clone(), self.snapshots.table_store.clone());
+        let buffer_bytes = self.get_segment_buffer_bytes();
         let build = move || {
             let segment = PreparedSegment::new(&keys, id.0, &records, vocabulary, &set, &options);
             drop(records);
-            segment.into_bytes()
+            servers.create_segment_file(id, (&store.directory, buffer_bytes), |sink| {
+                segment.write_file(sink).expect("no write to the sink fails");
+            })
         };
-        let bytes = self.workers.run_build(weight, self.is_throttled(), build).await?;
+        let file = self.workers.run_build(weight, self.is_throttled(), build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;
-        Ok(self.cluster.servers.upload_segment(session, id, shard, bytes, replica_count).await?)
+        Ok(self.cluster.servers.upload_segment(session, id, shard, file, replica_count).await?)
+    }
+
+    /// Returns the bytes of a built segment that stay in memory. The rest goes to a temporary file.
+    pub(super) fn get_segment_buffer_bytes(&self) -> u64 {
+        self.cluster.memory.get_share_bytes(crate::MemoryShare::Background) as u64 / 16
     }
 }
 

@@ -20,7 +20,8 @@ use crate::cluster::{Cluster, run_blocking};
 const PERMIT_BYTES: usize = 4096;
 
 pub(crate) struct TableStore {
-    directory: PathBuf,
+    /// Where this client writes temporary files.
+    pub directory: PathBuf,
     memory: Arc<Semaphore>,
     cache: Option<Arc<DiskCache>>,
     #[cfg(test)]

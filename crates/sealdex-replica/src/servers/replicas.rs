@@ -1,5 +1,6 @@
 //! Uploads segments, and has their false replicas replaced.
 
+use std::path::Path;
 use std::time::Duration;
 
 use sealdex_protocol::catalog::SegmentLayout;
@@ -11,29 +12,38 @@ use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::{FileKey, StorageRequest};
 use sealdex_protocol::{SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::{Keys, Purpose};
-use sealdex_storage::{read_file, write_segment};
+use sealdex_storage::{SegmentFile, SegmentSink, read_file, write_segment};
 use sealdex_transport::{CallError, Lane};
 
 use super::Servers;
 use crate::Result;
-use crate::tasks::run_blocking;
 
 const SCRUB_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Servers {
-    /// Appends the trailer to the segment `bytes`, and stores `replica_count` replicas.
+    /// Returns what `write_segment` writes, with the trailer of segment `id`. Bytes beyond
+    /// `max_memory_bytes` go to a temporary file in `directory`. Blocks.
+    pub fn create_segment_file(
+        &self,
+        id: SegmentId,
+        (directory, max_memory_bytes): (&Path, u64),
+        write_segment: impl FnOnce(&mut SegmentSink),
+    ) -> SegmentFile {
+        SegmentFile::create(directory, max_memory_bytes, write_segment, |hash| {
+            create_trailer(&self.context.keys.get_data_keys().current, id, hash)
+        })
+    }
+
+    /// Stores `replica_count` replicas of `file`.
     pub async fn upload_segment(
         &self,
         session: SessionId,
         id: SegmentId,
         shard: Shard,
-        bytes: Vec<u8>,
+        file: SegmentFile,
         replica_count: usize,
     ) -> Result<SegmentLayout> {
-        let (hash, mut bytes) = run_blocking(bytes.len(), || (blake3::hash(&bytes), bytes)).await?;
-        bytes.reserve_exact(TRAILER_BYTES);
-        bytes.extend(encode_trailer(&self.context.keys.get_data_keys().current, id, hash.into()));
-        let length = bytes.len() as u64;
+        let length = file.get_length();
         let membership = self.get_upload_membership();
         let replicas = write_segment(
             &self.context.connections,
@@ -41,7 +51,7 @@ impl Servers {
             session,
             id,
             shard,
-            bytes.into(),
+            file,
             replica_count,
         )
         .await?;
@@ -69,7 +79,8 @@ impl Servers {
         let Some(trailer) = SegmentTrailer::from_bytes(&bytes) else { return Ok(true) };
         // `blake3::Hash` compares in constant time.
         Ok(self.context.keys.get_data_keys().iter_keys().all(|keys| {
-            blake3::hash(&encode_trailer(keys, segment.id, trailer.hash)) != blake3::hash(&bytes)
+            blake3::hash(&create_trailer(keys, segment.id, trailer.hash).to_bytes())
+                != blake3::hash(&bytes)
         }))
     }
 
@@ -128,8 +139,8 @@ impl Servers {
     }
 }
 
-fn encode_trailer(keys: &Keys, segment: SegmentId, hash: Digest) -> Vec<u8> {
+fn create_trailer(keys: &Keys, segment: SegmentId, hash: Digest) -> SegmentTrailer {
     let key = keys.derive_key(Purpose::SegmentTrailer, &segment.0);
     let tag = blake3::keyed_hash(key.as_bytes(), &hash.0);
-    SegmentTrailer { hash, tag: std::array::from_fn(|index| tag.as_bytes()[index]) }.to_bytes()
+    SegmentTrailer { hash, tag: std::array::from_fn(|index| tag.as_bytes()[index]) }
 }
