@@ -34,7 +34,7 @@ pub use import::*;
 pub use jobs::*;
 pub use key_status::KeyStatusResponse;
 pub use parse::ReplyParser;
-pub use search::{ReplySummary, SearchBody, SearchResponse, SortKey};
+pub use search::*;
 pub use time_zone::{TimeZoneBody, TimeZoneResponse};
 pub use transfer::{
     BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer, encode_backup_trailer,

@@ -1,5 +1,7 @@
 //! The request and the reply of `POST /v1/search`.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -37,6 +39,16 @@ pub struct SearchBody {
     /// Without it, pages follow a fixed order that has no meaning.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sort: Option<SortKey>,
+    /// Label fields, such as `client`, whose commonest values among all matches are counted in
+    /// `facets`. `date.year` and `date.month` count the documents' dates.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets: Option<Vec<String>>,
+    /// The most values of each facet: 100 by default, and at most 10,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facet_limit: Option<usize>,
+    /// Also list the label fields of all matches in `fields`. The query `*` matches every document.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub list_fields: Option<bool>,
     /// If nothing matches, search for each required term by itself, to fill `unmatched_terms`.
     /// Also fill `hints`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -78,6 +90,13 @@ pub struct ReplySummary {
     /// Requests the next page; null on the last one.
     #[schema(required)]
     pub cursor: Option<String>,
+    /// The commonest values of each field in the request's `facets`, by descending count and then by value.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets: Option<BTreeMap<String, Vec<FacetValue>>>,
+    /// The fields that the matches have, by descending count and then by name. Present if the
+    /// request set `list_fields`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fields: Option<Vec<FieldCount>>,
     /// The required terms that match no document that the caller may read. Present if the request
     /// set `explain` and nothing matches.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -89,4 +108,22 @@ pub struct ReplySummary {
     /// Present if the request set `trace`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace: Option<Vec<serde_json::Value>>,
+}
+
+/// One value of a label field.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FacetValue {
+    /// What follows the colon of the label.
+    pub value: String,
+    /// The exact number of matches with that label.
+    pub count: u64,
+}
+
+/// One label field.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FieldCount {
+    /// What precedes the colon of its labels.
+    pub name: String,
+    /// The exact number of matches with such a label.
+    pub count: u64,
 }

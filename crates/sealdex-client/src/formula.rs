@@ -15,6 +15,8 @@ pub(crate) enum Condition {
     Days(RangeInclusive<i32>),
     /// The leaf of the query, which tests these dates.
     FurtherDays(Box<Query>, DateKind, RangeInclusive<i32>),
+    /// The document has a label of this field.
+    Field(query::Term),
     /// A prefix or a pattern. A plan sets `query_index` and `is_positive`.
     Text {
         leaf: Box<Query>,
@@ -54,6 +56,8 @@ pub(crate) fn convert_query(keys: &LookupKeys, query: &Query) -> Formula<Conditi
                 Condition::FurtherDays(query.clone().into(), DateKind::File, days.clone())
             }
         }),
+        Query::Exists(Some(name)) => Formula::Condition(Condition::Field(name.clone())),
+        Query::Exists(None) => Formula::All(Vec::new()),
         Query::Not(part) => Formula::Not(Box::new(convert_query(keys, part))),
         Query::All(parts) => {
             let implied = Query::list_pattern_terms(parts);

@@ -13,3 +13,11 @@ pub(crate) const MAX_STORED_WORDS: usize = 2 * MAX_TEXT_TERMS;
 
 /// Words, labels and range values in the queries of all holds. Only a new hold is checked.
 pub(crate) const MAX_HOLD_TABLE_TERMS: usize = 200_000;
+
+/// Fields whose values one search counts.
+pub(crate) const MAX_FACET_FIELDS: usize = 64;
+/// Values of one field, or fields, in the results of a search.
+pub(crate) const MAX_FACET_LIMIT: usize = 10_000;
+/// Distinct values of all counted fields among the matches of a search. They take up to 35 MB,
+/// and the length of those above 16 bytes.
+pub(crate) const MAX_COUNTED_VALUES: usize = 500_000;

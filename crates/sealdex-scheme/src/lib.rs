@@ -5,6 +5,7 @@
 
 pub mod content_cipher;
 pub mod envelope;
+pub mod facets;
 pub mod keys;
 pub mod ordinals;
 pub mod resident;

@@ -49,6 +49,12 @@ impl DocumentDate {
     pub fn get_day(self) -> i32 {
         ((self.0 >> 2).div_euclid(SECONDS_PER_DAY) + (self.0 & 3) - 1) as i32
     }
+
+    /// Returns the year and the month, from 1, of [`Self::get_day`].
+    pub(crate) fn get_year_and_month(self) -> (i32, u8) {
+        let date = convert_day(self.get_day());
+        (date.year(), date.month().into())
+    }
 }
 
 /// Writes the day as `2002-08-31`.
@@ -59,7 +65,11 @@ impl std::fmt::Display for DocumentDate {
 }
 
 pub(crate) fn format_day(day: i32) -> String {
-    Date::from_julian_day(day.saturating_add(EPOCH_JULIAN_DAY)).unwrap_or(Date::MAX).to_string()
+    convert_day(day).to_string()
+}
+
+fn convert_day(day: i32) -> Date {
+    Date::from_julian_day(day.saturating_add(EPOCH_JULIAN_DAY)).unwrap_or(Date::MAX)
 }
 
 pub(crate) fn parse_day(text: &str) -> Option<i32> {

@@ -121,7 +121,7 @@ impl Query {
 
     /// Whether reindexing can change the value of this leaf.
     pub fn depends_on_analysis(&self) -> bool {
-        let Self::Term(term) = self else { return true };
+        let Self::Term(term) = self else { return self.depends_on_text() };
         can_be_word(term) || is_extracted(term) || term == HAS_MEMBERS
     }
 }

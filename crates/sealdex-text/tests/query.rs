@@ -107,7 +107,7 @@ fn refusals_give_the_position_and_the_problem() {
         ("licen?e", 1, UnsupportedWildcard),
         ("a *tion", 3, UnsupportedWildcard),
         ("wom*n", 1, UnsupportedWildcard),
-        ("*", 1, UnsupportedWildcard),
+        ("from:*", 1, UnsupportedWildcard),
         ("lease~", 1, UnsupportedFuzziness),
         ("\"a b\"~5", 1, UnsupportedFuzziness),
         ("a^2", 1, UnsupportedBoost),

@@ -64,6 +64,14 @@ impl SegmentSource for LocatedRecords {
         self.0[ordinal as usize].0.record.get_header().iter_keywords()
     }
 
+    fn visit_field_labels(&self, ordinal: u32, visit: &mut dyn FnMut(&str)) {
+        self.0[ordinal as usize].0.record.visit_field_labels(visit);
+    }
+
+    fn get_max_facet_bytes(&self, ordinal: u32) -> usize {
+        self.0[ordinal as usize].0.record.get_max_facet_bytes()
+    }
+
     fn get_text(&self, ordinal: u32) -> Option<SourceText<'_>> {
         let details = self.0[ordinal as usize].0.record.get_details()?;
         let mut own_days = Vec::from_iter(details.dates.iter().map(|date| date.get_day()));

@@ -131,6 +131,11 @@ impl<'a> RecordHeader<'a> {
         let mut rest = self.keywords;
         std::iter::from_fn(move || split_keyword(&mut rest))
     }
+
+    /// Iterates over the labels of a record without details.
+    pub(super) fn iter_plain_labels(self) -> impl Iterator<Item = &'a [u8]> {
+        self.iter_keywords().take(self.explicit_count as usize)
+    }
 }
 
 fn split_keyword<'a>(keywords: &mut &'a [u8]) -> Option<&'a [u8]> {
@@ -164,8 +169,7 @@ impl Record {
 
     /// Returns the labels as they were given, normalized and without repeats.
     pub fn list_labels(&self) -> Vec<&str> {
-        let header = self.get_header();
-        let explicit = header.iter_keywords().take(header.explicit_count as usize);
+        let explicit = self.get_header().iter_plain_labels();
         self.get_details().map_or_else(|| explicit.map(to_str).collect(), |details| details.labels)
     }
 

@@ -102,6 +102,7 @@ impl Record {
                     },
                     extra_steps,
                 )?,
+                Query::Exists(field) => field.as_ref().is_none_or(|name| self.has_field(name)),
                 Query::All(_) | Query::Any(_) | Query::Not(_) => unreachable!("it is not a leaf"),
             })
         };

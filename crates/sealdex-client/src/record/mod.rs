@@ -8,6 +8,7 @@ mod escaped_words;
 mod extracted;
 #[cfg(test)]
 mod field_tests;
+mod fields;
 mod layout;
 mod matching;
 mod reanalysis;

@@ -13,6 +13,7 @@ pub(crate) fn assume_further_content(leaf: &Query) -> Query {
             if is_word || is_mail_word(term) { Query::from_constant(true) } else { leaf.clone() }
         }
         Query::Date(_) => Query::any([leaf.clone(), !Query::Date(i32::MIN..=i32::MAX)]),
+        Query::Exists(_) if leaf.depends_on_analysis() => Query::from_constant(true),
         _ if get_pattern(leaf).is_some() => Query::from_constant(true),
         _ => leaf.clone(),
     }

@@ -37,6 +37,7 @@ mod versions;
 use std::sync::Arc;
 
 pub(crate) use batch::SearchContext;
+pub use collector::{FacetCount, FacetRequest, Facets};
 pub use cursor::SortOrder;
 use request::PreparedSearch;
 pub use request::SearchRequest;

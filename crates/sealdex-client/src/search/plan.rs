@@ -101,6 +101,12 @@ impl SearchPlan {
                     run.get_resident_records()[ordinal as usize].matches(leaf)
                 }),
             },
+            Condition::Field(name) => {
+                // A search fails without these indexes before it uses the matches.
+                if let Ok(index) = run.get_index().get_facet_index() {
+                    index.retain_with_field(name, set);
+                }
+            }
             Condition::Text { query_index, is_positive, .. } => {
                 let text = search.fetched.text.as_ref().expect("the text of the run was searched");
                 match *is_positive == includes_undecided {

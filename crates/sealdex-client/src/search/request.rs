@@ -7,11 +7,13 @@ use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::query::Query;
 use tokio::sync::Semaphore;
 
+use super::collector::{FacetCollector, FacetRequest};
 use super::cursor::{Position, SortOrder};
 use crate::Restriction;
 use crate::containers::selects_hidden_documents;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
+use crate::snapshot::CatalogView;
 
 /// A query with more terms does not join a batch.
 const MAX_BATCHED_TERMS: usize = 64;
@@ -45,6 +47,8 @@ pub struct SearchRequest {
     /// Whether a range or a date waits for the rewrite of the previous release's runs, in which it has
     /// that release's meaning. Set it before changing or exporting the matches.
     pub requires_current_runs: bool,
+    /// What to count among all matches, for [`SearchResults::facets`](crate::SearchResults::facets).
+    pub facets: Option<FacetRequest>,
     /// Whether to record what the servers receive, for [`SearchResults::trace`](crate::SearchResults).
     pub trace: bool,
     /// An expensive search holds one of these while it runs, which limits those of one user.
@@ -59,6 +63,7 @@ pub(super) struct PreparedSearch {
     pub includes_hidden: bool,
     /// `None` for all IDs, in any order.
     pub page: Option<Page>,
+    pub facets: Option<FacetCollector>,
     pub allows_outdated: bool,
     pub requires_current_runs: bool,
     /// Whether the shape of the search, which servers see anyway, lets it join a batch.
@@ -122,6 +127,7 @@ impl PreparedSearch {
                 after,
                 skip_count: request.skip_count,
             }),
+            facets: request.facets.map(FacetCollector::new).transpose()?,
             allows_outdated: request.allow_outdated,
             requires_current_runs: request.requires_current_runs,
             is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS && !request.trace,
@@ -130,6 +136,16 @@ impl PreparedSearch {
             caller_permits: request.caller_permits,
             query,
         })
+    }
+
+    /// Refuses the search if it needs facet indexes and a run of `catalog` has none. Every run counts,
+    /// so that the refusal does not show where hidden documents match.
+    pub fn check_facet_indexes(&self, catalog: &CatalogView) -> Result<()> {
+        let tests_field = |leaf: &Query| matches!(leaf, Query::Exists(Some(_)));
+        if self.facets.is_none() && !self.query.has_leaf(tests_field) {
+            return Ok(());
+        }
+        catalog.runs.iter().try_for_each(|run| run.get_index().get_facet_index().map(drop))
     }
 
     /// Refuses the search if its prefixes are too short for `document_count` documents.

@@ -6,6 +6,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use smallvec::SmallVec;
 
+use super::collector::Facets;
 use super::matches::{Candidate, Matches};
 use super::trace::TraceMessage;
 use crate::{Error, Result};
@@ -78,6 +79,7 @@ impl std::fmt::Debug for IdBatch {
 }
 
 /// The matches of one snapshot.
+#[derive(Default)]
 pub struct SearchResults {
     count: u64,
     cursor: Option<String>,
@@ -85,6 +87,7 @@ pub struct SearchResults {
     first_ids: Option<IdBatch>,
     remaining_ids: Option<BoxStream<'static, Result<IdBatch>>>,
     pub(super) matches: Option<Arc<Matches>>,
+    pub(super) facets: Option<Box<Facets>>,
 }
 
 impl SearchResults {
@@ -128,6 +131,11 @@ impl SearchResults {
         self.cursor.as_deref()
     }
 
+    /// Returns the counts that [`SearchRequest::facets`](crate::SearchRequest::facets) asked for.
+    pub fn facets(&self) -> Option<&Facets> {
+        self.facets.as_deref()
+    }
+
     /// Returns the messages that a traced search sent to segments.
     pub fn trace(&self) -> &[TraceMessage] {
         &self.trace
@@ -145,13 +153,12 @@ impl SearchResults {
         trace: Vec<TraceMessage>,
     ) -> Self {
         let (count, first_ids) = (count as u64, Some(ids));
-        Self { count, cursor, trace, first_ids, remaining_ids: None, matches: None }
+        Self { count, cursor, trace, first_ids, ..Self::default() }
     }
 
     pub(super) fn keep_matches(matches: Matches) -> Self {
-        let (cursor, trace, first_ids, remaining_ids) = Default::default();
         let count = matches.count_candidates() as u64;
-        Self { count, cursor, trace, first_ids, remaining_ids, matches: Some(Arc::new(matches)) }
+        Self { count, matches: Some(Arc::new(matches)), ..Self::default() }
     }
 
     /// Returns every match.
@@ -171,13 +178,6 @@ impl SearchResults {
             let next = Candidate { ordinal: last.ordinal + 1, ..last };
             Ok(Some((IdBatch::new(&matches, &batch)?, (matches, next))))
         });
-        Ok(Self {
-            count: 0,
-            cursor: None,
-            trace,
-            first_ids: None,
-            remaining_ids: Some(batches.boxed()),
-            matches: None,
-        })
+        Ok(Self { trace, remaining_ids: Some(batches.boxed()), ..Self::default() })
     }
 }

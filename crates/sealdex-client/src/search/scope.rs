@@ -50,6 +50,7 @@ impl Scope {
                 if page.skip_count
                     && page.order == SortOrder::Hash
                     && (1..usize::MAX).contains(&page.limit)
+                    && search.facets.is_none()
                     && !search.is_traced =>
             {
                 let cursor = page.after.map_or(0, |after| get_hash_prefix(after.hash).into());

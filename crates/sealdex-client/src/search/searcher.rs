@@ -191,6 +191,7 @@ impl Searcher {
         if has_used_servers {
             self.server_search_count.fetch_add(1, Ordering::Relaxed);
         }
+        search.check_facet_indexes(&executed.snapshot.catalog)?;
         let mut previous_step = None;
         loop {
             let mut step = executed.plan.scope;
@@ -201,7 +202,9 @@ impl Searcher {
             }
             let mut matches = self.decide_matches(search, &mut executed, step).await?;
             check_tail_candidates(search, &mut matches.tail).await?;
-            let results = match search.page {
+            let facets = search.facets.as_ref();
+            let facets = facets.map(|facets| collect_matches(facets, &mut matches)).transpose()?;
+            let mut results = match search.page {
                 Some(page) => {
                     let keys = &self.context.snapshots.cluster.keys;
                     let collector =
@@ -213,6 +216,7 @@ impl Searcher {
                 None if search.keeps_matches => SearchResults::keep_matches(matches),
                 None => SearchResults::from_matches(matches)?,
             };
+            results.facets = facets.map(Box::new);
             let ExecutedSearch { plan, snapshot, .. } = &executed;
             if results.cursor().is_some() {
                 return Ok(ScopeOutcome { results, next_scope: None, has_used_servers });
@@ -255,6 +259,8 @@ fn fits_foreground(search: &PreparedSearch, executed: &ExecutedSearch) -> bool {
         SortOrder::Hash => page.limit as u64,
         SortOrder::Date => u64::MAX,
     });
+    // Counting a match costs about as much as sorting it.
+    let sorted_count = if search.facets.is_some() { u64::MAX } else { sorted_count };
     !executed.plan.has_many_candidates(catalog)
         && sorted_count.min(executed.plan.estimate_candidates(catalog))
             <= MAX_FOREGROUND_SORTED_CANDIDATES

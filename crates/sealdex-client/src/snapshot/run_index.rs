@@ -6,22 +6,26 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::catalog::{Run, SegmentLayout};
+use sealdex_scheme::facets::{FacetIndex, NameCipher, encode_facet_section, expand_facet_section};
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::Ordinals;
 use sealdex_scheme::resident::{KeywordList, ResidentIndex, encode_resident_index};
-use sealdex_scheme::segment::{SchemeError, SegmentReader, TextIndex};
+use sealdex_scheme::segment::{AttachmentSection, SchemeError, SegmentReader, TextIndex};
 use sealdex_transport::Lane;
 
+use super::keystream::Keystream;
 use super::table_store::TableStore;
-use crate::Result;
 use crate::cluster::{Cluster, Fanout, run_blocking};
 use crate::record::Record;
+use crate::{Error, Result};
 
 /// The number of parts of one resident index that are read at once.
 const MAX_CONCURRENT_PARTS: usize = 2;
 
 pub(crate) struct RunIndex {
     pub resident: ResidentIndex,
+    /// `None` for a segment of format 8.
+    facets: Option<FacetIndex>,
     pub source: IndexSource,
 }
 
@@ -34,6 +38,15 @@ pub(crate) enum IndexSource {
 }
 
 impl RunIndex {
+    /// Fails until a merge has rewritten a segment of format 8.
+    pub fn get_facet_index(&self) -> Result<&FacetIndex> {
+        self.facets.as_ref().ok_or_else(|| Error::Unavailable {
+            reason: "facets and `field:*` need the segments that are being rewritten after an \
+                     upgrade; retry later, or search without them"
+                .into(),
+        })
+    }
+
     /// Indexes `records`, which are ordered by ordinal.
     pub fn from_records(keys: &LookupKeys, records: Vec<Record>) -> Self {
         let mut lists = HashMap::<&[u8], Ordinals>::default();
@@ -48,7 +61,14 @@ impl RunIndex {
             ordinals,
         }));
         let bytes = encode_resident_index(records.len() as u32, lists.iter().copied(), usize::MAX);
-        Self { resident: ResidentIndex::open(&bytes.into()), source: IndexSource::Records(records) }
+        let facets = encode_facet_section(records.len() as u32, |ordinal, visit| {
+            records[ordinal as usize].visit_field_labels(visit);
+        });
+        Self {
+            resident: ResidentIndex::open(&bytes.into()),
+            facets: Some(FacetIndex::open(expand_facet_section(&facets).into(), None)),
+            source: IndexSource::Records(records),
+        }
     }
 
     /// Reads the summary and all of the resident index, whatever is searched.
@@ -94,10 +114,24 @@ impl RunIndex {
                 Some(data) => ResidentIndex::open_with_data(&stored.plaintext, data),
                 None => ResidentIndex::open(&stored.plaintext),
             };
-            Ok(Self { resident, source: IndexSource::Segment(reader, text) })
+            let facets = reader.get_section(&bytes, AttachmentSection::Facets);
+            let facets = facets.map(|section| store_facet_index(&store, section)).transpose()?;
+            Ok(Self { resident, facets, source: IndexSource::Segment(reader, text) })
         };
         run_blocking(byte_count, open_index).await?
     }
+}
+
+/// Keeps the index of `section` in memory, or else in a file with encrypted names.
+fn store_facet_index(store: &TableStore, section: &[u8]) -> Result<FacetIndex> {
+    let keystream = Keystream::generate();
+    let cipher: NameCipher = Box::new(move |offset, bytes| keystream.apply_at(offset, bytes));
+    let encrypt_names = |bytes: &Bytes| Ok(FacetIndex::encrypt_names(bytes, &cipher));
+    let stored = store.store_table(expand_facet_section(section).into(), encrypt_names)?;
+    Ok(match stored.file {
+        Some(file) => FacetIndex::open(file, Some(cipher)),
+        None => FacetIndex::open(stored.plaintext, None),
+    })
 }
 
 async fn read_segment<T>(

@@ -11,6 +11,7 @@ mod date_pages;
 mod deletes_during_imports;
 mod early_stopping;
 mod error_causes;
+mod facets;
 mod false_files;
 mod fingerprints;
 mod full_tails;

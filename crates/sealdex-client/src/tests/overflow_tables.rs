@@ -45,11 +45,20 @@ async fn files_give_the_same_results_and_have_no_id_keyword_or_date() {
             assert_eq!(list_pages(&reader, query, sort).await, expected, "{query}");
         }
     }
+    let count_facets = async |client: &Client| {
+        let fields = split_words("confidential date.year");
+        let facets = Some(FacetRequest { fields, limit: 50, lists_fields: true });
+        let results = client.search(SearchRequest { facets, ..create_search("all") }).await;
+        results.unwrap().facets().unwrap().clone()
+    };
+    let facets = count_facets(&reader).await;
+    assert_eq!([facets.values[0].len(), facets.values[1].len(), facets.fields.len()], [7, 30, 4]);
+    assert_eq!(facets, count_facets(&writer).await);
     let document = reader.get_document(&format_id(299)).await.unwrap().unwrap();
     let date = (document.date.unwrap().to_bits() ^ i64::MIN).to_le_bytes();
     let files = reader.0.snapshots.table_store.written_files.lock();
     assert!(files.len() >= 2);
-    for secret in [MARKER.as_bytes(), b"lease", &date] {
+    for secret in [MARKER.as_bytes(), b"lease", b"1991-03", &date] {
         let has_secret = |file: &[u8]| file.windows(secret.len()).any(|bytes| bytes == secret);
         assert!(!files.iter().any(|file| has_secret(file)), "{secret:?}");
     }

@@ -1,6 +1,7 @@
 //! Turns a request into a search, and its results into a reply.
 
 pub(crate) mod explanation;
+pub(crate) mod facets;
 pub(crate) mod matches;
 pub(crate) mod query_parsing;
 pub(crate) mod reply;

@@ -10,6 +10,7 @@ use crate::context::RequestContext;
 use crate::error::ApiError;
 use crate::response::BodyWriter;
 use crate::search::explanation::RequiredTerms;
+use crate::search::facets::FacetNames;
 use crate::search::query_parsing::QueryParser;
 use crate::search::request::{build_search_request, resolve_source};
 
@@ -22,6 +23,7 @@ pub(crate) struct ReplyOptions {
     skips_count: bool,
     limit: usize,
     hints: Vec<QueryHint>,
+    facet_names: FacetNames,
     explained: Option<Box<(RequiredTerms, SearchRequest)>>,
 }
 
@@ -51,6 +53,7 @@ fn parse_search(
     let required_terms = (body.explain == Some(true)).then(|| RequiredTerms::new(&body));
     let explained_query = body.query.as_deref().filter(|_| required_terms.is_some());
     let hints = explained_query.map(list_hints).unwrap_or_default();
+    let facet_names = FacetNames::new(&body);
     let search = build_search_request(body, source, caller)?;
     // A later page, or no page and no count, can be empty although documents match.
     let is_conclusive = search.cursor.is_none() && !(search.skip_count && search.limit == Some(0));
@@ -59,6 +62,7 @@ fn parse_search(
         skips_count: search.skip_count,
         limit: search.limit.unwrap_or(usize::MAX),
         hints,
+        facet_names,
         explained: required_terms
             .filter(|_| is_conclusive)
             .map(|terms| (terms, search.clone()).into()),
@@ -84,10 +88,15 @@ impl SearchReply {
         Ok(Self { results, options, unmatched_terms })
     }
 
-    /// Returns a bound on the number of IDs, which is `usize::MAX` if servers still stream them.
+    /// Returns a bound on the number of IDs and facet values, which is `usize::MAX` if servers still
+    /// stream the IDs.
     pub fn count_ids(&self) -> usize {
+        let facets = self.results.facets();
+        let value_count = facets.map_or(0, |facets| {
+            facets.values.iter().map(Vec::len).sum::<usize>() + facets.fields.len()
+        });
         match self.results.is_complete() {
-            true => self.options.limit.min(self.results.count() as usize),
+            true => self.options.limit.min(self.results.count() as usize) + value_count,
             false => usize::MAX,
         }
     }
@@ -116,6 +125,8 @@ impl SearchReply {
         let summary = ReplySummary {
             count: (!options.skips_count).then(|| results.count()),
             cursor: results.cursor().map(str::to_owned),
+            facets: results.facets().and_then(|facets| options.facet_names.format_values(facets)),
+            fields: results.facets().and_then(|facets| options.facet_names.format_fields(facets)),
             unmatched_terms: unmatched_terms.take(),
             hints: options.hints.iter().map(ToString::to_string).collect(),
             trace: options

@@ -6,6 +6,7 @@ use sealdex_text::query::Query;
 
 use crate::access::Caller;
 use crate::error::ApiError;
+use crate::search::facets::build_facet_request;
 use crate::search::query_parsing::parse_query_field;
 
 /// Returns `directory` with one final `/`.
@@ -40,6 +41,7 @@ pub(crate) fn build_search_request(
     caller: &Caller,
 ) -> Result<SearchRequest, ApiError> {
     let typed = parse_query_field(body.query.as_deref())?;
+    let facets = build_facet_request(&body)?;
     let members = body.container_id.as_deref().map(build_member_query);
     let conditions = typed.into_iter().chain(source).chain(members);
     let search = SearchRequest {
@@ -54,6 +56,7 @@ pub(crate) fn build_search_request(
         skip_count: body.count == Some(false),
         allow_outdated: body.allow_outdated.unwrap_or_default(),
         requires_current_runs: false,
+        facets,
         trace: body.trace.unwrap_or_default(),
         caller_permits: None,
     };
@@ -61,7 +64,8 @@ pub(crate) fn build_search_request(
     if search.keywords.is_empty() && search.any_of.is_empty() && !is_bounded {
         return Err(ApiError::invalid_input(
             "a search needs at least one keyword in keywords, any_of or query that is not \
-             excluded, and so does each alternative of an OR; write `lease -draft`",
+             excluded, and so does each alternative of an OR; write `lease -draft`, or \
+             `* -draft` for all other documents",
         ));
     }
     if search.trace {

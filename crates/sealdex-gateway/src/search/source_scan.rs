@@ -29,6 +29,9 @@ pub(crate) fn get_listed_directory(body: &SearchBody) -> Option<String> {
             cursor: None,
             count: _,
             sort: None,
+            facets: None,
+            facet_limit: None,
+            list_fields: None,
             explain: None,
             trace: None,
         }

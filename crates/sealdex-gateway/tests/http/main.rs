@@ -12,6 +12,7 @@ mod credentials;
 mod directory;
 mod documents;
 mod expansions;
+mod facets;
 mod fairness;
 mod fencing;
 mod file_entries;

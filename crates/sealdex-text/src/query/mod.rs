@@ -7,6 +7,7 @@ mod arguments;
 mod check;
 mod denied_terms;
 mod error;
+mod existence;
 mod extensions;
 mod foreign_operators;
 mod grammar;

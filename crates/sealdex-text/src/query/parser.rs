@@ -12,6 +12,7 @@
 use std::ops::Range;
 
 use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
+use super::existence::add_existence;
 use super::extensions::{Extension, add_finer_labels};
 use super::foreign_operators::check_lexemes;
 use super::grammar::Grammar;
@@ -31,8 +32,13 @@ use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
 
 /// Parses and lowers `query`. The result may be only exclusions: see [`Query::is_bounded`].
 pub fn parse_query(query: &str) -> Result<Query, QueryError> {
-    let parsed = parse_in_grammar(query, Grammar::default())?;
+    let parsed = parse_with_extensions(query, Syntax::Current, &list_search_extensions())?;
     check_foreign_operators(query).map(|()| parsed)
+}
+
+/// Returns the extensions of a query that is not stored.
+fn list_search_extensions() -> Vec<Extension> {
+    [Grammar::default().list_extensions(), &[add_existence]].concat()
 }
 
 /// Refuses a new `query` that has an operator of another search tool.
@@ -43,7 +49,7 @@ pub fn check_foreign_operators(query: &str) -> Result<(), QueryError> {
 /// Returns the meaning of `query` in which `subject:`, `cc:`, `bcc:` and `has:ocr` are only labels,
 /// as they were in earlier releases, if it has one.
 pub fn parse_label_meaning(query: &str) -> Option<Query> {
-    parse_with_extensions(query, Syntax::Current, &[add_finer_labels]).ok()
+    parse_with_extensions(query, Syntax::Current, &[add_finer_labels, add_existence]).ok()
 }
 
 /// Parses `query` in [`Grammar::V4`] or a later `grammar`.
@@ -74,7 +80,7 @@ pub(super) fn read_lexemes(query: &str, syntax: Syntax) -> Result<Vec<Lexeme>, Q
 /// Returns the text and the query of each part of `query` that every match must satisfy, without
 /// the exclusions.
 pub fn list_required_operands(query: &str) -> Result<Vec<(&str, Query)>, QueryError> {
-    let extensions = Grammar::default().list_extensions();
+    let extensions = &list_search_extensions();
     let clauses = Parser::parse_clauses(query, Syntax::Current, extensions)?.into_iter();
     let operands = clauses.map(|clause| (&query[clause.span], clause.operand.query));
     Ok(operands.filter(|(_, query)| query.is_bounded()).collect())

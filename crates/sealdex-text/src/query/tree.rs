@@ -3,6 +3,7 @@
 use std::ops::{Not, RangeInclusive};
 
 use super::check::Check;
+use crate::fields::is_date_field;
 use crate::fold::is_unspaced;
 use crate::term::{Term, is_extracted, is_range_term};
 
@@ -17,6 +18,8 @@ pub enum Query {
     Date(RangeInclusive<i32>),
     /// A condition on positions or dates. Where records decide it, the terms beside it select those.
     Check(Box<Check>),
+    /// It has a label of this field. Without a field, every document matches.
+    Exists(Option<Term>),
     /// Every part holds. Without parts, it is true.
     All(Vec<Query>),
     /// At least one part holds. Without parts, it is false.
@@ -65,7 +68,7 @@ impl Query {
         result
     }
 
-    /// Calls `visit` for each term, prefix, date and check.
+    /// Calls `visit` for each part that has no parts.
     pub fn visit_leaves<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
         match self {
             Self::All(parts) | Self::Any(parts) => {
@@ -99,8 +102,18 @@ impl Query {
 
     /// Whether this leaf is unknown for a document of which only the words are known.
     pub fn needs_current_analyzer(&self) -> bool {
-        let Self::Term(term) = self else { return true };
-        term.contains(is_unspaced) || is_extracted(term)
+        match self {
+            Self::Term(term) => term.contains(is_unspaced) || is_extracted(term),
+            _ => self.depends_on_text(),
+        }
+    }
+
+    /// Whether this leaf, which is no term, can depend on the words or dates of a content.
+    pub(crate) fn depends_on_text(&self) -> bool {
+        match self {
+            Self::Exists(field) => field.as_deref().is_some_and(is_date_field),
+            _ => true,
+        }
     }
 
     /// Returns a query for the documents that may match, whatever the unknown leaves' values are.

@@ -3,12 +3,15 @@
 //! Everything that is computed from the matches is a [`Collector`]. A pair of collectors is one too.
 
 mod count;
+mod facets;
 mod hits;
 mod page;
 
 use std::ops::Range;
 
 pub(super) use count::CountCollector;
+pub(super) use facets::FacetCollector;
+pub use facets::{FacetCount, FacetRequest, Facets};
 pub(super) use page::PageCollector;
 
 use super::matches::Matches;

@@ -147,6 +147,7 @@ pub(super) fn pad_for_distinct_labels(
     dimensions: &mut Dimensions,
     index: &InvertedIndex,
     word_pair_count: usize,
+    max_facet_bytes: usize,
     heap_bytes_per_pair: usize,
     max_resident_count: usize,
 ) {
@@ -159,7 +160,8 @@ pub(super) fn pad_for_distinct_labels(
         + BYTES_PER_RESIDENT_LIST * max_resident_count
         + get_max_field_bytes(document_count);
     let resident_bytes = RESIDENT_BYTES_PER_FOUR_PAIRS * pair_count / 4
-        + directory_bytes.min(MAX_DIRECTORY_BYTES_PER_PAIR * pair_count);
+        + directory_bytes.min(MAX_DIRECTORY_BYTES_PER_PAIR * pair_count)
+        + pad_count(max_facet_bytes, 4096);
     for (size, min_size) in [
         (&mut dimensions.entry_count, pair_count.div_ceil(step).next_power_of_two() * step),
         (&mut dimensions.heap_pages, heap_bytes.min(MAX_HEAP_BYTES).div_ceil(PAGE_BYTES)),

@@ -30,6 +30,7 @@ use super::attachment::{join_sections, write_parts};
 use super::ciphers::SegmentCiphers;
 use super::summary::Summary;
 use super::text::dictionary::TextCiphers;
+use crate::facets::encode_facet_section;
 use crate::keys::Keys;
 use crate::resident::{KeywordCounts, ResidentIndex, ResidentLimits, ResidentSet};
 
@@ -125,8 +126,11 @@ impl PreparedSegment {
         let overflow_bytes = overflow_list.len();
         let mut resident = Vec::from(resident);
         resident.extend(overflow_list);
+        let facets = encode_facet_section(document_count, |ordinal, visit| {
+            source.visit_field_labels(ordinal, visit);
+        });
         let (attachment, section_ends) =
-            join_sections([resident, text_directory, Vec::new(), Vec::new()]);
+            join_sections([resident, text_directory, Vec::new(), facets]);
 
         let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
         let heap_bytes_per_pair =
@@ -144,6 +148,7 @@ impl PreparedSegment {
             &mut dimensions,
             &index,
             word_pair_count,
+            (0..document_count).map(|ordinal| source.get_max_facet_bytes(ordinal)).sum(),
             heap_bytes_per_pair,
             resident_set.get_capacity(),
         );

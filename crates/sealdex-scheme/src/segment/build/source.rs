@@ -20,6 +20,13 @@ pub trait SegmentSource: Sync {
     fn get_text(&self, _ordinal: u32) -> Option<SourceText<'_>> {
         None
     }
+    /// Calls `visit` with the [labels](sealdex_text::fields::visit_field_labels) that facets count.
+    fn visit_field_labels(&self, _ordinal: u32, _visit: &mut dyn FnMut(&str)) {}
+    /// Bounds what the document adds to the facet section if all labels are distinct. Servers learn
+    /// the padded sum.
+    fn get_max_facet_bytes(&self, _ordinal: u32) -> usize {
+        1
+    }
 }
 
 /// What the text lists hold of a document.

@@ -1,0 +1,45 @@
+//! The label fields of a record.
+
+use sealdex_text::fields::{split_field_label, visit_field_labels};
+
+use super::layout::Record;
+use crate::document::BodyKind;
+
+impl Record {
+    /// Calls `visit` with each label that facets count. It may repeat one.
+    pub fn visit_field_labels(&self, visit: impl FnMut(&str)) {
+        match self.get_details() {
+            Some(details) => visit_field_labels(details.labels, &details.dates, visit),
+            None => {
+                let labels = self.get_header().iter_plain_labels();
+                let labels = labels.filter(|label| label.contains(&b':'));
+                visit_field_labels(
+                    labels.filter_map(|label| str::from_utf8(label).ok()),
+                    &[],
+                    visit,
+                )
+            }
+        }
+    }
+
+    /// Bounds what the document adds to a facet section. Without a content, that depends only on what
+    /// servers know from the sizes of its run: not on which labels are in a field, or are dates.
+    pub fn get_max_facet_bytes(&self) -> usize {
+        let header = self.get_header();
+        if self.get_kind() == BodyKind::Empty {
+            return self.0.len() - header.id.len() + header.keyword_count as usize;
+        }
+        let mut byte_count = 1;
+        self.visit_field_labels(|label| byte_count += label.len() + 2);
+        byte_count
+    }
+
+    /// Whether the document has a label of the field `name`.
+    pub fn has_field(&self, name: &str) -> bool {
+        let mut is_found = false;
+        self.visit_field_labels(|label| {
+            is_found |= split_field_label(label).is_some_and(|(own_name, _)| own_name == name);
+        });
+        is_found
+    }
+}

@@ -1,0 +1,18 @@
+//! The labels of the form `name:value` of each document of a run, with their names.
+//!
+//! A table of *names* has each field, in ascending order, followed by its values. A document's
+//! *row* has the ascending indexes of its values in that table. So every field is counted alike,
+//! however many values it or a document has (`journal/decisions/search/facets.md`).
+//!
+//! A client expands the attachment's [`section`] into an [`index`], which can be a mapped file.
+
+mod expand;
+mod index;
+mod packed;
+mod section;
+#[cfg(test)]
+mod tests;
+
+pub use self::expand::expand_facet_section;
+pub use self::index::{FacetIndex, NameCipher};
+pub use self::section::encode_facet_section;
