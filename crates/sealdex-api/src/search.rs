@@ -68,6 +68,8 @@ pub struct SearchBody {
 pub enum SortKey {
     /// Newest first, and documents without a date last.
     Date,
+    /// The best match first, by BM25 with more weight for the file name, the subject and the opening words.
+    Relevance,
 }
 
 /// The result of a search.

@@ -8,6 +8,7 @@ pub mod envelope;
 pub mod facets;
 pub mod keys;
 pub mod ordinals;
+pub mod ranking;
 pub mod resident;
 pub mod search;
 pub mod segment;

@@ -101,6 +101,11 @@ pub fn is_mail_word(term: &str) -> bool {
     term.starts_with(FIELD_TAGS) && !term.starts_with('N')
 }
 
+/// Returns the word of `term`, if that is one of the file name or of a subject.
+pub fn strip_title_tag(term: &[u8]) -> Option<&[u8]> {
+    if let [b'N' | b'J', word @ ..] = term { Some(word) } else { None }
+}
+
 /// Whether `term` is a word of `subject:`, `cc:` or `bcc:`.
 pub(crate) fn is_subject_or_copy(term: &str) -> bool {
     term.starts_with(['J', 'D', 'E'])

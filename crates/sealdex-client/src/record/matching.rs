@@ -13,6 +13,12 @@ use crate::error::{Error, Result};
 const MAX_LINEAR_SEARCHES: usize = 8;
 
 impl Record {
+    /// Returns the index terms that the token stream numbers, and that stream, unless it is empty.
+    pub fn get_words_and_stream(&self) -> Option<(impl Iterator<Item = &[u8]>, &[u8])> {
+        let details = self.get_details().filter(|details| !details.stream.is_empty())?;
+        Some((self.get_header().iter_keywords().take(details.word_count as usize), details.stream))
+    }
+
     /// Like [`Self::is_covered_by`], but also true if this record lacks the terms of `active_analyzer`
     /// or of a field in `query`, and may match once it has them.
     pub fn may_match(&self, query: &Query, active_analyzer: u8) -> bool {

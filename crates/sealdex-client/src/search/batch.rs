@@ -24,7 +24,7 @@ use super::text::{count_matches, search_text, select_step};
 use super::trace::{TraceMessage, append_later_rounds};
 use crate::Result;
 use crate::formula::{Condition, convert_query};
-use crate::snapshot::{CatalogView, HashedRecord, RunView, Snapshots, UpdatedDates};
+use crate::snapshot::{CatalogView, HashedRecord, RunView, Snapshots, TailTexts, UpdatedDates};
 
 /// What all searches of a client share.
 pub(crate) struct SearchContext {
@@ -37,6 +37,8 @@ pub(super) struct SnapshotView {
     pub index: u64,
     /// Only for a page in date order.
     pub tail_dates: Option<UpdatedDates>,
+    /// Only for a page in order of relevance.
+    pub tail_texts: Option<TailTexts>,
     pub catalog: Arc<CatalogView>,
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
     pub tail: Vec<HashedRecord>,
@@ -268,6 +270,7 @@ impl SearchContext {
                 .page
                 .filter(|page| page.order == SortOrder::Date)
                 .map(|_| snapshot.tail.list_updated_dates()),
+            tail_texts: search.ranked.as_ref().map(|_| snapshot.tail.texts.clone()),
             catalog: snapshot.catalog.clone(),
             hidden: snapshot.hidden.clone(),
             tail: find_tail_candidates(&snapshot, search, scope),

@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
+use sealdex_protocol::codec;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys, Purpose};
+use sealdex_scheme::ranking::{RankedTerm, Score, Weights};
 use sealdex_text::DocumentDate;
 
 use crate::{Error, Result};
@@ -15,6 +17,8 @@ pub enum SortOrder {
     Hash,
     /// The newest first, and documents without a date last.
     Date,
+    /// The highest [score](crate::SearchResults::scores) first.
+    Relevance,
 }
 
 /// The sort key of the last document of a page.
@@ -43,6 +47,8 @@ pub(super) struct Progress {
 /// Stands for no date in a cursor. No date has these bits.
 const NO_DATE_BITS: i64 = i64::MIN;
 const CHECK_BYTES: usize = 8;
+/// Makes the checked bytes of a [`RankedPosition`] longer than those of a [`Position`].
+const RANKED_CURSOR_TAG: [u128; 4] = [u128::MAX; 4];
 /// The hash and the date precede the [`Progress`].
 const PROGRESS_OFFSET: usize = 24;
 
@@ -82,6 +88,42 @@ impl Position {
         let position = position.filter(|position| position.format_cursor(keys, order) == cursor);
         position.ok_or_else(|| {
             Error::from_input("cursor", "was not issued by this cluster for this sort order")
+        })
+    }
+}
+
+/// The last document of a page in [`SortOrder::Relevance`].
+pub(super) struct RankedPosition {
+    pub score: Score,
+    pub hash: DocumentHash,
+    /// Those of the first page, so that no update changes the score of another document. They follow
+    /// from what the caller may see, so they need no encryption.
+    pub weights: Weights,
+}
+
+impl RankedPosition {
+    /// Formats the position with a check value that also covers the `terms` of its weights.
+    pub fn format_cursor(&self, keys: &LookupKeys, terms: &[RankedTerm]) -> String {
+        let mut bytes = [&self.hash.0.to_be_bytes()[..], &self.score.0.to_be_bytes()].concat();
+        self.weights.append_bytes(&mut bytes);
+        let terms = terms.iter().map(|term| (&*term.word, term.is_prefix, term.is_alternative));
+        let checked = codec::encode(&(RANKED_CURSOR_TAG, &bytes, Vec::from_iter(terms)));
+        let check = keys.derive_request_key(Purpose::Cursor, &checked);
+        bytes.extend(&check.as_bytes()[..CHECK_BYTES]);
+        hex::encode(bytes)
+    }
+
+    pub fn parse_cursor(keys: &LookupKeys, terms: &[RankedTerm], cursor: &str) -> Result<Self> {
+        let position = hex::decode(cursor).ok().and_then(|bytes| {
+            let (&hash, rest) = bytes.split_last_chunk::<CHECK_BYTES>()?.0.split_first_chunk()?;
+            let (&score, weights) = rest.split_first_chunk()?;
+            let (hash, score) = (u128::from_be_bytes(hash), u32::from_be_bytes(score));
+            let weights = Weights::from_bytes(weights, terms.len())?;
+            Some(Self { score: Score(score), hash: DocumentHash(hash), weights })
+        });
+        position.filter(|position| position.format_cursor(keys, terms) == cursor).ok_or_else(|| {
+            let problem = "was not issued by this cluster for this sort order and these words";
+            Error::from_input("cursor", problem)
         })
     }
 }

@@ -1,6 +1,7 @@
 //! Stage 4: evaluates the plan in each run, and removes the documents that are deleted, replaced
 //! or behind the caller's walls. No other stage applies walls to a run.
 
+use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use quick_cache::Weighter;
@@ -8,6 +9,7 @@ use quick_cache::sync::Cache;
 use sealdex_protocol::RunId;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::{Formula, Terms};
+use smallvec::SmallVec;
 
 use super::batch::{ExecutedSearch, SearchContext, SnapshotView};
 use super::matches::{Matches, RunMatches};
@@ -92,31 +94,78 @@ impl WallCache {
     }
 }
 
+/// The walls of one search in the runs of its snapshot.
+pub(super) struct Mask<'a> {
+    caller_walls: Cow<'a, [Wall]>,
+    hidden_wall: Option<&'a Wall>,
+    /// For each wall, whether every match has another label of its field.
+    other_labels: SmallVec<[bool; 8]>,
+    /// The results of [`WallCache::load_sets`].
+    denied_sets: Vec<(usize, Arc<OrdinalSet>)>,
+}
+
+impl<'a> Mask<'a> {
+    pub async fn load(
+        context: &Arc<SearchContext>,
+        cache: &'a WallCache,
+        search: &'a PreparedSearch,
+        ExecutedSearch { plan, snapshot, .. }: &ExecutedSearch,
+    ) -> Result<Self> {
+        let keys = &context.snapshots.cluster.keys;
+        let hidden_wall =
+            cache.hidden_wall.get_or_init(|| Wall::new(keys, &select_hidden_documents()));
+        let hidden_wall = (!search.includes_hidden).then_some(hidden_wall);
+        let caller_walls = search.restriction.get_walls(keys);
+        let (mut other_labels, mut denied_sets) = (SmallVec::new(), Vec::new());
+        for wall in caller_walls.iter().chain(hidden_wall) {
+            denied_sets.append(&mut cache.load_sets(context, &snapshot.catalog, wall).await?);
+            other_labels.push(
+                matches!(&wall.formula, Formula::Terms(terms) if plan.formula.requires_other_label(terms)),
+            );
+        }
+        Ok(Self { caller_walls, hidden_wall, other_labels, denied_sets })
+    }
+
+    /// Removes the walled `ordinals` of `run`. It takes less time if they `are_matches` of the search.
+    #[inline]
+    pub fn remove_walled(
+        &self,
+        run_index: usize,
+        run: &RunView,
+        ordinals: &mut OrdinalSet,
+        are_matches: bool,
+    ) {
+        let walls = self.caller_walls.iter().chain(self.hidden_wall);
+        for (wall, &requires_other_label) in walls.zip(&self.other_labels) {
+            match get_testable_terms(wall, run) {
+                Some(terms) if requires_other_label && are_matches => {
+                    terms.remove_further_labels(&run.get_index().resident, ordinals)
+                }
+                Some(terms) => terms.remove_matches(&run.get_index().resident, ordinals),
+                None => {}
+            }
+        }
+        for (_, denied) in self.denied_sets.iter().filter(|(index, _)| *index == run_index) {
+            ordinals.remove_set(denied);
+        }
+    }
+}
+
 /// Returns the matches of `executed` in `scope` that the caller of `search` may see. Also returns
 /// each run with an undecided text, and those of the matches in it that depend on one.
 pub(super) async fn mask_matches(
-    context: &Arc<SearchContext>,
-    cache: &WallCache,
+    mask: &Mask<'_>,
     search: &PreparedSearch,
     executed: &ExecutedSearch,
     scope: Scope,
-) -> Result<(Matches, Vec<RunMatches>)> {
+) -> (Matches, Vec<RunMatches>) {
     let ExecutedSearch { plan, snapshot, trace } = executed;
     let SnapshotView { catalog, hidden, tail, fetched, .. } = snapshot;
-    let keys = &context.snapshots.cluster.keys;
-    let caller_walls = search.restriction.get_walls(keys);
-    let hidden_wall = cache.hidden_wall.get_or_init(|| Wall::new(keys, &select_hidden_documents()));
-    let walls = caller_walls.iter().chain((!search.includes_hidden).then_some(hidden_wall));
-    let mut denied_sets = Vec::new();
-    for wall in walls.clone() {
-        denied_sets.append(&mut cache.load_sets(context, catalog, wall).await?);
-    }
-    let other_labels = smallvec::SmallVec::<[_; 8]>::from_iter(walls.clone().map(|wall| matches!(&wall.formula, Formula::Terms(terms) if plan.formula.requires_other_label(terms))));
     let tail = tail.iter().filter(|hashed| scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
     let tail =
         tail.filter(|hashed| search.includes_hidden || !hashed.record.get_role().is_hidden());
     let tail = tail.cloned().collect();
-    let mut runs = smallvec::SmallVec::new();
+    let mut runs = SmallVec::new();
     let mut undecided = Vec::new();
     for (run_index, run) in catalog.runs.iter().enumerate() {
         if !scope.overlaps_shard(run.run.shard) {
@@ -137,18 +186,7 @@ pub(super) async fn mask_matches(
             possible
                 .retain_ordinals(|ordinal| scope.ends_after_prefix(table.get_hash_prefix(ordinal)));
         }
-        for (wall, &requires_other_label) in walls.clone().zip(&other_labels) {
-            match get_testable_terms(wall, run) {
-                Some(terms) if requires_other_label => {
-                    terms.remove_further_labels(&run.get_index().resident, &mut possible)
-                }
-                Some(terms) => terms.remove_matches(&run.get_index().resident, &mut possible),
-                None => {}
-            }
-        }
-        for (_, denied) in denied_sets.iter().filter(|(index, _)| *index == run_index) {
-            possible.remove_set(denied);
-        }
+        mask.remove_walled(run_index, run, &mut possible, true);
         if has_undecided {
             // This follows the walls, so that a hidden document cannot cause a refusal.
             let ordinals = plan.list_undecided(run, fetched.get(run_index), &possible);
@@ -156,5 +194,5 @@ pub(super) async fn mask_matches(
         }
         runs.push(RunMatches { run_index, ordinals: possible });
     }
-    Ok((Matches { catalog: catalog.clone(), runs, tail, trace: trace.clone() }, undecided))
+    (Matches { catalog: catalog.clone(), runs, tail, trace: trace.clone() }, undecided)
 }

@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Either;
+use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use smallvec::SmallVec;
 
 use super::trace::TraceMessage;
-use crate::snapshot::{CatalogView, HashedRecord, OrdinalSet, RunView};
+use crate::snapshot::{CatalogView, HashedRecord, OrdinalSet, RunView, get_hash_prefix};
 
 pub(super) struct Matches {
     /// Its runs are loaded.
@@ -67,6 +68,24 @@ impl Matches {
             ordinals.for_each(|ordinal| candidates.push(Candidate { source, ordinal }));
         }
         candidates
+    }
+
+    /// Returns the first ordinal of `source` whose hash is above `hash`.
+    pub fn find_later_hash(&self, keys: &LookupKeys, source: usize, hash: DocumentHash) -> u32 {
+        match self.get_run(source) {
+            Some(run) => {
+                run.get_table().find_ordinal(keys, hash).map_or_else(|next| next, |last| last + 1)
+            }
+            None => self.tail.partition_point(|hashed| hashed.hash <= hash) as u32,
+        }
+    }
+
+    #[inline]
+    pub fn get_hash_prefix(&self, Candidate { source, ordinal }: Candidate) -> u32 {
+        match self.get_run(source) {
+            Some(run) => run.get_table().get_hash_prefix(ordinal),
+            None => get_hash_prefix(self.tail[ordinal as usize].hash),
+        }
     }
 
     #[inline]

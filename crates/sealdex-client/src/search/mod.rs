@@ -6,7 +6,7 @@
 //!    The same rounds begin the reads of a [`text_plan`], and [`text`] completes them.
 //! 4. [`mask`] evaluates the plan, and drops deleted and walled documents.
 //! 5. [`tail`] checks the phrases of unsealed documents, which completes the [`matches`](mod@matches).
-//! 6. A [`collector`] counts them, or selects a page.
+//! 6. A [`collector`] counts them, or selects a page, for which [`ranking`] may score them.
 //! 7. [`results`] looks up the IDs, or [`versions`] reads the records.
 //!
 //! [`searcher`] calls them. Concurrent searches share a barrier and all messages: [`dispatch`] forms
@@ -22,6 +22,7 @@ mod mask;
 mod matches;
 mod outdated;
 mod plan;
+mod ranking;
 mod request;
 mod results;
 mod round;

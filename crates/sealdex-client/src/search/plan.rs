@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
-use sealdex_scheme::search::{FetchedLists, Formula, Plan, RunSearch};
+use sealdex_scheme::search::{FetchedLists, Formula, LeafVisitor, Plan, RunSearch};
 
 use super::request::PreparedSearch;
 use super::scope::Scope;
@@ -88,32 +88,62 @@ impl SearchPlan {
             index: &run.get_index().resident,
             fetched: fetched.unwrap_or(&no_lists),
         };
-        search.list_matches(|condition, set| match condition {
-            Condition::Days(days) => {
-                let table = run.get_table();
-                set.retain_ordinals(|ordinal| {
-                    table.get_date(ordinal).is_some_and(|date| days.contains(&date.get_day()))
-                });
-            }
-            Condition::FurtherDays(leaf, kind, days) => match run.get_text_index() {
-                Some(index) => set.intersect_with(&index.list_dated_documents(*kind, days)),
-                None => set.retain_ordinals(|ordinal| {
-                    run.get_resident_records()[ordinal as usize].matches(leaf)
-                }),
-            },
-            Condition::Field(name) => {
-                // A search fails without these indexes before it uses the matches.
-                if let Ok(index) = run.get_index().get_facet_index() {
-                    index.retain_with_field(name, set);
-                }
-            }
-            Condition::Text { query_index, is_positive, .. } => {
-                let text = search.fetched.text.as_ref().expect("the text of the run was searched");
-                match *is_positive == includes_undecided {
-                    true => set.intersect_with(&text.list_possible_matches(*query_index)),
-                    false => set.intersect_with(text.get_matches(*query_index)),
-                }
-            }
+        search.list_matches(|condition, set| {
+            retain_condition(run, search.fetched, includes_undecided, condition, set)
         })
+    }
+
+    /// See [`RunSearch::visit_matched_leaves`]. An undecided pattern is not satisfied.
+    pub fn visit_matched_leaves(
+        &self,
+        run: &RunView,
+        fetched: Option<&FetchedLists>,
+        matches: &OrdinalSet,
+        visitor: &mut impl LeafVisitor<Condition>,
+    ) {
+        let no_lists = FetchedLists::default();
+        let fetched = fetched.unwrap_or(&no_lists);
+        let search = RunSearch { plan: &self.formula, index: &run.get_index().resident, fetched };
+        let retain =
+            |condition: &_, set: &mut _| retain_condition(run, fetched, false, condition, set);
+        search.visit_matched_leaves(matches, retain, visitor);
+    }
+}
+
+/// Removes the ordinals of `set` that fail `condition` in `run`.
+#[inline]
+fn retain_condition(
+    run: &RunView,
+    fetched: &FetchedLists,
+    includes_undecided: bool,
+    condition: &Condition,
+    set: &mut OrdinalSet,
+) {
+    match condition {
+        Condition::Days(days) => {
+            let table = run.get_table();
+            set.retain_ordinals(|ordinal| {
+                table.get_date(ordinal).is_some_and(|date| days.contains(&date.get_day()))
+            });
+        }
+        Condition::FurtherDays(leaf, kind, days) => match run.get_text_index() {
+            Some(index) => set.intersect_with(&index.list_dated_documents(*kind, days)),
+            None => set.retain_ordinals(|ordinal| {
+                run.get_resident_records()[ordinal as usize].matches(leaf)
+            }),
+        },
+        Condition::Field(name) => {
+            // A search fails without these indexes before it uses the matches.
+            if let Ok(index) = run.get_index().get_facet_index() {
+                index.retain_with_field(name, set);
+            }
+        }
+        Condition::Text { query_index, is_positive, .. } => {
+            let text = fetched.text.as_ref().expect("the text of the run was searched");
+            match *is_positive == includes_undecided {
+                true => set.intersect_with(&text.list_possible_matches(*query_index)),
+                false => set.intersect_with(text.get_matches(*query_index)),
+            }
+        }
     }
 }

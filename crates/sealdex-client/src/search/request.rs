@@ -8,7 +8,8 @@ use sealdex_text::query::Query;
 use tokio::sync::Semaphore;
 
 use super::collector::{FacetCollector, FacetRequest};
-use super::cursor::{Position, SortOrder};
+use super::cursor::{Position, RankedPosition, SortOrder};
+use super::ranking::RankedQuery;
 use crate::Restriction;
 use crate::containers::selects_hidden_documents;
 use crate::document::validate_keyword;
@@ -64,6 +65,10 @@ pub(super) struct PreparedSearch {
     /// `None` for all IDs, in any order.
     pub page: Option<Page>,
     pub facets: Option<FacetCollector>,
+    /// Only for [`SortOrder::Relevance`].
+    pub ranked: Option<Arc<RankedQuery>>,
+    /// Takes the place of [`Page::after`] in that order.
+    pub ranked_after: Option<RankedPosition>,
     pub allows_outdated: bool,
     pub requires_current_runs: bool,
     /// Whether the shape of the search, which servers see anyway, lets it join a batch.
@@ -110,12 +115,19 @@ impl PreparedSearch {
             ));
         }
         let includes_hidden = selects_hidden_documents(&query);
+        let ranked = (sort == SortOrder::Relevance).then(|| RankedQuery::new(&query));
         if restriction.get_required_set().is_some() || !restriction.get_granted_sets().is_empty() {
             query = Query::all(restriction.iter_required().chain([query]));
         }
 
-        let after =
-            request.cursor.map(|cursor| Position::parse_cursor(keys, sort, &cursor)).transpose()?;
+        let ranked = ranked.map(|ranked| Arc::new(ranked.locate_terms(keys, &query, &restriction)));
+        let (after, ranked_after) = match (&request.cursor, &ranked) {
+            (None, _) => (None, None),
+            (Some(cursor), None) => (Some(Position::parse_cursor(keys, sort, cursor)?), None),
+            (Some(cursor), Some(ranked)) => {
+                (None, Some(RankedPosition::parse_cursor(keys, &ranked.terms, cursor)?))
+            }
+        };
         let is_paged = limit.is_some() || after.is_some() || sort != SortOrder::Hash;
         let limit = limit.unwrap_or(usize::MAX);
         Ok(Self {
@@ -128,6 +140,8 @@ impl PreparedSearch {
                 skip_count: request.skip_count,
             }),
             facets: request.facets.map(FacetCollector::new).transpose()?,
+            ranked,
+            ranked_after,
             allows_outdated: request.allow_outdated,
             requires_current_runs: request.requires_current_runs,
             is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS && !request.trace,

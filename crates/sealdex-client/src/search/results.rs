@@ -85,6 +85,7 @@ pub struct SearchResults {
     cursor: Option<String>,
     trace: Vec<TraceMessage>,
     first_ids: Option<IdBatch>,
+    scores: Option<Vec<f32>>,
     remaining_ids: Option<BoxStream<'static, Result<IdBatch>>>,
     pub(super) matches: Option<Arc<Matches>>,
     pub(super) facets: Option<Box<Facets>>,
@@ -134,6 +135,15 @@ impl SearchResults {
     /// Returns the counts that [`SearchRequest::facets`](crate::SearchRequest::facets) asked for.
     pub fn facets(&self) -> Option<&Facets> {
         self.facets.as_deref()
+    }
+
+    /// Returns the score of each ID of a page in order of relevance.
+    pub fn scores(&self) -> Option<&[f32]> {
+        self.scores.as_deref()
+    }
+
+    pub(super) fn with_scores(self, scores: Vec<f32>) -> Self {
+        Self { scores: Some(scores), ..self }
     }
 
     /// Returns the messages that a traced search sent to segments.

@@ -40,6 +40,11 @@ struct PageGoal {
 impl Scope {
     pub const ALL: Self = Self { start: 0, end: PREFIX_COUNT, page: None };
 
+    /// Returns the hash prefixes below `end`.
+    pub fn from_end(end: u64) -> Self {
+        Self { end, ..Self::ALL }
+    }
+
     /// Returns the first scope of `search`.
     pub fn new(search: &PreparedSearch, catalog: &CatalogView) -> Self {
         let shard_width = PREFIX_COUNT >> catalog.leaf_depth;

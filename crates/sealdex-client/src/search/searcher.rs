@@ -10,12 +10,13 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::batch::{ExecutedSearch, SearchContext};
-use super::collector::{CountCollector, PageCollector, collect_matches};
+use super::collector::{CountCollector, PageCollector, RelevanceCollector, collect_matches};
 use super::cursor::SortOrder;
 use super::dispatch::{BatchOutcomes, QueuedSearches, dispatch_batches};
-use super::mask::{WallCache, mask_matches};
+use super::mask::{Mask, WallCache, mask_matches};
 use super::matches::Matches;
 use super::plan::SearchPlan;
+use super::ranking::Ranking;
 use super::request::PreparedSearch;
 use super::results::SearchResults;
 use super::scope::Scope;
@@ -200,11 +201,24 @@ impl Searcher {
                 step =
                     Box::pin(self.context.search_next_step(&mut executed, previous_step)).await?;
             }
-            let mut matches = self.decide_matches(search, &mut executed, step).await?;
+            let mask = Mask::load(&self.context, &self.walls, search, &executed).await?;
+            let mut matches = self.decide_matches(&mask, search, &mut executed, step).await?;
             check_tail_candidates(search, &mut matches.tail).await?;
             let facets = search.facets.as_ref();
             let facets = facets.map(|facets| collect_matches(facets, &mut matches)).transpose()?;
             let mut results = match search.page {
+                Some(page) if let Some(query) = &search.ranked => {
+                    let ranking = Ranking::new(search, query, &executed, &mask, &matches);
+                    let ranking = &Box::pin(ranking).await?;
+                    let keys = &self.context.snapshots.cluster.keys;
+                    let (limit, after) = (page.limit, search.ranked_after.as_ref());
+                    let collector =
+                        (RelevanceCollector { keys, ranking, limit, after }, CountCollector);
+                    let ((ids, scores, cursor), match_count) =
+                        collect_matches(&collector, &mut matches)?;
+                    let count = if page.skip_count { ids.len() } else { match_count };
+                    SearchResults::from_page(ids, count, cursor, matches.trace).with_scores(scores)
+                }
                 Some(page) => {
                     let keys = &self.context.snapshots.cluster.keys;
                     let collector =
@@ -233,18 +247,17 @@ impl Searcher {
     /// extra steps, and the search fails if those do not suffice.
     async fn decide_matches(
         &self,
+        mask: &Mask<'_>,
         search: &PreparedSearch,
         executed: &mut ExecutedSearch,
         step: Scope,
     ) -> Result<Matches> {
-        let Self { context, walls, .. } = self;
-        let (matches, undecided) = mask_matches(context, walls, search, executed, step).await?;
+        let (matches, undecided) = mask_matches(mask, search, executed, step).await;
         if undecided.is_empty() {
             return Ok(matches);
         }
-        Box::pin(context.decide_texts(executed, step, undecided)).await?;
-        let (matches, undecided) =
-            Box::pin(mask_matches(context, walls, search, executed, step)).await?;
+        Box::pin(self.context.decide_texts(executed, step, undecided)).await?;
+        let (matches, undecided) = Box::pin(mask_matches(mask, search, executed, step)).await;
         match undecided.iter().all(|run| run.ordinals.is_empty()) {
             true => Ok(matches),
             false => Err(Error::from_undecided_query()),
@@ -257,7 +270,8 @@ fn fits_foreground(search: &PreparedSearch, executed: &ExecutedSearch) -> bool {
     let catalog = &executed.snapshot.catalog;
     let sorted_count = search.page.map_or(0, |page| match page.order {
         SortOrder::Hash => page.limit as u64,
-        SortOrder::Date => u64::MAX,
+        SortOrder::Relevance if executed.plan.text.is_empty() => page.limit as u64,
+        SortOrder::Date | SortOrder::Relevance => u64::MAX,
     });
     // Counting a match costs about as much as sorting it.
     let sorted_count = if search.facets.is_some() { u64::MAX } else { sorted_count };

@@ -48,32 +48,42 @@ impl Drop for CancelOnDrop {
     }
 }
 
-/// Removes the `candidates` that do not match, on a blocking thread that stops if this is dropped.
+/// Removes the `candidates` that do not match.
 pub(super) async fn check_tail_candidates(
     search: &Arc<PreparedSearch>,
     candidates: &mut Vec<HashedRecord>,
 ) -> Result<()> {
-    if candidates.is_empty() || !needs_tail_checks(search) {
-        return Ok(());
+    if needs_tail_checks(search) {
+        let shared_search = search.clone();
+        let matches = map_tail_records(search, std::mem::take(candidates), move |hashed, steps| {
+            let is_match = hashed.record.evaluate_with_steps(&shared_search.query, steps);
+            Ok(is_match.ok_or_else(Error::from_undecided_query)?.then_some(hashed))
+        });
+        candidates.extend(matches.await?.into_iter().flatten());
     }
-    let search = search.clone();
-    let records = std::mem::take(candidates);
+    Ok(())
+}
+
+/// Applies `evaluate` to `records`. If `search` reads their texts, it runs on a blocking thread that
+/// stops if this is dropped.
+pub(super) async fn map_tail_records<T: Send + 'static>(
+    search: &PreparedSearch,
+    records: Vec<HashedRecord>,
+    evaluate: impl Fn(HashedRecord, ExtraSteps) -> Result<T> + Send + 'static,
+) -> Result<Vec<T>> {
+    if records.is_empty() || !needs_tail_checks(search) {
+        return records.into_iter().map(|hashed| evaluate(hashed, ExtraSteps::Zero)).collect();
+    }
     let (sender, receiver) = oneshot::channel();
     let budget = Arc::<StepBudget>::default();
     let _cancellation = CancelOnDrop(budget.clone());
     get_large_runtime().spawn_blocking(move || {
         let records = records.into_iter().take_while(|_| !sender.is_closed());
         let extra_steps = ExtraSteps::Shared(&budget, &|_| true);
-        let matches = records.filter_map(|hashed| {
-            let is_match = hashed.record.evaluate_with_steps(&search.query, extra_steps);
-            let is_match = is_match.ok_or_else(Error::from_undecided_query);
-            is_match.map(|is_match| is_match.then_some(hashed)).transpose()
-        });
-        let matches: Result<_> = matches.collect();
-        _ = sender.send(matches);
+        let results: Result<_> = records.map(|hashed| evaluate(hashed, extra_steps)).collect();
+        _ = sender.send(results);
     });
-    *candidates = receiver.await??;
-    Ok(())
+    receiver.await?
 }
 
 fn reads_text(leaf: &Query) -> bool {
@@ -81,7 +91,9 @@ fn reads_text(leaf: &Query) -> bool {
 }
 
 /// Returns a test for any of `denied` whose time does not grow with the number of plain terms.
-fn create_wall_test<'a>(denied: impl Iterator<Item = &'a Query>) -> impl Fn(&Record) -> bool {
+pub(super) fn create_wall_test<'a>(
+    denied: impl Iterator<Item = &'a Query>,
+) -> impl Fn(&Record) -> bool {
     let mut terms = HashSet::default();
     let mut others = Vec::new();
     for query in denied {

@@ -21,6 +21,7 @@ mod run_table;
 mod table_store;
 mod tail;
 mod tail_index;
+mod tail_texts;
 mod transition;
 mod updates;
 
@@ -51,6 +52,7 @@ pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable, get_hash_pref
 pub(crate) use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 use table_store::TableStore;
+pub(crate) use tail_texts::{TailText, TailTexts};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedRule, LoggedUpdate, list_rows};
 

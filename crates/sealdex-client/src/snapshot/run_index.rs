@@ -9,6 +9,7 @@ use sealdex_protocol::catalog::{Run, SegmentLayout};
 use sealdex_scheme::facets::{FacetIndex, NameCipher, encode_facet_section, expand_facet_section};
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::Ordinals;
+use sealdex_scheme::ranking::{PartialIndex, RankingIndex, encode_ranking_index};
 use sealdex_scheme::resident::{KeywordList, ResidentIndex, encode_resident_index};
 use sealdex_scheme::segment::{AttachmentSection, SchemeError, SegmentReader, TextIndex};
 use sealdex_transport::Lane;
@@ -26,6 +27,8 @@ pub(crate) struct RunIndex {
     pub resident: ResidentIndex,
     /// `None` for a segment of format 8.
     facets: Option<FacetIndex>,
+    /// Likewise.
+    pub ranking: Option<RankingIndex>,
     pub source: IndexSource,
 }
 
@@ -61,12 +64,16 @@ impl RunIndex {
             ordinals,
         }));
         let bytes = encode_resident_index(records.len() as u32, lists.iter().copied(), usize::MAX);
+        let get_text = |ordinal: u32| records[ordinal as usize].get_words_and_stream();
+        let ranking =
+            encode_ranking_index(vec![PartialIndex::new(0..records.len() as u32, get_text)]);
         let facets = encode_facet_section(records.len() as u32, |ordinal, visit| {
             records[ordinal as usize].visit_field_labels(visit);
         });
         Self {
             resident: ResidentIndex::open(&bytes.into()),
             facets: Some(FacetIndex::open(expand_facet_section(&facets).into(), None)),
+            ranking: Some(RankingIndex::open(&ranking.into(), None, records.len() as u32)),
             source: IndexSource::Records(records),
         }
     }
@@ -116,7 +123,10 @@ impl RunIndex {
             };
             let facets = reader.get_section(&bytes, AttachmentSection::Facets);
             let facets = facets.map(|section| store_facet_index(&store, section)).transpose()?;
-            Ok(Self { resident, facets, source: IndexSource::Segment(reader, text) })
+            let ranking = reader.get_section(&bytes, AttachmentSection::Ranking);
+            let ranking = ranking.map(|section| open_ranking_index(&store, section, &resident));
+            let ranking = ranking.transpose()?;
+            Ok(Self { resident, facets, ranking, source: IndexSource::Segment(reader, text) })
         };
         run_blocking(byte_count, open_index).await?
     }
@@ -132,6 +142,16 @@ fn store_facet_index(store: &TableStore, section: &[u8]) -> Result<FacetIndex> {
         Some(file) => FacetIndex::open(file, Some(cipher)),
         None => FacetIndex::open(stored.plaintext, None),
     })
+}
+
+fn open_ranking_index(
+    store: &TableStore,
+    section: &[u8],
+    resident: &ResidentIndex,
+) -> Result<RankingIndex> {
+    let copy_data = |bytes: &Bytes| Ok(RankingIndex::get_data(bytes).to_vec());
+    let stored = store.store_table(Bytes::copy_from_slice(section), copy_data)?;
+    Ok(RankingIndex::open(&stored.plaintext, stored.file, resident.document_count()))
 }
 
 async fn read_segment<T>(

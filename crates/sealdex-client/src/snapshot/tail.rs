@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use super::date_stamps::UpdatedDates;
 use super::rows::TailRows;
 use super::tail_index::{MAX_INDEX_WEIGHT, Put, TailIndex};
+use super::tail_texts::TailTexts;
 use super::updates::{LatestVersions, LoggedUpdate, list_rows};
 use crate::record::Record;
 
@@ -20,6 +21,7 @@ pub(crate) struct Tail {
     pub(super) updates: Vec<(u64, LoggedUpdate)>,
     pub versions: LatestVersions,
     pub rows: TailRows,
+    pub texts: TailTexts,
     /// Together they hold every put of `updates`, in order. None is empty.
     indexes: Vec<TailIndex>,
     hasher: RandomState,
@@ -33,8 +35,12 @@ impl Tail {
         for &(log_index, ref update) in &updates {
             self.versions.apply_update(log_index, update);
             for operation in &update.operations {
-                let Some(record) = &operation.record else { continue };
+                let Some(record) = &operation.record else {
+                    self.texts.apply_write(log_index, operation.get_hash(), None);
+                    continue;
+                };
                 let put = Put::new(log_index, operation.get_hash(), record);
+                self.texts.apply_write(log_index, put.hash, Some(&put.record));
                 if record.is_outdated() {
                     self.last_outdated_indexes.insert(record.get_analyzer_version(), log_index);
                 }
@@ -69,6 +75,7 @@ impl Tail {
         let Some(&(sealed_index, _)) = sealed_updates.last() else { return };
         self.last_outdated_indexes.retain(|_, log_index| *log_index > sealed_index);
         self.rows.remove_sealed(sealed_index);
+        let texts = self.texts.remove_sealed(sealed_index);
         self.versions.0.retain(|_, (log_index, _)| *log_index > sealed_index);
         let is_sealed = |put: &Put| put.log_index <= sealed_index;
         let removed_count = self.indexes.partition_point(|index| is_sealed(&index.puts[0]));
@@ -79,7 +86,7 @@ impl Tail {
         {
             self.indexes.insert(0, TailIndex::build(&self.hasher, kept));
         }
-        tokio::task::spawn_blocking(move || drop((sealed_updates, removed)));
+        tokio::task::spawn_blocking(move || drop((sealed_updates, removed, texts)));
     }
 
     /// Calls `on_match` with the hash and the upgraded record of each document that matches `query`.

@@ -42,6 +42,7 @@ mod purges;
 mod queries;
 mod query_properties;
 mod races;
+mod ranking;
 mod reindexing;
 mod residents;
 mod restores;

@@ -52,7 +52,11 @@ pub(crate) fn build_search_request(
         restriction: caller.restriction.clone(),
         limit: body.limit,
         cursor: body.cursor,
-        sort: body.sort.map_or(SortOrder::Hash, |SortKey::Date| SortOrder::Date),
+        sort: match body.sort {
+            None => SortOrder::Hash,
+            Some(SortKey::Date) => SortOrder::Date,
+            Some(SortKey::Relevance) => SortOrder::Relevance,
+        },
         skip_count: body.count == Some(false),
         allow_outdated: body.allow_outdated.unwrap_or_default(),
         requires_current_runs: false,

@@ -6,10 +6,12 @@
 
 mod formula;
 mod in_process;
+mod matched_leaves;
 mod run;
 mod terms;
 
 pub use self::formula::{Formula, Plan};
 pub use self::in_process::{InProcessError, InProcessSearcher, Traffic};
+pub use self::matched_leaves::{Leaf, LeafVisitor};
 pub use self::run::{FetchedLists, RunSearch};
 pub use self::terms::Terms;

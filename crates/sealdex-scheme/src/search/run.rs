@@ -56,7 +56,7 @@ impl FetchedLists {
     }
 
     #[inline]
-    fn get_postings(&self, leaf_index: usize) -> Option<&Postings> {
+    pub(super) fn get_postings(&self, leaf_index: usize) -> Option<&Postings> {
         let index = self.lists.binary_search_by_key(&leaf_index, |(index, _)| *index).ok()?;
         Some(&self.lists[index].1)
     }
@@ -318,7 +318,7 @@ impl<'a, C> RunSearch<'a, C> {
     }
 
     /// Removes the ordinals of `set` that fail `node`.
-    fn test_node(
+    pub(super) fn test_node(
         &self,
         node: &Node<C>,
         set: &mut OrdinalSet,

@@ -1,11 +1,21 @@
 //! The first matches in some order, with their IDs.
 
 use itertools::Itertools;
+use sealdex_protocol::limits::MAX_PAGE_IDS;
 use sealdex_scheme::keys::LookupKeys;
 
-use crate::Result;
 use crate::search::matches::{Candidate, Matches};
 use crate::search::results::IdBatch;
+use crate::{Error, Result};
+
+/// Refuses a page of `id_count` IDs in another order than that of their hashes, if that is too long.
+pub(super) fn check_sorted_count(id_count: usize) -> Result<()> {
+    if id_count > MAX_PAGE_IDS {
+        let problem = format!("is required to sort over {MAX_PAGE_IDS} matches");
+        return Err(Error::from_input("limit", problem));
+    }
+    Ok(())
+}
 
 /// Documents in ascending order of a key `K`, and then of their hashes.
 pub(in crate::search) struct TopHits<K> {

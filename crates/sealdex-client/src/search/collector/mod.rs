@@ -6,6 +6,7 @@ mod count;
 mod facets;
 mod hits;
 mod page;
+mod relevance;
 
 use std::ops::Range;
 
@@ -13,6 +14,7 @@ pub(super) use count::CountCollector;
 pub(super) use facets::FacetCollector;
 pub use facets::{FacetCount, FacetRequest, Facets};
 pub(super) use page::PageCollector;
+pub(super) use relevance::RelevanceCollector;
 
 use super::matches::Matches;
 use crate::Result;

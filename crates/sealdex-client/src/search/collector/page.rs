@@ -10,14 +10,14 @@ use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::DocumentDate;
 
 use super::Collector;
-use super::hits::TopHits;
+use super::hits::{TopHits, check_sorted_count};
+use crate::Result;
 use crate::search::batch::SnapshotView;
 use crate::search::cursor::{Position, Progress, SortOrder};
 use crate::search::matches::{Candidate, Matches};
 use crate::search::request::Page;
 use crate::search::results::IdBatch;
-use crate::snapshot::{UpdatedDates, get_hash_prefix};
-use crate::{Error, Result};
+use crate::snapshot::UpdatedDates;
 
 /// The part of a [`Position`] that needs no hashing: the date and the hash prefix.
 type SortKey = (Reverse<Option<DocumentDate>>, u32);
@@ -73,7 +73,7 @@ impl<'a> PageCollector<'a> {
         sources: Range<usize>,
         tail_dates: &UpdatedDates,
     ) -> Result<PartialPage> {
-        self.check_sorted_count(matches.count_in_sources(sources.clone()))?;
+        check_sorted_count(self.page.limit.min(matches.count_in_sources(sources.clone())))?;
         let max_count = self.page.limit.min(MAX_PAGE_IDS) + 1;
         let [mut earlier_sum, mut later_sum, mut moved_sum] = [Checksum::default(); 3];
         let (mut unmoved_sources, mut moved_sources) = (Vec::new(), Vec::new());
@@ -111,14 +111,6 @@ impl<'a> PageCollector<'a> {
         })
     }
 
-    fn check_sorted_count(&self, match_count: usize) -> Result<()> {
-        if self.page.limit.min(match_count) > MAX_PAGE_IDS {
-            let problem = format!("is required to sort over {MAX_PAGE_IDS} matches");
-            return Err(Error::from_input("limit", problem));
-        }
-        Ok(())
-    }
-
     /// Whether `candidate` got its date after the first page.
     fn has_new_date(
         &self,
@@ -138,13 +130,7 @@ impl<'a> PageCollector<'a> {
 
     /// Returns the first ordinal of `source` whose hash is above that of the cursor.
     fn find_later_hash(&self, matches: &Matches, source: usize) -> u32 {
-        self.page.after.map_or(0, |after| match matches.get_run(source) {
-            Some(run) => {
-                let found = run.get_table().find_ordinal(self.keys, after.hash);
-                found.map_or_else(|next| next, |last| last + 1)
-            }
-            None => matches.tail.partition_point(|hashed| hashed.hash <= after.hash) as u32,
-        })
+        self.page.after.map_or(0, |after| matches.find_later_hash(self.keys, source, after.hash))
     }
 }
 
@@ -183,7 +169,7 @@ impl Collector for PageCollector<'_> {
         }
         let has_next_page = hits.truncate_hits(self.page.limit);
         if self.page.order == SortOrder::Date {
-            self.check_sorted_count(hits.keys.len())?;
+            check_sorted_count(hits.keys.len())?;
             let page_sum: Checksum = hits.keys.iter().copied().map(get_summand).sum();
             progress.listed_sum = progress.listed_sum.wrapping_add(page_sum.0);
             progress.remaining_sum = (remaining_sum - page_sum).0;
@@ -204,18 +190,9 @@ fn get_summand((_, hash_prefix): SortKey) -> Checksum {
 
 #[inline]
 fn add_key(matches: &Matches, has_date: bool, candidate: Candidate) -> (SortKey, Candidate) {
-    let (date, hash_prefix) = match matches.get_run(candidate.source) {
-        Some(run) => {
-            let table = run.get_table();
-            (
-                has_date.then(|| table.get_date(candidate.ordinal)),
-                table.get_hash_prefix(candidate.ordinal),
-            )
-        }
-        None => {
-            let hashed = &matches.tail[candidate.ordinal as usize];
-            (has_date.then(|| hashed.record.get_date()), get_hash_prefix(hashed.hash))
-        }
-    };
-    ((Reverse(date.flatten()), hash_prefix), candidate)
+    let date = has_date.then(|| match matches.get_run(candidate.source) {
+        Some(run) => run.get_table().get_date(candidate.ordinal),
+        None => matches.tail[candidate.ordinal as usize].record.get_date(),
+    });
+    ((Reverse(date.flatten()), matches.get_hash_prefix(candidate)), candidate)
 }

@@ -9,6 +9,7 @@ mod inverted_index;
 mod lists;
 mod mapped_array;
 mod partition;
+mod ranking;
 mod source;
 mod text;
 mod vocabulary;
@@ -130,7 +131,7 @@ impl PreparedSegment {
             source.visit_field_labels(ordinal, visit);
         });
         let (attachment, section_ends) =
-            join_sections([resident, text_directory, Vec::new(), facets]);
+            join_sections([resident, text_directory, ranking::encode_section(source), facets]);
 
         let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
         let heap_bytes_per_pair =

@@ -32,7 +32,7 @@ pub enum Operation<'a> {
 }
 
 /// An operation that awaits its reply.
-pub struct PendingOperation(Pending);
+pub struct PendingOperation(KeywordDigest, Pending);
 
 enum Pending {
     Scan(Scan),
@@ -50,7 +50,9 @@ impl SegmentReader {
         max_reply_bytes: Option<u32>,
         request: &mut Vec<u8>,
     ) -> PendingOperation {
-        PendingOperation(match operation {
+        let (Operation::Scan { s_term: keyword, .. } | Operation::Probe { keyword, .. }) =
+            operation;
+        let pending = match operation {
             Operation::Scan { s_term, clauses } => {
                 let has_columns = |clause: &&[KeywordDigest]| {
                     self.summary.dimensions.has_resident_columns
@@ -63,7 +65,8 @@ impl SegmentReader {
                 let ordinals = Ordinals::from_iter(candidates.iter_from(0));
                 Pending::Probe(self.begin_probe(index, &ordinals, keyword, request))
             }
-        })
+        };
+        PendingOperation(keyword, pending)
     }
 
     /// Consumes the reply to `operation` from `reply`, and verifies it. Returns `None` if the server
@@ -75,9 +78,10 @@ impl SegmentReader {
         operation: &PendingOperation,
         reply: &mut &[u8],
     ) -> Result<Option<Postings>, SchemeError> {
-        match &operation.0 {
-            Pending::Scan(scan) => self.read_survivors(scan, reply),
-            Pending::Probe(probe) => self.read_outcomes(index, probe, reply).map(Some),
-        }
+        let postings = match &operation.1 {
+            Pending::Scan(scan) => self.read_survivors(scan, reply)?,
+            Pending::Probe(probe) => Some(self.read_outcomes(index, probe, reply)?),
+        };
+        Ok(postings.map(|postings| postings.with_keyword(operation.0)))
     }
 }

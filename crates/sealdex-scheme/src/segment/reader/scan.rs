@@ -173,6 +173,6 @@ impl SegmentReader {
                 }
             }
         });
-        Postings { ordinals, member_count: unfilled.start }
+        Postings::new(ordinals, unfilled.start)
     }
 }

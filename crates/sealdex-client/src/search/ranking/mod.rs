@@ -1,0 +1,13 @@
+//! Prepares the scores of a search in order of relevance. No step sends a request.
+//!
+//! [`query`] chooses the terms that add to a score, [`sample`] weighs them by some of the texts that
+//! the caller may see, and [`scores`] applies the weights to the tail, and to the
+//! matches of each run in which [`presence`] finds the terms.
+
+mod presence;
+mod query;
+mod sample;
+mod scores;
+
+pub(super) use query::RankedQuery;
+pub(super) use scores::Ranking;

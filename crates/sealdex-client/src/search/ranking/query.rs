@@ -1,0 +1,164 @@
+//! The terms of a query that add to a score, and the matches to which each of them adds.
+//!
+//! A leaf adds to the documents that satisfy it and every part of the query that contains it.
+//! Exclusions, dates, labels of fields and addresses only select documents.
+
+use foldhash::HashMap;
+use sealdex_scheme::keys::{KeywordDigest, LookupKeys};
+use sealdex_scheme::ranking::{MAX_RANKED_TERMS, RankedTerm};
+use sealdex_scheme::search::Formula;
+use sealdex_text::query::{Pattern, Query};
+use sealdex_text::term::{can_be_word, is_internal, strip_title_tag};
+use smallvec::SmallVec;
+
+use crate::Restriction;
+use crate::formula::{Condition, convert_query, get_pattern};
+
+/// A shorter prefix stands for too many lists, so it is ranked like a word.
+const MIN_RANKED_PREFIX_BYTES: usize = 4;
+
+type TermIndexes = SmallVec<[usize; 4]>;
+
+#[derive(Default)]
+pub(in crate::search) struct RankedQuery {
+    pub terms: Vec<RankedTerm>,
+    /// The terms of each leaf that has any.
+    pub(super) leaves: HashMap<Query, TermIndexes>,
+    /// The same for the leaves that are keywords. It is empty if every term adds to every match.
+    pub(super) keywords: HashMap<KeywordDigest, TermIndexes>,
+    pub(super) root: Clause,
+    /// What the caller's rule requires of a sampled text, also as a formula.
+    pub(super) requirement: Option<(Query, Formula<Condition>)>,
+}
+
+/// A conjunction, reduced to what has terms.
+#[derive(Default)]
+pub(super) struct Clause {
+    pub term_indexes: Vec<usize>,
+    /// The alternatives of its disjunctions.
+    pub alternatives: Vec<(Query, Clause)>,
+}
+
+/// Returns the parts of a conjunction that [`convert_query`] keeps.
+fn iter_searched_parts(parts: &[Query]) -> impl Iterator<Item = &Query> {
+    let implied = Query::list_pattern_terms(parts);
+    parts.iter().filter(move |&part| !implied.contains(part))
+}
+
+impl RankedQuery {
+    /// Takes the terms of the caller's `query`. [`Self::locate_terms`] completes the result.
+    pub fn new(query: &Query) -> Self {
+        let mut ranked = Self::default();
+        ranked.add_leaves(query, &mut HashMap::default());
+        ranked
+    }
+
+    /// Finds the terms in the `searched` query, which also has the labels that `restriction` requires.
+    pub fn locate_terms(
+        mut self,
+        keys: &LookupKeys,
+        searched: &Query,
+        restriction: &Restriction,
+    ) -> Self {
+        let mut root = Clause::default();
+        self.extend_clause(&mut root, searched);
+        if !root.alternatives.is_empty() {
+            self.keywords.extend(self.leaves.iter().filter_map(|(leaf, indexes)| match leaf {
+                Query::Term(term) => Some((keys.digest_keyword(term.as_bytes()), indexes.clone())),
+                _ => None,
+            }));
+        }
+        let requirement = restriction.iter_required().next().map(|_| {
+            let query = build_requirement(restriction);
+            let formula = convert_query(keys, &query);
+            (query, formula)
+        });
+        Self { root, requirement, ..self }
+    }
+
+    /// Returns the ascending indexes of the terms that add to a match in the tail, for which
+    /// `is_satisfied` evaluates a part of the query.
+    pub fn list_matched_terms(&self, mut is_satisfied: impl FnMut(&Query) -> bool) -> TermIndexes {
+        let mut indexes = TermIndexes::new();
+        let mut clauses = SmallVec::<[_; 8]>::from_elem(&self.root, 1);
+        while let Some(clause) = clauses.pop() {
+            indexes.extend_from_slice(&clause.term_indexes);
+            let satisfied = clause.alternatives.iter().filter(|(part, _)| is_satisfied(part));
+            clauses.extend(satisfied.map(|(_, clause)| clause));
+        }
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes
+    }
+
+    fn add_leaves(&mut self, query: &Query, numbers: &mut HashMap<RankedTerm, usize>) {
+        let mut terms = Vec::new();
+        match query {
+            Query::All(parts) => {
+                iter_searched_parts(parts).for_each(|part| self.add_leaves(part, numbers));
+            }
+            Query::Any(parts) => parts.iter().for_each(|part| self.add_leaves(part, numbers)),
+            Query::Term(term) => terms.extend(create_term(term, false, false)),
+            Query::Prefix(prefix) => terms.extend(create_term(prefix, true, false)),
+            _ => get_pattern(query).into_iter().for_each(|pattern| {
+                collect_pattern_terms(pattern, false, &mut terms);
+            }),
+        }
+        let indexes = TermIndexes::from_iter(terms.into_iter().filter_map(|term| {
+            if self.terms.len() < MAX_RANKED_TERMS && !numbers.contains_key(&term) {
+                numbers.insert(term.clone(), self.terms.len());
+                self.terms.push(term.clone());
+            }
+            numbers.get(&term).copied()
+        }));
+        if !indexes.is_empty() {
+            self.leaves.insert(query.clone(), indexes);
+        }
+    }
+
+    fn extend_clause(&self, clause: &mut Clause, query: &Query) {
+        match query {
+            Query::All(parts) => {
+                iter_searched_parts(parts).for_each(|part| self.extend_clause(clause, part));
+            }
+            Query::Any(parts) => {
+                for part in parts {
+                    let mut inner = Clause::default();
+                    self.extend_clause(&mut inner, part);
+                    if !inner.term_indexes.is_empty() || !inner.alternatives.is_empty() {
+                        clause.alternatives.push((part.clone(), inner));
+                    }
+                }
+            }
+            leaf => clause.term_indexes.extend(self.leaves.get(leaf).into_iter().flatten()),
+        }
+    }
+}
+
+/// Returns the part of the required and granted labels of `restriction` that names fields. Only
+/// servers can test another label, unless it is resident, and that depends on hidden documents.
+fn build_requirement(restriction: &Restriction) -> Query {
+    let is_field_label = |leaf: &Query| matches!(leaf, Query::Term(term) if term.contains(':') && !is_internal(term.as_bytes()));
+    Query::all(restriction.iter_required()).replace_leaves(&|leaf, is_positive| {
+        if is_field_label(leaf) { leaf.clone() } else { Query::from_constant(!is_positive) }
+    })
+}
+
+/// A word of the file name or of a subject is ranked as that word of the text.
+fn create_term(term: &str, is_prefix: bool, is_alternative: bool) -> Option<RankedTerm> {
+    let word =
+        &term[term.len() - strip_title_tag(term.as_bytes()).map_or(term.len(), <[u8]>::len)..];
+    (can_be_word(word) && !is_internal(word.as_bytes())).then(|| RankedTerm {
+        word: word.into(),
+        is_prefix: is_prefix && word.len() >= MIN_RANKED_PREFIX_BYTES,
+        is_alternative,
+    })
+}
+
+fn collect_pattern_terms(pattern: &Pattern, is_alternative: bool, terms: &mut Vec<RankedTerm>) {
+    let is_prefix = matches!(pattern, Pattern::Prefix(_));
+    terms.extend(pattern.get_term().and_then(|term| create_term(term, is_prefix, is_alternative)));
+    for part in pattern.get_parts() {
+        collect_pattern_terms(part, is_alternative || matches!(pattern, Pattern::Any(_)), terms);
+    }
+}

@@ -1,0 +1,128 @@
+//! Weighs the terms of a search by a sample of the texts that its caller may see.
+//!
+//! The sample is the visible texts whose hash prefix is below the least power of two that admits
+//! [`MIN_SAMPLE_TEXTS`]. So it follows from those texts alone, and not from their runs or from hidden
+//! documents. Ordinals ascend with the hash, so it is the start of the first shard's runs.
+
+use sealdex_scheme::ranking::{RankingIndex, Statistics, Weights};
+
+use super::query::RankedQuery;
+use crate::formula::retain_possible;
+use crate::search::batch::SnapshotView;
+use crate::search::mask::Mask;
+use crate::search::request::PreparedSearch;
+use crate::search::scope::Scope;
+use crate::search::tail::create_wall_test;
+use crate::snapshot::{RunTable, TailText, TailTexts, get_hash_prefix};
+
+/// The unit tests have small collections, which must be sampled too.
+const MIN_SAMPLE_TEXTS: u64 = if cfg!(test) { 64 } else { 4096 };
+
+/// The visible texts whose hash prefixes have at most `bit_count` significant bits.
+struct Sample<'a> {
+    bit_count: u32,
+    /// With ascending ordinals.
+    runs: Vec<(&'a RunTable, &'a RankingIndex, Vec<u32>)>,
+    /// With ascending hash prefixes.
+    tail: Vec<(u32, &'a TailText)>,
+}
+
+/// Every run of `snapshot` must have a ranking index.
+pub(super) fn compute_weights(
+    search: &PreparedSearch,
+    query: &RankedQuery,
+    (snapshot, tail): (&SnapshotView, &TailTexts),
+    mask: &Mask,
+) -> Weights {
+    let mut statistics = Statistics::new(&query.terms);
+    if query.terms.is_empty() {
+        return statistics.compute_weights();
+    }
+    let take_sample = |bit_count| Sample {
+        bit_count,
+        runs: list_run_texts(query, snapshot, mask, bit_count),
+        tail: list_tail_texts(search, query, tail, bit_count),
+    };
+    // The first guess affects only the time.
+    let excess = snapshot.catalog.stored_document_count / MIN_SAMPLE_TEXTS;
+    let mut sample = take_sample(u32::BITS.saturating_sub(excess.max(1).ilog2()));
+    while sample.bit_count < u32::BITS && sample.count_texts(sample.bit_count) < MIN_SAMPLE_TEXTS {
+        let shortfall = MIN_SAMPLE_TEXTS / (sample.count_texts(sample.bit_count) + 1);
+        sample = take_sample(u32::BITS.min(sample.bit_count + shortfall.ilog2() + 1));
+    }
+    while sample.bit_count > 0 && sample.count_texts(sample.bit_count - 1) >= MIN_SAMPLE_TEXTS {
+        sample.bit_count -= 1;
+    }
+    for (table, index, ordinals) in &sample.runs {
+        statistics.add_run(index, select_ordinals(table, ordinals, sample.bit_count));
+    }
+    for (_, text) in sample.select_tail(sample.bit_count) {
+        statistics.add_text(text.get_codes());
+    }
+    statistics.compute_weights()
+}
+
+impl Sample<'_> {
+    /// `bit_count` is at most that of the sample.
+    fn count_texts(&self, bit_count: u32) -> u64 {
+        let runs = self.runs.iter();
+        let counts =
+            runs.map(|(table, _, ordinals)| select_ordinals(table, ordinals, bit_count).len());
+        (counts.sum::<usize>() + self.select_tail(bit_count).len()) as u64
+    }
+
+    fn select_tail(&self, bit_count: u32) -> &[(u32, &TailText)] {
+        &self.tail[..self.tail.partition_point(|&(prefix, _)| u64::from(prefix) < 1 << bit_count)]
+    }
+}
+
+fn select_ordinals<'a>(table: &RunTable, ordinals: &'a [u32], bit_count: u32) -> &'a [u32] {
+    let is_selected = |&ordinal: &u32| u64::from(table.get_hash_prefix(ordinal)) < 1 << bit_count;
+    &ordinals[..ordinals.partition_point(is_selected)]
+}
+
+fn list_run_texts<'a>(
+    query: &RankedQuery,
+    snapshot: &'a SnapshotView,
+    mask: &Mask,
+    bit_count: u32,
+) -> Vec<(&'a RunTable, &'a RankingIndex, Vec<u32>)> {
+    let scope = Scope::from_end(1 << bit_count);
+    let runs = snapshot.catalog.runs.iter().enumerate();
+    let runs = runs.filter(|(_, run)| scope.overlaps_shard(run.run.shard));
+    let texts = runs.filter_map(|(run_index, run)| {
+        let (table, index) = (run.get_table(), run.get_index().ranking.as_ref()?);
+        let mut texts = index.list_texts(scope.locate_documents(table).end);
+        if let Some((_, formula)) = &query.requirement {
+            retain_possible(formula, &run.get_index().resident, &mut texts, true);
+        }
+        texts.remove_bits(&snapshot.hidden[run_index]);
+        mask.remove_walled(run_index, run, &mut texts, false);
+        (!texts.is_empty()).then(|| (table, index, texts.iter_from(0).collect()))
+    });
+    texts.collect()
+}
+
+fn list_tail_texts<'a>(
+    search: &PreparedSearch,
+    query: &RankedQuery,
+    tail: &'a TailTexts,
+    bit_count: u32,
+) -> Vec<(u32, &'a TailText)> {
+    let texts = tail.iter_texts().map(|(hash, text)| (get_hash_prefix(hash), text));
+    let mut texts =
+        Vec::from_iter(texts.take_while(|&(prefix, _)| u64::from(prefix) < 1 << bit_count));
+    if let Some((requirement, _)) = &query.requirement {
+        texts.retain(|(_, text)| text.record.matches(requirement));
+    }
+    let mut denied = search.restriction.iter_denied().peekable();
+    if !texts.is_empty() && denied.peek().is_some() {
+        let is_denied = create_wall_test(denied);
+        texts.retain(|(_, text)| !is_denied(&text.record));
+    }
+    texts.retain(|(_, text)| {
+        (search.includes_hidden || !text.record.get_role().is_hidden())
+            && text.get_codes().has_tokens()
+    });
+    texts
+}

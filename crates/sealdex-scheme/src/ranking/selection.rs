@@ -1,0 +1,226 @@
+//! Selects the matches with the highest scores, one run after another.
+//!
+//! It adds one term at a time to a chunk of matches, starting with the term that can add most. After
+//! each, it drops the matches that the remaining terms cannot lift to the lowest selected score.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::codes::combine_codes;
+use super::index::{RankingIndex, TermLists, read_codes};
+use super::list::count_leading;
+use super::scorer::{Score, Scorer, TermScorer};
+use crate::ordinals::OrdinalSet;
+
+/// The first chunk is small, because nothing is dropped until it has set the threshold.
+const MIN_CHUNK_LENGTH: usize = 1 << 9;
+/// The arrays of a chunk fit the first-level cache.
+const MAX_CHUNK_LENGTH: usize = 1 << 12;
+/// Each chunk visits every list, so it has at least this many matches for each.
+const MIN_MATCHES_PER_LIST: usize = 64;
+
+/// The matches of a run to which a term adds.
+#[derive(Clone)]
+pub enum Presence {
+    All,
+    Some(OrdinalSet),
+}
+
+/// The state that the runs of one search share.
+pub struct TopSelector<'a> {
+    scorer: &'a Scorer<'a>,
+    best: BestScores,
+    chunk_length: usize,
+    chunk: Chunk,
+}
+
+/// The highest `max_count` scores so far.
+struct BestScores {
+    max_count: usize,
+    scores: BinaryHeap<Reverse<u32>>,
+}
+
+/// One term in one run.
+struct RunTerm<'a> {
+    scorer: TermScorer<'a>,
+    lists: TermLists<'a>,
+    presence: &'a Presence,
+    max_score: u32,
+}
+
+#[derive(Default)]
+struct Chunk {
+    ordinals: Vec<u32>,
+    length_codes: Vec<u8>,
+    scores: Vec<u32>,
+    codes: Vec<u8>,
+    /// The indexes and the ordinals of the matches that have an optional term.
+    present: (Vec<u32>, Vec<u32>),
+}
+
+impl<'a> TopSelector<'a> {
+    /// `max_count` must not be 0.
+    pub fn new(scorer: &'a Scorer<'a>, max_count: usize) -> Self {
+        let best = BestScores { max_count, scores: BinaryHeap::new() };
+        Self { scorer, best, chunk_length: MIN_CHUNK_LENGTH, chunk: Chunk::default() }
+    }
+
+    /// Returns those `matches` from the key `start` on that may be among the first `max_count` of all
+    /// runs, in ascending order. `presences` is by term index.
+    pub fn select_in_run(
+        &mut self,
+        index: &RankingIndex,
+        matches: &OrdinalSet,
+        presences: &[Presence],
+        start: (Reverse<Score>, u32),
+    ) -> Vec<(Reverse<Score>, u32)> {
+        let terms = self.open_terms(index, presences);
+        let max_score: u32 = terms.iter().map(|term| term.max_score).sum();
+        let list_count: usize = terms.iter().map(|term| term.lists.len()).sum();
+        let (mut selected, max_count) = (Vec::new(), self.best.max_count);
+        // A later ordinal loses a tie, so it needs more than the last of `max_count` selected ones.
+        let mut min_score = self.best.get_threshold();
+        let mut ordinals = matches.iter_from(0).peekable();
+        while min_score <= max_score && ordinals.peek().is_some() {
+            let length = self.chunk_length.max(list_count * MIN_MATCHES_PER_LIST);
+            self.chunk_length = MAX_CHUNK_LENGTH.min(2 * self.chunk_length);
+            self.chunk.load_matches(index, ordinals.by_ref().take(length));
+            let mut remaining_score = max_score;
+            for term in &terms {
+                self.chunk.add_term(term);
+                remaining_score -= term.max_score;
+                self.chunk.retain_matches(min_score.saturating_sub(remaining_score));
+            }
+            for (&ordinal, &score) in self.chunk.ordinals.iter().zip(&self.chunk.scores) {
+                let key = (Reverse(Score(score)), ordinal);
+                if score < min_score || key < start {
+                    continue;
+                }
+                selected.push(key);
+                self.best.add_score(score);
+                min_score = min_score.max(self.best.get_threshold());
+                if selected.len() == 2 * max_count {
+                    let (Reverse(last), _) = *selected.select_nth_unstable(max_count - 1).1;
+                    selected.truncate(max_count);
+                    min_score = min_score.max(last.0 + 1);
+                }
+            }
+        }
+        let threshold = self.best.get_threshold();
+        selected.retain(|(Reverse(score), _)| score.0 >= threshold);
+        selected.sort_unstable();
+        selected
+    }
+
+    /// Returns the terms that add to a match, by descending `max_score`.
+    fn open_terms<'b>(&self, index: &'b RankingIndex, presences: &'b [Presence]) -> Vec<RunTerm<'b>>
+    where
+        'a: 'b,
+    {
+        let present = presences.iter().enumerate();
+        let present = present
+            .filter(|(_, presence)| !matches!(presence, Presence::Some(set) if set.is_empty()));
+        let mut terms = Vec::from_iter(present.map(|(term_index, presence)| {
+            let lists = index.find_lists(&self.scorer.terms[term_index]);
+            let max_code = lists.iter().map(|list| list.max_code).fold(0, combine_codes);
+            let scorer = self.scorer.get_term_scorer(term_index);
+            RunTerm { scorer, lists, presence, max_score: scorer.score_code(0, max_code) }
+        }));
+        terms.sort_unstable_by_key(|term| Reverse(term.max_score));
+        terms
+    }
+}
+
+impl BestScores {
+    fn add_score(&mut self, score: u32) {
+        if self.scores.len() < self.max_count {
+            self.scores.push(Reverse(score));
+        } else if let Some(mut lowest) = self.scores.peek_mut() {
+            *lowest = Reverse(score.max(lowest.0));
+        }
+    }
+
+    /// Returns the score below which no match is selected.
+    fn get_threshold(&self) -> u32 {
+        let lowest = self.scores.peek().filter(|_| self.scores.len() == self.max_count);
+        lowest.map_or(0, |lowest| lowest.0)
+    }
+}
+
+impl Chunk {
+    fn load_matches(&mut self, index: &RankingIndex, ordinals: impl Iterator<Item = u32>) {
+        self.ordinals.clear();
+        self.ordinals.extend(ordinals);
+        self.length_codes.clear();
+        let length_codes = self.ordinals.iter().map(|&ordinal| index.get_length_code(ordinal));
+        self.length_codes.extend(length_codes);
+        self.scores.clear();
+        self.scores.resize(self.ordinals.len(), 0);
+    }
+
+    fn add_term(&mut self, term: &RunTerm) {
+        let Presence::Some(set) = term.presence else {
+            read_codes(&term.lists, &self.ordinals, &mut self.codes);
+            let inputs = self.length_codes.iter().zip(&self.codes);
+            for (score, (&length_code, &code)) in self.scores.iter_mut().zip(inputs) {
+                *score += term.scorer.score_code(length_code, code);
+            }
+            return;
+        };
+        self.find_members(set);
+        let (indexes, ordinals) = &self.present;
+        read_codes(&term.lists, ordinals, &mut self.codes);
+        for (&index, &code) in indexes.iter().zip(&self.codes) {
+            let index = index as usize;
+            self.scores[index] += term.scorer.score_code(self.length_codes[index], code);
+        }
+    }
+
+    /// Sets `present` to the matches that are in `set`.
+    fn find_members(&mut self, set: &OrdinalSet) {
+        let (indexes, ordinals) = &mut self.present;
+        indexes.clear();
+        match set {
+            OrdinalSet::Dense(bits) => {
+                indexes.resize(self.ordinals.len(), 0);
+                let mut member_count = 0;
+                for (index, &ordinal) in (0..).zip(&self.ordinals) {
+                    indexes[member_count] = index;
+                    member_count += usize::from(bits.contains(ordinal as usize));
+                }
+                indexes.truncate(member_count);
+            }
+            OrdinalSet::Sparse(members) => {
+                let (mut members, mut index) = (&members[..], 0);
+                while let Some(&ordinal) = self.ordinals.get(index) {
+                    members = &members[count_leading(members, |&member| member < ordinal)..];
+                    let Some(&member) = members.first() else { break };
+                    index += count_leading(&self.ordinals[index..], |&other| other < member);
+                    if self.ordinals.get(index) == Some(&member) {
+                        indexes.push(index as u32);
+                        index += 1;
+                    }
+                }
+            }
+        }
+        ordinals.clear();
+        ordinals.extend(indexes.iter().map(|&index| self.ordinals[index as usize]));
+    }
+
+    fn retain_matches(&mut self, min_score: u32) {
+        if min_score == 0 {
+            return;
+        }
+        let mut kept_count = 0;
+        for index in 0..self.scores.len() {
+            let score = self.scores[index];
+            self.ordinals[kept_count] = self.ordinals[index];
+            self.length_codes[kept_count] = self.length_codes[index];
+            self.scores[kept_count] = score;
+            kept_count += usize::from(score >= min_score);
+        }
+        self.ordinals.truncate(kept_count);
+        self.length_codes.truncate(kept_count);
+        self.scores.truncate(kept_count);
+    }
+}
