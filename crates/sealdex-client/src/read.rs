@@ -17,8 +17,8 @@ use crate::cluster::{
 };
 use crate::document::validate_id;
 use crate::drives::EntrySource;
-use crate::record::Record;
 use crate::record::relation::IS_DELETED;
+use crate::record::{MAX_RECORD_EXPANSION, Record};
 use crate::snapshot::CatalogView;
 use crate::{BodyKind, Client, Restriction, Result, SettingsSnapshot, StoredAnalysis};
 
@@ -205,6 +205,7 @@ impl Client {
                 snapshot.catalog.runs.iter().cloned().zip(snapshot.hidden.to_vec()).collect();
             let entries = EntrySource::capture(&cluster, &snapshot);
             drop(snapshot);
+            cluster.log.fix_scan(&session).await?;
             let sealed = stream::iter(runs).then(move |(run, hidden)| {
                 let cluster = cluster.clone();
                 async move {
@@ -249,7 +250,7 @@ impl Client {
         Ok(ids)
     }
 
-    /// Returns the size of each record that `ids` have in a new snapshot.
+    /// Returns an upper bound of the size of each record that `ids` have in a new snapshot.
     pub(crate) async fn measure_records(
         &self,
         ids: &[String],
@@ -262,10 +263,8 @@ impl Client {
             let mut sizes =
                 HashMap::from_iter(records.iter().map(|(hash, record)| (*hash, record.0.len())));
             for (hash, (run, ordinal)) in catalog.find_live_documents(cluster, sealed).await? {
-                sizes.insert(
-                    hash,
-                    run.load_table(cluster).await?.get_location(ordinal).length as usize,
-                );
+                let stored_bytes = run.load_table(cluster).await?.get_location(ordinal).length;
+                sizes.insert(hash, MAX_RECORD_EXPANSION * stored_bytes as usize);
             }
             Ok(sizes)
         };

@@ -67,6 +67,8 @@ pub enum Command {
     SetDeduplicationWindow(u64),
     /// Replaces adjacent packs with one.
     ReplacePacks(PackReplacement),
+    /// States that a [`Task::Scan`] has its snapshot, so that it keeps no later object.
+    FixScan(SessionId),
 }
 
 /// A gateway's statement that it has checked or written every fragment of `layout`.
@@ -136,7 +138,7 @@ impl Command {
             | Self::FinishKeyRotation(_)
             | Self::Noop
             | Self::ReserveUpdate(_) => Version::V9,
-            Self::Job(_) | Self::SetDeduplicationWindow(_) => Version::V10,
+            Self::Job(_) | Self::SetDeduplicationWindow(_) | Self::FixScan(_) => Version::V10,
             Self::SetClusterVersion(version) => Version::V10.max(*version),
         }
     }
@@ -160,6 +162,7 @@ impl Command {
             | Self::SetClusterVersion(_)
             | Self::Job(_)
             | Self::SetDeduplicationWindow(_)
+            | Self::FixScan(_)
             | Self::FinishKeyRotation(_)
             | Self::ReplacePacks(_)
             | Self::PutSetting { .. } => is_gateway,
@@ -210,7 +213,7 @@ pub enum Task {
     PublishImport,
     /// An update that [`Task::PublishImport`] excluded. Later publications of imports wait for it.
     ConditionalUpdate,
-    /// Keeps every object that an envelope references at any time while the session is open.
+    /// Keeps every object that an envelope references at any time from its opening to [`Command::FixScan`].
     Scan,
     /// An attempt or a worker of a job that is no import.
     Job,

@@ -30,6 +30,7 @@ pub enum Maintenance {
     OpenSession(Task),
     RenewSession(SessionId),
     CloseSession(SessionId),
+    FixScan(SessionId),
     BeginImportPublication(SessionId),
     Reorganize(Reorganization),
     /// Adds packs that no record refers to yet.
@@ -116,6 +117,7 @@ impl FencedProposal {
             Maintenance::OpenSession(task) => Command::OpenSession(task),
             Maintenance::RenewSession(id) => Command::RenewSession(id),
             Maintenance::CloseSession(id) => Command::CloseSession(id),
+            Maintenance::FixScan(id) => Command::FixScan(id),
             Maintenance::BeginImportPublication(id) => Command::BeginImportPublication(id),
             Maintenance::Reorganize(Reorganization(publication, uploads)) => {
                 contents = Some(uploads.into());

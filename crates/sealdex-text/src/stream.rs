@@ -24,16 +24,7 @@ pub enum Symbol {
 impl Symbol {
     #[inline(always)]
     pub(crate) fn append_to(self, stream: &mut Vec<u8>) {
-        let mut append_number = |mut number: u32| {
-            while number >= 0x4000 {
-                stream.push(number as u8 | 0x80);
-                number >>= 7;
-            }
-            // A branch between one and two bytes would often be mispredicted.
-            let has_two_bytes = u8::from(number >= 0x80);
-            stream.extend_from_slice(&[number as u8 | has_two_bytes << 7, (number >> 7) as u8]);
-            stream.truncate(stream.len() - usize::from(1 - has_two_bytes));
-        };
+        let mut append_number = |number| append_number(number, stream);
         match self {
             Self::Word(word_index) => append_number(FIRST_WORD + word_index),
             Self::JoinedWord { word_index, token_count } => {
@@ -111,6 +102,45 @@ pub(crate) fn iter_selected_symbols(
         stream = &stream[offset..];
         Some((skipped_count, split_symbol(&mut stream)?))
     })
+}
+
+/// Returns `stream` in a form that compresses better: a word that follows all earlier ones in the
+/// list is 0, and every other number is one higher. Returns `None` if that could not be undone.
+pub fn mark_first_occurrences(mut stream: &[u8]) -> Option<Vec<u8>> {
+    let mut marked = Vec::with_capacity(stream.len());
+    let mut next_word = FIRST_WORD;
+    while !stream.is_empty() {
+        let length = stream.len();
+        let number = split_number(&mut stream).filter(|&number| number < 1 << 28)?;
+        if length - stream.len() != (number | 1).ilog2() as usize / 7 + 1 {
+            return None;
+        }
+        append_number(if number == next_word { 0 } else { number + 1 }, &mut marked);
+        next_word = next_word.max(number + 1);
+    }
+    Some(marked)
+}
+
+/// Appends to `stream` the input of [`mark_first_occurrences`].
+pub fn unmark_first_occurrences(mut marked: &[u8], stream: &mut Vec<u8>) {
+    let mut next_word = FIRST_WORD;
+    while let Some(code) = split_number(&mut marked) {
+        let number = code.checked_sub(1).unwrap_or(next_word);
+        append_number(number, stream);
+        next_word = next_word.max(number + 1);
+    }
+}
+
+#[inline(always)]
+fn append_number(mut number: u32, stream: &mut Vec<u8>) {
+    while number >= 0x4000 {
+        stream.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    // A branch between one and two bytes would often be mispredicted.
+    let has_two_bytes = u8::from(number >= 0x80);
+    stream.extend_from_slice(&[number as u8 | has_two_bytes << 7, (number >> 7) as u8]);
+    stream.truncate(stream.len() - usize::from(1 - has_two_bytes));
 }
 
 #[inline]

@@ -116,11 +116,12 @@ impl Client {
         } else if !Adoption::from_view(&entries.rows).has_fingerprint_rows {
             self.convert_fingerprint_settings().await?;
         }
-        let _session = cluster.open_session(Task::Scan).await?;
+        let session = cluster.open_session(Task::Scan).await?;
         retry_operation(|| cluster.run_barrier()).await?;
         // The session does not keep the objects of runs that were replaced before it.
         self.0.snapshots.require_latest_catalog();
         let FileEntries { rows, source } = self.load_written_entries().await?;
+        cluster.log.fix_scan(&session).await?;
         let start = Adoption::from_view(&rows);
         let tail = source.tail_records.values().flatten();
         self.adopt_records(&rows, tail.map(|record| (record.clone(), None)).collect()).await?;

@@ -13,13 +13,14 @@ use sealdex_scheme::segment::{PreparedSegment, SegmentSource, SourceText, Vocabu
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::DocumentDate;
 
+use super::run_data::serialize_records;
 use super::vocabulary::{WeighedShard, split_into_shards};
 use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::{ObjectWriter, retry_operation, run_blocking};
 use crate::snapshot::{
     CatalogView, DateStamp, HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat,
-    RunSections, RunTable, UpdatedDates, encode_content_table,
+    RunTable, UpdatedDates, encode_content_table,
 };
 
 const MAX_CONCURRENT_RUNS: usize = 10;
@@ -182,8 +183,10 @@ impl Indexer {
         })
         .await?;
         let stamps = (date_stamps.clone(), max_stamp);
-        let (pair_count, mut objects, content_table, (data, sections, located)) =
-            run_blocking(usize::MAX, move || {
+        let weight = policy::get_weight(document_count.into(), weighted_pair_count);
+        let (pair_count, mut objects, content_table, (data, sections, located)) = self
+            .workers
+            .run_build(weight, self.is_throttled(), move || {
                 let extents =
                     records.iter().flat_map(|hashed| hashed.record.get_content_extents().0);
                 let objects =
@@ -196,7 +199,9 @@ impl Indexer {
                 )
             })
             .await?;
+        let located = LocatedRecords(located);
         let records = Vec::from_iter(located.0.iter().map(|(record, _)| record.clone()));
+        let record_bytes = records.iter().map(|hashed| hashed.record.0.len() as u64).sum();
         let outdated = records.iter().filter(|hashed| hashed.record.is_outdated());
         let min_analyzer_version = outdated
             .map(|hashed| hashed.record.get_analyzer_version())
@@ -228,7 +233,7 @@ impl Indexer {
             tokio::try_join!(write_data, write_segment)?;
         let has_unpacked_contents = !objects.is_empty();
         objects.extend(data.iter_objects().chain(content_table.iter_objects()));
-        let format = RunFormat::Segment9(sections, min_analyzer_version);
+        let format = RunFormat::Segment9(sections, min_analyzer_version, record_bytes);
         let descriptor = RunDescriptor {
             document_count,
             pair_count,
@@ -272,7 +277,7 @@ impl Indexer {
         let mut data = writer.append_bytes(&table).await?;
         run.uploads.extend(writer.finish_uploads().await?);
         run.objects.extend(data.iter_objects());
-        let RunFormat::Segment9(sections, _) = &mut run.descriptor.format else {
+        let RunFormat::Segment9(sections, ..) = &mut run.descriptor.format else {
             unreachable!("a built run has the current format")
         };
         data.append_extents(run.descriptor.data.slice(sections.table_bytes, u64::MAX));
@@ -318,42 +323,4 @@ impl Indexer {
     pub(super) fn get_segment_buffer_bytes(&self) -> u64 {
         self.cluster.memory.get_share_bytes(crate::MemoryShare::Background) as u64 / 16
     }
-}
-
-/// Lays out [`RunDescriptor::data`]. The records are shuffled, so that the range that a get reads
-/// says nothing about the document's hash.
-fn serialize_records(
-    records: Vec<HashedRecord>,
-    (date_stamps, max_stamp): (Vec<DateStamp>, DateStamp),
-    key_epoch: u32,
-    weighted_pair_count: u64,
-) -> (Bytes, RunSections, LocatedRecords) {
-    let unassigned = RecordLocation::default();
-    let mut located = Vec::from_iter(records.into_iter().map(|record| (record, unassigned)));
-    let mut order = Vec::from_iter(0..located.len());
-    order.shuffle(&mut rand::rng());
-    let mut offset = 0;
-    for &ordinal in &order {
-        let (HashedRecord { record, .. }, location) = &mut located[ordinal];
-        *location = RecordLocation { offset, length: record.0.len() as u32 };
-        offset += u64::from(location.length);
-    }
-    let mut data = RunTable::encode(&located, &date_stamps, max_stamp);
-    let records = located.iter().map(|(hashed, _)| hashed);
-    let records_start = data.len();
-    let sections = RunSections {
-        table_bytes: records_start as u64,
-        key_epoch,
-        weighted_pair_count,
-        outdated_record_count: records.filter(|hashed| hashed.record.is_outdated()).count() as u32,
-    };
-    data.reserve_exact(offset as usize);
-    order.iter().for_each(|&ordinal| data.extend_from_slice(&located[ordinal].0.record.0));
-    // This frees the input buffers of a merge, so that a build holds each record only once.
-    let data = Bytes::from(data);
-    for (HashedRecord { record, .. }, location) in &mut located {
-        let start = records_start + location.offset as usize;
-        record.0 = data.slice(start..start + record.0.len());
-    }
-    (data, sections, LocatedRecords(located))
 }

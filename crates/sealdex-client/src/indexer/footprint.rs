@@ -30,7 +30,7 @@ impl InputSize {
         Self {
             document_count,
             weight: super::policy::get_weight(document_count, descriptor.count_weighted_pairs()),
-            record_bytes: descriptor.data.get_length(),
+            record_bytes: descriptor.count_record_bytes(),
             content_bytes: (content_objects * OBJECT_BYTES) as u64,
         }
     }

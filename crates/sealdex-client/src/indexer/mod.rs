@@ -19,6 +19,7 @@ mod relocation;
 mod resident_set;
 mod resident_setting;
 mod row_runs;
+mod run_data;
 mod scheduler;
 mod tasks;
 mod vocabulary;

@@ -14,6 +14,7 @@ mod matching;
 mod reanalysis;
 pub(crate) mod relation;
 mod renaming;
+mod stored;
 mod stored_analysis;
 #[cfg(test)]
 mod tests;
@@ -24,5 +25,6 @@ pub(crate) use contents::ContentLocation;
 pub(crate) use encode::build_kept_hold_term;
 pub use encode::build_source_query;
 pub(crate) use layout::{HoldId, Record};
+pub(crate) use stored::MAX_RECORD_EXPANSION;
 pub(crate) use unindexed_text::{assume_further_content, exclude_misread_text};
 pub(crate) use version::VersionId;

@@ -43,6 +43,7 @@ impl Client {
         // The session does not keep the objects of runs that were replaced before it.
         self.0.snapshots.require_latest_catalog();
         let results = self.run_prepared_search(search).await?;
+        cluster.log.fix_scan(&session).await?;
         let matches = results.matches.expect("`keeps_matches` is set");
         let mut start = Candidate::default();
         Ok(std::iter::from_fn(move || {

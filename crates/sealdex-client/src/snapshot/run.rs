@@ -61,8 +61,9 @@ pub(crate) enum RunFormat {
     Segment7Record2(RunSections),
     /// Its index has the terms of record format 3.
     Segment8Record3(RunSections),
-    /// Has the lowest analyzer version of any text or file.
-    Segment9(RunSections, u8),
+    /// Has the lowest analyzer version of any text or file, and the size of the records in memory.
+    /// The data has their stored form.
+    Segment9(RunSections, u8, u64),
     /// The data is a [`RowTable`], and the run has no documents.
     Rows,
 }
@@ -106,7 +107,7 @@ impl RunDescriptor {
         match self.format {
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
-            | RunFormat::Segment9(sections, _) => sections.key_epoch,
+            | RunFormat::Segment9(sections, ..) => sections.key_epoch,
             RunFormat::Segment5 | RunFormat::Segment6(_) | RunFormat::Rows => 0,
         }
     }
@@ -116,27 +117,43 @@ impl RunDescriptor {
         match self.format {
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
-            | RunFormat::Segment9(sections, _) => sections.weighted_pair_count,
+            | RunFormat::Segment9(sections, ..) => sections.weighted_pair_count,
             RunFormat::Segment5 | RunFormat::Segment6(_) | RunFormat::Rows => self.pair_count,
+        }
+    }
+
+    /// Returns the size of the data once its records are decompressed.
+    pub fn count_record_bytes(&self) -> u64 {
+        match self.format {
+            RunFormat::Segment9(sections, _, record_bytes) => sections.table_bytes + record_bytes,
+            _ => self.data.get_length(),
         }
     }
 }
 
 impl RunFormat {
+    /// Splits the first record off `records`, a part of the run's data.
+    fn split_record(self, records: &mut Bytes) -> Result<Record> {
+        match self {
+            Self::Segment9(..) => Record::split_from_stored(records),
+            _ => Record::split_from(records),
+        }
+    }
+
     fn get_table_bytes(self) -> Option<u64> {
         match self {
             Self::Segment5 | Self::Rows => None,
             Self::Segment6(sections) => Some(sections.table_bytes),
             Self::Segment7Record2(sections)
             | Self::Segment8Record3(sections)
-            | Self::Segment9(sections, _) => Some(sections.table_bytes),
+            | Self::Segment9(sections, ..) => Some(sections.table_bytes),
         }
     }
 
     /// Returns a lower bound of the analyzer versions of the run's texts and files.
     pub fn get_min_analyzer(self) -> u8 {
         match self {
-            Self::Segment9(_, version) => version,
+            Self::Segment9(_, version, _) => version,
             Self::Segment8Record3(RunSections { outdated_record_count: 0, .. }) => 4,
             _ => 0,
         }
@@ -395,12 +412,12 @@ impl RunView {
             let table_bytes =
                 self.get_records_start().saturating_sub(offset).min(part.len() as u64);
             offset += length;
-            let keys = cluster.keys.clone();
+            let (keys, format) = (cluster.keys.clone(), self.descriptor.format);
             (records, unparsed) = run_blocking(usize::MAX, move || {
                 let mut bytes =
                     Bytes::from([&unparsed[..], &part[table_bytes as usize..]].concat());
                 while !bytes.is_empty() {
-                    let record = match Record::split_from(&mut bytes) {
+                    let record = match format.split_record(&mut bytes) {
                         Err(_) if offset < end => break,
                         result => result?,
                     };
@@ -427,12 +444,14 @@ impl RunView {
         let data = self.read_data(cluster, 0, u64::MAX, lane).await?;
         let mut bytes = data.slice(self.get_records_start() as usize..);
         let mut offset = 0;
-        let keys = cluster.keys.clone();
+        let (keys, format) = (cluster.keys.clone(), self.descriptor.format);
         let mut records = Vec::with_capacity(self.descriptor.document_count as usize);
         run_blocking(bytes.len(), move || {
             while !bytes.is_empty() {
-                let record = Record::split_from(&mut bytes)?;
-                let location = RecordLocation { offset, length: record.0.len() as u32 };
+                let unread_bytes = bytes.len();
+                let record = format.split_record(&mut bytes)?;
+                let length = (unread_bytes - bytes.len()) as u32;
+                let location = RecordLocation { offset, length };
                 offset += u64::from(location.length);
                 let hash = keys.hash_document_id(record.get_header().id);
                 records.push((HashedRecord { hash, record }, location));
@@ -457,7 +476,9 @@ impl RunView {
         }
         let location = self.load_table(cluster).await?.get_location(ordinal);
         let offset = self.get_records_start() + location.offset;
-        self.read_data(cluster, offset, location.length.into(), lane).await.map(Record)
+        let mut bytes = self.read_data(cluster, offset, location.length.into(), lane).await?;
+        let format = self.descriptor.format;
+        run_blocking(bytes.len(), move || format.split_record(&mut bytes)).await?
     }
 
     /// Returns the offset in the data from which record locations count.
@@ -470,7 +491,7 @@ impl RunView {
             RunFormat::Rows => self.descriptor.data.get_length(),
             RunFormat::Segment7Record2(sections)
             | RunFormat::Segment8Record3(sections)
-            | RunFormat::Segment9(sections, _) => sections.table_bytes,
+            | RunFormat::Segment9(sections, ..) => sections.table_bytes,
         }
     }
 

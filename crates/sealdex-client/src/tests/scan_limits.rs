@@ -31,14 +31,16 @@ fn add_objects(state: &mut ClusterState) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the state has")]
 async fn open_scans_stay_within_their_limit_during_an_import() {
     let (_servers, client) = start_cluster(1).await;
     let mut state = client.0.cluster.read_state(ClusterState::clone);
-    (0..192).for_each(|_| _ = open_session(&mut state, Task::Scan).unwrap());
+    for _ in 0..192 {
+        let scan = open_session(&mut state, Task::Scan).unwrap();
+        state.apply(&Command::FixScan(scan)).unwrap();
+    }
     add_objects(&mut state);
     let state_bytes = codec::encode(&state).len();
-    assert!(state_bytes < MAX_FRAME_BYTES / 3, "the state has {state_bytes} bytes");
+    assert!(state_bytes < 128 * OBJECT_COUNT as usize, "the state has {state_bytes} bytes");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -58,4 +60,31 @@ async fn scans_are_refused_before_their_object_ids_fill_a_frame() {
     state.apply(&Command::CloseSession(scans[0])).unwrap();
     open_session(&mut state, Task::Scan).unwrap();
     open_session(&mut state, Task::LegacyScan).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn open_scans_keep_their_snapshot_and_no_later_object() {
+    let (_servers, client) = start_cluster(1).await;
+    import_documents(&client, vec![create_document("first", "a")]).await;
+    let (.., scan) = client.open_scan().await.unwrap();
+    let request = SearchRequest { keywords: split_words("a"), ..SearchRequest::default() };
+    let versions = Vec::from_iter(client.search_versions(request).await.unwrap());
+    let list_pinned_objects = || {
+        client.0.cluster.read_state(|state| {
+            let scans = state.sessions.values().filter(|session| session.task == Task::Scan);
+            Vec::from_iter(scans.map(|scan| scan.pinned_objects.clone()))
+        })
+    };
+    let expected = list_pinned_objects();
+    assert_eq!(expected.len(), 2);
+
+    client.delete_document("first").await.unwrap();
+    client.put_document(create_document("second", "a")).await.unwrap();
+    client.seal().await.unwrap();
+    client.0.indexer.merge_runs(&plan_full_merge(&client, 0).await).await.unwrap();
+    client.0.indexer.purge_servers().await.unwrap();
+    assert_eq!(list_pinned_objects(), expected);
+    let ids: Vec<_> = scan.map_ok(|document| document.id).try_collect().await.unwrap();
+    assert_eq!(ids, ["first"]);
+    assert_eq!(client.read_version(&versions[0]).await.unwrap().id, "first");
 }

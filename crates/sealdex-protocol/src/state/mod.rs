@@ -91,6 +91,8 @@ pub struct Version10Fields {
     deduplication_window: Option<u64>,
     /// Where the contents are.
     pub packs: PackTable,
+    /// The index of the [`Command::FixScan`] of each open scan that has had one.
+    pub fixed_scans: BTreeMap<SessionId, u64>,
 }
 
 /// The sum of [`TailEntry::count_inline_bytes`] over the tail, from its first use until a seal.
@@ -235,6 +237,7 @@ impl ClusterState {
             Command::OpenSession(task) => self.open_session(index, task)?,
             Command::RenewSession(session) => _ = self.check_session(*session)?,
             Command::BeginImportPublication(session) => self.begin_import_publication(*session)?,
+            Command::FixScan(session) => self.fix_scan(index, *session)?,
             Command::CloseSession(session) => self.close_session(*session, &mut removed)?,
             Command::PutSetting { name, expected_version, value } => {
                 self.put_setting(name, *expected_version, value, &[], &mut removed)?

@@ -38,7 +38,8 @@ impl ClusterState {
                 }
             }
         }
-        for scan in self.sessions.values_mut().filter(|session| session.task == Task::Scan) {
+        let scans = self.sessions.iter_mut().filter(|(_, session)| session.task == Task::Scan);
+        for (_, scan) in scans.filter(|(id, _)| !self.added.fixed_scans.contains_key(id)) {
             for &object in references.clone() {
                 if scan.pinned_objects.insert(object) {
                     self.objects.add_reference(object);

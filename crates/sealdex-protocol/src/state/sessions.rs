@@ -74,6 +74,14 @@ impl ClusterState {
         Ok(())
     }
 
+    pub(super) fn fix_scan(&mut self, index: u64, id: SessionId) -> Result<(), Rejection> {
+        if self.check_session(id)?.task != Task::Scan {
+            return Err(Rejection::Conflict);
+        }
+        self.added.fixed_scans.entry(id).or_insert(index);
+        Ok(())
+    }
+
     pub(super) fn close_session(
         &mut self,
         id: SessionId,
@@ -81,6 +89,7 @@ impl ClusterState {
     ) -> Result<(), Rejection> {
         let session = self.sessions.remove(&id).ok_or(Rejection::SessionClosed(id))?;
         self.objects.release_references(&session.pinned_objects, removed);
+        self.added.fixed_scans.remove(&id);
         self.leave_jobs(id, removed);
         Ok(())
     }

@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Log;
 use crate::proposal::Maintenance;
+use crate::tasks::retry_operation;
 use crate::{Error, Result};
 
 /// An open session, which is renewed until it is dropped and is then closed.
@@ -34,6 +35,20 @@ impl Log {
     /// Opens a session for a task that excludes no other.
     pub async fn open_session(self: &Arc<Self>, task: Task) -> Result<SessionGuard> {
         self.claim_task(task).await?.ok_or_else(|| Rejection::TaskClaimed.into())
+    }
+
+    /// Lets the servers free the objects that follow the snapshot of the scan `session`, which the
+    /// caller must already have.
+    pub async fn fix_scan(self: &Arc<Self>, session: &SessionGuard) -> Result<()> {
+        retry_operation(Error::is_transient, || async {
+            match self.propose_command(Maintenance::FixScan(session.id)).await {
+                // The command can be repeated.
+                Err(Error::OutcomeUnknown { reason }) => Err(Error::Unavailable { reason }),
+                result => Ok(result?.map(drop)),
+            }
+        })
+        .await?
+        .map_err(Error::from)
     }
 
     /// Opens a session for `task`, unless another session has claimed or completed it.
