@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use crate::format::cross_tags::ADDRESS_BYTES;
-use crate::format::layout::TEXT_BLOCK_BYTES;
 use crate::format::list::ListShape;
 use crate::format::wire::{
     MalformedMessage, Selector, decode_reply_limit, opcode, take_array, take_bytes, take_varint,
@@ -13,14 +12,10 @@ pub(crate) enum Request<'a> {
     Summary,
     Scan(ScanRequest<'a>),
     Probe(ProbeRequest<'a>),
-    Read(Region, Range<usize>),
-}
-
-/// A region that clients read by range.
-#[derive(Clone, Copy)]
-pub(crate) enum Region {
-    Attachment,
-    TextBlocks,
+    /// Bytes of the attachment.
+    Read(Range<usize>),
+    /// Indexes of blocks.
+    ReadText(Range<usize>),
 }
 
 impl<'a> Request<'a> {
@@ -33,12 +28,11 @@ impl<'a> Request<'a> {
             [opcode::PROBE] => ProbeRequest::parse(input).map(Self::Probe),
             [opcode::READ] => {
                 let offset = take_varint(input)? as usize;
-                Ok(Self::Read(Region::Attachment, offset..offset + take_varint(input)? as usize))
+                Ok(Self::Read(offset..offset + take_varint(input)? as usize))
             }
             [opcode::READ_TEXT] => {
-                let offset = take_varint(input)? as usize * TEXT_BLOCK_BYTES;
-                let length = take_varint(input)? as usize * TEXT_BLOCK_BYTES;
-                Ok(Self::Read(Region::TextBlocks, offset..offset + length))
+                let start = take_varint(input)? as usize;
+                Ok(Self::ReadText(start..start + take_varint(input)? as usize))
             }
             _ => Err(MalformedMessage("the opcode is unknown")),
         }

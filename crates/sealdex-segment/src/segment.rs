@@ -6,12 +6,15 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::IndexError;
-use crate::format::blocks::{BlockReader, PAYLOAD_BYTES, PagePrefetcher, skip_repeated_pages};
+use crate::format::blocks::{
+    BLOCK_BYTES, BlockReader, PAYLOAD_BYTES, PagePrefetcher, skip_repeated_pages,
+};
 use crate::format::cipher::PublicHash;
 use crate::format::layout::{HEADER_BYTES, Header, Layout};
+use crate::format::text_blocks::{FILE_BLOCK_BYTES, FORMAT_8_BLOCK_BYTES, read_text_block};
 use crate::format::wire::{MAX_READ_BYTES, MalformedMessage, write_varint};
 use crate::probe::ProbeEvaluator;
-use crate::request::{Region, Request};
+use crate::request::Request;
 use crate::scan::ScanEvaluator;
 use crate::view::{SegmentView, check_reply_length};
 
@@ -50,7 +53,7 @@ impl<B: AsRef<[u8]>> Segment<B> {
         let header =
             Header::decode(BlockReader::new(file, &mut Vec::new()).read_bytes(0, HEADER_BYTES)?)?;
         let layout = Layout::new(&header);
-        if layout.get_payload_length() > file.len() || layout.get_file_length() != file.len() {
+        if layout.get_file_length() != file.len() {
             return Err(IndexError::Corrupt {
                 reason: "the file length does not match the header",
             });
@@ -106,7 +109,9 @@ impl<B: AsRef<[u8]>> Segment<B> {
         for offset in (0..length).step_by(CHUNK_BYTES) {
             file.read_bytes(offset, CHUNK_BYTES.min(length - offset))?;
         }
-        Ok(())
+        let text = &self.as_bytes()[self.layout.text_blocks.clone()];
+        (0..text.len() / FILE_BLOCK_BYTES)
+            .try_for_each(|index| read_text_block(text, index).map(drop))
     }
 
     fn dispatch_requests<'a>(
@@ -120,11 +125,12 @@ impl<B: AsRef<[u8]>> Segment<B> {
         let file = BlockReader::new(self.as_bytes(), &mut scratch.blocks)
             .with_page_prefetcher(page_prefetcher.as_ref().map(|prefetcher| prefetcher as _));
         let view = &mut SegmentView { file, layout: &self.layout, hash: &self.hash };
+        let text = &self.as_bytes()[self.layout.text_blocks.clone()];
         let mut batch = SmallVec::<[Request; BATCH_REQUESTS]>::new();
         while !requests.is_empty() {
             batch.push(Request::parse(&mut requests)?);
             if batch.len() == BATCH_REQUESTS || requests.is_empty() {
-                evaluate_batch(view, &batch, &mut scratch.evaluators, replies)?;
+                evaluate_batch(view, text, &batch, &mut scratch.evaluators, replies)?;
                 batch.clear();
             }
         }
@@ -134,6 +140,7 @@ impl<B: AsRef<[u8]>> Segment<B> {
 
 fn evaluate_batch(
     view: &mut SegmentView,
+    text: &[u8],
     requests: &[Request],
     Evaluators { scan, probe }: &mut Evaluators,
     replies: &mut Vec<u8>,
@@ -144,8 +151,9 @@ fn evaluate_batch(
         match request {
             Request::Scan(request) => scans.push(request),
             Request::Probe(request) => probes.push(request),
-            Request::Read(region, range) => {
-                view.file.prefetch_range(locate_range(view, *region, range)?, range.len())
+            Request::Read(_) | Request::ReadText(_) => {
+                let range = locate_read(view.layout, request)?;
+                view.file.prefetch_range(range.start, range.len());
             }
             Request::Summary => {}
         }
@@ -164,9 +172,14 @@ fn evaluate_batch(
                 scan_index += 1;
             }
             Request::Probe(request) => probe.write_reply(request, replies),
-            Request::Read(region, range) => {
-                let offset = locate_range(view, *region, range)?;
-                replies.extend_from_slice(view.file.read_bytes(offset, range.len())?);
+            Request::ReadText(indexes) if !text.is_empty() => {
+                for index in indexes.clone() {
+                    replies.extend_from_slice(read_text_block(text, index)?);
+                }
+            }
+            Request::Read(_) | Request::ReadText(_) => {
+                let range = locate_read(view.layout, request)?;
+                replies.extend_from_slice(view.file.read_bytes(range.start, range.len())?);
             }
             Request::Summary => read_summary(view, replies)?,
         }
@@ -175,20 +188,24 @@ fn evaluate_batch(
     Ok(())
 }
 
-/// Returns the payload offset of `range` of `region`.
-fn locate_range(
-    view: &SegmentView,
-    region: Region,
-    range: &Range<usize>,
-) -> Result<usize, MalformedMessage> {
-    let region = match region {
-        Region::Attachment => &view.layout.attachment,
-        Region::TextBlocks => &view.layout.text_blocks,
+/// Returns the payload that the read `request` covers, if all of the file were payload.
+fn locate_read(layout: &Layout, request: &Request) -> Result<Range<usize>, MalformedMessage> {
+    let convert_offset = |file_offset: usize| file_offset / BLOCK_BYTES * PAYLOAD_BYTES;
+    let (region, range, unit_bytes) = match request {
+        Request::ReadText(indexes) if layout.text_blocks.is_empty() => {
+            (layout.format_8_text_blocks.clone(), indexes, FORMAT_8_BLOCK_BYTES)
+        }
+        Request::ReadText(indexes) => {
+            let Range { start, end } = layout.text_blocks;
+            (convert_offset(start)..convert_offset(end), indexes, convert_offset(FILE_BLOCK_BYTES))
+        }
+        Request::Read(range) => (layout.attachment.clone(), range, 1),
+        _ => unreachable!("the request is a read"),
     };
-    if range.end > region.len() || range.len() > MAX_READ_BYTES {
+    if range.end * unit_bytes > region.len() || range.len() * unit_bytes > MAX_READ_BYTES {
         return Err(MalformedMessage("a read exceeds its region or 16 MiB"));
     }
-    Ok(region.start + range.start)
+    Ok(region.start + range.start * unit_bytes..region.start + range.end * unit_bytes)
 }
 
 fn read_summary(view: &mut SegmentView, reply: &mut Vec<u8>) -> Result<(), IndexError> {

@@ -158,6 +158,14 @@ fn split_symbol(stream: &mut &[u8]) -> Option<Symbol> {
 
 #[inline]
 fn split_number(stream: &mut &[u8]) -> Option<u32> {
+    // Numbers of one and of two bytes alternate at random, so no branch tells them apart.
+    if let [first, second, ..] = **stream
+        && first & second < 0x80
+    {
+        let has_second = first >> 7;
+        *stream = &stream[1 + usize::from(has_second)..];
+        return Some(u32::from(first & 0x7f) | u32::from(second * has_second) << 7);
+    }
     let mut number = 0;
     for shift in [0, 7, 14, 21, 28] {
         let byte = *stream.split_off_first()?;

@@ -130,7 +130,7 @@ mod tests {
 
     use super::*;
     use crate::keys::MasterKey;
-    use crate::segment::text::dictionary::TextCiphers;
+    use crate::segment::text::names::TextCiphers;
 
     #[test]
     fn each_purpose_and_segment_has_its_own_key_except_the_column_choice() {

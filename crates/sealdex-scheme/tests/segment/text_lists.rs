@@ -1,6 +1,6 @@
 //! Text lists give the answers of the documents' token streams, and no false block passes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rand::rngs::StdRng;
@@ -10,7 +10,8 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::segment::{
     BlockRequest, BuildOptions, SegmentSource, SourceText, TextQuery, TextSearch, build_segment,
 };
-use sealdex_segment::format::layout::{Layout, TEXT_BLOCK_BYTES};
+use sealdex_segment::format::layout::Layout;
+use sealdex_segment::format::text_blocks::TEXT_BLOCK_BYTES;
 use sealdex_segment::format::wire::take_varint;
 use sealdex_text::Analyzer;
 use sealdex_text::query::{Condition, DocumentText, Query, parse_query};
@@ -198,6 +199,46 @@ fn count_bytes(requests: &[BlockRequest]) -> usize {
     requests.iter().map(BlockRequest::count_reply_bytes).sum()
 }
 
+/// Returns the number of conditions that hold for some but not all candidates.
+fn check_random_queries(rng: &mut StdRng, texts: &Texts, searcher: &Searcher) -> usize {
+    let (document_count, mut selective_count) = (texts.document_count(), 0);
+    let fixed =
+        ["name:\"the court\"", "name:cour*", "indemnify1*", "\"court's court's court's court's\""];
+    let mut sources = Vec::from_iter(fixed.map(String::from));
+    sources.extend((0..300).map(|_| generate_query(rng, 2)));
+    sources.extend((0..150).map(|_| generate_word_proximity(rng)));
+    for query in sources {
+        let (leaves, queries): (Vec<_>, Vec<_>) = list_text_leaves(&query).into_iter().unzip();
+        let search = &mut TextSearch::new(queries.len(), document_count);
+        let start = [0, rng.random_range(0..document_count)][rng.random_range(0..2)];
+        let spacing = *[1, 1, 9, 200].choose(rng).unwrap();
+        let candidates = Vec::from_iter((start..document_count).step_by(spacing));
+        search.set_candidates(OrdinalSet::from_ordinals(&candidates, document_count));
+        for end in [rng.random_range(start..=document_count), document_count] {
+            run_rounds(
+                searcher,
+                search,
+                &queries,
+                start..end,
+                *[4096, usize::MAX].choose(rng).unwrap(),
+            );
+        }
+        for (index, leaf) in leaves.iter().enumerate() {
+            let outcomes = candidates.iter().map(|&ordinal| {
+                let expected = texts.matches_leaf(ordinal, leaf);
+                assert_eq!(
+                    search.get_matches(index).contains(ordinal),
+                    expected,
+                    "{query}: {leaf:?}"
+                );
+                expected
+            });
+            selective_count += usize::from(BTreeSet::from_iter(outcomes).len() == 2);
+        }
+    }
+    selective_count
+}
+
 #[test]
 fn random_queries_equal_the_check_of_each_document() {
     let rng = &mut StdRng::seed_from_u64(1);
@@ -205,69 +246,60 @@ fn random_queries_equal_the_check_of_each_document() {
     for (document_count, min_common_phrase_count) in [(1, 1), (30, 2), (600, 40), (600, u32::MAX)] {
         let texts = Texts::generate(rng, document_count as usize);
         let searcher = &texts.open_searcher(1, min_common_phrase_count);
-        let fixed = [
-            "name:\"the court\"",
-            "name:cour*",
-            "indemnify1*",
-            "\"court's court's court's court's\"",
-        ];
-        let mut sources = Vec::from_iter(fixed.map(String::from));
-        sources.extend((0..300).map(|_| generate_query(rng, 2)));
-        sources.extend((0..150).map(|_| generate_word_proximity(rng)));
-        for query in sources {
-            let (leaves, queries): (Vec<_>, Vec<_>) = list_text_leaves(&query).into_iter().unzip();
-            let search = &mut TextSearch::new(queries.len(), document_count);
-            let start = [0, rng.random_range(0..document_count)][rng.random_range(0..2)];
-            let spacing = *[1, 1, 9, 200].choose(rng).unwrap();
-            let candidates = Vec::from_iter((start..document_count).step_by(spacing));
-            search.set_candidates(OrdinalSet::from_ordinals(&candidates, document_count));
-            for end in [rng.random_range(start..=document_count), document_count] {
-                run_rounds(
-                    searcher,
-                    search,
-                    &queries,
-                    start..end,
-                    *[4096, usize::MAX].choose(rng).unwrap(),
-                );
-            }
-            for (index, leaf) in leaves.iter().enumerate() {
-                let outcomes = candidates.iter().map(|&ordinal| {
-                    let expected = texts.matches_leaf(ordinal, leaf);
-                    assert_eq!(
-                        search.get_matches(index).contains(ordinal),
-                        expected,
-                        "{query}: {leaf:?}"
-                    );
-                    expected
-                });
-                selective_count += usize::from(BTreeSet::from_iter(outcomes).len() == 2);
-            }
-        }
+        selective_count += check_random_queries(rng, &texts, searcher);
     }
     assert!(selective_count > 500, "selective_count = {selective_count}");
 }
 
-/// Has 2,000 documents with 100 times `of the court`. Every 500th ends with `of the rare`.
+/// Returns the texts of `fixtures/format-8.segment`, which depend on no random number generator.
+fn create_fixture_texts() -> Texts {
+    Texts::new((0..120_u64).map(|ordinal| {
+        let words = (0..ordinal * 4).map(|index| {
+            let hash = blake3::hash(&(ordinal << 32 | index).to_le_bytes());
+            let [first, second, third, ..] = hash.as_bytes().map(usize::from);
+            match first {
+                0..110 => "the ".to_owned(),
+                110..250 => format!("{} ", WORDS[(second * second * WORDS.len()) >> 16]),
+                _ => format!("indemn{third} "),
+            }
+        });
+        words.collect()
+    }))
+}
+
+/// The release `d5e956bc` has built the fixture, with a `min_common_phrase_count` of 400.
+#[test]
+fn segment_of_format_8_gives_the_answers_of_the_token_streams() {
+    let file = include_bytes!("fixtures/format-8.segment").to_vec();
+    let searcher = &Searcher::open(&create_keys(), file).unwrap();
+    assert_eq!(searcher.reader.get_format(), 8);
+    let rng = &mut StdRng::seed_from_u64(1);
+    let selective_count = check_random_queries(rng, &create_fixture_texts(), searcher);
+    assert!(selective_count > 100, "selective_count = {selective_count}");
+}
+
+/// Has 2,000 documents with 200 times `of the court`. Every 500th ends with `of the rare`.
 fn open_repetitive_searcher(segment_number: u8) -> Searcher {
     let get_ending = |number| if number % 500 == 0 { "of the rare" } else { "" };
-    let texts = (0..2000).map(|number| "of the court ".repeat(100) + get_ending(number));
+    let texts = (0..2000).map(|number| "of the court ".repeat(200) + get_ending(number));
     Texts::new(texts).open_searcher(segment_number, 1000)
 }
 
 #[test]
 fn long_lists_are_read_only_where_a_short_one_selects() {
+    const LOOKUP_BYTES: usize = 2 * TEXT_BLOCK_BYTES;
     let searcher = &open_repetitive_searcher(1);
     assert!(count_bytes(&count_matches(searcher, "of w/65 the").1) > 100_000);
     for (query, expected_count, max_round_count, max_bytes) in [
-        ("\"of the\"", 2000, 2, 2000),
-        ("\"of the court of\"", 2000, 2, 2000),
-        ("\"of the rare\"", 4, 1, 256),
-        ("\"rare of the\"", 0, 1, 256),
+        ("\"of the\"", 2000, 2, 3000),
+        ("\"of the court of\"", 2000, 2, 3000),
+        ("\"of the rare\"", 4, 1, LOOKUP_BYTES),
+        ("\"rare of the\"", 0, 1, LOOKUP_BYTES),
         ("of w/64 the", 2000, 2, 10_000),
         ("the pre/1 of", 0, 2, 10_000),
-        ("cou*", 2000, 2, 2000),
-        ("rare w/2 of", 4, 3, 12_000),
-        ("absent w/2 of", 0, 1, 512),
+        ("cou*", 2000, 2, 3000),
+        ("rare w/2 of", 4, 3, 20_000),
+        ("absent w/2 of", 0, 1, 3 * LOOKUP_BYTES),
     ] {
         let (count, requests) = count_matches(searcher, query);
         assert_eq!(count, expected_count, "{query}");
@@ -337,16 +369,22 @@ fn list_heap_blocks(searcher: &Searcher, query: &str) -> BTreeSet<u32> {
 #[test]
 fn words_of_a_proximity_select_one_of_three_copies_in_every_segment() {
     // The partners' lists are inline, so only a copy of `shared` is in the heap.
-    let texts = Texts::new((0..60).map(|number| "shared ".repeat(40) + &format!("w{number}")));
+    let partners = String::from_iter((0..60).map(|number| format!("w{number} ")));
+    let texts = Texts::new([partners + &"shared ".repeat(200_000)]);
     let groups = Vec::from_iter((1..=8).map(|segment_number| {
         let searcher = &texts.open_searcher(segment_number, u32::MAX);
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        let mut groups = Vec::<(BTreeSet<u32>, Vec<_>)>::new();
         for number in 0..60 {
             let blocks = list_heap_blocks(searcher, &format!("shared w/5 w{number}"));
             assert_eq!(list_heap_blocks(searcher, &format!("w{number} pre/9 shared")), blocks);
-            groups.entry(blocks).or_default().push(number);
+            // A block that one of the three lookups has read is not read again.
+            let is_same_copy = |other: &BTreeSet<u32>| (other ^ &blocks).len() <= 2 * 6;
+            match groups.iter_mut().find(|(other, _)| is_same_copy(other)) {
+                Some((_, numbers)) => numbers.push(number),
+                None => groups.push((blocks, vec![number])),
+            }
         }
-        BTreeSet::from_iter(groups.into_values())
+        BTreeSet::from_iter(groups.into_iter().map(|(_, numbers)| numbers))
     }));
     assert_eq!(groups[0].len(), 3);
     assert!(groups.iter().all(|other| *other == groups[0]), "groups = {groups:?}");

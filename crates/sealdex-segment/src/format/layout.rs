@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use super::blocks::{PAYLOAD_BYTES, get_file_length};
+use super::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, get_file_length};
 use super::list::{LIST_HEADER_BYTES, decode_dictionary_cell};
 use super::modular::TAG_BYTES;
 use super::table::HashTable;
+use super::text_blocks::{FILE_BLOCK_BYTES, FORMAT_8_BLOCK_BYTES};
 use super::wire::{take_array, take_u32};
 use crate::IndexError;
 
@@ -15,8 +16,6 @@ pub const FORMAT_VERSION: u32 = 9;
 pub const MIN_FORMAT_VERSION: u32 = 8;
 /// The size of each of [`Layout::pages`].
 pub const PAGE_BYTES: usize = 480;
-/// The size of each of [`Layout::text_blocks`].
-pub const TEXT_BLOCK_BYTES: usize = 256;
 
 const MAGIC: [u8; 8] = *b"SDXSEGMT";
 pub(crate) const HEADER_BYTES: usize = 52;
@@ -96,7 +95,10 @@ pub struct Layout {
     pub cross_tags: Range<usize>,
     /// Ciphertext that clients read by range, and authenticate themselves.
     pub attachment: Range<usize>,
-    /// The text lists, which clients read by block, and authenticate themselves.
+    /// The text lists of format 8. Later formats have none here.
+    pub format_8_text_blocks: Range<usize>,
+    /// The text lists, which clients read by block, and authenticate themselves. They follow the
+    /// payload, so these are offsets of the file.
     pub text_blocks: Range<usize>,
 }
 
@@ -112,19 +114,34 @@ impl Layout {
         let table_start = page_tags.end.next_multiple_of(PAYLOAD_BYTES);
         let cross_tags = table_start..table_start + header.bucket_count as usize * PAYLOAD_BYTES;
         let attachment = cross_tags.end..cross_tags.end + header.attachment_bytes as usize;
-        let text_blocks =
-            attachment.end..attachment.end + header.text_block_count as usize * TEXT_BLOCK_BYTES;
-        Self { summary, dictionary, heap, pages, page_tags, cross_tags, attachment, text_blocks }
+        let block_count = header.text_block_count as usize;
+        let format_8_count = if header.version == MIN_FORMAT_VERSION { block_count } else { 0 };
+        let format_8_text_blocks =
+            attachment.end..attachment.end + format_8_count * FORMAT_8_BLOCK_BYTES;
+        let text_bytes = (block_count - format_8_count) * FILE_BLOCK_BYTES;
+        let alignment = if text_bytes == 0 { 1 } else { FILE_BLOCK_BYTES };
+        let text_start = get_file_length(format_8_text_blocks.end).next_multiple_of(alignment);
+        Self {
+            summary,
+            dictionary,
+            heap,
+            pages,
+            page_tags,
+            cross_tags,
+            attachment,
+            format_8_text_blocks,
+            text_blocks: text_start..text_start + text_bytes,
+        }
     }
 
-    /// Returns the size of the payload.
+    /// Returns the size of the payload, with the zeros that fill its blocks.
     pub fn get_payload_length(&self) -> usize {
-        self.text_blocks.end
+        self.text_blocks.start / BLOCK_BYTES * PAYLOAD_BYTES
     }
 
     /// Returns the size of the file, checksums included.
     pub fn get_file_length(&self) -> usize {
-        get_file_length(self.get_payload_length())
+        self.text_blocks.end
     }
 
     /// Returns the payload offset at which the dictionary `cell` may have the list of `locator`.

@@ -13,4 +13,5 @@ pub mod list;
 pub mod loops;
 pub mod modular;
 pub mod table;
+pub mod text_blocks;
 pub mod wire;

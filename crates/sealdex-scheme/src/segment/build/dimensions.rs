@@ -133,11 +133,7 @@ pub(super) fn choose_dimensions(
         table,
         bucket_count: table.bucket_count,
         resident_bytes: resident_bytes.next_multiple_of(step.max(4096)) as u32,
-        text_block_count: if text_block_count == 0 {
-            0
-        } else {
-            pad_count(text_block_count, 64) as u32
-        },
+        text_block_count: text_block_count as u32,
     }
 }
 
@@ -173,6 +169,6 @@ pub(super) fn pad_for_distinct_labels(
 }
 
 /// Rounds `count` up to one of 16 values in each power of two, and to a multiple of `min_step`.
-fn pad_count(count: usize, min_step: usize) -> usize {
+pub(super) fn pad_count(count: usize, min_step: usize) -> usize {
     count.max(1).next_multiple_of((count.next_power_of_two() / 32).max(min_step))
 }

@@ -23,14 +23,13 @@ use self::block_writer::BlockWriter;
 use self::cross_tag_table::CrossTagTable;
 use self::heap::Heap;
 use self::inverted_index::{InvertedIndex, StoredLists};
-use self::mapped_array::MappedArray;
 pub use self::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, SourceText};
 use self::text::TextStore;
 pub use self::vocabulary::Vocabulary;
 use super::attachment::{join_sections, write_parts};
 use super::ciphers::SegmentCiphers;
 use super::summary::Summary;
-use super::text::dictionary::TextCiphers;
+use super::text::names::TextCiphers;
 use crate::facets::encode_facet_section;
 use crate::keys::Keys;
 use crate::resident::{KeywordCounts, ResidentIndex, ResidentLimits, ResidentSet};
@@ -117,8 +116,12 @@ impl PreparedSegment {
         let document_count = source.document_count();
         let ciphers = &SegmentCiphers::new(keys, &segment_id);
         let text_ciphers = &TextCiphers::new(keys, &segment_id);
-        let (text_directory, text_lists) =
-            text::build_text_lists(text_ciphers, source, options.min_common_phrase_count);
+        let (text_directory, text_lists) = text::build_text_lists(
+            text_ciphers,
+            source,
+            &vocabulary,
+            options.min_common_phrase_count,
+        );
         let index = InvertedIndex::new(&vocabulary, resident_set);
         let resident = Bytes::from(index.encode_resident_index());
         let table_shape = dimensions::choose_table_shape(&index);
@@ -203,10 +206,12 @@ impl PreparedSegment {
         write_parts(keys, segment_id, self.attachment, padded_bytes, |part| {
             writer.write_payload(part)
         })?;
-        let mut text_blocks = MappedArray::zeroed(layout.text_blocks.len());
-        self.text_lists.write_blocks(&TextCiphers::new(keys, segment_id), &mut text_blocks);
-        writer.write_payload(&text_blocks)?;
-        assert_eq!(writer.finish_block()?, layout.get_file_length(), "the regions fill the file");
-        Ok(())
+        writer.write_payload(&vec![0; layout.get_payload_length() - layout.attachment.end])?;
+        assert_eq!(
+            writer.finish_block()?,
+            layout.text_blocks.start,
+            "the regions fill the payload"
+        );
+        self.text_lists.write_blocks(&TextCiphers::new(keys, segment_id), output)
     }
 }

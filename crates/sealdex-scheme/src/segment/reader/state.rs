@@ -69,7 +69,12 @@ impl SegmentReader {
     /// Opens the text lists, given the whole `attachment`.
     pub fn open_text_index(&self, keys: &Keys, attachment: &[u8]) -> TextIndex {
         let directory = self.get_section(attachment, AttachmentSection::TextDirectory);
-        TextIndex::open(keys, &self.segment_id, directory.expect(IN_EVERY_FORMAT))
+        TextIndex::open(
+            keys,
+            &self.segment_id,
+            self.get_format(),
+            directory.expect(IN_EVERY_FORMAT),
+        )
     }
 
     /// Returns the size of the segment's attachment, without its padding.

@@ -1,20 +1,18 @@
 //! The encrypted blocks that hold the text lists. Each is authenticated by itself, under a key of
 //! its segment and with its index as the nonce.
 
-use std::ops::Range;
-
 use foldhash::HashMap;
-use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
 use sealdex_segment::format::wire::{opcode, take_bytes, write_varint};
 
 use crate::envelope::{Cipher, TAG_BYTES};
 use crate::segment::error::SchemeError;
 
-/// The plaintext of one block.
-pub const PLAINTEXT_BYTES: usize = TEXT_BLOCK_BYTES - TAG_BYTES;
-
-/// The ascending indexes of some blocks that await their reply.
-pub struct BlockRequest(Vec<u32>);
+/// Some blocks that await their reply.
+pub struct BlockRequest {
+    /// Ascending.
+    indexes: Vec<u32>,
+    block_bytes: usize,
+}
 
 /// The verified reply to a [`BlockRequest`].
 pub struct Blocks {
@@ -25,7 +23,7 @@ pub struct Blocks {
 impl BlockRequest {
     /// Appends the request to `message`.
     pub fn write_request(&self, message: &mut Vec<u8>) {
-        for adjacent in self.0.chunk_by(|left, right| left + 1 == *right) {
+        for adjacent in self.indexes.chunk_by(|left, right| left + 1 == *right) {
             message.push(opcode::READ_TEXT);
             write_varint(adjacent[0], message);
             write_varint(adjacent.len() as u32, message);
@@ -34,7 +32,7 @@ impl BlockRequest {
 
     /// Returns the size of the reply.
     pub fn count_reply_bytes(&self) -> usize {
-        self.0.len() * TEXT_BLOCK_BYTES
+        self.indexes.len() * self.block_bytes
     }
 
     pub(super) fn decrypt_reply(
@@ -42,19 +40,20 @@ impl BlockRequest {
         cipher: &Cipher,
         reply: &mut &[u8],
     ) -> Result<Blocks, SchemeError> {
-        let mut plaintext = Vec::with_capacity(self.0.len() * PLAINTEXT_BYTES + TAG_BYTES);
-        for &index in &self.0 {
-            let block = take_bytes(reply, TEXT_BLOCK_BYTES)?;
+        let mut plaintext = Vec::with_capacity(self.count_reply_bytes());
+        for &index in &self.indexes {
+            let block = take_bytes(reply, self.block_bytes)?;
             cipher.decrypt_into(index.into(), &[], block, &mut plaintext)?;
         }
-        Ok(Blocks { indexes: self.0.clone(), plaintext })
+        Ok(Blocks { indexes: self.indexes.clone(), plaintext })
     }
 }
 
-/// The blocks that one search has read from one segment, and those that it needs next. Its byte
-/// ranges address the concatenated plaintexts of all blocks.
+/// The blocks that one search has read from one segment, and those that it needs next.
 #[derive(Default)]
 pub(super) struct BlockCache {
+    /// The size of a block with its tag, which depends on the format of the segment.
+    pub block_bytes: usize,
     /// The offset in `plaintext` of each block.
     offsets: HashMap<u32, usize>,
     plaintext: Vec<u8>,
@@ -67,16 +66,17 @@ pub(super) struct BlockCache {
 
 impl BlockCache {
     pub fn add_blocks(&mut self, mut blocks: Blocks) {
+        let plaintext_bytes = self.block_bytes - TAG_BYTES;
         while let Some(&offset) = self.free_offsets.last()
             && let Some(index) = blocks.indexes.pop()
         {
-            let start = blocks.indexes.len() * PLAINTEXT_BYTES;
-            self.plaintext[offset..][..PLAINTEXT_BYTES].copy_from_slice(&blocks.plaintext[start..]);
+            let start = blocks.indexes.len() * plaintext_bytes;
+            self.plaintext[offset..][..plaintext_bytes].copy_from_slice(&blocks.plaintext[start..]);
             blocks.plaintext.truncate(start);
             self.offsets.insert(index, offset);
             self.free_offsets.pop();
         }
-        let offsets = (self.plaintext.len()..).step_by(PLAINTEXT_BYTES);
+        let offsets = (self.plaintext.len()..).step_by(plaintext_bytes);
         self.offsets.extend(blocks.indexes.into_iter().zip(offsets));
         match self.plaintext.is_empty() {
             true => self.plaintext = blocks.plaintext,
@@ -95,17 +95,22 @@ impl BlockCache {
         self.free_offsets.extend(offsets);
     }
 
+    pub fn clear_blocks(&mut self) {
+        *self = Self { block_bytes: self.block_bytes, ..Self::default() };
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.plaintext.len()
     }
 
-    /// Returns a request for up to `max_count` of the missing blocks. The others stay recorded.
-    pub fn take_request(&mut self, max_count: usize) -> Option<BlockRequest> {
+    /// Returns a request for up to `max_bytes` of the missing blocks. The others stay recorded.
+    pub fn take_request(&mut self, max_bytes: usize) -> Option<BlockRequest> {
+        let max_count = max_bytes.checked_div(self.block_bytes)?;
         // Any other order would show servers the order of a query's words.
         self.missing.sort_unstable();
         self.missing.dedup();
         let indexes = Vec::from_iter(self.missing.drain(..max_count.min(self.missing.len())));
-        (!indexes.is_empty()).then_some(BlockRequest(indexes))
+        (!indexes.is_empty()).then_some(BlockRequest { indexes, block_bytes: self.block_bytes })
     }
 
     /// Whether a missing block was recorded, but is in no request yet.
@@ -117,32 +122,15 @@ impl BlockCache {
         self.missing.clear();
     }
 
-    /// Returns the block at `index`, or records that it is missing.
-    pub fn request_block(&mut self, index: u32) -> Option<&[u8]> {
-        let offset = self.offsets.get(&index);
-        self.missing.extend(offset.is_none().then_some(index));
-        Some(&self.plaintext[*offset?..][..PLAINTEXT_BYTES])
+    /// Returns whether all blocks at `indexes` are present, and records those that are not.
+    pub fn request_blocks(&mut self, indexes: impl IntoIterator<Item = u32>) -> bool {
+        let missing_count = self.missing.len();
+        self.missing.extend(indexes.into_iter().filter(|index| !self.offsets.contains_key(index)));
+        self.missing.len() == missing_count
     }
 
-    /// Returns whether all of `range` is present, and records the blocks that are not.
-    pub fn request_range(&mut self, range: Range<usize>) -> bool {
-        let missing = locate_blocks(&range).filter(|&index| self.request_block(index).is_none());
-        missing.count() == 0
+    /// Returns the plaintext of the block at `index`, which must be present.
+    pub fn get_block(&self, index: u32) -> &[u8] {
+        &self.plaintext[self.offsets[&index]..][..self.block_bytes - TAG_BYTES]
     }
-
-    /// Replaces `output` by the bytes of `range`, which must be present.
-    pub fn copy_range(&self, range: Range<usize>, output: &mut Vec<u8>) {
-        output.clear();
-        output.reserve(range.len());
-        for index in locate_blocks(&range) {
-            let start = index as usize * PLAINTEXT_BYTES;
-            let block = &self.plaintext[self.offsets[&index]..];
-            let end = PLAINTEXT_BYTES.min(range.end - start);
-            output.extend_from_slice(&block[range.start.saturating_sub(start)..end]);
-        }
-    }
-}
-
-fn locate_blocks(range: &Range<usize>) -> Range<u32> {
-    (range.start / PLAINTEXT_BYTES) as u32..range.end.div_ceil(PLAINTEXT_BYTES) as u32
 }

@@ -5,27 +5,27 @@
 
 use sealdex_text::query::Pattern;
 
-use super::dictionary::{ListKind, TextCiphers, digest_name};
+use super::names::{ListKind, TextCiphers, digest_name};
 use crate::segment::ciphers::Keyword;
 
+pub const COPY_COUNT: usize = 3;
 /// The last word of each copy's name.
-pub const COPY_NAMES: [&str; 3] = ["0", "1", "2"];
+const COPY_NAMES: [&str; COPY_COUNT] = ["0", "1", "2"];
 
 impl TextCiphers {
-    /// Returns the digest of the copy `copy_name` of the positions of `word`.
+    /// Returns the digest of the copy at `copy_index` of the positions of `word`.
     ///
     /// Half of its padding depends on the segment. Otherwise the sizes of two copies would rise and
     /// fall together across segments, which would link them.
-    pub fn digest_copy(&self, word: &str, copy_name: &str) -> Keyword {
-        let digest = digest_name(&self.keys, ListKind::WordCopy, &[word, copy_name]);
+    pub fn digest_copy(&self, word: &str, copy_index: usize) -> Keyword {
+        let digest = digest_name(&self.keys, ListKind::WordCopy, &[word, COPY_NAMES[copy_index]]);
         digest.blend_padding(self.name.encrypt_block(!digest.0) as u16)
     }
 
-    /// Returns the digest of the copy of `word` that the query with `query_digest` reads.
-    pub fn select_copy(&self, word: &str, query_digest: Keyword) -> Keyword {
+    /// Returns the index of the copy of `word` that the query with `query_digest` reads.
+    pub fn select_copy(&self, word: &str, query_digest: Keyword) -> usize {
         let word_digest = digest_name(&self.keys, ListKind::Positions, &[word]);
-        let index = (word_digest.0 ^ query_digest.0) % COPY_NAMES.len() as u128;
-        self.digest_copy(word, COPY_NAMES[index as usize])
+        ((word_digest.0 ^ query_digest.0) % COPY_COUNT as u128) as usize
     }
 
     /// Returns a digest of the set of words of `pattern`. It is the same in every segment, and for

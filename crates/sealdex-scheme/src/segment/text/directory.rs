@@ -1,4 +1,4 @@
-//! What a client holds in memory of a segment's text lists. It follows the resident index.
+//! What a client holds in memory of a segment's text lists.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -21,8 +21,6 @@ pub enum DateKind {
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::segment) struct TextDirectory {
     pub document_count: u32,
-    /// For each block of the dictionary, a value from its last hash to the next block's first.
-    pub hash_bounds: Vec<u32>,
     /// The ascending digests of the position lists of the common phrases, and those of the words
     /// that have lists of distances.
     pub common_phrases: Vec<u128>,
@@ -37,14 +35,6 @@ pub(in crate::segment) struct TextDirectory {
 impl TextDirectory {
     pub fn count_positions(&self) -> u32 {
         self.get_part_start(self.part_ends.len())
-    }
-
-    /// Returns the blocks that may have the entry with `hash`. Nearly always it is one.
-    pub fn locate_entry(&self, hash: u32) -> Range<u32> {
-        let bounds = &self.hash_bounds;
-        let start = bounds.partition_point(|&bound| bound < hash);
-        let tie_count = bounds[start..].iter().take_while(|&&bound| bound == hash).count();
-        start as u32..bounds.len().min(start + tie_count + 1) as u32
     }
 
     pub fn is_common_phrase(&self, digest: Keyword) -> bool {
@@ -84,7 +74,7 @@ impl TextDirectory {
 
 /// Like `partition_point`, in a time that is logarithmic in the result.
 #[inline]
-pub(super) fn count_leading<T>(values: &[T], predicate: impl Fn(&T) -> bool) -> usize {
+pub fn count_leading<T>(values: &[T], predicate: impl Fn(&T) -> bool) -> usize {
     let mut end = 1;
     while values.get(end - 1).is_some_and(&predicate) {
         end *= 2;

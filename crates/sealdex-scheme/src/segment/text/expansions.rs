@@ -2,7 +2,7 @@
 
 use sealdex_text::term::Term;
 
-use super::dictionary::{WELL_FORMED, WORD_END};
+use super::names::{WELL_FORMED, WORD_END};
 
 /// Servers see the number of a prefix's words rounded up to a power of two, at least this.
 const MIN_PADDED_EXPANSIONS: usize = 4;

@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use super::blocks::BlockCache;
 use super::directory::count_leading;
+use super::extent::Extent;
+use super::gap_code::GapDecoder;
 use super::partition::ListFormat;
 use super::postings::Postings;
 
-pub const OFFSET_BYTES: usize = size_of::<u32>();
+const OFFSET_BYTES: usize = size_of::<u32>();
 
 /// Ascending, disjoint ranges of values, none of which is empty.
 pub(super) type Ranges = [Range<u32>];
@@ -26,8 +28,7 @@ pub(super) struct List {
 #[derive(Clone)]
 pub(super) enum ListSource {
     Loaded(Vec<u8>),
-    /// The offset of the list in the plaintext of all blocks.
-    Remote(usize),
+    Remote(Extent),
     Merged(Arc<MergedPostings>),
 }
 
@@ -42,11 +43,11 @@ pub(super) struct MergedPostings {
 impl List {
     /// Returns the whole list, or requests it.
     pub fn request_all(&mut self, cache: &mut BlockCache) -> Option<&[u8]> {
-        if let ListSource::Remote(offset) = self.source
-            && cache.request_range(offset..offset + self.padded_bytes)
+        if let ListSource::Remote(extent) = self.source
+            && extent.request_range(cache, 0..extent.length)
         {
             let mut bytes = Vec::new();
-            cache.copy_range(offset..offset + self.padded_bytes, &mut bytes);
+            extent.copy_range(cache, 0..extent.length, &mut bytes);
             self.source = ListSource::Loaded(bytes);
         }
         if let ListSource::Loaded(bytes) = &self.source { Some(bytes) } else { None }
@@ -55,7 +56,7 @@ impl List {
     /// Returns whether the postings in `ranges` can be visited. Otherwise it requests the offsets
     /// of their partitions, or else those partitions.
     pub fn request_postings(&mut self, cache: &mut BlockCache, ranges: &Ranges) -> bool {
-        let ListSource::Remote(offset) = self.source else { return true };
+        let ListSource::Remote(extent) = self.source else { return true };
         let groups = self.select_partitions(ranges);
         // Reading the whole list saves the round for the offsets.
         if 2 * groups.iter().map(Range::len).sum::<usize>() > self.format.count_partitions() {
@@ -65,10 +66,10 @@ impl List {
         let mut buffer = Vec::new();
         for group in groups {
             let table = locate_offsets(&group);
-            is_complete &= cache.request_range(offset + table.start..offset + table.end) && {
+            is_complete &= extent.request_range(cache, table.clone()) && {
                 let table = self.read_range(cache, table, &mut buffer);
-                let [start, end] = [0, group.len()].map(|index| offset + get_offset(table, index));
-                cache.request_range(start..end)
+                let [start, end] = [0, group.len()].map(|index| get_offset(table, index));
+                extent.request_range(cache, start..end)
             };
         }
         is_complete
@@ -76,11 +77,11 @@ impl List {
 
     /// Requests the offsets of the partitions of `ranges`, if all offsets are at most `max_bytes`.
     pub fn prefetch_offsets(&self, cache: &mut BlockCache, ranges: &Ranges, max_bytes: usize) {
-        if let ListSource::Remote(offset) = self.source
+        if let ListSource::Remote(extent) = self.source
             && locate_offsets(&(0..self.format.count_partitions())).end <= max_bytes
         {
             for table in self.select_partitions(ranges).iter().map(locate_offsets) {
-                cache.request_range(offset + table.start..offset + table.end);
+                extent.request_range(cache, table);
             }
         }
     }
@@ -90,11 +91,13 @@ impl List {
         if let ListSource::Merged(merged) = &self.source {
             return merged.postings.copy_ranges(ranges);
         }
+        let decoder = self.format.code.as_ref().map(GapDecoder::new);
+        let decoder = decoder.as_ref();
         let mut postings = Postings::default();
         let [mut table_buffer, mut buffer] = [Vec::new(), Vec::new()];
         for group in self.select_partitions(ranges) {
             if let (ListSource::Loaded(bytes), 1) = (&self.source, self.format.count_partitions()) {
-                self.format.decode_partition(0, bytes, &mut postings);
+                self.format.decode_partition(decoder, 0, bytes, &mut postings);
                 break;
             }
             let table = self.read_range(cache, locate_offsets(&group), &mut table_buffer);
@@ -102,7 +105,7 @@ impl List {
             let bytes = self.read_range(cache, start..end, &mut buffer);
             for (index, partition_index) in group.enumerate() {
                 let bytes = &bytes[get_offset(table, index) - start..];
-                self.format.decode_partition(partition_index, bytes, &mut postings);
+                self.format.decode_partition(decoder, partition_index, bytes, &mut postings);
             }
         }
         postings.retain_windows(ranges, Range::clone);
@@ -133,8 +136,8 @@ impl List {
     ) -> &'a [u8] {
         match &self.source {
             ListSource::Loaded(bytes) => &bytes[range],
-            ListSource::Remote(offset) => {
-                cache.copy_range(offset + range.start..offset + range.end, buffer);
+            ListSource::Remote(extent) => {
+                extent.copy_range(cache, range, buffer);
                 buffer
             }
             ListSource::Merged(_) => unreachable!("a merged list has no bytes"),
@@ -143,8 +146,13 @@ impl List {
 }
 
 /// Returns the bytes of a list that hold the starts and ends of `partitions`.
-pub fn locate_offsets(partitions: &Range<usize>) -> Range<usize> {
+fn locate_offsets(partitions: &Range<usize>) -> Range<usize> {
     partitions.start * OFFSET_BYTES..(partitions.end + 1) * OFFSET_BYTES
+}
+
+/// Returns the size of the offsets with which a list of `partition_count` partitions starts.
+pub fn count_offset_bytes(partition_count: usize) -> usize {
+    if partition_count > 1 { locate_offsets(&(0..partition_count)).end } else { 0 }
 }
 
 pub fn get_offset(table: &[u8], index: usize) -> usize {

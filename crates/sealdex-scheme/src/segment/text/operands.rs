@@ -9,12 +9,12 @@ use sealdex_text::query::Pattern;
 use sealdex_text::term::{Term, WORD_BREAK};
 
 use super::blocks::BlockCache;
-use super::dictionary::{ListKind, MAX_PHRASE_WORDS, MAX_PREFIX_CHARACTERS};
 use super::distances::WordProximity;
 use super::expansions::Expansions;
-use super::index::TextIndex;
+use super::index::{ListName, TextIndex};
 use super::list::{List, ListSource};
 use super::merged_list::ListMerger;
+use super::names::{ListKind, MAX_PHRASE_WORDS, MAX_PREFIX_CHARACTERS};
 use super::query::{Form, Selection, TextQuery};
 use crate::segment::ciphers::{Keyword, visit_encrypted};
 
@@ -23,7 +23,7 @@ const SPARSE_POSTING_BYTES: f64 = 3.0;
 /// A prefix with more words has a [`PrefixLookup`].
 const MAX_SEPARATE_EXPANSIONS: usize = 1024;
 /// A [`PrefixLookup`] requests the dictionary blocks of this many words at once.
-const LOOKUP_BATCH_WORDS: usize = 8192;
+const LOOKUP_BATCH_WORDS: usize = 4096;
 
 /// A list that a query reads.
 #[derive(Clone)]
@@ -72,6 +72,8 @@ pub(super) struct PrefixLookup {
     expansions: Expansions,
     /// The hash of the entry and the index of each word that is not looked up yet, descending.
     remaining: Vec<(u32, u32)>,
+    /// The blocks that were read since the last word of another stripe of the dictionary.
+    stripe_blocks: Vec<u32>,
     /// Takes the inline lists.
     merger: ListMerger,
     operands: Vec<Operand>,
@@ -259,12 +261,12 @@ impl OperandFinder<'_> {
         words: Vec<Term>,
         role: Role,
     ) -> Poll<Option<Operand>> {
-        let digest = self.select_list(kind, &words);
-        let list = ready!(self.index.find_list(self.cache, kind, words.len(), digest));
+        let name = self.select_list(kind, &words);
+        let list = ready!(self.index.find_list(self.cache, &name));
         Poll::Ready(list.map(|list| Operand {
             kind,
             words,
-            digest,
+            digest: name.digest,
             list,
             role,
             has_both_roles: false,
@@ -273,11 +275,17 @@ impl OperandFinder<'_> {
 
     fn begin_lookup(&mut self, name: &PrefixName, expansions: Expansions) -> PrefixLookup {
         let mut remaining = Vec::from_iter((0..expansions.count_words()).map(|index| {
-            let digest = self.select_list(name.0, &expand_name(name, expansions.get_word(index)));
-            (self.index.ciphers.derive_entry_key(digest).hash, index as u32)
+            let words = expand_name(name, expansions.get_word(index));
+            (self.select_list(name.0, &words).key.hash, index as u32)
         }));
         remaining.sort_unstable_by_key(|&entry| Reverse(entry));
-        PrefixLookup { expansions, remaining, merger: ListMerger::default(), operands: Vec::new() }
+        PrefixLookup {
+            expansions,
+            remaining,
+            stripe_blocks: Vec::new(),
+            merger: ListMerger::default(),
+            operands: Vec::new(),
+        }
     }
 
     /// Looks up the next words whose blocks are present, and requests the blocks of the following ones.
@@ -288,18 +296,16 @@ impl OperandFinder<'_> {
             let words = expand_name(name, lookup.expansions.get_word(word_index as usize));
             let Poll::Ready(operand) = self.find_operand(kind, words, Role::Selecting) else {
                 for &(hash, _) in lookup.remaining.iter().rev().take(LOOKUP_BATCH_WORDS) {
-                    index
-                        .directory
-                        .locate_entry(hash)
-                        .for_each(|block| _ = self.cache.request_block(block));
+                    self.cache.request_blocks(index.locate_entry(hash));
                 }
                 return Poll::Pending;
             };
             lookup.remaining.pop();
-            let next_block =
-                lookup.remaining.last().map(|next| index.directory.locate_entry(next.0).start);
-            let blocks = index.directory.locate_entry(hash);
-            self.cache.mark_consumed(blocks.filter(|&block| Some(block) < next_block));
+            lookup.stripe_blocks.extend(index.locate_entry(hash));
+            let next_stripe = lookup.remaining.last().map(|next| index.get_stripe(next.0));
+            if next_stripe != Some(index.get_stripe(hash)) {
+                self.cache.mark_consumed(lookup.stripe_blocks.drain(..));
+            }
             match operand {
                 Some(operand) if matches!(operand.list.source, ListSource::Loaded(_)) => {
                     padding_positions.clear();
@@ -323,18 +329,19 @@ impl OperandFinder<'_> {
         Poll::Ready(())
     }
 
-    /// Returns the digest of the list of `words`, or of the query's copy if it has several.
-    fn select_list(&mut self, kind: ListKind, words: &[Term]) -> Keyword {
+    /// Names the list of `words`, or the query's copy if it has several.
+    fn select_list(&mut self, kind: ListKind, words: &[Term]) -> ListName {
         let ciphers = &self.index.ciphers;
-        match (kind, words, &self.query.0) {
+        let copy_index = match (kind, words, &self.query.0) {
             (ListKind::Positions, [word], Form::Pattern(pattern, _))
                 if !self.index.has_distances(word) =>
             {
                 let digest = self.query_digest.get_or_insert_with(|| ciphers.digest_query(pattern));
-                ciphers.select_copy(word, *digest)
+                Some(ciphers.select_copy(word, *digest))
             }
-            _ => self.index.digest_name(kind, words),
-        }
+            _ => None,
+        };
+        self.index.name_list(kind, words, copy_index)
     }
 }
 

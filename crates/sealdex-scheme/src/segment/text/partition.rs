@@ -1,16 +1,19 @@
 //! Encodes the postings of a list that are in one range of values.
 //!
 //! ```text
-//! partition = varint(2 * count + has_shapes) [varint(length) shapes] low_bits unary_codes
+//! partition = varint(2 * count + has_shapes) [varint(length) shapes] gaps
 //! shapes    = for each posting whose shape is not plain: varint(skipped postings) varint[words]
+//! gaps      = a code of the list's `GapCode` for each posting | low_bits unary_codes
 //! ```
 //!
-//! The differences are Rice-coded. With all low bits first, decoding one waits for no other.
+//! A gap is the difference from the previous value. A list without a [`GapCode`] has Rice codes.
+//! With all their low bits first, decoding one waits for no other.
 
 use sealdex_segment::format::bits::read_word;
 use sealdex_segment::format::wire::{take_varint, write_varint};
 
-use super::dictionary::WELL_FORMED;
+use super::gap_code::{BitWriter, GapCode, GapDecoder, GapEncoder};
+use super::names::WELL_FORMED;
 use super::postings::{Posting, Postings};
 
 /// This many bits follow any offset in the word that starts at its byte.
@@ -24,54 +27,66 @@ pub struct ListFormat {
     /// Each partition covers `2^partition_bits` values.
     pub partition_bits: u8,
     pub word_count: usize,
+    pub code: Option<GapCode>,
 }
 
 impl ListFormat {
     /// Every value is below 2 to this power, so a list with it has one partition.
     pub const MAX_PARTITION_BITS: u8 = 31;
 
-    pub fn count_partitions(self) -> usize {
+    /// Returns the format of a list with one partition and Rice codes.
+    pub fn new(value_bound: u32, word_count: usize) -> Self {
+        Self { value_bound, partition_bits: Self::MAX_PARTITION_BITS, word_count, code: None }
+    }
+
+    pub fn count_partitions(&self) -> usize {
         self.value_bound.div_ceil(1 << self.partition_bits) as usize
     }
 
-    /// Appends the partition of the ascending `postings`.
-    pub fn encode_partition(self, postings: &[Posting], output: &mut Vec<u8>) {
+    /// Appends the partition of the ascending `values`. `shaped` has the index in `values` and the
+    /// posting of each that is not plain, and `encoder` is that of the list's code.
+    pub fn encode_partition<'a>(
+        &self,
+        encoder: Option<&GapEncoder>,
+        values: &[u32],
+        shaped: impl Iterator<Item = (u32, &'a Posting)>,
+        output: &mut Vec<u8>,
+    ) {
         let mut shapes = Vec::new();
         let mut next_index = 0;
-        for (index, posting) in (0..).zip(postings).filter(|(_, posting)| !posting.is_plain()) {
+        for (index, posting) in shaped {
             write_varint(index - std::mem::replace(&mut next_index, index + 1), &mut shapes);
             posting.write_shapes(self.word_count, &mut shapes);
         }
-        write_varint((postings.len() as u32) << 1 | u32::from(!shapes.is_empty()), output);
+        write_varint((values.len() as u32) << 1 | u32::from(!shapes.is_empty()), output);
         if !shapes.is_empty() {
             write_varint(shapes.len() as u32, output);
             output.extend(shapes);
         }
-        let Some(first) = postings.first() else { return };
-        let low_bits = self.count_low_bits(postings.len() as u32);
-        let base = first.value >> self.partition_bits << self.partition_bits;
-        let differences = postings.iter().scan(base, |previous, posting| {
-            Some(posting.value - std::mem::replace(previous, posting.value))
-        });
-        let low_codes = differences.clone().map(|value| (0, value % (1 << low_bits), low_bits));
-        let unary_codes = differences.map(|value| (value >> low_bits, 1, 1));
-        let mut pending = 0_u64;
-        let mut pending_bits = 0;
-        low_codes.chain(unary_codes).for_each(|(zero_count, code, code_bits)| {
-            pending_bits += zero_count;
-            while pending_bits >= u32::BITS {
-                output.extend_from_slice(&(pending as u32).to_le_bytes());
-                pending >>= u32::BITS;
-                pending_bits -= u32::BITS;
-            }
-            pending |= u64::from(code) << pending_bits;
-            pending_bits += code_bits;
-        });
-        output.extend_from_slice(&pending.to_le_bytes()[..pending_bits.div_ceil(8) as usize]);
+        let Some(first) = values.first() else { return };
+        let mut previous = first >> self.partition_bits << self.partition_bits;
+        let gaps = values.iter().map(move |&value| value - std::mem::replace(&mut previous, value));
+        let mut writer = BitWriter::new(output, values.len());
+        if let Some(encoder) = encoder {
+            gaps.for_each(|gap| encoder.write_gap(gap, &mut writer));
+        } else {
+            let low_bits = self.count_low_bits(values.len() as u32);
+            gaps.clone()
+                .for_each(|gap| writer.write_bits((gap % (1 << low_bits)).into(), low_bits));
+            gaps.for_each(|gap| writer.write_unary(gap >> low_bits));
+        }
+        writer.finish_bytes();
     }
 
     /// Appends the postings of the partition at `partition_index`, with which `bytes` starts.
-    pub fn decode_partition(self, partition_index: usize, mut bytes: &[u8], output: &mut Postings) {
+    /// `decoder` is that of the list's code.
+    pub fn decode_partition(
+        &self,
+        decoder: Option<&GapDecoder>,
+        partition_index: usize,
+        mut bytes: &[u8],
+        output: &mut Postings,
+    ) {
         let header = take_varint(&mut bytes).expect(WELL_FORMED);
         let shape_bytes = match header & 1 {
             0 => 0,
@@ -79,29 +94,11 @@ impl ListFormat {
         };
         let (mut shapes, bytes) = bytes.split_at(shape_bytes as usize);
         let count = (header >> 1) as usize;
-        let low_bits = self.count_low_bits(count as u32) as usize;
-        let read_bits = |offset: usize| read_word(bytes, offset / 8) >> (offset % 8);
         let start = output.plain.len();
-        let mut low_sum = (partition_index as u32) << self.partition_bits;
-        output.plain.extend((0..count).map(|index| {
-            low_sum += read_bits(index * low_bits) as u32 & ((1 << low_bits) - 1);
-            low_sum
-        }));
-        let mut values = &mut output.plain[start..];
-        let mut offset = count * low_bits;
-        let mut zero_count = 0;
-        while !values.is_empty() {
-            assert!(offset < 8 * bytes.len(), "{WELL_FORMED}");
-            let mut word = read_bits(offset) % (1 << BITS_PER_READ);
-            let one_count = word.count_ones();
-            let decoded;
-            (decoded, values) = values.split_at_mut(values.len().min(one_count as usize));
-            for (index, value) in (0..).zip(decoded) {
-                *value += (zero_count + word.trailing_zeros() - index) << low_bits;
-                word &= word - 1;
-            }
-            zero_count += BITS_PER_READ as u32 - one_count;
-            offset += BITS_PER_READ;
+        let base = (partition_index as u32) << self.partition_bits;
+        match decoder {
+            Some(decoder) => decoder.decode_values(bytes, base, count, &mut output.plain),
+            None => self.decode_rice_codes(bytes, base, count, &mut output.plain),
         }
 
         let [mut read_index, mut write_index] = [start; 2];
@@ -117,8 +114,35 @@ impl ListFormat {
         output.plain.drain(write_index..read_index);
     }
 
+    fn decode_rice_codes(&self, bytes: &[u8], base: u32, count: usize, output: &mut Vec<u32>) {
+        let low_bits = self.count_low_bits(count as u32) as usize;
+        let read_bits = |offset: usize| read_word(bytes, offset / 8) >> (offset % 8);
+        let start = output.len();
+        let mut low_sum = base;
+        output.extend((0..count).map(|index| {
+            low_sum += read_bits(index * low_bits) as u32 & ((1 << low_bits) - 1);
+            low_sum
+        }));
+        let mut values = &mut output[start..];
+        let mut offset = count * low_bits;
+        let mut zero_count = 0;
+        while !values.is_empty() {
+            assert!(offset < 8 * bytes.len(), "{WELL_FORMED}");
+            let mut word = read_bits(offset) % (1 << BITS_PER_READ);
+            let one_count = word.count_ones();
+            let decoded;
+            (decoded, values) = values.split_at_mut(values.len().min(one_count as usize));
+            for (index, value) in (0..).zip(decoded) {
+                *value += (zero_count + word.trailing_zeros() - index) << low_bits;
+                word &= word - 1;
+            }
+            zero_count += BITS_PER_READ as u32 - one_count;
+            offset += BITS_PER_READ;
+        }
+    }
+
     /// Returns the Rice parameter. With it, the unary codes have under 3 bits a posting in all.
-    fn count_low_bits(self, posting_count: u32) -> u32 {
+    pub fn count_low_bits(&self, posting_count: u32) -> u32 {
         (self.value_bound.min(1 << self.partition_bits) / posting_count.max(1)).max(1).ilog2()
     }
 }

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use sealdex_segment::format::wire::{take_varint, write_varint};
 
-use super::dictionary::{MAX_PHRASE_WORDS, WELL_FORMED};
 use super::directory::count_leading;
+use super::names::{MAX_PHRASE_WORDS, WELL_FORMED};
 
 /// An ordinal, or the position at which a phrase starts.
 #[derive(Clone, Copy, Default)]

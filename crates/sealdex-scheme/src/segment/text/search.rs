@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
 
-use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
 use sealdex_text::query::StepBudget;
 
 use super::blocks::{BlockCache, BlockRequest, Blocks};
@@ -26,7 +25,7 @@ const STEP_BYTES_PER_OPERAND: usize = 16;
 /// A step keeps the blocks of earlier ones up to this size, because it may need their offsets.
 const MAX_RETAINED_BYTES: usize = 128 << 10;
 /// The partition of a list that covers one candidate, with the rest of its blocks.
-const BYTES_PER_CANDIDATE: usize = 640;
+const BYTES_PER_CANDIDATE: usize = 900;
 /// Denser candidates leave no partition unread.
 const MIN_DOCUMENTS_PER_CANDIDATE: usize = 8;
 
@@ -102,7 +101,7 @@ impl TextSearch {
 
     /// Returns a request for up to `max_bytes` of the missing blocks.
     pub fn take_request(&mut self, max_bytes: usize) -> Option<BlockRequest> {
-        let request = self.cache.take_request(max_bytes / TEXT_BLOCK_BYTES);
+        let request = self.cache.take_request(max_bytes);
         // A step names its blocks again in each round.
         if self.has_found_lists() {
             self.cache.clear_missing_blocks();
@@ -122,6 +121,7 @@ impl TextSearch {
 
     /// Looks up the lists of `queries`, and returns whether that is complete.
     pub fn find_lists(&mut self, index: &TextIndex, queries: &[TextQuery]) -> bool {
+        self.cache.block_bytes = index.block_bytes;
         // A pass looks up every word of a prefix, so one in each round would take quadratic time.
         if self.cache.has_missing_blocks() {
             return self.has_found_lists();
@@ -190,7 +190,7 @@ impl TextSearch {
                     return false;
                 }
                 if self.cache.count_bytes() > MAX_RETAINED_BYTES {
-                    self.cache = BlockCache::default();
+                    self.cache.clear_blocks();
                 }
             }
             self.step = self.begin_step(index, ordinals.clone());

@@ -7,10 +7,10 @@ use sealdex_text::query::{PART_DISTANCE, Pattern, Span};
 use sealdex_text::term::WORD_BREAK;
 
 use super::blocks::BlockCache;
-use super::dictionary::ListKind;
 use super::distances::{VALUES_PER_DOCUMENT, WordProximity};
 use super::index::TextIndex;
 use super::list::{ListSource, Ranges};
+use super::names::ListKind;
 use super::operands::{Operand, Role, count_bytes};
 use super::postings::{Posting, Postings};
 use super::query::{Form, TextQuery};

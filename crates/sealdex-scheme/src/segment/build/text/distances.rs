@@ -1,116 +1,151 @@
 //! Lists how near each two of the commonest words are in each document.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
+use rayon::prelude::*;
 use sealdex_text::term::WORD_BREAK;
 
-use super::encoder::{ListEncoder, PostingBuffer};
-use super::tokens::{Side, Tokens};
-use crate::segment::text::dictionary::{ListKind, TextCiphers, digest_name};
+use super::inversion::divide_documents;
+use super::tokens::{IRREGULAR, Side, Tokens};
+use super::words::Words;
+use super::writer::ListCollector;
 use crate::segment::text::directory::TextDirectory;
 use crate::segment::text::distances::{MAX_DISTANCE, VALUES_PER_DOCUMENT};
+use crate::segment::text::names::ListKind;
 use crate::segment::text::partition::ListFormat;
-use crate::segment::text::postings::Posting;
 
 /// The lists grow with the square of this.
 const MAX_WORD_COUNT: usize = 32;
 /// A word needs this many times the occurrences of a common phrase.
 const MIN_COUNT_FACTOR: u32 = 8;
+/// These follow the indexes of the selected words.
+const OTHER_WORD: u8 = MAX_WORD_COUNT as u8;
+const BREAK_WORD: u8 = OTHER_WORD + 1;
 
 /// For each selected word, the number of tokens that follow it. It saturates.
 type TokenCounts = [u8; MAX_WORD_COUNT];
 const FAR: TokenCounts = [u8::MAX; MAX_WORD_COUNT];
+/// `minima[later][earlier]` is the fewest words between those words. The last row is ignored.
+type Minima = [TokenCounts; MAX_WORD_COUNT + 1];
 
-/// Returns the numbers of the words that get lists, in the order of their text.
+/// Returns the ranks of the words that get lists, in the order of their text.
 pub(super) fn select_words(
     directory: &TextDirectory,
-    words: &[&str],
-    word_positions: &[PostingBuffer],
+    words: &Words,
     min_common_phrase_count: u32,
-) -> Vec<usize> {
+) -> Vec<u32> {
     let max_document_count = (1 << ListFormat::MAX_PARTITION_BITS) / VALUES_PER_DOCUMENT;
     let min_count = min_common_phrase_count.saturating_mul(MIN_COUNT_FACTOR);
-    let is_common = |&word: &usize| word_positions[word].count >= min_count;
-    let mut selected = Vec::from_iter((0..words.len()).filter(is_common));
-    selected.sort_by_key(|&word| Reverse(word_positions[word].count));
+    let get_count = |word: u32| words.token_counts[word as usize];
+    let is_common =
+        |&word: &u32| get_count(word) >= min_count && words.get_text(word) != WORD_BREAK;
+    let mut selected = Vec::from_iter((0..words.token_counts.len() as u32).filter(is_common));
+    selected.sort_by_key(|&word| Reverse(get_count(word)));
     selected.truncate(usize::from(directory.document_count < max_document_count) * MAX_WORD_COUNT);
-    selected.sort_by_key(|&word| words[word]);
+    selected.sort_by_key(|&word| words.get_text(word));
     selected
 }
 
 pub(super) fn encode_distances(
-    ciphers: &TextCiphers,
+    collector: &ListCollector,
     directory: &TextDirectory,
+    words: &Words,
     tokens: &Tokens,
-    selected: &[usize],
-) -> ListEncoder {
-    let mut encoder = ListEncoder::default();
+    selected: &[u32],
+) {
     if selected.is_empty() {
-        return encoder;
+        return;
     }
-    let mut indexes = vec![None; tokens.words.len()];
-    (0..).zip(selected).for_each(|(index, &word)| indexes[word] = Some(index));
+    let mut indexes = Vec::from_iter((0..).zip(&words.token_counts).map(|(word, &count)| {
+        if count > 0 && words.get_text(word) == WORD_BREAK { BREAK_WORD } else { OTHER_WORD }
+    }));
+    (0..).zip(selected).for_each(|(index, &word)| indexes[word as usize] = index);
     let pairs =
         (0..selected.len()).flat_map(|second| (0..=second).map(move |first| [first, second]));
-    let mut lists = Vec::from_iter(pairs.map(|pair| (pair, PostingBuffer::default())));
-    let mut part_indexes = 0..;
-    let word_break =
-        tokens.words.iter().position(|&word| word == WORD_BREAK).map(|word| word as u32);
-    for ordinals in directory.part_ordinals.chunk_by(|left, right| left == right) {
-        let mut minima = [FAR; MAX_WORD_COUNT];
-        for part_index in part_indexes.by_ref().take(ordinals.len()) {
-            let part = directory.locate_part(part_index);
-            lower_minima(tokens, &indexes, word_break, part, &mut minima);
-        }
-        for &mut ([first, second], ref mut postings) in &mut lists {
-            let counts = [minima[second][first], minima[first][second]].map(u32::from);
-            for (is_reversed, count) in (0..1 + u32::from(first != second)).zip(counts) {
-                if count < MAX_DISTANCE {
-                    let value = (2 * ordinals[0] + is_reversed) * MAX_DISTANCE + count;
-                    postings.add_posting(Posting::from_value(value));
-                }
+    let pairs = Vec::from_iter(pairs);
+    // For each task and pair, both orders' distances in each document.
+    let tasks = divide_documents(directory.document_count).into_par_iter().map(|ordinals| {
+        let mut columns = vec![[u8::MAX; 2]; pairs.len() * ordinals.len()];
+        let mut part_index =
+            directory.part_ordinals.partition_point(|&ordinal| (ordinal as usize) < ordinals.start);
+        for (row, ordinal) in ordinals.clone().enumerate() {
+            let mut minima = [FAR; MAX_WORD_COUNT + 1];
+            while directory.part_ordinals.get(part_index) == Some(&(ordinal as u32)) {
+                lower_minima(tokens, &indexes, directory.locate_part(part_index), &mut minima);
+                part_index += 1;
+            }
+            for (column, &[first, second]) in columns.chunks_mut(ordinals.len()).zip(&pairs) {
+                let reversed = if first == second { u8::MAX } else { minima[first][second] };
+                column[row] = [minima[second][first], reversed];
             }
         }
+        columns
+    });
+    let tasks: Vec<_> = tasks.collect();
+    pairs.par_iter().enumerate().for_each(|(pair_index, pair)| {
+        let columns = tasks.iter().map(|columns| {
+            let row_count = columns.len() / pairs.len();
+            columns[pair_index * row_count..][..row_count].as_flattened()
+        });
+        let mut values = vec![0; 2 * directory.document_count as usize];
+        let mut count = 0;
+        for (index, &distance) in (0..).zip(columns.flatten()) {
+            values[count] = index * MAX_DISTANCE + u32::from(distance);
+            count += usize::from(u32::from(distance) < MAX_DISTANCE);
+        }
+        let pair = pair.map(|index| selected[index]);
+        collector.create_writer().add_values(
+            words.derive_key(ListKind::Distances, 0, &pair),
+            || words.digest_name(ListKind::Distances, &pair),
+            directory.document_count * VALUES_PER_DOCUMENT,
+            &values[..count],
+        );
+    });
+    for &word in selected {
+        collector.add_common_phrase(words.digest_name(ListKind::Distances, &[word]));
     }
-    let digest_words = |words: &[&str]| digest_name(&ciphers.keys, ListKind::Distances, words);
-    let value_bound = directory.document_count * VALUES_PER_DOCUMENT;
-    for (pair, postings) in lists.iter().filter(|(_, postings)| postings.count > 0) {
-        let digest = digest_words(&pair.map(|index| tokens.words[selected[index]]));
-        encoder.add_postings(ciphers, digest, postings, value_bound, 0);
-    }
-    encoder
-        .common_phrases
-        .extend(selected.iter().map(|&word| digest_words(&[tokens.words[word]]).0));
-    encoder
 }
 
-/// Lowers `minima[later][earlier]` to the fewest words between those words in the `part`.
-fn lower_minima(
-    tokens: &Tokens,
-    indexes: &[Option<u8>],
-    word_break: Option<u32>,
-    part: std::ops::Range<u32>,
-    minima: &mut [TokenCounts; MAX_WORD_COUNT],
-) {
+/// Lowers `minima` to the distances in the `part`. `indexes` is by rank.
+fn lower_minima(tokens: &Tokens, indexes: &[u8], part: Range<u32>, minima: &mut Minima) {
+    /// For each index, the mask that resets its count.
+    const RESET_MASKS: Minima = {
+        let mut masks = [FAR; MAX_WORD_COUNT + 1];
+        let mut index = 0;
+        while index < MAX_WORD_COUNT {
+            masks[index][index] = 0;
+            index += 1;
+        }
+        masks
+    };
+    let get_minimum = |left: &TokenCounts, right: &TokenCounts| -> TokenCounts {
+        std::array::from_fn(|index| left[index].min(right[index]))
+    };
     let mut counts = FAR;
     for position in part {
+        let word = tokens.get_short_token(position);
+        // A branch on whether the word is selected would be mispredicted for most tokens.
+        if word != IRREGULAR
+            && let index @ ..=MAX_WORD_COUNT = usize::from(indexes[usize::from(word)])
+        {
+            minima[index] = get_minimum(&minima[index], &counts);
+            counts = get_minimum(&counts.map(|count| count.saturating_add(1)), &RESET_MASKS[index]);
+            continue;
+        }
         let token = tokens.get_token(position);
+        let get_index = |word: u32| usize::from(indexes[word as usize].min(OTHER_WORD));
         let mut continues_word = false;
         tokens.visit_words(position, token, Side::Right, |word, _| {
-            continues_word |= Some(word) == word_break;
-            if let Some(index) = indexes[word as usize] {
-                let row = &mut minima[usize::from(index)];
-                *row = std::array::from_fn(|other| row[other].min(counts[other]));
-            }
+            continues_word |= indexes[word as usize] == BREAK_WORD;
+            minima[get_index(word)] = get_minimum(&minima[get_index(word)], &counts);
         });
         counts = match continues_word {
             true => counts.map(|count| count.max(1)),
             false => counts.map(|count| count.saturating_add(1)),
         };
         tokens.visit_words(position, token, Side::Left, |word, _| {
-            if let Some(index) = indexes[word as usize] {
-                counts[usize::from(index)] = 0;
-            }
+            counts = get_minimum(&counts, &RESET_MASKS[get_index(word)]);
         });
     }
 }

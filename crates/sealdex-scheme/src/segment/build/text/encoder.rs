@@ -1,11 +1,12 @@
-//! Collects postings, and encodes them as lists without padding.
+//! Chooses the partitions and the code of a list, and encodes it without padding.
 
-use sealdex_segment::format::wire::{take_varint, write_varint};
+use std::borrow::Cow;
 
-use super::inline_lists::{GROUP_COUNT, InlineLists, get_group_index};
 use crate::segment::ciphers::Keyword;
-use crate::segment::text::dictionary::{EntryKey, MAX_INLINE_BYTES, MAX_PHRASE_WORDS, TextCiphers};
-use crate::segment::text::list::{locate_offsets, set_offset};
+use crate::segment::text::dictionary::MAX_INLINE_BYTES;
+use crate::segment::text::directory::count_leading;
+use crate::segment::text::gap_code::{GapCode, GapEncoder, count_symbols, get_symbol};
+use crate::segment::text::list::{count_offset_bytes, set_offset};
 use crate::segment::text::partition::ListFormat;
 use crate::segment::text::postings::Posting;
 
@@ -13,204 +14,128 @@ use crate::segment::text::postings::Posting;
 const MAX_UNDIVIDED_BYTES: f64 = 4096.0;
 /// The mean partition of a longer list has from this padded size to twice as much.
 const MIN_PARTITION_BYTES: f64 = 192.0;
+/// About the size of an encoded [`GapCode`].
+const CODE_BITS: u64 = 96;
 
-/// Ascending postings in about two bytes each.
-#[derive(Clone, Default)]
-pub(super) struct PostingBuffer {
-    bytes: Vec<u8>,
-    last_value: u32,
-    pub count: u32,
-}
-
-impl PostingBuffer {
-    #[inline]
-    pub fn add_posting(&mut self, posting: Posting) {
-        let difference = posting.value - std::mem::replace(&mut self.last_value, posting.value);
-        write_varint(difference << 1 | u32::from(!posting.is_plain()), &mut self.bytes);
-        if !posting.is_plain() {
-            posting.write_shapes(MAX_PHRASE_WORDS, &mut self.bytes);
-        }
-        self.count += 1;
-    }
-
-    /// Adds `posting` unless it precedes the last, and returns whether it did.
-    #[inline]
-    pub fn try_add_posting(&mut self, posting: Posting) -> bool {
-        let is_ascending = posting.value >= self.last_value;
-        if is_ascending {
-            self.add_posting(posting);
-        }
-        is_ascending
-    }
-
-    /// Adds `postings`, which are in any order. Encodes the whole list again.
-    pub fn merge_postings(&mut self, mut postings: Vec<Posting>) {
-        postings.sort_by_key(|posting| posting.value);
-        let earlier = std::mem::take(self);
-        let mut postings = postings.into_iter().peekable();
-        for next in earlier.iter_postings() {
-            while let Some(posting) = postings.next_if(|posting| posting.value < next.value) {
-                self.add_posting(posting);
-            }
-            self.add_posting(next);
-        }
-        postings.for_each(|posting| self.add_posting(posting));
-    }
-
-    /// Adds `ordinal` unless it is the last value, and returns whether it did.
-    #[inline]
-    pub fn add_document(&mut self, ordinal: u32) -> bool {
-        let is_new = self.count == 0 || self.last_value != ordinal;
-        if is_new {
-            self.add_posting(Posting::from_value(ordinal));
-        }
-        is_new
-    }
-
-    #[inline]
-    pub fn iter_postings(&self) -> impl Iterator<Item = Posting> {
-        let mut bytes = &self.bytes[..];
-        let mut value = 0;
-        std::iter::from_fn(move || {
-            let code = take_varint(&mut bytes).ok()?;
-            value += code >> 1;
-            let mut posting = Posting::from_value(value);
-            if code & 1 == 1 {
-                posting.read_shapes(MAX_PHRASE_WORDS, &mut bytes);
-            }
-            Some(posting)
-        })
-    }
-}
-
-/// A list in the bytes of a [`ListEncoder`].
+/// The postings of a list. Each slice ascends.
 #[derive(Clone, Copy)]
-pub(super) struct EncodedList {
-    pub key: EntryKey,
-    pub start: usize,
-    pub length: u32,
-    pub padding_factor: f32,
-    pub partition_bits: u8,
-    /// Set once all encoders are collected.
-    pub encoder_index: u16,
+pub(super) struct Occurrences<'a> {
+    pub plain: &'a [u32],
+    /// These have any shape.
+    pub irregular: &'a [Posting],
 }
 
-impl EncodedList {
-    pub fn count_padded_bytes(&self) -> usize {
-        let padding_bytes = f64::from(self.length) * f64::from(self.padding_factor - 1.0);
-        self.length as usize + padding_bytes as usize
+/// The postings that are not plain, each with its index among all.
+type Shaped<'a> = Vec<(u32, &'a Posting)>;
+
+impl<'a> Occurrences<'a> {
+    pub fn count_postings(self) -> usize {
+        self.plain.len() + self.irregular.len()
     }
-}
 
-/// The output of one task.
-pub(super) struct ListEncoder {
-    pub bytes: Vec<u8>,
-    /// The lists that are not inline.
-    pub lists: Vec<EncodedList>,
-    pub inline_groups: [InlineLists; GROUP_COUNT],
-    pub common_phrases: Vec<u128>,
-    partition: Vec<Posting>,
-}
-
-impl Default for ListEncoder {
-    fn default() -> Self {
-        Self {
-            bytes: Vec::new(),
-            lists: Vec::new(),
-            inline_groups: std::array::from_fn(|_| InlineLists::default()),
-            common_phrases: Vec::new(),
-            partition: Vec::new(),
+    /// Returns the value of the only posting, if there is no other and it is plain.
+    #[inline]
+    pub fn get_single_value(self) -> Option<u32> {
+        match (self.plain, self.irregular) {
+            (&[value], []) => Some(value),
+            ([], [posting]) if posting.is_plain() => Some(posting.value),
+            _ => None,
         }
     }
+
+    /// Returns the ascending values of all postings.
+    pub fn merge_values(self) -> (Cow<'a, [u32]>, Shaped<'a>) {
+        if self.irregular.is_empty() {
+            return (self.plain.into(), Vec::new());
+        }
+        let (mut values, mut shaped) = (Vec::with_capacity(self.count_postings()), Vec::new());
+        let mut plain = self.plain;
+        for posting in self.irregular {
+            let earlier;
+            (earlier, plain) = plain.split_at(count_leading(plain, |&value| value < posting.value));
+            values.extend_from_slice(earlier);
+            shaped.extend((!posting.is_plain()).then_some((values.len() as u32, posting)));
+            values.push(posting.value);
+        }
+        values.extend_from_slice(plain);
+        (values.into(), shaped)
+    }
 }
 
-impl ListEncoder {
-    /// Adds the list of `postings`, which are below `value_bound` and have `word_count` words.
-    pub fn add_postings(
-        &mut self,
-        ciphers: &TextCiphers,
-        digest: Keyword,
-        postings: &PostingBuffer,
-        value_bound: u32,
-        word_count: usize,
-    ) {
-        self.add_copies(ciphers, digest, &[digest], postings, value_bound, word_count);
+/// Appends the list of `occurrences` to the empty `output`, and updates its `format`.
+pub(super) fn encode_list(
+    format: &mut ListFormat,
+    occurrences: Occurrences,
+    get_digest: impl Fn() -> Keyword,
+    output: &mut Vec<u8>,
+) {
+    let (values, shaped) = occurrences.merge_values();
+    let rice_bits = values.len() as u64 * u64::from(format.count_low_bits(values.len() as u32) + 2);
+    if rice_bits > 8 * MAX_INLINE_BYTES as u64 + CODE_BITS {
+        choose_format(format, &values, rice_bits, get_digest);
     }
-
-    /// Like [`Self::add_postings`], but stores the list of `digest` under each of `copy_digests`.
-    pub fn add_copies(
-        &mut self,
-        ciphers: &TextCiphers,
-        digest: Keyword,
-        copy_digests: &[Keyword],
-        postings: &PostingBuffer,
-        value_bound: u32,
-        word_count: usize,
-    ) {
-        let posting_bits = (value_bound / postings.count).max(1).ilog2() + 2;
-        let padded_bytes =
-            f64::from(postings.count) * f64::from(posting_bits) / 8.0 * digest.get_padding_factor();
-        let mut partition_bits = ListFormat::MAX_PARTITION_BITS;
-        if padded_bytes > MAX_UNDIVIDED_BYTES {
-            let min_width = f64::from(value_bound) * MIN_PARTITION_BYTES / padded_bytes;
-            partition_bits = (min_width as u32).next_power_of_two().ilog2() as u8;
-        }
-        let format = ListFormat { value_bound, partition_bits, word_count };
-        let partition_count = format.count_partitions();
-        let start = self.bytes.len();
+    let encoder = format.code.as_ref().map(GapEncoder::new);
+    let partition_count = format.count_partitions();
+    output.resize(count_offset_bytes(partition_count), 0);
+    let (mut start, mut shaped) = (0, &shaped[..]);
+    for (index, values) in iter_partitions(format, &values).enumerate() {
         if partition_count > 1 {
-            self.bytes.resize(start + locate_offsets(&(0..partition_count)).end, 0);
+            let length = output.len();
+            set_offset(output, index, length);
         }
-        let mut postings = postings.iter_postings().peekable();
-        for index in 0..=partition_count {
-            if partition_count > 1 {
-                let list = &mut self.bytes[start..];
-                set_offset(list, index, list.len());
-            }
-            if index < partition_count {
-                let is_inside = |next: &Posting| (next.value >> partition_bits) as usize == index;
-                self.partition.clear();
-                self.partition.extend(std::iter::from_fn(|| postings.next_if(is_inside)));
-                format.encode_partition(&self.partition, &mut self.bytes);
-            }
-        }
-        self.finish_list(ciphers, copy_digests, start, partition_bits);
+        let end = start + values.len() as u32;
+        let inside;
+        (inside, shaped) = shaped.split_at(count_leading(shaped, |&(index, _)| index < end));
+        let inside = inside.iter().map(|&(index, posting)| (index - start, posting));
+        format.encode_partition(encoder.as_ref(), values, inside, output);
+        start = end;
     }
+    if partition_count > 1 {
+        let length = output.len();
+        set_offset(output, partition_count, length);
+    }
+}
 
-    /// Adds a list that is always read whole.
-    pub fn add_bytes(&mut self, ciphers: &TextCiphers, digest: Keyword, bytes: &[u8]) {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(bytes);
-        self.finish_list(ciphers, &[digest], start, ListFormat::MAX_PARTITION_BITS);
+fn choose_format(
+    format: &mut ListFormat,
+    values: &[u32],
+    rice_bits: u64,
+    get_digest: impl Fn() -> Keyword,
+) {
+    let mut histogram = count_symbols(values);
+    let code = GapCode::new(&histogram);
+    let coded_bits = code.count_bits(&histogram);
+    let byte_count = coded_bits.min(rice_bits) as f64 / 8.0;
+    if 2.0 * byte_count > MAX_UNDIVIDED_BYTES
+        && let padded_bytes = byte_count * get_digest().get_padding_factor()
+        && padded_bytes > MAX_UNDIVIDED_BYTES
+    {
+        let min_width = f64::from(format.value_bound) * MIN_PARTITION_BYTES / padded_bytes;
+        format.partition_bits = (min_width as u32).next_power_of_two().ilog2() as u8;
+        // The first gap of a partition follows the start of its range.
+        let mut previous = 0;
+        for values in iter_partitions(format, values).filter(|values| !values.is_empty()) {
+            histogram[get_symbol(values[0] - previous)] -= 1;
+            histogram[get_symbol(values[0] % (1 << format.partition_bits))] += 1;
+            previous = values[values.len() - 1];
+        }
+        format.code = Some(GapCode::new(&histogram));
+    } else if (8 * MAX_INLINE_BYTES as u64..rice_bits - CODE_BITS).contains(&coded_bits) {
+        // An inline list has no code, so one with a code must exceed that size.
+        format.code = Some(code);
     }
+}
 
-    /// Stores the bytes from `start` under each of `digests`. Lists that are not inline share them.
-    fn finish_list(
-        &mut self,
-        ciphers: &TextCiphers,
-        digests: &[Keyword],
-        start: usize,
-        partition_bits: u8,
-    ) {
-        let bytes = &self.bytes[start..];
-        let earlier_list_count = self.lists.len();
-        for &digest in digests {
-            let list = EncodedList {
-                key: ciphers.derive_entry_key(digest),
-                start,
-                length: bytes.len().try_into().expect("a text list is shorter than 4 GiB"),
-                padding_factor: digest.get_padding_factor() as f32,
-                partition_bits,
-                encoder_index: 0,
-            };
-            if list.count_padded_bytes() <= MAX_INLINE_BYTES {
-                self.inline_groups[get_group_index(list.key)].add_list(list.key, bytes);
-            } else {
-                self.lists.push(list);
-            }
-        }
-        if self.lists.len() == earlier_list_count {
-            self.bytes.truncate(start);
-        }
-    }
+/// Returns the values of each partition.
+fn iter_partitions<'a>(
+    format: &ListFormat,
+    mut values: &'a [u32],
+) -> impl Iterator<Item = &'a [u32]> + use<'a> {
+    let partition_bits = format.partition_bits;
+    (0..format.count_partitions() as u32).map(move |index| {
+        let inside;
+        (inside, values) =
+            values.split_at(count_leading(values, |value| value >> partition_bits <= index));
+        inside
+    })
 }

@@ -2,60 +2,68 @@
 
 mod distances;
 mod encoder;
-mod inline_lists;
+mod groups;
+mod inversion;
 mod phrases;
+mod placement;
 mod prefixes;
 mod store;
 mod tokens;
+mod words;
+mod writer;
 
+use self::phrases::Phrases;
 pub(super) use self::store::TextStore;
 use self::tokens::Tokens;
+use self::words::Words;
+use self::writer::ListCollector;
 use super::source::SegmentSource;
-use crate::segment::text::dictionary::TextCiphers;
+use super::vocabulary::Vocabulary;
+use crate::segment::text::dictionary::Dictionary;
 use crate::segment::text::directory::TextDirectory;
+use crate::segment::text::names::TextCiphers;
+
+/// A common phrase has at least one of this many tokens. So the lists of their extensions take the
+/// same share of every large segment, and a count reads as much of a collection however it is divided.
+const TOKENS_PER_COMMON_PHRASE: u32 = 4096;
 
 /// Returns the encoded directory and the lists of `source`.
 pub(super) fn build_text_lists(
     ciphers: &TextCiphers,
     source: &impl SegmentSource,
+    vocabulary: &Vocabulary,
     min_common_phrase_count: u32,
 ) -> (Vec<u8>, TextStore) {
     let document_count = source.document_count();
     let mut directory = TextDirectory { document_count, ..TextDirectory::default() };
-    let (tokens, document_words) = Tokens::new(source, &mut directory);
-    let (word_positions, prefix_lists) = rayon::join(
-        || tokens.invert_words(),
-        || prefixes::encode_prefixes(ciphers, &directory, &tokens.words, document_words),
-    );
-    let (mut encoders, other_lists) = {
-        let common_words = distances::select_words(
-            &directory,
-            &tokens.words,
-            &word_positions,
-            min_common_phrase_count,
-        );
-        let has_positions = Vec::from_iter(word_positions.iter().map(|list| list.count > 0));
-        let phrases = phrases::Phrases {
-            ciphers,
-            directory: &directory,
-            tokens: &tokens,
-            min_common_count: min_common_phrase_count,
-            common_words: &common_words,
-        };
-        // The serial tasks start first, and the other threads take the phrases.
-        let (other_lists, encoders) = rayon::join(
-            || {
-                [
-                    distances::encode_distances(ciphers, &directory, &tokens, &common_words),
-                    prefixes::encode_expansions(ciphers, &tokens.words, &has_positions),
-                ]
-            },
-            || phrases.encode_lists(word_positions),
-        );
-        (encoders, other_lists)
+    let tokens = Tokens::new(source, vocabulary, &mut directory);
+    let irregular_records = tokens.invert_irregular_tokens();
+    let words = &Words::new(ciphers, vocabulary, &tokens, &irregular_records);
+    let min_common_count =
+        min_common_phrase_count.max(directory.count_positions() / TOKENS_PER_COMMON_PHRASE);
+    let common_words = &distances::select_words(&directory, words, min_common_count);
+
+    // The lists that need the most temporary memory come first, while few others exist.
+    let mut collector = ListCollector::new(directory.count_positions());
+    prefixes::encode_prefixes(&collector, source, vocabulary, words);
+    distances::encode_distances(&collector, &directory, words, &tokens, common_words);
+    Phrases {
+        collector: &collector,
+        directory: &directory,
+        words,
+        tokens: &tokens,
+        min_common_count,
+        common_words,
+    }
+    .encode_lists(&irregular_records);
+    drop((tokens, irregular_records));
+
+    directory.common_phrases = collector.list_common_phrases();
+    let store = TextStore::new(collector);
+    let dictionary = Dictionary {
+        shape: store.get_shape(),
+        numbered_words: words.list_numbered_words(),
+        stash: store.create_stash(),
     };
-    drop(tokens);
-    encoders.extend(other_lists.into_iter().chain([prefix_lists]));
-    let store = TextStore::new(encoders, &mut directory);
-    (postcard::to_stdvec(&directory).expect("a directory is serializable"), store)
+    (postcard::to_stdvec(&(directory, dictionary)).expect("a directory is serializable"), store)
 }

@@ -1,130 +1,181 @@
 //! Lists the positions of each word, each pair of adjacent words, and each phrase that extends a
 //! common one by a word. No phrase of a query then needs the positions of a common pair.
 
-use foldhash::HashMap;
+use std::ops::Range;
+
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
-use super::encoder::{ListEncoder, PostingBuffer};
+use super::encoder::Occurrences;
+use super::groups::{Group, Grouper, WordGroups};
+use super::inversion::{select_records, unpack_record};
 use super::tokens::{Side, Tokens};
-use crate::segment::text::copies::COPY_NAMES;
-use crate::segment::text::dictionary::{ListKind, MAX_PHRASE_WORDS, TextCiphers, digest_name};
+use super::words::Words;
+use super::writer::{ListCollector, ListWriter};
+use crate::segment::text::copies::COPY_COUNT;
 use crate::segment::text::directory::TextDirectory;
+use crate::segment::text::names::{ListKind, MAX_PHRASE_WORDS};
+use crate::segment::text::partition::ListFormat;
 use crate::segment::text::postings::Posting;
 
-/// The neighbors of this many postings are loaded together, so that their cache misses overlap.
-const BATCH_POSTINGS: usize = 64;
+/// The words are inverted in about this many passes over the tokens, which bounds the memory.
+const PASS_COUNT: usize = 12;
+const MIN_PASS_POSTINGS: usize = 1 << 23;
+/// An irregular posting takes the memory of this many others.
+const IRREGULAR_POSTING_WEIGHT: usize = 8;
+/// Smaller tasks would spend their time on their buffers.
+const MIN_TASK_POSTINGS: usize = 1 << 17;
 
 pub(super) struct Phrases<'a> {
-    pub ciphers: &'a TextCiphers,
+    pub collector: &'a ListCollector,
     pub directory: &'a TextDirectory,
-    pub tokens: &'a Tokens<'a>,
+    pub words: &'a Words<'a>,
+    pub tokens: &'a Tokens,
     pub min_common_count: u32,
     /// The words with lists of distances, whose positions have no copies.
-    pub common_words: &'a [usize],
+    pub common_words: &'a [u32],
 }
 
-impl Phrases<'_> {
-    /// Encodes all lists, given the positions of each word.
-    pub fn encode_lists(&self, word_positions: Vec<PostingBuffer>) -> Vec<ListEncoder> {
-        // Common words have low numbers, so the threads take the longest lists first.
-        let words = (0..).zip(word_positions).filter(|(_, postings)| postings.count > 0);
-        let encoders =
-            words.par_bridge().fold(ListEncoder::default, |mut encoder, (word, postings)| {
-                self.encode_phrase(&[word], postings, &mut encoder);
-                encoder
+/// The buffers of one task.
+struct Worker<'a> {
+    writer: ListWriter<'a>,
+    grouper: Grouper,
+}
+
+impl<'a> Phrases<'a> {
+    /// Encodes all lists, given the result of [`Tokens::invert_irregular_tokens`].
+    pub fn encode_lists(&self, irregular_records: &[u64]) {
+        for words in self.divide_words(irregular_records) {
+            let records = select_records(irregular_records, words.clone()).par_iter();
+            let irregular = records.flat_map_iter(|&record| self.list_postings(record)).unzip();
+            let frequent_count = self.words.count_frequent_words();
+            let words = words.start.min(frequent_count)..words.end.min(frequent_count);
+            let rows = (!words.is_empty()).then(|| self.tokens.invert_short_tokens(words.clone()));
+            let plain = rows.iter().flat_map(|rows| {
+                (words.start as u32..).zip((0..words.len()).map(|row| rows.get_row(row)))
             });
-        encoders.collect()
+            let groups = WordGroups::merge_groups(plain, &irregular);
+            self.encode_groups(&[], Side::Right, &groups, &mut self.create_worker());
+        }
     }
 
-    /// Encodes the lists of `phrase` and of its extensions. A phrase that extends two common ones
-    /// is encoded twice.
-    fn encode_phrase(&self, phrase: &[u32], postings: PostingBuffer, encoder: &mut ListEncoder) {
-        let Self { ciphers, directory, tokens, .. } = *self;
-        let words = phrase.iter().map(|&word| tokens.words[word as usize]);
-        let words = SmallVec::<[_; MAX_PHRASE_WORDS]>::from_iter(words);
-        let digest = digest_name(&ciphers.keys, ListKind::Positions, &words);
-        let position_count = directory.count_positions();
-        if matches!(*phrase, [word] if !self.common_words.contains(&(word as usize))) {
-            let digests = COPY_NAMES.map(|name| ciphers.digest_copy(words[0], name));
-            encoder.add_copies(ciphers, digest, &digests, &postings, position_count, 1);
-        } else {
-            encoder.add_postings(ciphers, digest, &postings, position_count, words.len());
+    /// Returns the words of each pass.
+    fn divide_words(&self, irregular_records: &[u64]) -> Vec<Range<usize>> {
+        let mut weights =
+            Vec::from_iter(self.words.token_counts.iter().map(|&count| count as usize));
+        for &record in irregular_records {
+            weights[unpack_record(record).0 as usize] += IRREGULAR_POSTING_WEIGHT - 1;
         }
-        let is_common = words.len() > 1 && postings.count >= self.min_common_count;
+        let max_weight = (weights.iter().sum::<usize>() / PASS_COUNT).max(MIN_PASS_POSTINGS);
+        divide_weights(weights.into_iter(), max_weight)
+    }
+
+    /// Returns the word of an irregular `record` with each of its postings at that position.
+    fn list_postings(&self, record: u64) -> impl Iterator<Item = (u32, Posting)> {
+        let (word, position) = unpack_record(record);
+        let mut postings = SmallVec::<[_; 1]>::new();
+        let token = self.tokens.get_token(position);
+        self.tokens.visit_words(position, token, Side::Right, |other, shape| {
+            let mut posting = Posting::from_value(position);
+            posting.shapes[0] = shape;
+            postings.extend((other == word).then_some((word, posting)));
+        });
+        postings.into_iter()
+    }
+
+    fn create_worker(&self) -> Worker<'a> {
+        let grouper = Grouper::new(self.words.count_frequent_words());
+        Worker { writer: self.collector.create_writer(), grouper }
+    }
+
+    /// Encodes the phrases that extend `phrase` on `side` by the word of each of `groups`.
+    fn encode_groups(&self, phrase: &[u32], side: Side, groups: &[Group], worker: &mut Worker) {
+        let encode_task = |groups: &[Group], worker: &mut Worker| {
+            let mut extended = SmallVec::<[_; MAX_PHRASE_WORDS]>::from_slice(phrase);
+            let index = if let Side::Left = side { 0 } else { phrase.len() };
+            extended.insert(index, 0);
+            for &(word, occurrences) in groups {
+                extended[index] = word;
+                self.encode_phrase(&extended, occurrences, worker);
+            }
+        };
+        let weights = groups.iter().map(|(_, occurrences)| occurrences.count_postings());
+        if weights.clone().sum::<usize>() < 2 * MIN_TASK_POSTINGS {
+            return encode_task(groups, worker);
+        }
+        let tasks = divide_weights(weights, MIN_TASK_POSTINGS).into_par_iter().with_max_len(1);
+        tasks.for_each(|range| encode_task(&groups[range], &mut self.create_worker()));
+    }
+
+    /// Encodes the lists of `phrase` and of its extensions.
+    fn encode_phrase(&self, phrase: &[u32], occurrences: Occurrences, worker: &mut Worker) {
+        let (words, kind) = (self.words, ListKind::Positions);
+        let get_digest = || words.digest_name(kind, phrase);
+        let is_common =
+            phrase.len() > 1 && occurrences.count_postings() >= self.min_common_count as usize;
+        // A phrase may extend two common ones.
+        if is_common && !self.collector.add_common_phrase(get_digest()) {
+            return;
+        }
+        let format = ListFormat::new(self.directory.count_positions(), phrase.len());
+        let mut list = worker.writer.encode_postings(format, occurrences, get_digest);
+        match *phrase {
+            [word] if !self.common_words.contains(&word) => {
+                for copy_index in 0..COPY_COUNT {
+                    let get_digest = || words.digest_copy(word, copy_index);
+                    list.add_entry(words.derive_key(kind, copy_index, phrase), get_digest);
+                }
+            }
+            _ => list.add_entry(words.derive_key(kind, 0, phrase), get_digest),
+        }
         if is_common {
-            encoder.common_phrases.push(digest.0);
-            let digest = digest_name(&ciphers.keys, ListKind::Documents, &words);
-            let documents = self.list_documents(&postings);
-            encoder.add_postings(ciphers, digest, &documents, directory.document_count, 0);
+            self.encode_documents(phrase, occurrences, &mut worker.writer);
         }
-        let sides: &[_] = match words.len() {
-            1 => &[Side::Right],
-            ..MAX_PHRASE_WORDS if is_common => &[Side::Left, Side::Right],
-            _ => &[],
+        // A pair is listed from its rarer word, which divides the work most evenly.
+        let word_bounds = match *phrase {
+            [word] => [word, word + 1],
+            _ if is_common && phrase.len() < MAX_PHRASE_WORDS => [u32::MAX; 2],
+            _ => return,
         };
-        for &side in sides {
-            for (word, postings) in self.extend_phrase(&postings, words.len(), side) {
-                let mut extended = SmallVec::<[_; MAX_PHRASE_WORDS]>::from_slice(phrase);
-                extended.insert(if let Side::Left = side { 0 } else { phrase.len() }, word);
-                self.encode_phrase(&extended, postings, encoder);
-            }
+        for (side, word_bound) in [Side::Left, Side::Right].into_iter().zip(word_bounds) {
+            let extensions = worker.grouper.extend_phrase(
+                self.tokens,
+                occurrences,
+                phrase.len(),
+                side,
+                word_bound,
+            );
+            self.encode_groups(phrase, side, &extensions.list_groups(), worker);
         }
     }
 
-    fn list_documents(&self, postings: &PostingBuffer) -> PostingBuffer {
-        let mut documents = PostingBuffer::default();
+    fn encode_documents(&self, phrase: &[u32], occurrences: Occurrences, writer: &mut ListWriter) {
         let mut part_index = 0;
-        for posting in postings.iter_postings() {
-            part_index = self.directory.find_part(posting.value, part_index);
-            documents.add_document(self.directory.part_ordinals[part_index]);
+        let mut ordinals = occurrences.merge_values().0.into_owned();
+        for value in &mut ordinals {
+            part_index = self.directory.find_part(*value, part_index);
+            *value = self.directory.part_ordinals[part_index];
         }
-        documents
+        ordinals.dedup();
+        let key = self.words.derive_key(ListKind::Documents, 0, phrase);
+        let digest = self.words.digest_name(ListKind::Documents, phrase);
+        writer.add_values(key, || digest, self.directory.document_count, &ordinals);
     }
+}
 
-    /// Returns for each word on one `side` of `postings` the positions of the extended phrase.
-    fn extend_phrase(
-        &self,
-        postings: &PostingBuffer,
-        word_count: usize,
-        side: Side,
-    ) -> HashMap<u32, PostingBuffer> {
-        let locate_neighbor = |posting: &Posting| match side {
-            Side::Left => posting.value.wrapping_sub(1),
-            Side::Right => {
-                let shapes = posting.shapes[..word_count].iter();
-                posting.value + shapes.map(|shape| shape.count_tokens()).sum::<u32>()
-            }
-        };
-        let mut lists = HashMap::<u32, PostingBuffer>::default();
-        // A joined word inside another occurrence of itself is out of order. That needs words that
-        // are cut at their limit.
-        let mut unordered = HashMap::<u32, Vec<Posting>>::default();
-        let mut postings = postings.iter_postings().peekable();
-        let mut batch = Vec::new();
-        while postings.peek().is_some() {
-            let next = postings.by_ref().take(BATCH_POSTINGS);
-            batch.extend(next.map(|posting| (posting, locate_neighbor(&posting), 0)));
-            for (_, position, token) in &mut batch {
-                *token = self.tokens.get_token(*position);
-            }
-            for (posting, position, token) in batch.drain(..) {
-                self.tokens.visit_words(position, token, side, |word, shape| {
-                    let mut extended = posting;
-                    extended.shapes[word_count] = shape;
-                    if let Side::Left = side {
-                        extended.shapes[..=word_count].rotate_right(1);
-                        extended.value -= shape.count_tokens();
-                    }
-                    if !lists.entry(word).or_default().try_add_posting(extended) {
-                        unordered.entry(word).or_default().push(extended);
-                    }
-                });
+/// Divides the indexes of `weights` into ranges of at most `max_weight`, or of one index.
+fn divide_weights(weights: impl Iterator<Item = usize>, max_weight: usize) -> Vec<Range<usize>> {
+    let mut ranges = Vec::<Range<usize>>::new();
+    let mut total = 0;
+    for (index, weight) in weights.enumerate() {
+        total += weight;
+        match ranges.last_mut() {
+            Some(range) if total <= max_weight => range.end += 1,
+            _ => {
+                ranges.push(index..index + 1);
+                total = weight;
             }
         }
-        for (word, postings) in unordered {
-            lists.entry(word).or_default().merge_postings(postings);
-        }
-        lists
     }
+    ranges
 }

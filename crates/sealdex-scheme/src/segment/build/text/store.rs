@@ -1,148 +1,209 @@
-//! Lays out the dictionary and the padded lists, and encrypts them.
+//! Lays out the padded lists and the dictionary, and encrypts their blocks.
+
+use std::io::{self, Write};
 
 use rayon::prelude::*;
-use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
+use sealdex_segment::format::text_blocks::{FILE_BLOCK_BYTES, TEXT_BLOCK_BYTES, write_checksum};
 
-use super::encoder::{EncodedList, ListEncoder};
-use super::inline_lists::{GROUP_COUNT, InlineLists, get_group_index};
-use crate::segment::build::partition::split_slice;
-use crate::segment::text::blocks::PLAINTEXT_BYTES;
-use crate::segment::text::dictionary::{EntryKey, EntryValue, Extent, TextCiphers};
-use crate::segment::text::directory::TextDirectory;
-use crate::segment::text::list::{OFFSET_BYTES, get_offset, set_offset};
+use super::placement::{EntryGroup, GroupLayout, PlacedGroup};
+use super::writer::{HeapList, ListCollector};
+use crate::envelope::TAG_BYTES;
+use crate::segment::build::dimensions::pad_count;
+use crate::segment::text::dictionary::{
+    DictionaryShape, EntryValue, HEAP_BYTES_PER_BLOCK, Stash, StoredList, write_entries,
+};
+use crate::segment::text::extent::Extent;
+use crate::segment::text::list::get_offset;
+use crate::segment::text::names::TextCiphers;
 use crate::segment::text::partition::ListFormat;
+
+/// The number of blocks is a multiple of this.
+const MIN_BLOCK_STEP: usize = 32;
+/// A stripe has from this many blocks to twice as many. A search for many words holds one at a time.
+const MIN_STRIPE_BLOCKS: usize = 2048;
+/// The stash has about one byte for this many of the blocks, at most.
+const BYTES_PER_STASHED_BYTE: usize = 1024;
+/// No placement leaves less of a block unused, on average.
+const MIN_UNUSED_BYTES: usize = 6;
+const TASK_BLOCKS: usize = 256;
+const BATCH_BLOCKS: usize = 64 * TASK_BLOCKS;
+
+/// The lists that are not inline.
+struct Heap {
+    /// In the pseudorandom order of their keys.
+    lists: Vec<HeapList>,
+    /// The offset of each list in the heap, and of its first piece in its block.
+    offsets: Vec<(usize, u16)>,
+    /// The size of the pieces in each block.
+    piece_bytes: Vec<u16>,
+}
+
+impl Heap {
+    fn new(mut lists: Vec<HeapList>) -> Self {
+        lists.par_sort_unstable_by_key(|list| list.key);
+        // A phrase may extend two common ones.
+        lists.dedup_by_key(|list| list.key);
+        let heap_bytes: usize = lists.iter().map(|list| list.padded_length as usize).sum();
+        let piece_bytes = vec![0; heap_bytes.div_ceil(HEAP_BYTES_PER_BLOCK)];
+        let mut heap = Self { offsets: Vec::with_capacity(lists.len()), lists, piece_bytes };
+        let mut heap_offset = 0;
+        for index in 0..heap.lists.len() {
+            heap.offsets.push((heap_offset, heap.piece_bytes[heap_offset / HEAP_BYTES_PER_BLOCK]));
+            let extent = heap.get_extent(index);
+            for block_index in extent.locate_blocks(0..extent.length) {
+                heap.piece_bytes[block_index as usize] +=
+                    extent.locate_piece(block_index).0.len() as u16;
+            }
+            heap_offset += extent.padded_length;
+        }
+        heap
+    }
+
+    fn get_extent(&self, index: usize) -> Extent {
+        let (list, (heap_offset, first_piece_offset)) = (&self.lists[index], self.offsets[index]);
+        let bytes = list.split_bytes().1;
+        let has_offsets = list.partition_bits < ListFormat::MAX_PARTITION_BITS;
+        Extent {
+            block_capacity: HEAP_BYTES_PER_BLOCK,
+            heap_offset,
+            first_piece_offset: first_piece_offset.into(),
+            length: bytes.len(),
+            padded_length: list.padded_length as usize,
+            unpadded_prefix: if has_offsets { get_offset(bytes, 0) } else { 0 },
+        }
+    }
+
+    fn add_entries(&self, collector: &ListCollector) {
+        let indexes = (0..self.lists.len()).into_par_iter().with_min_len(4096);
+        indexes.for_each_init(
+            || collector.create_writer(),
+            |writer, index| {
+                let Extent { heap_offset, first_piece_offset, length, padded_length, .. } =
+                    self.get_extent(index);
+                let list = &self.lists[index];
+                let stored = StoredList {
+                    heap_offset,
+                    first_piece_offset,
+                    length,
+                    padded_length,
+                    partition_bits: list.partition_bits,
+                    code: list.split_bytes().0,
+                };
+                writer.add_entry(&list.key, &EntryValue::Stored(stored));
+            },
+        );
+    }
+
+    /// Copies the pieces of `blocks`, of which the first is at `first_index`.
+    fn write_pieces(&self, first_index: usize, blocks: &mut [[u8; FILE_BLOCK_BYTES]]) {
+        let [start, end] = [first_index, first_index + blocks.len()];
+        let [first_list, end_list] = [start, end].map(|index| {
+            self.offsets.partition_point(|&(offset, _)| offset < index * HEAP_BYTES_PER_BLOCK)
+        });
+        for index in first_list.saturating_sub(1)..end_list {
+            let (extent, bytes) = (self.get_extent(index), self.lists[index].split_bytes().1);
+            let indexes = extent.locate_blocks(0..extent.length);
+            for block_index in indexes.start.max(start as u32)..indexes.end.min(end as u32) {
+                let (piece, offset) = extent.locate_piece(block_index);
+                let block = &mut blocks[block_index as usize - start];
+                block[offset..][..piece.len()].copy_from_slice(&bytes[piece]);
+            }
+        }
+    }
+}
 
 /// The text lists of a segment, before their padding and encryption.
 pub(in crate::segment::build) struct TextStore {
-    dictionary: Vec<u8>,
-    /// The lists that are not inline, in the pseudorandom order of their keys.
-    heap: Vec<EncodedList>,
-    heap_bytes: usize,
-    /// The bytes of each encoder.
-    buffers: Vec<Vec<u8>>,
-}
-
-impl EncodedList {
-    fn get_bytes<'a>(&self, buffers: &'a [Vec<u8>]) -> &'a [u8] {
-        &buffers[usize::from(self.encoder_index)][self.start..][..self.length as usize]
-    }
-
-    /// Each partition gets its share of the padding, so that reads of some partitions do not show
-    /// where the postings end. The offsets get none: a gap after them would show `padding_factor`.
-    fn write_padded(&self, bytes: &[u8], output: &mut [u8]) {
-        if self.partition_bits == ListFormat::MAX_PARTITION_BITS {
-            return output[..bytes.len()].copy_from_slice(bytes);
-        }
-        let table_bytes = get_offset(bytes, 0);
-        let padding_bytes = output.len() - bytes.len();
-        let partition_count = table_bytes / OFFSET_BYTES - 1;
-        for index in 0..partition_count {
-            let partition = get_offset(bytes, index)..get_offset(bytes, index + 1);
-            let start = partition.start
-                + padding_bytes * (partition.start - table_bytes) / (bytes.len() - table_bytes);
-            set_offset(output, index, start);
-            output[start..][..partition.len()].copy_from_slice(&bytes[partition]);
-        }
-        set_offset(output, partition_count, output.len());
-    }
+    heap: Heap,
+    layout: GroupLayout,
+    groups: Vec<PlacedGroup>,
 }
 
 impl TextStore {
-    /// Adds the bounds of the dictionary's blocks and the common phrases to `directory`.
-    pub(super) fn new(encoders: Vec<ListEncoder>, directory: &mut TextDirectory) -> Self {
-        let mut lists =
-            Vec::with_capacity(encoders.iter().map(|encoder| encoder.lists.len()).sum());
-        let mut buffers = Vec::new();
-        let mut groups = Vec::from_iter((0..GROUP_COUNT).map(|_| Vec::new()));
-        for (encoder_index, encoder) in (0..).zip(encoders) {
-            lists.extend(encoder.lists.iter().map(|&list| EncodedList { encoder_index, ..list }));
-            directory.common_phrases.extend(encoder.common_phrases);
-            buffers.push(encoder.bytes);
-            groups.iter_mut().zip(encoder.inline_groups).for_each(|(group, part)| group.push(part));
-        }
-        directory.common_phrases.sort_unstable();
-        directory.common_phrases.dedup();
-        lists.par_sort_unstable_by_key(|list| list.key);
-        lists.dedup_by_key(|list| list.key);
-
-        // Its pages take memory only once written, and no growth copies it.
-        let inline_bytes: usize = groups.iter().flatten().map(InlineLists::count_bytes).sum();
-        let mut dictionary = Vec::with_capacity(inline_bytes + inline_bytes / 8);
-        let mut heap_bytes = 0;
-        let mut entry = Vec::new();
-        let mut previous_hash = 0;
-        let mut append_entry = |key: EntryKey, value: &EntryValue| {
-            value.append_entry(key, &mut entry);
-            let block_end = (directory.hash_bounds.len() + 1) * PLAINTEXT_BYTES;
-            if dictionary.len() + entry.len() > block_end {
-                dictionary.resize(block_end, 0);
-                directory.hash_bounds.push(key.hash.saturating_sub(1).max(previous_hash));
-            }
-            dictionary.append(&mut entry);
-            previous_hash = key.hash;
-        };
-        let mut stored_lists = lists.iter().peekable();
-        for (group_index, group) in groups.into_iter().enumerate() {
-            let inline_lists = group.iter().flat_map(InlineLists::iter_lists);
-            let mut entries =
-                Vec::from_iter(inline_lists.map(|(key, list)| (key, EntryValue::Inline(list))));
-            while let Some(list) =
-                stored_lists.next_if(|list| get_group_index(list.key) == group_index)
-            {
-                let (length, partition_bits) = (list.count_padded_bytes(), list.partition_bits);
-                let extent = Extent { offset: heap_bytes, length, partition_bits };
-                entries.push((list.key, EntryValue::Stored(extent)));
-                heap_bytes += length;
-            }
-            entries.par_sort_unstable_by_key(|&(key, _)| key);
-            entries.dedup_by_key(|&mut (key, _)| key);
-            entries.iter().for_each(|(key, value)| append_entry(*key, value));
-        }
-        directory.hash_bounds.extend((!dictionary.is_empty()).then_some(u32::MAX));
-        dictionary.resize(directory.hash_bounds.len() * PLAINTEXT_BYTES, 0);
-        Self { dictionary, heap: lists, heap_bytes, buffers }
+    pub(super) fn new(mut collector: ListCollector) -> Self {
+        let heap = Heap::new(collector.take_heap_lists());
+        heap.add_entries(&collector);
+        let groups = collector.into_groups();
+        let (layout, first_group) = choose_layout(&groups, &heap.piece_bytes);
+        let others = groups.into_par_iter().enumerate().skip(1);
+        let others =
+            others.map(|(index, group)| group.place_entries(layout, index, &heap.piece_bytes));
+        let mut groups = vec![first_group];
+        groups.par_extend(others);
+        Self { heap, layout, groups }
     }
 
+    pub(super) fn get_shape(&self) -> DictionaryShape {
+        self.layout.shape
+    }
+
+    pub(super) fn create_stash(&self) -> Stash {
+        let entries = self.groups.iter().flat_map(|group| &group.stash);
+        Stash::new(entries.map(|(hash, entry)| (*hash, &entry[..])).collect())
+    }
+
+    /// Returns the number of blocks, which is padded.
     pub fn count_blocks(&self) -> usize {
-        (self.dictionary.len() + self.heap_bytes).div_ceil(PLAINTEXT_BYTES)
+        self.layout.shape.count_blocks()
     }
 
-    /// Fills the zeroed `region`, which has at least [`Self::count_blocks`] blocks.
-    pub fn write_blocks(self, ciphers: &TextCiphers, region: &mut [u8]) {
-        let (dictionary, heap) = region.split_at_mut(self.dictionary.len());
-        dictionary.copy_from_slice(&self.dictionary);
-        let outputs = split_slice(heap, self.heap.iter().map(EncodedList::count_padded_bytes));
-        let lists = self.heap.par_iter().zip(outputs);
-        lists.for_each(|(list, output)| list.write_padded(list.get_bytes(&self.buffers), output));
-        drop(self);
-        for index in (0..region.len() / TEXT_BLOCK_BYTES).rev() {
-            let start = index * PLAINTEXT_BYTES;
-            region.copy_within(start..start + PLAINTEXT_BYTES, index * TEXT_BLOCK_BYTES);
+    /// Writes all blocks to `output`, a few MiB at a time.
+    pub fn write_blocks(self, ciphers: &TextCiphers, output: &mut dyn Write) -> io::Result<()> {
+        let mut batch = Vec::new();
+        for start in (0..self.count_blocks()).step_by(BATCH_BLOCKS) {
+            batch.resize(BATCH_BLOCKS.min(self.count_blocks() - start), [0; FILE_BLOCK_BYTES]);
+            batch.par_chunks_mut(TASK_BLOCKS).enumerate().for_each(|(task, blocks)| {
+                self.encrypt_blocks(ciphers, start + task * TASK_BLOCKS, blocks);
+            });
+            output.write_all(batch.as_flattened())?;
         }
-        let blocks = region.par_chunks_mut(TEXT_BLOCK_BYTES).enumerate().with_min_len(1024);
-        blocks.for_each(|(index, block)| ciphers.block.encrypt_in_place(index as u64, &[], block));
+        Ok(())
+    }
+
+    fn encrypt_blocks(
+        &self,
+        ciphers: &TextCiphers,
+        first_index: usize,
+        blocks: &mut [[u8; FILE_BLOCK_BYTES]],
+    ) {
+        blocks.as_flattened_mut().fill(0);
+        self.heap.write_pieces(first_index, blocks);
+        for (index, block) in (first_index..).zip(&mut *blocks) {
+            let (group_index, number) = self.layout.locate_block(index);
+            let plaintext = &mut block[..TEXT_BLOCK_BYTES - TAG_BYTES];
+            write_entries(self.groups[group_index].get_entries(number), plaintext);
+        }
+        for (index, block) in (first_index..).zip(blocks) {
+            ciphers.block.encrypt_in_place(index as u64, &[], &mut block[..TEXT_BLOCK_BYTES]);
+            write_checksum(block, index);
+        }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_partitions_are_padded_and_each_by_its_share() {
-        let offsets = [16_u32, 116, 116, 416];
-        let bytes = [offsets.map(u32::to_le_bytes).as_flattened(), &[7; 400]].concat();
-        let list = EncodedList {
-            key: EntryKey { hash: 0, fingerprint: [0; 8] },
-            start: 0,
-            length: 416,
-            padding_factor: 1.5,
-            partition_bits: 4,
-            encoder_index: 0,
+/// Returns the layout with the fewest blocks that leaves a small stash. It tries each on the first of
+/// `groups`, which is a random sample of the entries, and returns the placement of that too.
+fn choose_layout(groups: &[EntryGroup], piece_bytes: &[u16]) -> (GroupLayout, PlacedGroup) {
+    let entry_bytes: usize = groups.iter().map(|group| group.entry_bytes).sum();
+    let used_bytes =
+        entry_bytes + piece_bytes.iter().map(|&bytes| usize::from(bytes)).sum::<usize>();
+    let mut block_count =
+        used_bytes.div_ceil(HEAP_BYTES_PER_BLOCK - MIN_UNUSED_BYTES).max(piece_bytes.len());
+    loop {
+        if block_count > 0 {
+            block_count = pad_count(block_count, MIN_BLOCK_STEP.max(groups.len()));
+        }
+        let stripe_bits = (block_count / MIN_STRIPE_BLOCKS).max(groups.len()).ilog2();
+        let shape = DictionaryShape {
+            stripe_bits,
+            row_count: (block_count >> stripe_bits) as u32,
+            heap_row_count: piece_bytes.len().div_ceil(1 << stripe_bits) as u32,
         };
-        let mut output = vec![0; list.count_padded_bytes()];
-        list.write_padded(&bytes, &mut output);
-        assert_eq!([0, 1, 2, 3].map(|index| get_offset(&output, index)), [16, 168, 168, 624]);
-        assert_eq!([&output[16..116], &output[168..468]].concat(), [7; 400]);
+        let layout = GroupLayout { shape, width_bits: stripe_bits - groups.len().ilog2() };
+        let placed = groups[0].place_entries(layout, 0, piece_bytes);
+        let stash_bytes: usize = placed.stash.iter().map(|(_, entry)| entry.len()).sum();
+        if stash_bytes * groups.len() <= block_count * FILE_BLOCK_BYTES / BYTES_PER_STASHED_BYTE {
+            return (layout, placed);
+        }
+        block_count += 1;
     }
 }

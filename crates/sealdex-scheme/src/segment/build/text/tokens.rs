@@ -1,25 +1,28 @@
-//! Numbers the words of all documents, and gives each token a position.
+//! Gives each token of all documents a position, and finds the words at a position.
 
 use std::ops::Range;
 
-use foldhash::HashMap;
 use rayon::prelude::*;
 use sealdex_text::stream::{Symbol, iter_symbols};
 
-use super::encoder::PostingBuffer;
+use super::inversion::{FREQUENT_WORD_COUNT, divide_documents, invert_values, pack_record};
 use crate::segment::build::mapped_array::MappedArray;
 use crate::segment::build::partition::{Rows, split_slice};
 use crate::segment::build::source::SegmentSource;
-use crate::segment::build::vocabulary::{divide_documents, pack_short_keyword};
+use crate::segment::build::vocabulary::Vocabulary;
 use crate::segment::text::directory::TextDirectory;
 use crate::segment::text::partition::ListFormat;
-use crate::segment::text::postings::{Posting, WordShape};
+use crate::segment::text::postings::WordShape;
 
 const FOLLOWS_GAP: u32 = 1 << 31;
 const STARTS_JOINED_WORD: u32 = 1 << 30;
 const ENDS_JOINED_WORD: u32 = 1 << 29;
-/// These bits of a token are its word's number plus one, or 0 at a position between two parts.
+/// These bits of a token are its word's rank plus one, or 0 at a position between two parts.
 const WORD_BITS: u32 = ENDS_JOINED_WORD - 1;
+/// The short token of a rare word, of one with any flag, and of none.
+pub(super) const IRREGULAR: u16 = FREQUENT_WORD_COUNT as u16;
+/// The irregular tokens before each group of this many positions are counted.
+const GROUP_POSITIONS: usize = 64;
 
 /// Several tokens that also read as one word.
 #[derive(Clone, Copy)]
@@ -29,31 +32,28 @@ struct JoinedWord {
     word: u32,
 }
 
-/// The text of all documents.
-pub(super) struct Tokens<'a> {
-    /// By number.
-    pub words: Vec<&'a str>,
-    /// By position.
-    tokens: MappedArray<u32>,
+/// The text of all documents, in little more than two bytes a token.
+pub(super) struct Tokens {
+    /// By position, the rank of a frequent word, or [`IRREGULAR`].
+    short_tokens: MappedArray<u16>,
+    /// The irregular tokens in their order.
+    irregular_tokens: Vec<u32>,
+    /// The index in those of each group's first.
+    group_starts: Vec<u32>,
     joined_by_start: Vec<JoinedWord>,
     joined_by_end: Vec<JoinedWord>,
+    /// The positions of each task, and the number of its short tokens by word.
+    task_positions: Vec<Range<u32>>,
+    task_counts: Vec<Vec<u32>>,
 }
 
-/// The texts of a range of documents, whose words are numbered in order of first appearance.
+/// The parts and dates of a range of documents.
 #[derive(Default)]
-struct LocalTexts<'a> {
-    words: Vec<&'a [u8]>,
-    /// The word numbers of all texts.
-    numbers: Vec<u32>,
-    /// The ordinal, the word count and the token stream of each text.
-    texts: Vec<(u32, u32, &'a [u8])>,
+struct Outline {
     /// The length and the document of each part.
     parts: Vec<(u32, u32)>,
     dates: [Vec<(i32, u32)>; 2],
 }
-
-/// The ordinals of the documents with words, and the numbers of those words.
-pub(super) type DocumentWords = (Vec<u32>, Rows<u32>);
 
 /// Calls `visit` with each symbol of `stream` and its position, from `position`. A part ends with
 /// a position that no word covers, and its [`Symbol::PartEnd`] has the position after that.
@@ -78,127 +78,199 @@ fn visit_positions(stream: &[u8], position: &mut u32, mut visit: impl FnMut(Symb
     }
 }
 
-impl<'a> LocalTexts<'a> {
-    fn new(source: &'a impl SegmentSource, ordinals: Range<usize>) -> Self {
-        let mut local = Self::default();
-        let mut short_words = HashMap::default();
-        let mut long_words = HashMap::default();
+impl Outline {
+    fn new(source: &impl SegmentSource, ordinals: Range<usize>) -> Self {
+        let mut outline = Self::default();
         for ordinal in ordinals.start as u32..ordinals.end as u32 {
             let Some(text) = source.get_text(ordinal) else { continue };
-            for (dates, days) in local.dates.iter_mut().zip([text.own_days, text.file_days]) {
+            for (dates, days) in outline.dates.iter_mut().zip([text.own_days, text.file_days]) {
                 dates.extend(days.into_iter().map(|day| (day, ordinal)));
-            }
-            for word in source.get_keywords(ordinal).take(text.word_count as usize) {
-                let add_word = || {
-                    local.words.push(word);
-                    local.words.len() as u32 - 1
-                };
-                local.numbers.push(*match pack_short_keyword(word) {
-                    Some(packed) => short_words.entry(packed).or_insert_with(add_word),
-                    None => long_words.entry(word).or_insert_with(add_word),
-                });
             }
             let mut part_start = 0;
             visit_positions(text.stream, &mut 0, |symbol, end| {
                 if symbol == Symbol::PartEnd {
-                    local.parts.push((end - std::mem::replace(&mut part_start, end), ordinal));
+                    outline.parts.push((end - std::mem::replace(&mut part_start, end), ordinal));
                 }
             });
-            if text.word_count > 0 {
-                local.texts.push((ordinal, text.word_count, text.stream));
-            }
         }
-        local
+        outline
     }
 
     fn count_positions(&self) -> usize {
         self.parts.iter().map(|&(length, _)| length as usize).sum()
     }
+}
 
-    /// Fills `tokens`, given the final word `numbers` of all texts. The positions of the returned
-    /// words are indexes of `tokens`.
-    fn write_tokens(&self, mut numbers: &[u32], tokens: &mut [u32]) -> Vec<JoinedWord> {
-        let mut joined = Vec::new();
-        let mut next_position = 0;
-        for &(_, word_count, stream) in &self.texts {
-            let words = numbers.split_off(..word_count as usize).expect("each word has a number");
-            visit_positions(stream, &mut next_position, |symbol, start| match symbol {
-                Symbol::Word(index) => tokens[start as usize] |= words[index as usize] + 1,
-                Symbol::JoinedWord { word_index, token_count } => {
-                    let end = start + token_count;
-                    tokens[start as usize] |= STARTS_JOINED_WORD;
-                    tokens[end as usize - 1] |= ENDS_JOINED_WORD;
-                    joined.push(JoinedWord { start, end, word: words[word_index as usize] });
-                }
-                Symbol::Gap => tokens[start as usize] |= FOLLOWS_GAP,
-                Symbol::PartEnd => {}
-            });
+/// What a task finds besides its short tokens.
+#[derive(Default)]
+struct TaskOutput {
+    counts: Vec<u32>,
+    irregular_tokens: Vec<u32>,
+    joined: Vec<JoinedWord>,
+}
+
+impl TaskOutput {
+    /// Adds the text of `stream`, whose words have `ranks`, at the position `start`. `tokens` has
+    /// a zero for each of its positions.
+    fn decode_text(&mut self, stream: &[u8], ranks: &[u32], start: u32, tokens: &mut [u32]) {
+        visit_positions(stream, &mut 0, |symbol, offset| match symbol {
+            Symbol::Word(index) => tokens[offset as usize] |= ranks[index as usize] + 1,
+            Symbol::JoinedWord { word_index, token_count } => {
+                tokens[offset as usize] |= STARTS_JOINED_WORD;
+                tokens[(offset + token_count) as usize - 1] |= ENDS_JOINED_WORD;
+                let (start, word) = (start + offset, ranks[word_index as usize]);
+                self.joined.push(JoinedWord { start, end: start + token_count, word });
+            }
+            Symbol::Gap => tokens[offset as usize] |= FOLLOWS_GAP,
+            Symbol::PartEnd => {}
+        });
+    }
+
+    fn shorten_tokens(&mut self, tokens: &[u32], short_tokens: &mut [u16]) {
+        for (short_token, &token) in short_tokens.iter_mut().zip(tokens) {
+            *short_token = token.wrapping_sub(1).min(IRREGULAR.into()) as u16;
+            match *short_token {
+                IRREGULAR => self.irregular_tokens.push(token),
+                word => self.counts[usize::from(word)] += 1,
+            }
         }
-        joined
     }
 }
 
-impl<'a> Tokens<'a> {
+impl Tokens {
     /// Reads `source`, and adds its parts and dates to `directory`.
     pub fn new(
-        source: &'a impl SegmentSource,
+        source: &impl SegmentSource,
+        vocabulary: &Vocabulary,
         directory: &mut TextDirectory,
-    ) -> (Self, DocumentWords) {
-        let tasks = divide_documents(source).into_par_iter();
-        let locals: Vec<_> = tasks.map(|ordinals| LocalTexts::new(source, ordinals)).collect();
-        let lengths = Vec::from_iter(locals.iter().map(LocalTexts::count_positions));
-        let position_count: usize = lengths.iter().sum();
-        let (words, numbers_by_task) = merge_words(&locals);
+    ) -> Self {
+        let tasks = divide_documents(source.document_count()).into_par_iter();
+        let outlines: Vec<_> = tasks.map(|ordinals| Outline::new(source, ordinals)).collect();
+        let position_count: usize = outlines.iter().map(Outline::count_positions).sum();
         assert!(
             position_count < 1 << ListFormat::MAX_PARTITION_BITS
-                && words.len() < WORD_BITS as usize,
+                && vocabulary.digests.len() < WORD_BITS as usize,
             "{position_count} tokens exceed a segment"
         );
-        fill_directory(&locals, directory);
-
-        let texts = locals.iter().flat_map(|local| &local.texts);
-        let ordinals = texts.clone().map(|&(ordinal, ..)| ordinal).collect();
-        let mut rows = Rows::new(texts.map(|&(_, word_count, _)| word_count));
-        let mut tokens = MappedArray::zeroed(position_count);
-        let numbers = split_slice(&mut rows.values, locals.iter().map(|local| local.numbers.len()));
-        let outputs = split_slice(&mut tokens, lengths.iter().copied());
-        let tasks = (locals, numbers_by_task, numbers, outputs).into_par_iter();
-        let joined = tasks.map(|(local, final_numbers, numbers, tokens)| {
-            for (number, &local_number) in numbers.iter_mut().zip(&local.numbers) {
-                *number = final_numbers[local_number as usize];
-            }
-            local.write_tokens(numbers, tokens)
-        });
-        let mut joined_by_start = Vec::new();
-        let mut offset = 0;
-        for (joined, length) in joined.collect::<Vec<_>>().into_iter().zip(lengths) {
-            joined_by_start.extend(joined.into_iter().map(|JoinedWord { start, end, word }| {
-                JoinedWord { start: offset + start, end: offset + end, word }
-            }));
-            offset += length as u32;
+        let task_positions = Vec::from_iter(outlines.iter().map(|outline| {
+            let start = directory.count_positions();
+            add_outline(outline, directory);
+            start..directory.count_positions()
+        }));
+        for dates in &mut directory.dates {
+            dates.sort_unstable();
+            dates.dedup();
         }
-        let mut joined_by_end = joined_by_start.clone();
+
+        let mut short_tokens = MappedArray::zeroed(position_count);
+        let outputs = split_slice(&mut short_tokens, task_positions.iter().map(Range::len));
+        let tasks = (outlines, &task_positions, outputs).into_par_iter();
+        let outputs = tasks.map(|(outline, positions, short_tokens)| {
+            let counts = vec![0; vocabulary.digests.len().min(FREQUENT_WORD_COUNT)];
+            let mut output = TaskOutput { counts, ..TaskOutput::default() };
+            let (mut tokens, mut offset) = (Vec::new(), 0);
+            for parts in outline.parts.chunk_by(|left, right| left.1 == right.1) {
+                let text = source.get_text(parts[0].1).expect("a document with parts has text");
+                let ranks = vocabulary.documents.get_row(parts[0].1 as usize);
+                tokens.clear();
+                tokens.resize(parts.iter().map(|&(length, _)| length as usize).sum(), 0);
+                output.decode_text(
+                    text.stream,
+                    ranks,
+                    positions.start + offset as u32,
+                    &mut tokens,
+                );
+                output.shorten_tokens(&tokens, &mut short_tokens[offset..]);
+                offset += tokens.len();
+            }
+            output
+        });
+        let [mut joined_by_start, mut joined_by_end] = [Vec::new(), Vec::new()];
+        let (mut irregular_tokens, mut task_counts) = (Vec::new(), Vec::new());
+        for output in outputs.collect::<Vec<_>>() {
+            joined_by_start.extend(output.joined);
+            irregular_tokens.extend(output.irregular_tokens);
+            task_counts.push(output.counts);
+        }
+        joined_by_end.clone_from(&joined_by_start);
         joined_by_end.sort_by_key(|joined| joined.end);
-        (Self { words, tokens, joined_by_start, joined_by_end }, (ordinals, rows))
+        let mut group_starts: Vec<_> =
+            short_tokens.par_chunks(GROUP_POSITIONS).map(count_irregular_tokens).collect();
+        group_starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        Self {
+            short_tokens,
+            irregular_tokens,
+            group_starts,
+            joined_by_start,
+            joined_by_end,
+            task_positions,
+            task_counts,
+        }
     }
 
-    /// Returns the positions of each word.
-    pub fn invert_words(&self) -> Vec<PostingBuffer> {
-        let mut lists = vec![PostingBuffer::default(); self.words.len()];
-        for position in 0..self.tokens.len() as u32 {
-            self.visit_words(position, self.get_token(position), Side::Right, |word, shape| {
-                let mut posting = Posting::from_value(position);
-                posting.shapes[0] = shape;
-                lists[word as usize].add_posting(posting);
-            });
-        }
-        lists
+    /// Returns the number of short tokens of `word`.
+    pub fn count_short_tokens(&self, word: usize) -> u32 {
+        self.task_counts.iter().map_while(|counts| counts.get(word)).sum()
+    }
+
+    /// Returns a row for each of the frequent `words`, with the positions of its short tokens.
+    pub fn invert_short_tokens(&self, words: Range<usize>) -> Rows<u32> {
+        let (first_word, word_count) = (words.start as u16, words.len() as u16);
+        invert_values(&self.task_counts, words, |task, cursors| {
+            let Range { start, end } = self.task_positions[task];
+            let groups = self.short_tokens[start as usize..end as usize].chunks(GROUP_POSITIONS);
+            for (group_start, tokens) in (start..).step_by(GROUP_POSITIONS).zip(groups) {
+                let mut mask = select_tokens(tokens, first_word, word_count);
+                while mask != 0 {
+                    let offset = mask.trailing_zeros();
+                    let row = tokens[offset as usize] - first_word;
+                    cursors.write_value(row.into(), group_start + offset);
+                    mask &= mask - 1;
+                }
+            }
+        })
+    }
+
+    /// Returns the ascending records of each word that starts at an irregular token, and its position.
+    pub fn invert_irregular_tokens(&self) -> Vec<u64> {
+        let groups = self.short_tokens.par_chunks(GROUP_POSITIONS).enumerate();
+        let records = groups.fold(Vec::new, |mut records, (group, tokens)| {
+            let mut mask = select_tokens(tokens, IRREGULAR, 1);
+            let irregular_tokens = &self.irregular_tokens[self.group_starts[group] as usize..];
+            for &token in &irregular_tokens[..mask.count_ones() as usize] {
+                let position = (group * GROUP_POSITIONS) as u32 + mask.trailing_zeros();
+                self.visit_words(position, token, Side::Right, |word, _| {
+                    records.push(pack_record(word, position));
+                });
+                mask &= mask - 1;
+            }
+            records
+        });
+        let mut records = records.collect::<Vec<_>>().concat();
+        records.par_sort_unstable();
+        records.dedup();
+        records
+    }
+
+    /// Returns [`IRREGULAR`] if `position` is out of range.
+    #[inline]
+    pub fn get_short_token(&self, position: u32) -> u16 {
+        self.short_tokens.get(position as usize).copied().unwrap_or(IRREGULAR)
     }
 
     /// Returns the token at `position`, which has no word if it is out of range.
     #[inline]
     pub fn get_token(&self, position: u32) -> u32 {
-        self.tokens.get(position as usize).copied().unwrap_or(0)
+        let (index, group) = (position as usize, position as usize / GROUP_POSITIONS);
+        match self.short_tokens.get(index) {
+            None => 0,
+            Some(&IRREGULAR) => {
+                let earlier = &self.short_tokens[group * GROUP_POSITIONS..index];
+                let index = self.group_starts[group] + count_irregular_tokens(earlier);
+                self.irregular_tokens[index as usize]
+            }
+            Some(&word) => u32::from(word) + 1,
+        }
     }
 
     /// Calls `visit` with each word that begins with the `token` at `position` and extends to `side`.
@@ -237,29 +309,27 @@ pub(super) enum Side {
     Right,
 }
 
-/// Returns the distinct words, and the index in them of each word of each of `locals`.
-fn merge_words<'a>(locals: &[LocalTexts<'a>]) -> (Vec<&'a str>, Vec<Vec<u32>>) {
-    let mut words = Vec::new();
-    let mut numbers = HashMap::default();
-    let mut get_number = |&word: &&'a [u8]| {
-        *numbers.entry(word).or_insert_with(|| {
-            words.push(str::from_utf8(word).expect("a word is UTF-8"));
-            words.len() as u32 - 1
-        })
-    };
-    let by_task = locals.iter().map(|local| local.words.iter().map(&mut get_number).collect());
-    let by_task = by_task.collect();
-    (words, by_task)
+#[inline]
+fn count_irregular_tokens(short_tokens: &[u16]) -> u32 {
+    short_tokens.iter().map(|&token| u16::from(token == IRREGULAR)).sum::<u16>().into()
 }
 
-fn fill_directory(locals: &[LocalTexts], directory: &mut TextDirectory) {
-    for &(length, ordinal) in locals.iter().flat_map(|local| &local.parts) {
+/// Returns a bit for each of up to 64 `short_tokens`, which is set for `word_count` words from `first_word`.
+#[inline]
+fn select_tokens(short_tokens: &[u16], first_word: u16, word_count: u16) -> u64 {
+    let mut flags = [0; GROUP_POSITIONS];
+    for (flag, token) in flags.iter_mut().zip(short_tokens) {
+        *flag = -i8::from(token.wrapping_sub(first_word) < word_count);
+    }
+    let vectors = flags.as_chunks().0.iter().rev();
+    vectors
+        .fold(0, |mask, &flags| mask << 16 | u64::from(wide::i8x16::from_array(flags).to_bitmask()))
+}
+
+fn add_outline(outline: &Outline, directory: &mut TextDirectory) {
+    for &(length, ordinal) in &outline.parts {
         directory.part_ends.push(directory.count_positions() + length);
         directory.part_ordinals.push(ordinal);
     }
-    for (index, dates) in directory.dates.iter_mut().enumerate() {
-        dates.extend(locals.iter().flat_map(|local| &local.dates[index]));
-        dates.sort_unstable();
-        dates.dedup();
-    }
+    directory.dates.iter_mut().zip(&outline.dates).for_each(|(all, dates)| all.extend(dates));
 }
