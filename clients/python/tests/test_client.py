@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from sealdex import Client, Delete, Put, SealdexError, Search
+from sealdex import Client, Delete, FacetValue, Put, SealdexError, Search
 
 
 @pytest.mark.parametrize("document_id", ["memo", "a/b c?d#e%2F+é", "..", "x/content"])
@@ -34,6 +34,30 @@ def test_alternatives_exclusions_and_paging(client: Client) -> None:
     second = client.search_documents(["paged"], limit=4, cursor=first.cursor)
     assert (first.count, len(first.ids), second.cursor) == (7, 4, None)
     assert sorted(first.ids + second.ids) == [str(year) for year in range(2000, 2007)]
+
+
+def test_ranked_hits_and_facets(client: Client, tmp_path: Path) -> None:
+    path = tmp_path / "notice.eml"
+    path.write_text("From: a@firm.example\nTo: b@firm.example\nSubject: Easement\n\nAn easement.")
+    client.upload_file("notice", path, ["deal:x"])
+    client.put_document("deed", ["deal:x", "date:2001-05-01"], "word " * 200 + "easement")
+    result = client.search_documents(
+        query="easement deal:*",
+        sort="relevance",
+        include=["metadata", "excerpts"],
+        facets=["deal", "date.year"],
+        list_fields=True,
+    )
+    assert result.hits is not None
+    notice, deed = result.hits
+    assert (notice.name, notice.subject, notice.labels) == ("notice.eml", "Easement", ["deal:x"])
+    assert (notice.senders, notice.recipients) == (["a@firm.example"], ["b@firm.example"])
+    assert (notice.score or 0) > (deed.score or 0) > 0
+    assert deed.excerpts[0][1:] == ["easement", ""]
+    assert result.facets == {"deal": [FacetValue("x", 2)], "date.year": [FacetValue("2001", 1)]}
+    assert result.fields == {"deal": 2, "date": 1, "date.month": 1, "date.year": 1}
+    [counted] = client.search_many([Search(query="deal:*", facets=["deal"], facet_limit=1)])
+    assert counted.facets == {"deal": [FacetValue("x", 2)]}
 
 
 def test_phrases_sorting_and_explanations(client: Client) -> None:

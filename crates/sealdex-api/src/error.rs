@@ -23,7 +23,7 @@ pub struct ErrorBody {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCause {
-    /// Documents of an earlier release are being indexed again, which can take hours.
+    /// Documents of an earlier release are being indexed again, or its segments rewritten, which can take hours.
     Migration,
     /// The gateway could not write the file to its disk. A smaller one may fit.
     SpoolFailure,

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::hits::{Hit, HitPart};
+
 /// All given conditions must hold, and at least one must select documents without excluding them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -39,6 +41,12 @@ pub struct SearchBody {
     /// Without it, pages follow a fixed order that has no meaning.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sort: Option<SortKey>,
+    /// Adds `hits` to the reply, with these parts. A page then has at most 1,000 matches.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub include: Option<Vec<HitPart>>,
+    /// The most excerpts of each hit: 2 by default, and at most 10.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub excerpt_count: Option<usize>,
     /// Label fields, such as `client`, whose commonest values among all matches are counted in
     /// `facets`. `date.year` and `date.month` count the documents' dates.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -92,6 +100,9 @@ pub struct ReplySummary {
     /// Requests the next page; null on the last one.
     #[schema(required)]
     pub cursor: Option<String>,
+    /// One for each of `ids`, in the same order. Present if the request has `include`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hits: Option<Vec<Hit>>,
     /// The commonest values of each field in the request's `facets`, by descending count and then by value.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets: Option<BTreeMap<String, Vec<FacetValue>>>,

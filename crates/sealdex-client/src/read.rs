@@ -85,6 +85,11 @@ impl StoredDocument {
         self.record.restore_extracted_text()
     }
 
+    /// Returns the subjects of its messages, and the recipients of their copies.
+    pub fn get_mail_fields(&self) -> sealdex_text::MailFields {
+        self.record.get_details().and_then(|details| details.mail).unwrap_or_default()
+    }
+
     /// Returns the document of `record`, whose content the scan `session` keeps.
     pub(crate) fn decode_pinned(
         cluster: &Cluster,
@@ -94,7 +99,7 @@ impl StoredDocument {
         Self { _scan: Some(session), ..Self::decode(cluster, record) }
     }
 
-    fn decode(cluster: &Cluster, record: Record) -> Self {
+    pub(crate) fn decode(cluster: &Cluster, record: Record) -> Self {
         let details = record.get_details().unwrap_or_default();
         let words = record.list_words().into_iter().filter(|word| !is_internal(word.as_bytes()));
         let content_length = record.get_content().get_length();

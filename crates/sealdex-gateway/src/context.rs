@@ -101,6 +101,7 @@ pub(crate) struct ConnectionMonitor(pub Arc<dyn Fn() -> bool + Send + Sync>);
 pub(crate) struct RequestContext {
     pub state: Arc<GatewayState>,
     pub caller: Arc<Caller>,
+    pub peer: std::net::IpAddr,
     /// A copy of the JSON body, if the request may have to run again.
     pub retained_json: Option<Bytes>,
     /// The request's slot and memory, until its response takes them over.
@@ -173,11 +174,13 @@ impl RequestContext {
         Ok(importer)
     }
 
-    /// Applies the user's limits to `search`, and waits for its turn if it has a phrase or a prefix.
+    /// Applies the user's limits to `search`, and waits for its turn if it has a phrase, a prefix or hits.
     pub async fn admit_search(&mut self, search: &mut SearchRequest) -> Result<(), ApiError> {
         let permit = self.get_permit();
         let is_text_leaf = |leaf: &Query| matches!(leaf, Query::Check(_) | Query::Prefix(_));
-        if search.query.as_ref().is_some_and(|query| query.has_leaf(is_text_leaf)) {
+        if search.keeps_hits
+            || search.query.as_ref().is_some_and(|query| query.has_leaf(is_text_leaf))
+        {
             Box::pin(permit.reclassify_read(RequestClass::TextSearch)).await?;
         }
         search.caller_permits = Some(permit.user.get_large_search_permits());

@@ -70,6 +70,14 @@ impl ApiError {
         self
     }
 
+    /// Like [`Self::with_migration`], for a search, which may also wait for segments to be rewritten.
+    pub fn with_segment_migration(mut self, client: &sealdex_client::Client) -> Self {
+        if self.code == ErrorCode::Unavailable && client.has_previous_segments() {
+            self.cause.get_or_insert(ErrorCause::Migration);
+        }
+        self
+    }
+
     /// With `may_have_applied`, replaces a code that promises that nothing was applied.
     pub fn qualify(mut self, may_have_applied: bool) -> Self {
         if may_have_applied

@@ -74,7 +74,14 @@ pub const MAX_RUNNING_UPDATES: usize = 1024;
 /// The readable text that one request returns of a document.
 pub const MAX_DISPLAYED_TEXT_BYTES: usize = 4 << 20;
 
-/// The excerpt of a larger file comes from its indexed words, so that the file is not read.
+/// The hits in the reply to one search.
+pub const MAX_HITS_PER_SEARCH: usize = 1000;
+/// The excerpts of one hit.
+pub const MAX_EXCERPTS_PER_HIT: usize = 10;
+/// The hits of one search that are read at once.
+pub const MAX_CONCURRENT_HIT_READS: usize = 32;
+
+/// If the text of a larger file is not stored, its excerpts come from its indexed words.
 pub const MAX_EXCERPTED_FILE_BYTES: u64 = 4 << 20;
 
 /// How long a reader waits for the OCR of a scan, before getting its indexed words instead.

@@ -118,19 +118,20 @@ async fn serve_request(
     let is_safe = request.method().is_safe();
     let reports_log_index =
         !endpoint.class.is_read() && request.headers().contains_key(LOG_INDEX_HEADER);
-    let (result, context) = match authenticate_request(&state, endpoint, request.headers()).await {
-        Ok(mut context) => {
-            let result = {
-                let handler = pin!(run_handler(&mut context, endpoint, request));
-                match endpoint.class.is_read() {
-                    true => read.run_handler(start_time.into(), handler).await,
-                    false => handler.await,
-                }
-            };
-            (result, Some(context))
-        }
-        Err(error) => (Err(error), None),
-    };
+    let (result, context) =
+        match authenticate_request(&state, endpoint, peer, request.headers()).await {
+            Ok(mut context) => {
+                let result = {
+                    let handler = pin!(run_handler(&mut context, endpoint, request));
+                    match endpoint.class.is_read() {
+                        true => read.run_handler(start_time.into(), handler).await,
+                        false => handler.await,
+                    }
+                };
+                (result, Some(context))
+            }
+            Err(error) => (Err(error), None),
+        };
     let mut response = result.map_err(|error| error.with_migration(&state.client)).into_response();
     if reports_log_index && context.is_some() {
         response.headers_mut().insert(LOG_INDEX_HEADER, state.client.get_log_index().into());
@@ -156,6 +157,7 @@ async fn serve_request(
 async fn authenticate_request(
     state: &Arc<GatewayState>,
     endpoint: &Endpoint,
+    peer: SocketAddr,
     headers: &HeaderMap,
 ) -> Result<RequestContext, ApiError> {
     let authorization = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
@@ -163,6 +165,7 @@ async fn authenticate_request(
     Ok(RequestContext {
         state: state.clone(),
         caller,
+        peer: peer.ip(),
         permit: None,
         attempt: None,
         retained_json: None,

@@ -7,7 +7,9 @@ import { generateId } from "./dom.js";
 /**
  * @typedef {object} View
  * @property {string} query
- * @property {string} sort Empty, or "date".
+ * @property {string[]} labels A match has all of these.
+ * @property {string} period Empty, or the year, month or range of years of the matches.
+ * @property {string} sort Empty for relevance, or "date".
  * @property {string[]} cursors The cursor of each page after the first, up to the current one.
  * @property {string} documentId
  * @property {number} [count] The number of matches when the first page was left, or -1 for a link.
@@ -38,6 +40,8 @@ function parseFragment(fragment) {
   const parameters = new URLSearchParams(fragment.slice(1));
   return {
     query: parameters.get("q") ?? "",
+    labels: parameters.getAll("label"),
+    period: parameters.get("period")?.match(/^\d{4}(-(0[1-9]|1[0-2])|\.\.\d{4})?$/)?.[0] ?? "",
     sort: parameters.get("sort") === "date" ? "date" : "",
     cursors: parameters.getAll("after"),
     documentId: parameters.get("document") ?? "",
@@ -45,15 +49,20 @@ function parseFragment(fragment) {
   };
 }
 
-export const readView = () =>
-  loadViews().find(({ key }) => key === history.state)?.view ?? parseFragment("");
+/** The view that an earlier release stored lacks some fields. @returns {View} */
+export const readView = () => ({
+  ...parseFragment(""),
+  ...loadViews().find(({ key }) => key === history.state)?.view,
+});
 
 /** Returns a link to the current view with `changes`.
  * @param {Partial<View>} changes */
 export function buildAddress(changes) {
-  const { query, sort, cursors, documentId } = { ...readView(), ...changes };
+  const { query, labels, period, sort, cursors, documentId } = { ...readView(), ...changes };
   const entries = [
     ["q", query],
+    ...labels.map((label) => ["label", label]),
+    ["period", period],
     ["sort", sort],
     ...cursors.map((cursor) => ["after", cursor]),
     ["document", documentId],

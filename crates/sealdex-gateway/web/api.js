@@ -50,7 +50,7 @@ const MESSAGES_BY_STATUS = {
 
 export class RequestError extends Error {
   /** @param {number} status 0 if there was no response.
-   * @param {{ error?: { code: string, message: string } } | null} [body] */
+   * @param {{ error?: { code: string, message: string, cause?: string } } | null} [body] */
   constructor(status, body) {
     // The gateway's message for its own failure names servers, which helps only an operator.
     const explanation = status < 500 ? body?.error?.message : undefined;
@@ -62,6 +62,7 @@ export class RequestError extends Error {
             `Sealdex could not complete this (status ${status}). Tell your administrator.`),
     );
     this.status = status;
+    this.awaitsMigration = body?.error?.cause === "migration";
     // A proxy's own 5xx says nothing about what the gateway did.
     this.isAmbiguous = AMBIGUOUS_STATUSES.includes(status) || (status >= 500 && !body?.error?.code);
   }

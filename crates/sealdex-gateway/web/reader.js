@@ -12,7 +12,6 @@ import {
   UnknownOutcomeError,
 } from "./api.js";
 import {
-  createChips,
   createElement,
   createMarkedText,
   describeError,
@@ -26,6 +25,7 @@ import {
   runAction,
   setText,
 } from "./dom.js";
+import { createLabelChips } from "./facets.js";
 import { showNotice } from "./notices.js";
 import { revealFocusedHit, searchDocuments } from "./results.js";
 import { EXPIRY_EVENT } from "./session.js";
@@ -72,7 +72,7 @@ async function loadDocument(id, query, signal) {
     "document-summary",
     stored.kind === "empty" ? "Labels only" : details.filter(Boolean).join(" · "),
   );
-  getElement("document-keywords").append(...createChips(stored.keywords));
+  getElement("document-keywords").append(...createLabelChips(stored.keywords));
   setText("document-warning", stored.warning ? `Not fully searchable: ${stored.warning}` : "");
   if (stored.container_id)
     getElement("document-container").append("Part of ", createDocumentLink(stored.container_id));

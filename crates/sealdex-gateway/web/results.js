@@ -1,13 +1,11 @@
 // The search and its list of hits.
 
 import { navigateTo, readView, setLinkTarget } from "./address.js";
-import { buildDocumentPath, getLogIndex, hasStatus, requestJson } from "./api.js";
+import { getLogIndex, hasStatus, RequestError, requestJson } from "./api.js";
 import { hideSidebarIfForbidden, renderTrace, setSearchProblem } from "./cluster.js";
 import {
-  createChips,
   createElement,
   createMarkedText,
-  describeError,
   formatCount,
   formatDate,
   formatNumber,
@@ -16,10 +14,31 @@ import {
   runAction,
   setText,
 } from "./dom.js";
+import {
+  adoptFields,
+  buildFacetRequest,
+  buildSelection,
+  createLabelChips,
+  renderFacets,
+  renderFilters,
+} from "./facets.js";
+import { showNotice } from "./notices.js";
 
 /**
+ * @typedef {object} Hit
+ * @property {string} id
+ * @property {string[]} [labels]
+ * @property {string} [name]
+ * @property {string} [subject]
+ * @property {string[]} [from]
+ * @property {string} [date]
+ * @property {string} [utc_date]
+ * @property {string} [warning]
+ * @property {string[][]} [excerpts]
+ *
  * @typedef {object} SearchReply
  * @property {string[]} ids
+ * @property {Hit[]} [hits]
  * @property {number} count Absent if the request had `count: false`.
  * @property {string | null} cursor
  * @property {string[]} [unmatched_terms]
@@ -28,10 +47,11 @@ import {
  */
 
 const PAGE_SIZE = 12;
-const CONCURRENT_HIT_LOADS = 3;
 const SLOW_SEARCH_MS = 2000;
 /** A count is repeated only after this many times its duration, which bounds the load of a tab. */
 const RECOUNT_DELAY_FACTOR = 30;
+/** During an upgrade, a count with facets waits for seconds before it fails. */
+const MIGRATION_RETRY_MS = 60_000;
 
 /** The number of matches of the displayed search, once it is known. @type {number | undefined} */
 let matchCount;
@@ -39,6 +59,7 @@ let matchCount;
 /** Repeats the count of the displayed search, if it has other pages. @type {(() => Promise<void>) | null} */
 let repeatCount = null;
 let nextCountTime = 0;
+let nextFacetTime = 0;
 let countedLogIndex = "";
 
 /** @type {string[]} */
@@ -55,7 +76,7 @@ export function searchDocuments() {
 export function refreshResults() {
   const view = readView();
   const hadFocus =
-    getElement("result-card").contains(document.activeElement) &&
+    ["result-card", "facet-card"].some((id) => getElement(id).contains(document.activeElement)) &&
     document.activeElement?.id !== "sort";
   getInput("sort").value = view.sort;
   for (const id of ["search-time", "results"]) setText(id, "");
@@ -72,6 +93,7 @@ export function refreshResults() {
     "result-hint",
     view.query ? "" : "Type words or labels to search the encrypted documents.",
   );
+  renderFilters(view);
   renderTrace(null);
   setSearchProblem("");
   if (hadFocus) getElement("result-count").focus();
@@ -80,7 +102,7 @@ export function refreshResults() {
 
 /** @param {import("./address.js").View} view @param {AbortSignal} signal */
 async function runSearch(view, signal) {
-  const { query, sort, cursors } = view;
+  const { cursors } = view;
   const timer = setTimeout(() => {
     setText(
       "result-hint",
@@ -90,7 +112,13 @@ async function runSearch(view, signal) {
   }, SLOW_SEARCH_MS);
   const startTime = performance.now();
   try {
-    const page = { query, sort: sort || undefined, cursor: cursors.at(-1), limit: PAGE_SIZE };
+    const page = {
+      ...buildSelection(view),
+      sort: view.sort || "relevance",
+      cursor: cursors.at(-1),
+      limit: PAGE_SIZE,
+      include: ["metadata", "excerpts"],
+    };
     const reply = await sendSearch({ ...page, count: false, explain: true }, signal);
     if (!reply.ids.length && cursors.length)
       return navigateTo({ cursors: cursors.slice(0, -1) }, "replaceState");
@@ -98,9 +126,14 @@ async function runSearch(view, signal) {
     setText("search-time", `${(performance.now() - startTime).toFixed(1)} ms`);
     renderSummary(reply, view);
     showCount(reply, view, signal);
-    renderHits(reply.ids, query, signal);
+    hitIds = reply.ids;
+    getElement("results").append(...(reply.hits ?? []).map((hit) => createHit(hit, view)));
   } catch (error) {
     if (signal.aborted) return;
+    if (!view.sort && error instanceof RequestError && error.awaitsMigration) {
+      showNotice("Sealdex is being upgraded, so the newest results come first.", "warning");
+      return navigateTo({ sort: "date", cursors: [] }, "replaceState");
+    }
     setText("result-count", "The search failed");
     setText("result-hint", "");
     setSearchProblem(hasStatus(error, 400) ? "" : "Search failed");
@@ -136,30 +169,51 @@ function formatPageRange({ ids, cursor }, view, count) {
   return `${range} of ${formatNumber(count)}`;
 }
 
-/** Shows the total and the trace. The total takes a second request unless `reply` is the only page.
+/** Counts the matches of `view` and their facets, or only the matches if the facets fail.
+ * @param {import("./address.js").View} view @param {AbortSignal} signal
+ * @returns {Promise<SearchReply & import("./facets.js").FacetReply>} */
+async function countMatches(view, signal, mayRepeat = true) {
+  const request = { ...buildSelection(view), limit: 0 };
+  if (performance.now() < nextFacetTime) return sendSearch(request, signal);
+  /** @type {SearchReply & import("./facets.js").FacetReply} */
+  const reply = await sendSearch({ ...request, ...buildFacetRequest(view) }, signal).catch(
+    (error) => {
+      if (!hasStatus(error, 400) && !error.awaitsMigration) throw error;
+      if (error.awaitsMigration) nextFacetTime = performance.now() + MIGRATION_RETRY_MS;
+      return sendSearch(request, signal);
+    },
+  );
+  return adoptFields(reply) && mayRepeat ? countMatches(view, signal, false) : reply;
+}
+
+/** Shows the total, the facets and the trace. They take a second request, so no hit waits for them.
  * @param {SearchReply} reply @param {import("./address.js").View} view
  * @param {AbortSignal} signal */
 async function showCount(reply, view, signal) {
   const pageTrace = reply.trace ?? [];
-  renderTrace(pageTrace, "This omits the search that counts the matches.");
+  const isOnlyPage = !reply.cursor && !view.cursors.length;
+  renderTrace(pageTrace, reply.ids.length ? "This omits the search that counts the matches." : "");
   setText("result-count", "Counting…");
   setText("page-range", `${reply.ids.length} shown`);
+  if (isOnlyPage) renderCount(reply, view, reply.ids.length);
+  if (!reply.ids.length) return void (getElement("facet-card").hidden = true);
   try {
-    const { count, trace = [] } =
-      reply.cursor || view.cursors.length
-        ? await sendSearch({ query: view.query, limit: 0 }, signal)
-        : { count: reply.ids.length };
+    const counted = await countMatches(view, signal);
     const lastRound = pageTrace.at(-1)?.round ?? 0;
-    const countTrace = trace.map((message) => ({ ...message, round: message.round + lastRound }));
-    renderTrace([...pageTrace, ...countTrace]);
-    renderCount(reply, view, count);
-    if (reply.cursor || view.cursors.length)
-      repeatCount = async () => {
-        const later = await requestJson("search", signal, { query: view.query, limit: 0 });
-        if (later.count !== matchCount) renderCount(reply, view, later.count);
-      };
+    const trace = (counted.trace ?? []).map((next) => ({ ...next, round: next.round + lastRound }));
+    renderTrace([...pageTrace, ...trace]);
+    renderFacets(counted, view);
+    if (isOnlyPage) return;
+    renderCount(reply, view, counted.count);
+    repeatCount = async () => {
+      const later = await countMatches(view, signal);
+      if (later.count !== matchCount) renderCount(reply, view, later.count);
+      renderFacets(later, view);
+    };
   } catch (error) {
     if (signal.aborted) return;
+    renderFacets({}, view);
+    if (isOnlyPage) return;
     setText(
       "result-count",
       hasStatus(error, 400) ? "Too many documents to count" : "The count is unavailable",
@@ -211,78 +265,33 @@ function renderSummary({ ids, cursor, unmatched_terms = [], hints = [] }, { curs
   });
 }
 
-/** Lists the IDs at once, and then fills in each hit.
- * @param {string[]} ids @param {string} query @param {AbortSignal} signal */
-function renderHits(ids, query, signal) {
-  hitIds = ids;
-  const loaders = ids.map((id) => appendHit(id, query, signal)).values();
-  const runLoaders = async () => {
-    for (const loadHit of loaders) {
-      await loadHit();
-      revealFocusedHit();
-    }
-  };
-  for (let index = 0; index < CONCURRENT_HIT_LOADS; index++) runLoaders();
-}
-
-/** Scrolls to the hit with the keyboard focus, which the hits above push down as they load. */
+/** Scrolls to the hit with the keyboard focus. */
 export function revealFocusedHit() {
   getElement("results").querySelector(":focus-visible")?.scrollIntoView({ block: "nearest" });
 }
 
-/** Returns the function that loads the hit's details.
- * @param {string} id @param {string} query @param {AbortSignal} signal */
-function appendHit(id, query, signal) {
-  const link = createElement("a", { className: "grow" }, id);
-  setLinkTarget(link, { documentId: id });
-  const date = createElement("time", { className: "muted" });
-  const origin = createElement("p", { className: "muted" });
-  const excerpt = createElement("div", { className: "excerpt", dir: "auto" });
-  const labels = createElement("ul", { className: "chips" });
-  getElement("results").append(
-    createElement(
-      "li",
-      {},
-      createElement("div", { className: "row" }, link, date),
-      origin,
-      excerpt,
-      labels,
-    ),
+/** @param {Hit} hit @param {import("./address.js").View} view */
+function createHit(hit, { sort }) {
+  const title = hit.name || hit.id;
+  const link = createElement("a", { className: "grow" }, title);
+  setLinkTarget(link, { documentId: hit.id });
+  const date = createElement("time", { className: "muted" }, formatDate(hit.date));
+  const heading = createElement("div", { className: "row" }, link, date);
+  // The order is by instant, so days in the writers' time zones can seem out of order.
+  if (hit.utc_date && sort === "date")
+    heading.append(
+      createElement("span", { className: "muted" }, `(${formatDate(hit.utc_date)} UTC)`),
+    );
+  const origin = [hit.subject, hit.from?.[0], title !== hit.id && hit.id].filter(Boolean);
+  const excerpts = (hit.excerpts ?? []).map((spans) =>
+    createElement("p", { className: "excerpt", dir: "auto" }, createMarkedText(spans)),
   );
-  return async () => {
-    try {
-      /** @type {import("./api.js").StoredDocument} */
-      const stored = await requestJson(buildDocumentPath(id), signal);
-      link.textContent = stored.file_name || id;
-      date.textContent = formatDate(stored.date);
-      // The order is by instant, so days in the writers' time zones can seem out of order.
-      if (stored.utc_date && readView().sort)
-        date.after(
-          createElement("span", { className: "muted" }, `(${formatDate(stored.utc_date)} UTC)`),
-        );
-      origin.textContent = [link.textContent !== id && id, stored.from?.[0]]
-        .filter(Boolean)
-        .join(" · ");
-      labels.append(...createChips(stored.keywords));
-      if (stored.warning)
-        labels.append(
-          createElement(
-            "li",
-            { className: "warning", title: stored.warning },
-            "Not fully searchable",
-          ),
-        );
-      if (stored.kind === "empty") return excerpt.remove();
-      /** @type {import("./api.js").DocumentText} */
-      const text = await requestJson(buildDocumentPath(id, "/text"), signal, {
-        query,
-        excerpt_only: true,
-      });
-      excerpt.append(createMarkedText(text.excerpt));
-    } catch (error) {
-      excerpt.append(
-        createElement("span", { className: "muted" }, `No excerpt. ${describeError(error)}`),
-      );
-    }
-  };
+  const labels = createElement("ul", { className: "chips" }, ...createLabelChips(hit.labels ?? []));
+  if (hit.warning)
+    labels.append(
+      createElement("li", { className: "warning", title: hit.warning }, "Not fully searchable"),
+    );
+  const details = createElement("p", { className: "muted" }, origin.join(" · "));
+  details.normalize();
+  return createElement("li", {}, heading, details, ...excerpts, labels);
 }

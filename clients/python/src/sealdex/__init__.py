@@ -4,6 +4,8 @@ from sealdex._client import Client
 from sealdex._types import (
     Delete,
     Document,
+    FacetValue,
+    Hit,
     Hold,
     Job,
     Put,
@@ -18,6 +20,8 @@ __all__ = [
     "Client",
     "Delete",
     "Document",
+    "FacetValue",
+    "Hit",
     "Hold",
     "Job",
     "Put",

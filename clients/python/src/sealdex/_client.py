@@ -5,7 +5,6 @@ import os
 import struct
 import tempfile
 from collections.abc import Iterable
-from dataclasses import replace
 from pathlib import Path
 from typing import IO, Any, Literal, TypeVar
 
@@ -14,6 +13,8 @@ from sealdex._transport import Transport, build_path
 from sealdex._types import (
     Delete,
     Document,
+    FacetValue,
+    Hit,
     Hold,
     Job,
     Put,
@@ -24,7 +25,7 @@ from sealdex._types import (
     Upload,
 )
 
-Reply = TypeVar("Reply", Document, Hold, Job, SearchResult, Upload)
+Reply = TypeVar("Reply", Document, FacetValue, Hit, Hold, Job, SearchResult, Upload)
 
 # The ZIP64 locator, which only a large archive has, and the end record without a comment.
 ZIP_END = struct.Struct("<4s4xQ4x4s8xII2x")
@@ -275,31 +276,54 @@ class Client:
         limit: int | None = None,
         cursor: str | None = None,
         count: bool = True,
-        sort: Literal["date"] | None = None,
+        sort: Literal["relevance", "date"] | None = None,
         explain: bool = False,
         allow_outdated: bool = False,
         container_id: str | None = None,
+        include: Iterable[Literal["metadata", "excerpts"]] = (),
+        excerpt_count: int | None = None,
+        facets: Iterable[str] = (),
+        facet_limit: int | None = None,
+        list_fields: bool = False,
     ) -> SearchResult:
         """Find documents with all `keywords`, one of each `any_of` group, and none of `exclude`.
 
         `query` adds conditions in the query language. Without `limit`, every ID is returned.
-        `count=False` skips the total, `sort="date"` puts the newest first, and `explain` names the
-        terms that match nothing. With `allow_outdated`, whole words do not wait for files that are
-        being indexed again after an upgrade. `container_id` selects the members of a mailbox or an
-        archive.
+        `count=False` skips the total, `sort` puts the best or the newest first, and `explain` names
+        the terms that match nothing. With `allow_outdated`, whole words do not wait for files that
+        are being indexed again after an upgrade. `container_id` selects the members of a mailbox or
+        an archive.
+
+        `include` fills `hits`, each with up to `excerpt_count` passages. `facets` names the label
+        fields, or "date.year" and "date.month", whose `facet_limit` commonest values are counted
+        among all matches. `list_fields` fills `fields`. The query "*" matches every document.
         """
         search = Search(
-            keywords, any_of, exclude, query, limit, cursor, count, sort, explain, allow_outdated
+            keywords=keywords,
+            any_of=any_of,
+            exclude=exclude,
+            query=query,
+            limit=limit,
+            cursor=cursor,
+            count=count,
+            sort=sort,
+            explain=explain,
+            allow_outdated=allow_outdated,
+            container_id=container_id,
+            include=include,
+            excerpt_count=excerpt_count,
+            facets=facets,
+            facet_limit=facet_limit,
+            list_fields=list_fields,
         )
-        body = encode_search(replace(search, container_id=container_id))
-        reply = self._transport.send_request("POST", "/v1/search", json=body)
-        return decode_reply(SearchResult, reply)
+        reply = self._transport.send_request("POST", "/v1/search", json=encode_search(search))
+        return decode_search_result(reply)
 
     def search_many(self, searches: Iterable[Search]) -> list[SearchResult]:
         """Run up to 256 `searches` in one request, and return their results in order."""
         body = {"searches": [encode_search(search) for search in searches]}
         reply = self._transport.send_request("POST", "/v1/multi-search", json=body)
-        return [decode_reply(SearchResult, result) for result in reply["results"]]
+        return [decode_search_result(result) for result in reply["results"]]
 
     def get_status(self) -> dict[str, Any]:
         """Return the state of the cluster and of each server."""
@@ -348,6 +372,14 @@ def encode_label_change(added: Iterable[str], removed: Iterable[str]) -> dict[st
 
 
 def encode_search(search: Search) -> dict[str, object]:
+    # A gateway of an earlier release refuses these fields even if they are null.
+    later_fields = {
+        "include": list_keywords(search.include) or None,
+        "excerpt_count": search.excerpt_count,
+        "facets": list_keywords(search.facets) or None,
+        "facet_limit": search.facet_limit,
+        "list_fields": search.list_fields or None,
+    }
     return {
         "keywords": list_keywords(search.keywords),
         "any_of": [list_keywords(group) for group in search.any_of],
@@ -360,7 +392,27 @@ def encode_search(search: Search) -> dict[str, object]:
         "explain": search.explain,
         "allow_outdated": search.allow_outdated,
         "container_id": search.container_id,
+        **{name: value for name, value in later_fields.items() if value is not None},
     }
+
+
+def decode_search_result(reply: dict[str, Any]) -> SearchResult:
+    decoded = dict(reply)
+    if "hits" in reply:
+        decoded["hits"] = [decode_hit(hit) for hit in reply["hits"]]
+    if "facets" in reply:
+        decoded["facets"] = {
+            name: [decode_reply(FacetValue, value) for value in values]
+            for name, values in reply["facets"].items()
+        }
+    if "fields" in reply:
+        decoded["fields"] = {field["name"]: field["count"] for field in reply["fields"]}
+    return decode_reply(SearchResult, decoded)
+
+
+def decode_hit(hit: dict[str, Any]) -> Hit:
+    addresses = {"senders": hit.get("from", []), "recipients": hit.get("to", [])}
+    return decode_reply(Hit, hit | addresses)
 
 
 def encode_operation(operation: Put | Delete) -> dict[str, object]:

@@ -1,7 +1,7 @@
 """Operations, replies and errors."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 
@@ -49,10 +49,15 @@ class Search:
     limit: int | None = None
     cursor: str | None = None
     count: bool = True
-    sort: Literal["date"] | None = None
+    sort: Literal["relevance", "date"] | None = None
     explain: bool = False
     allow_outdated: bool = False
     container_id: str | None = None
+    include: Iterable[Literal["metadata", "excerpts"]] = ()
+    excerpt_count: int | None = None
+    facets: Iterable[str] = ()
+    facet_limit: int | None = None
+    list_fields: bool = False
 
 
 @dataclass(frozen=True)
@@ -120,11 +125,49 @@ class Hold:
 
 
 @dataclass(frozen=True)
+class Hit:
+    """One match, with the parts that the search's `include` names.
+
+    `score` is None unless the search is sorted by relevance. Each of `excerpts` is unmatched and
+    matched strings in turn, and the best comes first. `senders` and `recipients` are the API's
+    `from` and `to`. With `truncated`, the labels or the addresses were cut to 200.
+    """
+
+    id: str
+    score: float | None = None
+    labels: list[str] = field(default_factory=list)
+    date: str | None = None
+    name: str | None = None
+    subject: str | None = None
+    senders: list[str] = field(default_factory=list)
+    recipients: list[str] = field(default_factory=list)
+    cc: list[str] = field(default_factory=list)
+    bcc: list[str] = field(default_factory=list)
+    truncated: bool = False
+    kind: Literal["empty", "text", "file"] | None = None
+    media_type: str | None = None
+    content_length: int | None = None
+    etag: str | None = None
+    container_id: str | None = None
+    warning: str | None = None
+    excerpts: list[list[str]] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class FacetValue:
+    """A value of a label field, and the exact number of matches that have it."""
+
+    value: str
+    count: int
+
+
+@dataclass(frozen=True)
 class SearchResult:
     """One page of IDs. `count` is the exact total, and `cursor` is None on the last page.
 
     `count` is None if the search skipped it. With `explain`, an empty result has `unmatched_terms`,
-    and `hints` names text in the query that may have been meant as an operator.
+    and `hints` names text in the query that may have been meant as an operator. `hits` follow `ids`.
+    `facets` and `fields`, the number of matches with each field, have the commonest first.
     """
 
     count: int | None
@@ -132,6 +175,9 @@ class SearchResult:
     cursor: str | None
     unmatched_terms: list[str] | None = None
     hints: list[str] | None = None
+    hits: list[Hit] | None = None
+    facets: dict[str, list[FacetValue]] | None = None
+    fields: dict[str, int] | None = None
 
 
 @dataclass(frozen=True)

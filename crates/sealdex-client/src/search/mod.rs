@@ -19,6 +19,7 @@ mod dispatch;
 mod execute;
 mod many;
 mod mask;
+mod matched_version;
 mod matches;
 mod outdated;
 mod plan;
@@ -40,12 +41,12 @@ use std::sync::Arc;
 pub(crate) use batch::SearchContext;
 pub use collector::{FacetCount, FacetRequest, Facets};
 pub use cursor::SortOrder;
+pub use matched_version::MatchedVersion;
 use request::PreparedSearch;
 pub use request::SearchRequest;
 pub use results::{IdBatch, SearchResults};
 pub(crate) use searcher::Searcher;
 pub use trace::TraceMessage;
-pub use versions::MatchedVersion;
 
 use crate::{Client, Result};
 
@@ -53,6 +54,13 @@ impl Client {
     /// Returns the number of searches for which this client has sent a scan or a probe.
     pub fn count_server_searches(&self) -> u64 {
         self.0.searcher.server_search_count.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// Whether facets and relevance wait for merges that rewrite the segments of an earlier release.
+    pub fn has_previous_segments(&self) -> bool {
+        let catalog = self.0.snapshots.get_cached_catalog();
+        let mut readers = catalog.runs.iter().filter(|run| run.get_resident_index().is_some());
+        readers.any(|run| run.get_index().get_facet_index().is_err())
     }
 
     /// Finds exactly the documents that match `request` after every update that was acknowledged

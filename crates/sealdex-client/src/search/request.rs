@@ -50,6 +50,8 @@ pub struct SearchRequest {
     pub requires_current_runs: bool,
     /// What to count among all matches, for [`SearchResults::facets`](crate::SearchResults::facets).
     pub facets: Option<FacetRequest>,
+    /// Whether the versions on a page can be read: see [`SearchResults::take_hits`](crate::SearchResults::take_hits).
+    pub keeps_hits: bool,
     /// Whether to record what the servers receive, for [`SearchResults::trace`](crate::SearchResults).
     pub trace: bool,
     /// An expensive search holds one of these while it runs, which limits those of one user.
@@ -76,6 +78,7 @@ pub(super) struct PreparedSearch {
     pub is_traced: bool,
     /// Whether the results of a search without a page have the matches instead of their IDs.
     pub keeps_matches: bool,
+    pub keeps_hits: bool,
     pub caller_permits: Option<Arc<Semaphore>>,
 }
 
@@ -147,6 +150,7 @@ impl PreparedSearch {
             is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS && !request.trace,
             is_traced: request.trace,
             keeps_matches: false,
+            keeps_hits: request.keeps_hits,
             caller_permits: request.caller_permits,
             query,
         })

@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use sealdex_scheme::keys::LookupKeys;
 use smallvec::SmallVec;
 
 use super::collector::Facets;
+use super::matched_version::MatchedVersion;
 use super::matches::{Candidate, Matches};
+use super::request::PreparedSearch;
 use super::trace::TraceMessage;
 use crate::{Error, Result};
 
@@ -88,6 +91,7 @@ pub struct SearchResults {
     scores: Option<Vec<f32>>,
     remaining_ids: Option<BoxStream<'static, Result<IdBatch>>>,
     pub(super) matches: Option<Arc<Matches>>,
+    pub(super) hits: Vec<MatchedVersion>,
     pub(super) facets: Option<Box<Facets>>,
 }
 
@@ -132,6 +136,12 @@ impl SearchResults {
         self.cursor.as_deref()
     }
 
+    /// Returns the version of each ID of the page, if the request has a limit and
+    /// [`keeps_hits`](crate::SearchRequest::keeps_hits).
+    pub fn take_hits(&mut self) -> Vec<MatchedVersion> {
+        std::mem::take(&mut self.hits)
+    }
+
     /// Returns the counts that [`SearchRequest::facets`](crate::SearchRequest::facets) asked for.
     pub fn facets(&self) -> Option<&Facets> {
         self.facets.as_deref()
@@ -164,6 +174,20 @@ impl SearchResults {
     ) -> Self {
         let (count, first_ids) = (count as u64, Some(ids));
         Self { count, cursor, trace, first_ids, ..Self::default() }
+    }
+
+    /// Makes the versions of this page readable, if `search` asks for that.
+    pub(super) fn with_hits(
+        mut self,
+        search: &PreparedSearch,
+        keys: &LookupKeys,
+        matches: Matches,
+    ) -> Self {
+        if let Some(ids) = self.first_ids.as_ref().filter(|_| search.keeps_hits) {
+            let matches = Arc::new(matches);
+            self.hits = ids.iter().map(|id| MatchedVersion::locate(keys, &matches, id)).collect();
+        }
+        self
     }
 
     pub(super) fn keep_matches(matches: Matches) -> Self {

@@ -1,5 +1,6 @@
 //! Takes a search through its stages. What is expensive runs on the threads of large searches.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -164,7 +165,7 @@ impl Searcher {
             let mut has_barrier = search.is_batchable;
             let attempts = snapshots.retry_read(|| {
                 let batched = batched.take();
-                let needs_barrier = !std::mem::take(&mut has_barrier);
+                let needs_barrier = !take(&mut has_barrier);
                 async move {
                     if needs_barrier {
                         snapshots.cluster.log.run_read_barrier().await?;
@@ -206,26 +207,28 @@ impl Searcher {
             check_tail_candidates(search, &mut matches.tail).await?;
             let facets = search.facets.as_ref();
             let facets = facets.map(|facets| collect_matches(facets, &mut matches)).transpose()?;
+            let keys = &self.context.snapshots.cluster.keys;
             let mut results = match search.page {
                 Some(page) if let Some(query) = &search.ranked => {
                     let ranking = Ranking::new(search, query, &executed, &mask, &matches);
                     let ranking = &Box::pin(ranking).await?;
-                    let keys = &self.context.snapshots.cluster.keys;
                     let (limit, after) = (page.limit, search.ranked_after.as_ref());
                     let collector =
                         (RelevanceCollector { keys, ranking, limit, after }, CountCollector);
                     let ((ids, scores, cursor), match_count) =
                         collect_matches(&collector, &mut matches)?;
                     let count = if page.skip_count { ids.len() } else { match_count };
-                    SearchResults::from_page(ids, count, cursor, matches.trace).with_scores(scores)
+                    SearchResults::from_page(ids, count, cursor, take(&mut matches.trace))
+                        .with_scores(scores)
+                        .with_hits(search, keys, matches)
                 }
                 Some(page) => {
-                    let keys = &self.context.snapshots.cluster.keys;
                     let collector =
                         (PageCollector::new(keys, page, &executed.snapshot), CountCollector);
                     let ((ids, cursor), match_count) = collect_matches(&collector, &mut matches)?;
                     let count = if page.skip_count { ids.len() } else { match_count };
-                    SearchResults::from_page(ids, count, cursor, matches.trace)
+                    SearchResults::from_page(ids, count, cursor, take(&mut matches.trace))
+                        .with_hits(search, keys, matches)
                 }
                 None if search.keeps_matches => SearchResults::keep_matches(matches),
                 None => SearchResults::from_matches(matches)?,

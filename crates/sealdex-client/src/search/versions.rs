@@ -5,29 +5,14 @@ use std::sync::Arc;
 use sealdex_protocol::command::Task;
 use sealdex_transport::Lane;
 
-use super::matches::{Candidate, Matches};
+use super::matched_version::MatchedVersion;
+use super::matches::Candidate;
 use super::request::{PreparedSearch, SearchRequest};
-use crate::cluster::{SessionGuard, retry_operation};
-use crate::{Client, Error, Result, StoredDocument};
-
-/// One match of [`Client::search_versions`]. The servers keep its content until it and the document
-/// that was read from it are dropped.
-pub struct MatchedVersion {
-    matches: Arc<Matches>,
-    candidate: Candidate,
-    session: Arc<SessionGuard>,
-}
-
-impl MatchedVersion {
-    /// Returns the document's ID.
-    pub fn get_id(&self) -> Result<String> {
-        String::from_utf8(self.matches.get_id(self.candidate).into())
-            .map_err(|_| Error::Corrupt { reason: "a document ID is not UTF-8".into() })
-    }
-}
+use crate::cluster::retry_operation;
+use crate::{Client, Result, StoredDocument};
 
 impl Client {
-    /// Like [`Self::search`] without a page, but the matches can be read as of its snapshot.
+    /// Like [`Self::search`] without a page, but the matches can be read as of its snapshot, at any later time.
     pub async fn search_versions(
         &self,
         request: SearchRequest,
@@ -49,7 +34,11 @@ impl Client {
         Ok(std::iter::from_fn(move || {
             let candidate = matches.list_candidates(start, 1).pop()?;
             start = Candidate { ordinal: candidate.ordinal + 1, ..candidate };
-            Some(MatchedVersion { matches: matches.clone(), candidate, session: session.clone() })
+            Some(MatchedVersion {
+                matches: matches.clone(),
+                candidate,
+                session: Some(session.clone()),
+            })
         }))
     }
 
@@ -57,10 +46,14 @@ impl Client {
     pub async fn read_version(&self, version: &MatchedVersion) -> Result<StoredDocument> {
         let MatchedVersion { matches, candidate: Candidate { source, ordinal }, session } = version;
         let cluster = &self.0.cluster;
+        let lane = if session.is_some() { Lane::Bulk } else { Lane::Large };
         let record = match matches.get_run(*source) {
-            Some(run) => retry_operation(|| run.read_record(cluster, *ordinal, Lane::Bulk)).await?,
+            Some(run) => retry_operation(|| run.read_record(cluster, *ordinal, lane)).await?,
             None => matches.tail[*ordinal as usize].record.clone(),
         };
-        Ok(StoredDocument::decode_pinned(cluster, record, session.clone()))
+        Ok(match session {
+            Some(session) => StoredDocument::decode_pinned(cluster, record, session.clone()),
+            None => StoredDocument::decode(cluster, record),
+        })
     }
 }

@@ -6,7 +6,7 @@ use crate::limits;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum RequestClass {
     Read,
-    /// The execution of a search with a phrase, proximity or a prefix.
+    /// The execution of a search with a phrase, proximity, a prefix or hits.
     TextSearch,
     Update,
     Upload,

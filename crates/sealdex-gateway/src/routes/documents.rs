@@ -5,14 +5,15 @@ use axum::http::{HeaderValue, header};
 use futures::TryStreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sealdex_api::access::Permission;
-use sealdex_api::{ContainerState, DocumentIds, DocumentKind, DocumentResponse};
-use sealdex_client::{BodyKind, DocumentRole, StoredDocument};
+use sealdex_api::{DocumentIds, DocumentResponse};
+use sealdex_client::{BodyKind, StoredDocument};
 
-use crate::conditions::{attach_etag, check_read_condition, format_etag, read_condition};
+use crate::conditions::{attach_etag, check_read_condition, read_condition};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_CONTENT_READ_MEMORY_BYTES;
+use crate::metadata::describe_document;
 use crate::request::{read_document_id, read_json};
 use crate::response::{BodyWriter, respond_with_body, respond_with_json, stream_body};
 
@@ -35,41 +36,7 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
     let write_rule = context.state.access.find_restriction(&context.caller, Permission::Write);
     let is_writable =
         write_rule.is_some_and(|rule| rule.allows_document(&document).unwrap_or(false));
-    let day = document.date.map(|date| date.get_day());
-    let utc_date = document.date.map(|date| date.to_utc()).filter(|utc| Some(utc.get_day()) != day);
-    let (container_id, container) = match document.get_role() {
-        DocumentRole::Member { container_id } => (Some(container_id), None),
-        DocumentRole::Unexpanded => (None, Some(ContainerState::Expanding)),
-        DocumentRole::Container { has_content: true } => (None, Some(ContainerState::Complete)),
-        DocumentRole::Container { has_content: false } => {
-            (None, Some(ContainerState::ContentDeleted))
-        }
-        DocumentRole::Single | DocumentRole::Deleted => (None, None),
-    };
-    let (kind, file_name, media_type) = match document.kind {
-        BodyKind::Empty => (DocumentKind::Empty, None, None),
-        BodyKind::Text => (DocumentKind::Text, None, None),
-        BodyKind::File { name, media_type } => (DocumentKind::File, Some(name), Some(media_type)),
-    };
-    let mut response = respond_with_json(&DocumentResponse {
-        id: document.id,
-        keywords: document.keywords,
-        kind,
-        content_length: document.content_length,
-        word_count: document.words.len(),
-        file_name,
-        media_type,
-        etag: format_etag(&version),
-        sha256: document.content_hash.map(hex::encode),
-        source: document.source,
-        container_id,
-        container,
-        warning: document.warning,
-        date: document.date.map(|date| date.to_string()),
-        utc_date: utc_date.map(|date| date.to_string()),
-        from: document.fields.from,
-        to: document.fields.to,
-    });
+    let mut response = respond_with_json(&describe_document(&document));
     let methods = if is_writable { "GET, HEAD, PUT, PATCH, DELETE" } else { "GET, HEAD" };
     response.headers_mut().insert(header::ALLOW, HeaderValue::from_static(methods));
     Ok(attach_etag(response, Some(&version)))

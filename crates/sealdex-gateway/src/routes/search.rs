@@ -6,6 +6,7 @@ use sealdex_api::{SearchBody, SearchResponse, prefers_zstd};
 
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
+use crate::error::ApiError;
 use crate::request::read_json;
 use crate::response::{
     BodyWriter, JSON_MEDIA_TYPE, compress_streamed_response, respond_with_body, respond_with_json,
@@ -35,7 +36,9 @@ pub(crate) async fn search_documents(
     }
     context.admit_search(&mut search).await?;
     let client = &context.state.client;
-    let mut reply = SearchReply::new(client, client.search(search).await?, options).await?;
+    let results = client.search(search).await;
+    let results = results.map_err(|error| ApiError::from(error).with_segment_migration(client))?;
+    let mut reply = SearchReply::new(client, results, options).await?;
     if reply.count_ids() <= MAX_INLINE_IDS {
         let mut json = Vec::with_capacity(1024);
         reply.append_json(&mut json).await?;

@@ -19,13 +19,14 @@ macro_rules! script {
 }
 
 /// The path, media type and content of each file.
-const ASSETS: [(&str, &str, &str); 13] = [
+const ASSETS: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
     script!("address.js"),
     script!("api.js"),
     script!("app.js"),
     script!("cluster.js"),
     script!("dom.js"),
+    script!("facets.js"),
     script!("notices.js"),
     script!("reader.js"),
     script!("results.js"),

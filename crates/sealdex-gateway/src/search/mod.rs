@@ -2,6 +2,7 @@
 
 pub(crate) mod explanation;
 pub(crate) mod facets;
+pub(crate) mod hits;
 pub(crate) mod matches;
 pub(crate) mod query_parsing;
 pub(crate) mod reply;

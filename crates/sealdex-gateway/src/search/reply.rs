@@ -1,6 +1,6 @@
 //! The JSON of one search's results, written whole or streamed.
 
-use sealdex_api::{ReplyEncoder, ReplySummary, SearchBody};
+use sealdex_api::{Hit, ReplyEncoder, ReplySummary, SearchBody};
 use sealdex_client::{Client, SearchRequest, SearchResults};
 use sealdex_text::query::{Query, QueryHint, list_hints};
 use serde_json::json;
@@ -11,11 +11,14 @@ use crate::error::ApiError;
 use crate::response::BodyWriter;
 use crate::search::explanation::RequiredTerms;
 use crate::search::facets::FacetNames;
+use crate::search::hits::{HitOptions, HitReader};
 use crate::search::query_parsing::QueryParser;
 use crate::search::request::{build_search_request, resolve_source};
 
 /// More IDs in a response are encoded on another thread, so that they do not delay small searches.
 pub(crate) const MAX_INLINE_IDS: usize = 8192;
+/// A hit is about as large as this many IDs.
+const IDS_PER_HIT: usize = 64;
 
 /// The fields of a request that determine the form of its reply.
 pub(crate) struct ReplyOptions {
@@ -24,6 +27,7 @@ pub(crate) struct ReplyOptions {
     limit: usize,
     hints: Vec<QueryHint>,
     facet_names: FacetNames,
+    hit_reader: Option<Box<HitReader>>,
     explained: Option<Box<(RequiredTerms, SearchRequest)>>,
 }
 
@@ -31,6 +35,7 @@ pub(crate) struct SearchReply {
     results: SearchResults,
     options: ReplyOptions,
     unmatched_terms: Option<Vec<String>>,
+    hits: Option<Vec<Hit>>,
 }
 
 pub(crate) async fn prepare_search(
@@ -40,9 +45,14 @@ pub(crate) async fn prepare_search(
 ) -> Result<(SearchRequest, ReplyOptions), ApiError> {
     let caller = context.caller.clone();
     let text_bytes = body.query.as_ref().map_or(0, String::len);
+    let hit_options = HitOptions::new(&body)?;
     let source = resolve_source(&context.state.client, &body).await?;
     let parse = move || parse_search(body, source, &caller);
-    parser.parse_and_charge(context, text_bytes, parse, |(search, _)| search.query.as_ref()).await
+    let (mut search, mut options) = parser
+        .parse_and_charge(context, text_bytes, parse, |(search, _)| search.query.as_ref())
+        .await?;
+    options.hit_reader = hit_options.map(|hits| HitReader::new(context, hits, &mut search).into());
+    Ok((search, options))
 }
 
 fn parse_search(
@@ -63,6 +73,7 @@ fn parse_search(
         limit: search.limit.unwrap_or(usize::MAX),
         hints,
         facet_names,
+        hit_reader: None,
         explained: required_terms
             .filter(|_| is_conclusive)
             .map(|terms| (terms, search.clone()).into()),
@@ -85,18 +96,25 @@ impl SearchReply {
             unmatched_terms =
                 Some(Box::pin(terms.find_unmatched(client, search, &mut results)).await?);
         }
-        Ok(Self { results, options, unmatched_terms })
+        let hits = match options.hit_reader.take() {
+            Some(reader) => Some(Box::pin(reader.read_hits(&mut results)).await?),
+            None => None,
+        };
+        Ok(Self { results, options, unmatched_terms, hits })
     }
 
-    /// Returns a bound on the number of IDs and facet values, which is `usize::MAX` if servers still
+    /// Returns a bound on the number of IDs that the reply is as large as, which is `usize::MAX` if servers still
     /// stream the IDs.
     pub fn count_ids(&self) -> usize {
         let facets = self.results.facets();
         let value_count = facets.map_or(0, |facets| {
             facets.values.iter().map(Vec::len).sum::<usize>() + facets.fields.len()
         });
+        let hit_weight = IDS_PER_HIT * self.hits.as_ref().map_or(0, Vec::len);
         match self.results.is_complete() {
-            true => self.options.limit.min(self.results.count() as usize) + value_count,
+            true => {
+                self.options.limit.min(self.results.count() as usize) + value_count + hit_weight
+            }
             false => usize::MAX,
         }
     }
@@ -121,12 +139,13 @@ impl SearchReply {
     }
 
     fn finish_json(&mut self, encoder: ReplyEncoder, json: &mut Vec<u8>) {
-        let Self { results, options, unmatched_terms } = self;
+        let Self { results, options, unmatched_terms, hits } = self;
         let summary = ReplySummary {
             count: (!options.skips_count).then(|| results.count()),
             cursor: results.cursor().map(str::to_owned),
             facets: results.facets().and_then(|facets| options.facet_names.format_values(facets)),
             fields: results.facets().and_then(|facets| options.facet_names.format_fields(facets)),
+            hits: hits.take(),
             unmatched_terms: unmatched_terms.take(),
             hints: options.hints.iter().map(ToString::to_string).collect(),
             trace: options

@@ -29,6 +29,8 @@ pub(crate) fn get_listed_directory(body: &SearchBody) -> Option<String> {
             cursor: None,
             count: _,
             sort: None,
+            include: None,
+            excerpt_count: None,
             facets: None,
             facet_limit: None,
             list_fields: None,

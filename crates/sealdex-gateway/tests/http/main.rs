@@ -19,6 +19,7 @@ mod file_entries;
 mod footnotes;
 mod grammars;
 mod harness;
+mod hits;
 mod holds;
 mod interruptions;
 mod invalid_input;

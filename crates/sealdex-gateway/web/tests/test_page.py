@@ -294,24 +294,81 @@ def test_history_restores_search_page_and_document(page):
     expect(page.locator("#page-range")).to_contain_text("24 of 30")
 
 
-def test_focused_hit_stays_visible_when_the_hits_above_it_load(page):
-    page.evaluate(
-        """() => {
-            const send = window.fetch;
-            const released = new Promise((resolve) => (window.releaseReads = resolve));
-            window.fetch = async (url, options) => {
-                if (String(url).includes("/documents/")) await released;
-                return send(url, options);
-            };
-        }"""
+def test_best_hits_come_first_in_one_request(page, client):
+    client.apply_batch(
+        Put(f"easement-{count}", [], "filler " * (100 - count) + "easement " * count)
+        for count in range(1, 21)
     )
-    submit_search(page, "litigation")
+    expect(page.locator("#query")).to_be_focused()
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    submit_search(page, "easement")
+    expected_ids = [f"easement-{count}" for count in range(20, 8, -1)]
+    expect(page.locator("#results a")).to_have_text(expected_ids)
+    expect(page.locator("#results > li:has(mark)")).to_have_count(12)
+    expect(page.locator("#result-count")).to_have_text("20 documents")
+    assert [url for url in urls if "/documents/" in url] == []
+
+
+def test_facets_histogram_and_labels_narrow_the_results(page, client):
+    client.apply_batch(
+        Put(
+            f"deed-{index}",
+            [f"county:<b>{index % 8}", f"date:{1950 + index}-0{1 + index % 2}-01", f"folio:{index}"],
+            "A deed",
+        )
+        for index in range(50)
+    )
+    count = page.locator("#result-count")
+    submit_search(page, "deed OR absent")
+    values = page.locator("#facets [aria-label=county] li:visible")
+    expect(values).to_have_text(["<b>07", "<b>17", "<b>26", "<b>36", "<b>46"])
+    expect(page.locator("#facets h3")).to_have_text(["Date", "county"])
+    page.click("#facets .more")
+    expect(values).to_have_count(8)
+    page.get_by_label("1960\u20131964: 5 documents").click()
+    expect(count).to_have_text("5 documents")
+    page.get_by_label("1961: 1 document").click()
+    page.get_by_label("Feb 1961: 1 document").click()
+    expect(page.locator("#results a")).to_have_text(["deed-11"])
+    page.click("#results .chips >> text=county:<b>3")
+    expect(page.locator("#filters li")).to_have_text(["county:<b>3", "Feb 1961"])
+    page.get_by_label("Remove the filter Feb 1961").click()
+    expect(count).to_have_text("6 documents")
+    link = page.get_attribute("#search-link", "href")
+    page.click("#facets [aria-pressed=true]")
+    expect(count).to_have_text("50 documents")
+    page.goto(page.url + link)
+    expect(count).to_have_text("6 documents")
+
+
+def test_wall_removes_a_value_from_the_facets(page, cluster, client):
+    client.apply_batch(Put(f"plat-{index}", ["type:plat", "client:a"]) for index in range(20))
+    sign_in_with_new_key(page, cluster, "surveyor", "--deny", "client:walled")
+    submit_search(page, "type:plat")
     expect(page.locator("#results a")).to_have_count(12)
-    page.locator("#results a").nth(10).press("Tab")
-    page.evaluate("releaseReads()")
-    expect(page.locator("#results mark")).to_have_count(12)
-    expect(page.locator("#results a").last).to_be_focused()
-    expect(page.locator("#results a").last).to_be_in_viewport()
+    shown_ids = page.locator("#results a").all_text_contents()
+    other_id = min({f"plat-{index}" for index in range(20)} - set(shown_ids))
+    client.change_labels(other_id, ["client:b"])
+    values = page.locator("#facets [aria-label=client] li")
+    expect(values).to_have_text(["a20", "b1"])
+    client.change_labels(other_id, ["client:walled"])
+    expect(values).to_have_text(["a19"])
+
+
+def test_search_works_without_relevance_and_facets_during_an_upgrade(page):
+    def refuse_new_features(route):
+        body = route.request.post_data_json
+        if body.get("sort") != "relevance" and "facets" not in body:
+            return route.continue_()
+        error = {"code": "unavailable", "message": "", "cause": "migration"}
+        return route.fulfill(status=503, json={"error": error})
+
+    page.route("**/v1/search", refuse_new_features)
+    submit_search(page, "litigation")
+    expect(page.locator("#result-count")).to_have_text("30 documents")
+    expect(page.locator("#sort")).to_have_value("date")
+    expect(page.locator("#facets")).to_contain_text("unavailable")
 
 
 def test_waiting_or_failed_search_shows_no_old_state(page):

@@ -21,9 +21,31 @@ use crate::tokenizer::visit_token_spans;
 /// Returns the ascending, disjoint byte ranges of `text` that match a word, prefix, phrase or
 /// proximity of `query`. Labels and exclusions are not marked.
 pub fn find_matches(query: &Query, text: &str) -> Vec<Range<usize>> {
+    find_pattern_matches(&build_highlight_pattern(query), text)
+}
+
+/// Splits the `window` of `text` into unmatched and matched strings in turn.
+pub fn split_spans(text: &str, window: Range<usize>, matches: &[Range<usize>]) -> Vec<String> {
+    let visible =
+        matches.iter().filter(|range| range.end > window.start && range.start < window.end);
+    let mut offsets = vec![window.start];
+    offsets.extend(
+        visible.flat_map(|range| [range.start.max(window.start), range.end.min(window.end)]),
+    );
+    offsets.push(window.end);
+    offsets.windows(2).map(|pair| text[pair[0]..pair[1]].replace(PART_SEPARATOR, "\n\n")).collect()
+}
+
+/// Returns the alternatives that [`find_matches`] marks.
+pub(super) fn build_highlight_pattern(query: &Query) -> Pattern {
     let mut patterns = Vec::new();
     collect_patterns(query, &mut patterns);
-    if patterns.is_empty() {
+    Pattern::Any(patterns)
+}
+
+/// Like [`find_matches`], given the result of [`build_highlight_pattern`].
+pub(super) fn find_pattern_matches(pattern: &Pattern, text: &str) -> Vec<Range<usize>> {
+    if pattern.get_parts().is_empty() {
         return Vec::new();
     }
     let folded = FoldedText::new(text);
@@ -32,7 +54,7 @@ pub fn find_matches(query: &Query, text: &str) -> Vec<Range<usize>> {
     let document =
         DocumentText { words: &words, stream: &tokens.stream, dates: &[], file_dates: &[] };
     let mut matches: Vec<Range<usize>> = Vec::new();
-    for span in find_token_ranges(&Pattern::Any(patterns), document) {
+    for span in find_token_ranges(pattern, document) {
         let range = tokens.ranges[span.start].start..tokens.ranges[span.end - 1].end;
         let range = folded.get_original_range(range);
         match matches.last_mut() {

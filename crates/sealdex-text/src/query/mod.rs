@@ -7,6 +7,7 @@ mod arguments;
 mod check;
 mod denied_terms;
 mod error;
+mod excerpt;
 mod existence;
 mod extensions;
 mod foreign_operators;
@@ -38,8 +39,9 @@ mod word_operators;
 pub use arguments::{check_query_argument, join_arguments, read_spaced_name};
 pub use check::{Check, Condition, DocumentText, PartMatches};
 pub use error::{AmbiguityKind, QueryError, SyntaxProblem};
+pub use excerpt::{Excerpter, format_opening};
 pub use grammar::Grammar;
-pub use highlight::find_matches;
+pub use highlight::{find_matches, split_spans};
 pub use hints::{QueryHint, list_hints};
 pub use migration::parse_stored_query;
 pub use parser::{

@@ -21,6 +21,7 @@ mod labels;
 mod output;
 mod rules;
 mod search;
+mod search_output;
 mod settings;
 mod status;
 mod sync;

@@ -32,7 +32,19 @@ pub(super) fn escape_text(text: &str) -> Cow<'_, str> {
     if is_printable_ascii || !text.contains(char::is_control) {
         return text.into();
     }
-    Value::from(text).to_string().into()
+    escape_controls(&Value::from(text).to_string()).into()
+}
+
+/// Escapes DEL and the C1 controls in `json`. JSON allows them, but terminals obey them.
+pub(super) fn escape_controls(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for character in json.chars() {
+        match character {
+            '\u{7f}'..='\u{9f}' => escaped += &format!("\\u{:04x}", u32::from(character)),
+            _ => escaped.push(character),
+        }
+    }
+    escaped
 }
 
 /// Formats a count with its noun: `1 file`, `1,200 files`.

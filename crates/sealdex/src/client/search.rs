@@ -9,13 +9,17 @@ use bytes::Bytes;
 use clap::Parser;
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use reqwest::{Method, RequestBuilder, Response};
-use sealdex_api::{Decompressor, ReplyParser, ReplySummary, SearchBody, SortKey, ZSTD_CODING};
+use sealdex_api::{Decompressor, HitPart, ReplyParser, ReplySummary, SearchBody, ZSTD_CODING};
 use sealdex_text::query::{join_arguments, parse_query, read_spaced_name};
 
 use super::ConnectionArguments;
 use super::by_query::check_query_option;
-use super::output::{escape_text, format_count, write_output};
+use super::output::{escape_controls, escape_text, format_count, write_output};
+use super::search_output::{format_facets, format_fields, format_hits};
 
+const DEFAULT_HIT_COUNT: usize = 20;
+/// A terminal gets only the IDs of a longer page, unless hits are asked for.
+const MAX_DEFAULT_HITS: usize = 100;
 const EXAMPLE: &str = "sealdex search client:acme 'force majeure' 'indemn*' -draft year:2018..2021";
 
 #[derive(Parser)]
@@ -34,15 +38,33 @@ pub struct SearchArguments {
     /// Print the reply as JSON, with the exact count and the cursor
     #[arg(long)]
     json: bool,
-    /// Print at most this many IDs [default: all]
+    /// Print at most this many matches [default: all IDs, 20 hits, or none beside facets]
     #[arg(long)]
     limit: Option<usize>,
     /// Continue after the page that returned this cursor
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
-    /// Print the newest documents first
-    #[arg(long, value_name = "KEY", value_parser = ["date"])]
+    /// Print the best matches or the newest documents first
+    #[arg(long, value_name = "KEY", value_parser = ["relevance", "date"])]
     sort: Option<String>,
+    /// Print each match with its labels and best passages [default: with --sort or --limit on a terminal]
+    #[arg(long, alias = "excerpts")]
+    hits: bool,
+    /// Print only IDs, also on a terminal
+    #[arg(long, conflicts_with = "hits")]
+    ids: bool,
+    /// The most passages of each hit [default: 2]
+    #[arg(long, value_name = "COUNT", conflicts_with = "ids")]
+    excerpt_count: Option<usize>,
+    /// Count the commonest values of these label fields, such as client,date.year
+    #[arg(long, alias = "facet", value_name = "FIELD", value_delimiter = ',')]
+    facets: Vec<String>,
+    /// The most values of each facet [default: 100]
+    #[arg(long, value_name = "COUNT", requires = "facets")]
+    facet_limit: Option<usize>,
+    /// List the label fields of the matches. The term '*' matches every document
+    #[arg(long)]
+    list_fields: bool,
     /// Skip the total, so that a page of a common phrase reads fewer documents
     #[arg(long)]
     no_count: bool,
@@ -92,13 +114,32 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
         None => Some(join_arguments(&arguments.terms).map_err(add_example)?),
     };
     query.as_deref().map(parse_query).transpose().map_err(add_example)?;
+    let is_json = arguments.json || arguments.trace;
+    let is_terminal = std::io::stdout().is_terminal();
+    let has_counts = !arguments.facets.is_empty() || arguments.list_fields;
+    let is_readable_page = match arguments.limit {
+        Some(limit) => limit <= MAX_DEFAULT_HITS,
+        None => arguments.sort.is_some(),
+    };
+    let has_hits = arguments.hits
+        || arguments.excerpt_count.is_some()
+        || is_readable_page && is_terminal && !is_json && !arguments.ids;
+    let default_limit = match has_hits {
+        true => Some(DEFAULT_HIT_COUNT),
+        false => (has_counts && !is_json && !arguments.ids).then_some(0),
+    };
     let body = SearchBody {
         query,
         container_id: arguments.container,
-        limit: arguments.limit,
+        limit: arguments.limit.or(default_limit),
         cursor: arguments.cursor.map(|cursor| cursor.trim().to_owned()),
         count: arguments.no_count.then_some(false),
-        sort: arguments.sort.map(|_| SortKey::Date),
+        sort: arguments.sort.map(|key| serde_json::from_value(key.into())).transpose()?,
+        include: has_hits.then(|| vec![HitPart::Metadata, HitPart::Excerpts]),
+        excerpt_count: arguments.excerpt_count,
+        facets: Some(arguments.facets).filter(|fields| !fields.is_empty()),
+        facet_limit: arguments.facet_limit,
+        list_fields: arguments.list_fields.then_some(true),
         explain: (!arguments.no_explain && !arguments.trace).then_some(true),
         allow_outdated: arguments.allow_outdated.then_some(true),
         trace: arguments.trace.then_some(true),
@@ -123,11 +164,28 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
     let accept_encoding = if arguments.compress { ZSTD_CODING } else { "identity" };
     let attach_body =
         |request: RequestBuilder| request.header(ACCEPT_ENCODING, accept_encoding).json(&body);
-    let read_reply = |response| read_reply(response, arguments.json || arguments.trace);
+    let read_reply = |response| read_reply(response, is_json);
     let reply = gateway.send_request(0, Method::POST, "/v1/search", attach_body, read_reply);
     let (output_chunks, reply) = reply.await?.context("invalid search reply")?;
     let elapsed = start_time.elapsed();
-    output_chunks.iter().try_for_each(write_output)?;
+    match &reply.hits {
+        _ if is_json && is_terminal => {
+            write_output(escape_controls(&String::from_utf8_lossy(&output_chunks.concat())))?
+        }
+        Some(hits) if !is_json => {
+            let has_color =
+                is_terminal && std::env::var_os("NO_COLOR").is_none_or(|v| v.is_empty());
+            write_output(format_hits(hits, has_color))?
+        }
+        _ => output_chunks.iter().try_for_each(write_output)?,
+    }
+    if !is_json {
+        let facets = body.facets.as_ref().zip(reply.facets.as_ref());
+        write_output(
+            facets.map(|(names, facets)| format_facets(names, facets)).unwrap_or_default(),
+        )?;
+        write_output(format_fields(reply.fields.as_deref().unwrap_or_default()))?;
+    }
     if let Some(count) = reply.count.filter(|_| std::io::stderr().is_terminal()) {
         eprintln!("{} in {elapsed:.1?}", format_count(count, "document"));
     }

@@ -65,3 +65,22 @@ fn a_deletion_by_date_keeps_new_mail_with_old_attachments_and_in_mixed_mailboxes
         .run_command("release-container forward.eml")
         .assert_failure(&["not that of a container"]);
 }
+
+#[test]
+fn search_prints_hits_facets_and_fields() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("best.txt", "Lease \u{1b}[2J\u{9b} lease");
+    cluster.write_file("other.txt", format!("{} lease", "word ".repeat(30)));
+    cluster.run_command("add best.txt -k client:acme -k date:2020-01-02").assert_success();
+    cluster.run_command("add other.txt -k client:zeta").assert_success();
+    let search =
+        |arguments: &str| cluster.run_command(&format!("search {arguments}")).assert_success();
+    assert_eq!(search("lease --sort relevance"), "best.txt\nother.txt\n");
+    let hit = search("lease --sort relevance --hits --limit 1");
+    assert!(hit.starts_with("best.txt\n  2020-01-02 · client:acme"), "{hit}");
+    assert!(hit.contains("\n  [Lease] ") && !hit.contains(['\u{1b}', '\u{9b}']), "{hit:?}");
+    let expected = "1  client:acme\n1  client:zeta\n1  date.year:2020\n";
+    assert_eq!(search("* --facets client,date.year"), expected);
+    assert_eq!(search("* -date:* --list-fields"), "1  client\n");
+    cluster.run_command("search * --facets client:acme").assert_failure(&["no `:`"]);
+}
