@@ -5,7 +5,7 @@ import re
 import time
 
 import pytest
-from harness import check_behavior, encode_lines, known_bug, wait_until, write_file
+from harness import check_behavior, encode_lines, wait_until, write_file
 from proxies import ServerRelays, start_http_proxy
 
 
@@ -125,12 +125,32 @@ def test_import_stores_nothing_after_its_gateway_was_cut_off_for_14_seconds(clus
     check_behavior(status != 200, status)
 
 
-@known_bug("imported-container-lacks-members")
-def test_container_that_is_imported_without_its_members_is_searchable(cluster):
-    message = b"From a@a.example Thu Mar  4 10:00:00 2021\nFrom: a@a.example\nSubject: lease\n\n"
-    cluster.upload_file("a.mbox", message)
-    assert cluster.search_ids("lease")
+def export_mailbox(cluster):
+    """Return the exported lines of a mailbox and of its two messages, which are then deleted."""
+    message = "From a@a.example Thu Mar  4 10:00:00 2021\nFrom: a@a.example\nSubject: lease {}\n\n"
+    cluster.upload_file("a.mbox", (message.format("one") + message.format("two")).encode())
     lines = map(json.loads, cluster.send_request("GET", "/v1/export").content.splitlines())
     cluster.run_cli("delete", "a.mbox")
-    cluster.import_documents([line for line in lines if line["id"] == "a.mbox"])
-    check_behavior(cluster.search_ids("lease"), "the message is missed")
+    return sorted(lines, key=lambda line: line["id"])
+
+
+@pytest.mark.parametrize("is_atomic", ["true", "false"])
+def test_import_reports_a_container_until_it_has_all_members(cluster, is_atomic):
+    container, first, second = export_mailbox(cluster)
+    path = f"/v1/import?atomic={is_atomic}"
+    reply = cluster.request_json("POST", path, encode_lines([container, first]))
+    assert reply.get("incomplete_containers") == [{"id": "a.mbox", "expected_member_count": 2}]
+    reply = cluster.request_json("POST", path, encode_lines([container, second]))
+    assert reply == {"imported": 2}
+
+
+def test_import_command_fails_only_if_no_batch_has_a_member(cluster, directory):
+    container, first, second = export_mailbox(cluster)
+    # The members are in a later batch than their container.
+    lines = [container, {"id": "filler", "text": "filler " * 200_000}, first]
+    path = write_file(directory / "export.jsonl", encode_lines(lines))
+    result = cluster.try_cli("import", path, "--batch-mib=1")
+    assert result.returncode != 0
+    assert '"a.mbox" lacks 1 of 2 members' in result.stderr
+    cluster.run_cli("import", write_file(path, encode_lines([*lines, second])), "--batch-mib=1")
+    assert len(cluster.search_ids("lease")) == 2

@@ -38,6 +38,17 @@ pub struct FileField {
 pub struct ImportResponse {
     /// The number of documents that were read.
     pub imported: u64,
+    /// The exported mailboxes and archives among them for which the cluster lacks members. No search
+    /// finds those members until their lines are imported, or the file is uploaded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub incomplete_containers: Vec<IncompleteContainer>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct IncompleteContainer {
+    pub id: String,
+    /// The count of a search with this `container_id` once no member is missing.
+    pub expected_member_count: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -9,6 +9,7 @@ mod access;
 mod backlog;
 mod change;
 mod commit;
+mod completeness;
 mod deletions;
 mod moves;
 mod queries;

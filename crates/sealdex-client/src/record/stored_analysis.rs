@@ -8,6 +8,7 @@ use sealdex_text::stream::is_valid_stream;
 use sealdex_text::{ANALYZER_VERSION, term};
 
 use super::layout::{Details, Record};
+use super::relation::Role;
 use crate::document::{BodyKind, StoredAnalysis};
 use crate::error::{Error, Result, check_limit};
 use crate::limits::MAX_STORED_WORDS;
@@ -47,6 +48,11 @@ impl StoredAnalysis {
     /// Whether an earlier analyzer produced it. A damaged analysis is not outdated.
     pub(crate) fn is_outdated(&self) -> bool {
         self.decode().is_ok_and(|(_, details)| details.analyzer_version < ANALYZER_VERSION)
+    }
+
+    /// A damaged analysis has the default role.
+    pub(crate) fn get_role(&self) -> Role {
+        self.decode().ok().and_then(|(_, details)| details.relation).unwrap_or_default().role
     }
 
     /// Fails unless the bytes can be part of a record. An import takes them from any writer.

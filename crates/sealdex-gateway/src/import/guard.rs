@@ -30,18 +30,23 @@ enum Effect {
 
 /// The lines of one block.
 #[derive(Default)]
-pub(crate) struct GuardedLines(Vec<Line>);
+pub(crate) struct GuardedLines {
+    lines: Vec<Line>,
+    /// The IDs of the exported containers, whose members must be in other lines.
+    pub container_ids: Vec<String>,
+}
 
 impl GuardedLines {
     pub fn add_line(&mut self, number: u64, document: &Document) {
+        self.container_ids.extend(document.body.is_split_container().then(|| document.id.clone()));
         let effect = if document.body.is_empty() { Effect::Clear } else { Effect::Store };
-        self.0.push(Line { number, id: document.id.clone(), effect });
+        self.lines.push(Line { number, id: document.id.clone(), effect });
     }
 
     /// Makes the import skip each line that would erase stored content.
     pub async fn skip_erasing_lines(&mut self, check: &ContentCheck) -> Result<(), ApiError> {
         let is_empty = |line: &&mut Line| line.effect == Effect::Clear;
-        let lines = Vec::from_iter(self.0.iter_mut().filter(is_empty));
+        let lines = Vec::from_iter(self.lines.iter_mut().filter(is_empty));
         let ids = Vec::from_iter(lines.iter().map(|line| line.id.clone()));
         let skipped_ids = check.skip_ids_with_content(&ids).await?;
         for line in lines.into_iter().filter(|line| skipped_ids.contains(&line.id)) {
@@ -76,7 +81,7 @@ impl ImportGuard {
     /// Call this for each block, in input order.
     pub async fn add_lines(&mut self, lines: GuardedLines) -> Result<(), ApiError> {
         let mut memory_bytes = self.reservation.get_bytes();
-        for Line { number, id, effect } in lines.0 {
+        for Line { number, id, effect } in lines.lines {
             self.line_count += 1;
             let effect =
                 if self.check.was_line_skipped(self.line_count) { Effect::Erase } else { effect };

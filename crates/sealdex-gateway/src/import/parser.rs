@@ -94,6 +94,8 @@ pub(crate) struct ParallelParser<T> {
     tasks: VecDeque<ParseTask<T>>,
     /// Follows the results of `tasks`, which may name an earlier line.
     read_error: Option<ApiError>,
+    /// The IDs of the exported containers in the blocks so far.
+    pub container_ids: Vec<String>,
 }
 
 struct ParseTask<T> {
@@ -115,6 +117,7 @@ impl<T: DocumentCollection> ParallelParser<T> {
             guard,
             tasks: VecDeque::new(),
             read_error: None,
+            container_ids: Vec::new(),
         }
     }
 
@@ -122,10 +125,13 @@ impl<T: DocumentCollection> ParallelParser<T> {
         if self.read_error.is_none() {
             self.read_error = self.start_tasks().await.err();
         }
-        let result = match self.tasks.pop_front() {
+        let mut result = match self.tasks.pop_front() {
             Some(task) => task.output.await?.map(Some),
             None => self.read_error.take().map_or(Ok(None), Err),
         };
+        if let Ok(Some((_, lines))) = &mut result {
+            self.container_ids.append(&mut lines.container_ids);
+        }
         let Some(guard) = &mut self.guard else { return Ok(result?.map(|(parsed, _)| parsed)) };
         match result.map_err(|error| guard.mention_skipped_line(error))? {
             Some((parsed, lines)) => guard.add_lines(lines).await.map(|()| Some(parsed)),

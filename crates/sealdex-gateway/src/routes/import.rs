@@ -23,6 +23,9 @@ use crate::response::respond_with_json;
 const CHECKED_BATCH_OPERATIONS: usize = 1000;
 const CHECKED_BATCH_BYTES: usize = 4 << 20;
 
+/// The number of documents, and the IDs of the exported containers among them.
+type ImportOutcome = (u64, Vec<String>);
+
 /// Add or replace any number of documents, one JSON object a line
 #[utoipa::path(post, path = "/v1/import",
     params(("atomic" = Option<bool>, Query, description = "Apply the lines as one batch"),
@@ -44,7 +47,7 @@ pub(crate) async fn import_documents(
     let body = decode_body(request)?;
     let reader = LineBlockReader::new(body, spooler, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
     let backlog = ContainerBacklog::capture(&context.state.client).await;
-    let imported = if is_atomic {
+    let (imported, mut container_ids) = if is_atomic {
         import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await?
     } else if context.caller.restriction.needs_records() {
         import_as_checked_batches(context, reader, guard).await?
@@ -52,9 +55,13 @@ pub(crate) async fn import_documents(
         import_as_segments(context, reader, guard).await?
     };
     backlog.finish_new_containers(context).await?;
-    let response = ImportResponse { imported };
-    context.set_audit_target(&response);
-    Ok(respond_with_json(&response))
+    context.set_audit_target(&ImportResponse { imported, incomplete_containers: Vec::new() });
+    container_ids.sort_unstable();
+    container_ids.dedup();
+    let (client, restriction) = (&context.state.client, &context.caller.restriction);
+    let incomplete = client.list_incomplete_containers(&container_ids, restriction).await;
+    let incomplete_containers = incomplete.map_err(|error| ApiError::from(error).qualify(true))?;
+    Ok(respond_with_json(&ImportResponse { imported, incomplete_containers }))
 }
 
 /// Tell which of 256 ranges of the keyed hash holds each ID
@@ -80,7 +87,7 @@ async fn import_as_segments(
     context: &mut RequestContext,
     reader: LineBlockReader,
     guard: Option<ImportGuard>,
-) -> Result<u64, ApiError> {
+) -> Result<ImportOutcome, ApiError> {
     let mut importer = context.begin_import(JobKind::Import).await?;
     if let Some(guard) = &guard {
         importer.protect_content(guard.check.clone());
@@ -94,7 +101,7 @@ async fn import_as_segments(
         Ok::<_, ApiError>(())
     };
     add_blocks.await.map_err(|error| error.qualify(importer.may_have_published()))?;
-    Ok(importer.finish().await?)
+    Ok((importer.finish().await?, parser.container_ids))
 }
 
 /// A bulk import replaces documents without reading them, which a restricted key must not do.
@@ -102,7 +109,7 @@ async fn import_as_checked_batches(
     context: &mut RequestContext,
     reader: LineBlockReader,
     guard: Option<ImportGuard>,
-) -> Result<u64, ApiError> {
+) -> Result<ImportOutcome, ApiError> {
     context.get_permit().reserve_memory(CHECKED_BATCH_BYTES * MEMORY_PER_TEXT_BYTE)?;
     let mut importer =
         begin_batch_import(context, guard.as_ref().map(|guard| guard.check.clone())).await?;
@@ -125,7 +132,7 @@ async fn import_as_checked_batches(
         context.check_not_revoked()?;
         Ok::<_, ApiError>(importer.finish(batch).await?)
     };
-    let result = apply_batches.await;
+    let result = apply_batches.await.map(|count| (count, parser.container_ids));
     result.map_err(|error| error.with_applied_count(importer.get_applied_count()))
 }
 
@@ -134,7 +141,7 @@ async fn import_as_one_batch(
     context: &mut RequestContext,
     reader: LineBlockReader,
     guard: Option<ImportGuard>,
-) -> Result<u64, ApiError> {
+) -> Result<ImportOutcome, ApiError> {
     let mut importer =
         begin_batch_import(context, guard.as_ref().map(|guard| guard.check.clone())).await?;
     let mut parser = ParallelParser::<SizedDocuments>::new(context, reader, guard);
@@ -151,6 +158,7 @@ async fn import_as_one_batch(
     // The body can arrive long after the request head was authenticated.
     context.check_not_revoked()?;
     let result = importer.finish_atomically(documents).await;
+    let result = result.map(|count| (count, parser.container_ids));
     result.map_err(|error| ApiError::from(error).with_applied_count(importer.get_applied_count()))
 }
 

@@ -1,5 +1,6 @@
 //! `sealdex import`: sends batches of lines, each to all gateways at once.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -17,6 +18,7 @@ use super::ConnectionArguments;
 use super::download::cancel_on_interrupt;
 use super::error::RequestError;
 use super::import_batch::{BLOCK_BYTES, BatchReader, BlockReader};
+use super::import_containers::check_member_counts;
 use super::import_partition::{FileBatch, Partitioner};
 use super::import_spool::SpooledBatch;
 use super::import_utf16::{Utf16Reader, find_unit_decoder};
@@ -64,6 +66,8 @@ struct Import {
     document_count: u64,
     /// Every earlier line is durable.
     next_line: u64,
+    /// The expected member count of each container that lacked members at the end of its request.
+    incomplete_containers: BTreeMap<String, u64>,
 }
 
 pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
@@ -81,8 +85,13 @@ pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
         is_compressed,
         progress: progress.clone(),
     });
-    let mut import =
-        Import { partitioner, path, document_count: 0, next_line: arguments.start_line };
+    let mut import = Import {
+        partitioner,
+        path,
+        document_count: 0,
+        next_line: arguments.start_line,
+        incomplete_containers: BTreeMap::new(),
+    };
 
     let result = match input {
         Input::File(path) => cancel_on_interrupt(import.send_file(path, batch_bytes)).await,
@@ -91,10 +100,17 @@ pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
     progress.finish_and_clear();
     if result.is_err() && import.next_line > arguments.start_line {
         eprintln!("To resume, run the command again with --start-line {}.", import.next_line);
+        if !import.incomplete_containers.is_empty() {
+            let containers = format_count(import.incomplete_containers.len() as u64, "container");
+            eprintln!(
+                "That does not check that the input has all members of {containers} before that line."
+            );
+        }
     }
     result.with_context(|| format!("cannot import {}", arguments.file.display()))?;
     let documents = format_count(import.document_count, "document");
-    write_output(format!("Imported {documents} in {:.1?}.\n", progress.elapsed()))
+    write_output(format!("Imported {documents} in {:.1?}.\n", progress.elapsed()))?;
+    check_member_counts(&import.partitioner.gateway, &import.incomplete_containers).await
 }
 
 /// Opens `path` as UTF-8, and returns its length if that is known.
@@ -176,6 +192,10 @@ impl Import {
         for (reply, end_line) in results.into_iter().collect::<Result<Vec<_>>>()? {
             self.document_count += reply.imported;
             self.next_line = end_line;
+            let containers = reply.incomplete_containers.into_iter();
+            self.incomplete_containers.extend(
+                containers.map(|container| (container.id, container.expected_member_count)),
+            );
         }
         let documents = format_count(self.document_count, "document");
         let message = format!("{documents} saved; next line: {}", self.next_line);

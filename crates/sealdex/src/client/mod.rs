@@ -11,6 +11,7 @@ mod gateway;
 mod holds;
 mod import;
 mod import_batch;
+mod import_containers;
 mod import_partition;
 mod import_spool;
 mod import_utf16;

@@ -1,0 +1,65 @@
+//! Finds the imported containers whose bytes have members that the cluster lacks.
+
+use sealdex_api::IncompleteContainer;
+
+use super::access::build_request;
+use super::queries::select_members;
+use crate::record::relation::{IS_DELETED, Relation, Role};
+use crate::{Body, Client, Error, Restriction, Result, SearchRequest, StoredDocument};
+
+const MAX_CONCURRENT_CHECKS: usize = 16;
+
+impl Body {
+    /// Whether this is an exported container, whose members an import expects in other lines.
+    pub fn is_split_container(&self) -> bool {
+        matches!(self, Self::Analyzed { analysis, .. }
+            if matches!(analysis.get_role(), Role::Container { .. }))
+    }
+}
+
+impl Client {
+    /// Returns those of the containers `ids` that lack members, unless `restriction` hides the
+    /// container or one of its stored members.
+    pub async fn list_incomplete_containers(
+        &self,
+        ids: &[String],
+        restriction: &Restriction,
+    ) -> Result<Vec<IncompleteContainer>> {
+        let mut incomplete = Vec::new();
+        for ids in ids.chunks(MAX_CONCURRENT_CHECKS) {
+            let documents = self.get_documents(ids).await?;
+            let checks =
+                documents.iter().map(|stored| self.check_member_count(stored, restriction));
+            incomplete.extend(futures::future::try_join_all(checks).await?.into_iter().flatten());
+        }
+        Ok(incomplete)
+    }
+
+    async fn check_member_count(
+        &self,
+        container: &StoredDocument,
+        restriction: &Restriction,
+    ) -> Result<Option<IncompleteContainer>> {
+        let Some(Relation {
+            role: Role::Container { member_count, deleted_content_hash: None },
+            pending: None,
+            ..
+        }) = container.record.get_relation()
+        else {
+            return Ok(None);
+        };
+        let id = container.id.clone();
+        let stored_count = match self.count_allowed_members(&id, restriction).await {
+            Err(Error::HiddenMembers { .. }) => return Ok(None),
+            result => result?,
+        };
+        if stored_count >= member_count || !restriction.allows_document(container)? {
+            return Ok(None);
+        }
+        let deleted = build_request(select_members(&id, &[IS_DELETED]), &Restriction::default());
+        let deleted_count = self.search(SearchRequest { limit: Some(0), ..deleted }).await?.count();
+        let expected_member_count = member_count.saturating_sub(deleted_count);
+        Ok((stored_count < expected_member_count)
+            .then_some(IncompleteContainer { id, expected_member_count }))
+    }
+}
