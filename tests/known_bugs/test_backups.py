@@ -194,7 +194,6 @@ def test_hold_that_the_second_release_released_stays_released(start_cluster, dir
     check_behavior("settled" not in holds, holds)
 
 
-@known_bug("reused-id-escapes-quarantine")
 def test_restore_quarantines_a_deleted_document_whose_id_was_used_again(cluster):
     walled_key = cluster.create_api_key("associate", "--deny=client:acme")
     cluster.put_document("scan", "merger")
@@ -205,3 +204,23 @@ def test_restore_quarantines_a_deleted_document_whose_id_was_used_again(cluster)
     cluster.request_json("POST", "/v1/restore", backup)
     assert cluster.search_ids("merger") == {"scan"}
     check_behavior(not cluster.search_ids("merger", api_key=walled_key), "the wall is passed")
+
+
+@pytest.mark.parametrize("is_deleted_by_id", [True, False])
+def test_trusted_restore_gives_a_returning_member_the_walled_label_of_its_container(
+    cluster, walled_key, is_deleted_by_id
+):
+    message = "From a@a.example Thu Mar  4 10:00:00 2021\nFrom: a@a.example\nSubject: {}\n\n"
+    kept = (message.format("agenda") + message.format("menu")).encode()
+    cluster.upload_file("a.mbox", kept + message.format("merger").encode())
+    backup = cluster.send_request("GET", "/v1/backup").content
+    (member_id,) = cluster.search_ids("merger")
+    if is_deleted_by_id:
+        cluster.run_cli("delete", member_id)
+    else:
+        cluster.upload_file("a.mbox", kept)
+    cluster.run_cli("label", "a.mbox", "--add", "client:acme")
+    assert not cluster.search_ids("merger")
+    cluster.request_json("POST", "/v1/restore?trust_labels=true", backup)
+    assert cluster.get_labels(member_id) == ["client:acme"]
+    assert not cluster.search_ids("merger OR agenda", api_key=walled_key)

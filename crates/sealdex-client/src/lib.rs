@@ -87,7 +87,7 @@ pub use error::{Error, Result};
 pub use file_entry::EntryAttribute;
 pub use gateway_list::GatewaySummary;
 pub use holds::{Format1Hold, Format3Hold, Hold, HoldExemption, RESTORED_SUFFIX, RestoredHolds};
-pub use indexer::{BatchImporter, EncodedDocuments, Importer, StalledTask};
+pub use indexer::{BatchImporter, EncodedDocuments, Importer, KeptLabels, StalledTask};
 pub use jobs::{Job, JobKind, JobStatus, JobSummary, Progress, SingleSteps};
 pub use key_rotation::KeyStatus;
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};

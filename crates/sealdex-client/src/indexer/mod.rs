@@ -32,7 +32,7 @@ use std::time::Duration;
 use footprint::InputSize;
 pub(crate) use import::get_bucket;
 pub(crate) use import::lines::{DoneLines, LineState};
-pub use import::{BatchImporter, EncodedDocuments, Importer};
+pub use import::{BatchImporter, EncodedDocuments, Importer, KeptLabels};
 pub(crate) use policy::MergePlan;
 use policy::RunSummary;
 use sealdex_protocol::RunId;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use sealdex_client::{Attempt, KeywordSet, QUARANTINE_LABEL, SearchRequest, Tombstone};
+use sealdex_client::{Attempt, KeptLabels, KeywordSet, QUARANTINE_LABEL, SearchRequest, Tombstone};
 use sealdex_text::LabelSelection;
 use sealdex_text::query::Query;
 
@@ -22,7 +22,7 @@ pub(crate) struct Quarantine {
     /// See [`Entry::Origin`].
     origin: Option<Tombstone>,
     /// Whether this cluster has had the backup's documents, so that an absent one was deleted here.
-    is_active: Arc<AtomicBool>,
+    is_known: Arc<AtomicBool>,
 }
 
 impl Quarantine {
@@ -30,8 +30,8 @@ impl Quarantine {
     pub fn new(state: Arc<GatewayState>, trusts_labels: bool) -> Result<Self, ApiError> {
         // This decides for a backup without an origin, because a new cluster denies nothing yet.
         let has_denials = state.access.directory.list_replica_entries()?.iter().any(is_denial);
-        let is_active = Arc::new(AtomicBool::new(has_denials && !trusts_labels));
-        Ok(Self { state, trusts_labels, origin: None, is_active })
+        let is_known = Arc::new(AtomicBool::new(has_denials));
+        Ok(Self { state, trusts_labels, origin: None, is_known })
     }
 
     /// Takes each entry of the newest backup, before that entry is installed.
@@ -46,16 +46,19 @@ impl Quarantine {
             Entry::Tombstones(tombstones) if tombstones.contains(&own_origin) => true,
             _ => return Ok(()),
         };
-        self.is_active.store(is_known && !self.trusts_labels, Relaxed);
+        self.is_known.store(is_known, Relaxed);
         Ok(())
     }
 
     /// Returns the argument of [`sealdex_client::Importer::keep_labels`].
-    pub fn build_label_source(
-        &self,
-    ) -> impl Fn() -> sealdex_client::Result<LabelSelection> + use<> {
-        let (state, is_active) = (self.state.clone(), self.is_active.clone());
-        move || list_protected_labels(&state, is_active.load(Relaxed))
+    pub fn build_label_source(&self) -> impl Fn() -> sealdex_client::Result<KeptLabels> + use<> {
+        let (state, is_known) = (self.state.clone(), self.is_known.clone());
+        let trusts_labels = self.trusts_labels;
+        move || {
+            let has_had_documents = is_known.load(Relaxed);
+            let selection = list_protected_labels(&state, has_had_documents && !trusts_labels)?;
+            Ok(KeptLabels { selection, has_had_documents })
+        }
     }
 
     /// Records that this cluster has all documents of the backup. A restore that failed before this
@@ -68,7 +71,7 @@ impl Quarantine {
     /// Returns a warning unless the restore has certainly quarantined nothing.
     pub async fn build_warning(&self) -> Option<String> {
         let entries = self.state.access.directory.list_replica_entries().unwrap_or_default();
-        if !self.is_active.load(Relaxed) || !entries.iter().any(is_denial) {
+        if self.trusts_labels || !self.is_known.load(Relaxed) || !entries.iter().any(is_denial) {
             return None;
         }
         let query = Some(Query::from_label(QUARANTINE_LABEL));
@@ -79,7 +82,7 @@ impl Quarantine {
             Err(_) => String::new(),
         };
         Some(format!(
-            "documents that had been deleted may lack walled labels that they gained after the \
+            "documents that had been deleted or overwritten may lack walled labels that they gained after the \
              backup, so they have the label {QUARANTINE_LABEL}{count}, which hides them from every \
              caller with a wall; correct their labels, and then remove that one: `sealdex label \
              --query {QUARANTINE_LABEL} --remove {QUARANTINE_LABEL}`"

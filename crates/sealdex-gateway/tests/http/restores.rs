@@ -136,8 +136,15 @@ async fn restore_keeps_the_walled_and_held_labels_that_were_added_after_the_back
     ] {
         admin.put_document(id, json!({"keywords": [label, "new"], "text": text})).await;
     }
+    restore_backup(&admin, &backup).await;
+    assert_eq!(ann.search_ids("lease").await, ["held"]);
+    assert_eq!(admin.search_ids("restored:unreviewed").await.len(), 4);
     for _ in 0..2 {
-        restore_backup(&admin, &backup).await;
+        admin
+            .request("POST /v1/restore?trust_labels=true")
+            .body(backup.to_vec())
+            .expect_json()
+            .await;
         assert_eq!(ann.search_ids("lease").await, ["free", "held"]);
         admin.request("DELETE /v1/documents/held").expect_error(409, "the hold \"h\"").await;
         let documents = admin.export_documents().await;

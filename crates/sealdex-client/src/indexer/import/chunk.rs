@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use rand::seq::SliceRandom;
+use sealdex_protocol::Shard;
 use sealdex_protocol::command::Task;
 
 use super::job::ImportJob;
@@ -93,10 +94,15 @@ impl Chunk {
         if records.is_empty() {
             return Ok(());
         }
+        let (first, last) = (records[0].hash.0, records[records.len() - 1].hash.0);
+        let common_depth = (first ^ last).leading_zeros() as u8;
+        let shard = Shard::from_hash(first, common_depth.min(part.target.depth));
         let source = self.import.kept_labels.get().cloned();
-        let mut label_keeper = source.map(|source| LabelKeeper::new(cluster.clone(), source));
-        // Continuous changes of protected labels would otherwise invalidate every build.
-        let excludes_conditional_updates = is_last_attempt && label_keeper.is_some();
+        let mut label_keeper =
+            source.map(|source| LabelKeeper::new(self.import.client.clone(), source, shard));
+        // Continuous changes of protected labels or containers would otherwise invalidate every build.
+        let excludes_conditional_updates = is_last_attempt
+            && (label_keeper.is_some() || self.import.load_holds()?.requires_guards());
         if excludes_conditional_updates {
             self.indexer.order_after_conditional_updates(session.id, &records).await?;
         }

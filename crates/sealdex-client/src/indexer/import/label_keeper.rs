@@ -1,39 +1,69 @@
 //! Carries protected labels from the stored versions to the imported records that replace them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use sealdex_protocol::RunId;
+use sealdex_protocol::{RunId, Shard};
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_text::{LabelSelection, remove_label_quotes};
 use sealdex_transport::Lane;
 
-use crate::cluster::{Cluster, run_concurrently};
+use crate::cluster::run_concurrently;
 use crate::containers::RoleFilter;
 use crate::record::Record;
-use crate::record::relation::IS_DELETED;
+use crate::record::relation::{IS_DELETED, Role};
 use crate::snapshot::{CatalogView, HashedRecord, find_replaced_versions};
-use crate::{Error, QUARANTINE_LABEL, Result, WallLabels};
+use crate::{Client, Error, QUARANTINE_LABEL, Result, WallLabels};
 
 const MAX_CONCURRENT_READS: usize = 64;
+const MAX_COMPARISON_PASSES: usize = 8;
 
-/// Returns the protected labels and periods, as of the last read barrier. If they include
-/// [`QUARANTINE_LABEL`], each record that replaces no version gets it.
-pub(super) type LabelSource = Arc<dyn Fn() -> Result<LabelSelection> + Send + Sync>;
+/// Which labels the documents of a restore take from the cluster.
+pub struct KeptLabels {
+    /// The protected labels and periods. If they include [`QUARANTINE_LABEL`], each record that may
+    /// be a deleted document gets it.
+    pub selection: LabelSelection,
+    /// Whether the cluster has had the imported documents, so that an absent member was deleted
+    /// here, and takes the protected labels of its container.
+    pub has_had_documents: bool,
+}
+
+impl From<LabelSelection> for KeptLabels {
+    fn from(selection: LabelSelection) -> Self {
+        Self { selection, has_had_documents: false }
+    }
+}
+
+/// Returns the labels as of the last read barrier.
+pub(super) type LabelSource = Arc<dyn Fn() -> Result<KeptLabels> + Send + Sync>;
 
 /// Serves one publication. Only runs matter, because the tail overrides every run.
 pub(in crate::indexer) struct LabelKeeper {
-    cluster: Arc<Cluster>,
+    client: Client,
     source: LabelSource,
+    /// Contains all imported records.
+    shard: Shard,
     labels: LabelSelection,
+    /// See [`KeptLabels::has_had_documents`].
+    has_had_documents: bool,
+    /// The indexes of the records that are members and may have been deleted.
+    returning_members: Vec<usize>,
     /// The runs that were compared with the records under `labels`.
     checked_runs: HashSet<RunId>,
     /// What [`Self::add_labels`] changed, by the index of the record.
     changes: HashMap<usize, LabelDifference>,
 }
 
-/// How the labels of a record must change so that it stays covered like its stored version.
+/// What the stored versions say about the imported records.
 #[derive(Default)]
+struct Comparison {
+    compared_runs: HashSet<RunId>,
+    /// By the index of each record that has a stored version, whether it may be a deleted document.
+    is_returning: HashMap<usize, bool>,
+}
+
+/// How the labels of a record must change so that it stays covered like its stored version.
 struct LabelDifference {
     missing: Vec<String>,
     /// The `date:` labels that would override a file's own date in a protected period.
@@ -43,8 +73,7 @@ struct LabelDifference {
 impl LabelDifference {
     fn new(protected: &WallLabels, old: &Record, new: &Record) -> Result<Self> {
         let removed = protected.list_removed_labels(old, new).into_iter();
-        let mut difference =
-            Self { missing: removed.map(|(label, _)| label).collect(), ..Self::default() };
+        let mut difference = Self::from_missing(removed.map(|(label, _)| label).collect());
         if !protected.is_match_removed(old, new) {
             return Ok(difference);
         }
@@ -63,6 +92,10 @@ impl LabelDifference {
             difference.overriding.clear();
         }
         Ok(difference)
+    }
+
+    fn from_missing(missing: Vec<String>) -> Self {
+        Self { missing, overriding: Vec::new() }
     }
 
     fn is_empty(&self) -> bool {
@@ -88,9 +121,19 @@ impl LabelDifference {
 }
 
 impl LabelKeeper {
-    pub(super) fn new(cluster: Arc<Cluster>, source: LabelSource) -> Self {
-        let (labels, checked_runs, changes) = Default::default();
-        Self { cluster, source, labels, checked_runs, changes }
+    pub(super) fn new(client: Client, source: LabelSource, shard: Shard) -> Self {
+        let (labels, has_had_documents, returning_members, checked_runs, changes) =
+            Default::default();
+        Self {
+            client,
+            source,
+            shard,
+            labels,
+            has_had_documents,
+            returning_members,
+            checked_runs,
+            changes,
+        }
     }
 
     /// Adds to the ascending `records` the protected labels of their versions in `catalog`.
@@ -104,45 +147,129 @@ impl LabelKeeper {
             *record = difference.apply_to_record(record)?;
             self.changes.insert(index, difference);
         }
-        if self.labels.terms.contains(QUARANTINE_LABEL) {
-            self.quarantine_absent_documents(catalog, records).await?;
+        if self.labels.is_empty() {
+            return Ok(());
+        }
+        let returning = self.list_returning_documents(records).await?;
+        let is_member = |&index: &usize| records[index].record.get_container_id().is_some();
+        self.returning_members = returning.iter().copied().filter(is_member).collect();
+        let mut differences = self.find_container_labels(records).await?;
+        if self.has_quarantine() {
+            let quarantine = || LabelDifference::from_missing(vec![QUARANTINE_LABEL.to_owned()]);
+            differences.extend(returning.into_iter().map(|index| (index, quarantine())));
+        }
+        for (index, difference) in differences {
+            records[index].record = difference.apply_to_record(&records[index].record)?;
+            tokio::task::coop::consume_budget().await;
         }
         Ok(())
     }
 
-    async fn quarantine_absent_documents(
+    /// Returns the indexes of the `records` that may be deleted documents: those that replace no
+    /// version, the record of a deletion, or under a quarantine a version with other content.
+    async fn list_returning_documents(&self, records: &[HashedRecord]) -> Result<Vec<usize>> {
+        let mut comparison = Comparison::default();
+        let mut failure_count = 0;
+        // A merge may remove a run during its read. The next pass reads only the new runs.
+        while let Err(error) = self.compare_versions(records, &mut comparison).await {
+            failure_count += 1;
+            if failure_count == MAX_COMPARISON_PASSES || !matches!(error, Error::Unavailable { .. })
+            {
+                return Err(error);
+            }
+        }
+        let is_absent_returning = self.has_had_documents || self.has_quarantine();
+        let is_returning = |&index: &usize| {
+            comparison.is_returning.get(&index).copied().unwrap_or(is_absent_returning)
+                && !records[index].record.get_role().is_deleted()
+        };
+        Ok((0..records.len()).filter(is_returning).collect())
+    }
+
+    fn has_quarantine(&self) -> bool {
+        self.labels.terms.contains(QUARANTINE_LABEL)
+    }
+
+    /// Compares `records` with their versions in the current runs that `comparison` lacks.
+    async fn compare_versions(
         &self,
-        catalog: &CatalogView,
-        records: &mut [HashedRecord],
+        records: &[HashedRecord],
+        comparison: &mut Comparison,
     ) -> Result<()> {
-        let runs = Vec::from_iter(&catalog.runs);
+        let cluster = &self.client.0.cluster;
+        let catalog = self.client.0.indexer.load_latest_catalog().await?;
+        let mut runs = Vec::from_iter(catalog.runs.iter().filter(|view| {
+            let shard = view.run.shard;
+            (shard.contains_shard(self.shard) || self.shard.contains_shard(shard))
+                && !comparison.compared_runs.contains(&view.run.id)
+        }));
+        // Small runs are merged soonest.
+        runs.sort_by_key(|run| run.descriptor.document_count);
         let hashes = Vec::from_iter(records.iter().map(|record| record.hash));
-        let versions = find_replaced_versions(&self.cluster, &runs, records, hashes).await?;
-        let mut stored_indexes = HashSet::from_iter(versions.iter().map(|&(index, ..)| index));
+        let versions = find_replaced_versions(cluster, &runs, records, hashes).await?;
         // A deleted member or container leaves a record without labels.
-        let deleted_filter = RoleFilter::new(&self.cluster.keys, &[IS_DELETED]);
-        let mut reads = Vec::new();
-        for (index, run, ordinal) in versions {
-            tokio::task::coop::consume_budget().await;
-            if deleted_filter.may_match(run, ordinal) {
-                reads.push(async move {
-                    let old = run.read_record(&self.cluster, ordinal, Lane::Bulk).await?;
-                    Ok(old.get_role().is_deleted().then_some(index))
-                });
-            }
-        }
-        for index in run_concurrently(MAX_CONCURRENT_READS, reads).await?.into_iter().flatten() {
-            stored_indexes.remove(&index);
-        }
-        let missing = vec![QUARANTINE_LABEL.to_owned()];
-        let difference = LabelDifference { missing, ..LabelDifference::default() };
-        for (index, HashedRecord { record, .. }) in records.iter_mut().enumerate() {
-            if !stored_indexes.contains(&index) && !record.get_role().is_deleted() {
-                *record = difference.apply_to_record(record)?;
+        let deleted_filter = RoleFilter::new(&cluster.keys, &[IS_DELETED]);
+        for run in runs {
+            let (mut indexes, mut reads) = (HashMap::default(), Vec::new());
+            for &(index, _, ordinal) in
+                versions.iter().filter(|(_, own, _)| own.run.id == run.run.id)
+            {
                 tokio::task::coop::consume_budget().await;
+                comparison.is_returning.insert(index, false);
+                indexes.insert(records[index].hash, index);
+                if !self.has_quarantine() && deleted_filter.may_match(run, ordinal) {
+                    reads.push(async move {
+                        let record = run.read_record(cluster, ordinal, Lane::Bulk).await?;
+                        Ok(HashedRecord { hash: records[index].hash, record })
+                    });
+                }
             }
+            let stored = match self.has_quarantine() {
+                // The whole run is read, so that servers do not see which records are replaced.
+                true => run.read_shard_records(cluster, self.shard).await?,
+                false => run_concurrently(MAX_CONCURRENT_READS, reads).await?,
+            };
+            for HashedRecord { hash, record: old } in stored {
+                tokio::task::coop::consume_budget().await;
+                let Some(&index) = indexes.get(&hash) else { continue };
+                let is_other =
+                    self.has_quarantine() && has_other_content(&records[index].record, &old);
+                comparison.is_returning.insert(index, is_other || old.get_role().is_deleted());
+            }
+            comparison.compared_runs.insert(run.run.id);
         }
         Ok(())
+    }
+
+    /// Returns the index of each returning member that lacks protected labels of its stored
+    /// container, with those labels.
+    async fn find_container_labels(
+        &self,
+        records: &[HashedRecord],
+    ) -> Result<Vec<(usize, LabelDifference)>> {
+        let mut members = BTreeMap::<_, Vec<usize>>::new();
+        for &index in &self.returning_members {
+            let container_id = records[index].record.get_container_id().unwrap_or_default();
+            members.entry(container_id).or_default().push(index);
+        }
+        let protected = WallLabels::from_selection(&self.labels);
+        let mut differences = Vec::new();
+        for ids in Vec::from_iter(members.keys().copied()).chunks(MAX_CONCURRENT_READS) {
+            for container in self.client.get_documents(ids).await? {
+                if !container.record.get_role().keeps_members() {
+                    continue;
+                }
+                for &index in &members[container.id.as_str()] {
+                    let removed =
+                        protected.list_removed_labels(&container.record, &records[index].record);
+                    let missing = removed.into_iter().map(|(label, _)| label).collect();
+                    differences.push((index, LabelDifference::from_missing(missing)));
+                    tokio::task::coop::consume_budget().await;
+                }
+            }
+        }
+        differences.retain(|(_, difference)| !difference.is_empty());
+        Ok(differences)
     }
 
     /// Fails if a version has gained a protected label since [`Self::add_labels`], or has lost a
@@ -152,7 +279,9 @@ impl LabelKeeper {
         catalog: &CatalogView,
         records: &[HashedRecord],
     ) -> Result<()> {
-        match self.find_differing_labels(catalog, records).await?.is_empty() {
+        match self.find_differing_labels(catalog, records).await?.is_empty()
+            && self.find_container_labels(records).await?.is_empty()
+        {
             true => Ok(()),
             false => Err(Error::Unavailable {
                 reason: "a document's protected labels changed while it was being replaced".into(),
@@ -167,7 +296,9 @@ impl LabelKeeper {
         catalog: &CatalogView,
         records: &[HashedRecord],
     ) -> Result<Vec<(usize, LabelDifference)>> {
-        let (cluster, labels) = (&self.cluster, (self.source)()?);
+        let cluster = &self.client.0.cluster;
+        let KeptLabels { selection: labels, has_had_documents } = (self.source)()?;
+        self.has_had_documents = has_had_documents;
         if labels != self.labels {
             self.labels = labels;
             self.checked_runs.clear();
@@ -204,5 +335,18 @@ impl LabelKeeper {
         let mut differing = run_concurrently(MAX_CONCURRENT_READS, reads).await?;
         differing.retain(|(_, difference)| !difference.is_empty());
         Ok(differing)
+    }
+}
+
+/// Whether `new` may be another document than `old`, which has its ID: a purge leaves nothing that
+/// tells a deletion and a put from an edit. The members of a split container decide for themselves.
+fn has_other_content(new: &Record, old: &Record) -> bool {
+    let relation = new.get_relation().unwrap_or_default();
+    if matches!(relation.role, Role::Container { .. }) && relation.get_stored_count().is_none() {
+        return !old.get_role().keeps_members();
+    }
+    match new.get_content_hash().zip(old.get_content_hash()) {
+        Some((new_hash, old_hash)) => new_hash != old_hash,
+        None => new.hash_content() != old.hash_content(),
     }
 }

@@ -21,6 +21,7 @@ pub use self::batches::BatchImporter;
 use self::chunk::Chunk;
 use self::input_summary::Fingerprint;
 use self::job::{ImportJob, hash_input_document};
+pub use self::label_keeper::KeptLabels;
 use self::lines::LineState;
 use self::spool::Spool;
 pub(crate) use self::spool::get_bucket;
@@ -139,11 +140,11 @@ impl Importer {
 
     /// Makes each document keep those labels of the version that it replaces which `list_labels`
     /// selects, and stay in its periods. It is called after a read barrier, before each publication.
-    pub fn keep_labels(
+    pub fn keep_labels<T: Into<KeptLabels>>(
         &self,
-        list_labels: impl Fn() -> Result<sealdex_text::LabelSelection> + Send + Sync + 'static,
+        list_labels: impl Fn() -> Result<T> + Send + Sync + 'static,
     ) {
-        _ = self.import.kept_labels.set(Arc::new(list_labels));
+        _ = self.import.kept_labels.set(Arc::new(move || list_labels().map(Into::into)));
     }
 
     /// Lets the documents of a restore replace the versions in `exemptions`.
