@@ -3,7 +3,7 @@
 //! This runs after the request has read its documents. It writes the record of each container that
 //! it checks, so the guard of the update fails if the members have changed since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use sealdex_text::query::Query;
@@ -12,10 +12,21 @@ use super::queries::{build_member_query, select_members};
 use super::replacement::{RelatedRecords, adapt_delete, adapt_put};
 use crate::holds::HoldTable;
 use crate::record::Record;
-use crate::record::relation::{IS_UNREAD, ROLE_TERMS, Relation, Role};
+use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED, IS_UNREAD, ROLE_TERMS, Relation, Role};
 use crate::snapshot::{HashedRecord, LoggedOperation};
 use crate::update::{LabelChange, Records};
 use crate::{Client, Error, Restriction, Result};
+
+/// The versions of some containers.
+#[derive(Default, PartialEq)]
+pub(crate) struct ContainerVersions(BTreeSet<[u8; 16]>);
+
+impl ContainerVersions {
+    fn add_records(&mut self, records: &[Record]) {
+        let containers = records.iter().filter(|record| record.get_role().keeps_members());
+        self.0.extend(containers.map(Record::compute_version_hash));
+    }
+}
 
 impl Client {
     /// Call this before any of `records` is stored.
@@ -29,7 +40,12 @@ impl Client {
     }
 
     /// Adapts the `records` of a bulk import to the containers and members that they replace.
-    pub(crate) async fn adapt_imported_records(&self, records: &mut [HashedRecord]) -> Result<()> {
+    /// Returns those containers, for [`Self::check_replaced_containers`].
+    pub(crate) async fn adapt_imported_records(
+        &self,
+        records: &mut [HashedRecord],
+    ) -> Result<ContainerVersions> {
+        let mut containers = ContainerVersions::default();
         let cluster = &self.0.cluster;
         self.prepare_related_puts(Vec::from_iter(records.iter().map(|new| &new.record))).await?;
         let holds = self.0.holds.load_table(cluster)?;
@@ -37,6 +53,7 @@ impl Client {
         {
             let hashes = Vec::from_iter(records.iter().map(|new| new.hash));
             let replaced = self.read_marked_records(&hashes, &ROLE_TERMS).await?;
+            containers.add_records(&replaced);
             let hash_record =
                 |old: Record| (cluster.keys.hash_document_id(old.get_header().id), old);
             let replaced = Records::from_iter(replaced.into_iter().map(hash_record));
@@ -54,7 +71,31 @@ impl Client {
                 tokio::task::coop::consume_budget().await;
             }
         }
-        Ok(())
+        Ok(containers)
+    }
+
+    /// Fails unless the containers that `records` replace are still `expected`, so that the part
+    /// is built again: its pending changes lead only from those versions to the imported ones.
+    pub(crate) async fn check_replaced_containers(
+        &self,
+        records: &[HashedRecord],
+        expected: &ContainerVersions,
+    ) -> Result<()> {
+        if !self.0.holds.load_table(&self.0.cluster)?.requires_guards() {
+            return Ok(());
+        }
+        let mut actual = ContainerVersions::default();
+        for records in records.chunks(MAX_BATCH_OPERATIONS) {
+            let hashes = Vec::from_iter(records.iter().map(|new| new.hash));
+            let terms = [IS_CONTAINER, IS_UNEXPANDED];
+            actual.add_records(&self.read_marked_records(&hashes, &terms).await?);
+        }
+        match actual == *expected {
+            true => Ok(()),
+            false => Err(Error::Unavailable {
+                reason: "a container changed while it was being replaced".into(),
+            }),
+        }
     }
 
     /// Turns the deletes among `operations` into the records that they store, and adds the

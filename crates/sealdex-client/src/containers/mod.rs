@@ -17,6 +17,7 @@ mod replacement;
 mod split;
 
 pub use access::{ContentAccess, DocumentRole};
+pub(crate) use commit::ContainerVersions;
 pub(crate) use deletions::MemberDeletions;
 pub use queries::build_member_query;
 pub(crate) use queries::{

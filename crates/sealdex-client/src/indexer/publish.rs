@@ -21,6 +21,7 @@ use crate::Result;
 use crate::cluster::{
     ObjectWriter, POLL_INTERVAL, Payload, SessionGuard, retry_operation, run_blocking,
 };
+use crate::containers::ContainerVersions;
 use crate::holds::ImportHoldCheck;
 use crate::packs::check_uploads;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
@@ -40,6 +41,8 @@ pub(crate) struct PendingPublication {
     pub(super) replaces: Replaced,
     pub(super) import: Option<(Arc<ImportJob>, PendingPart)>,
     pub(super) label_keeper: Option<LabelKeeper>,
+    /// The containers to which the records of `import` were adapted.
+    pub(super) replaced_containers: ContainerVersions,
     /// Whether [`Indexer::order_after_conditional_updates`] has run for `session`.
     pub(super) excludes_conditional_updates: bool,
 }
@@ -60,6 +63,7 @@ impl PendingPublication {
             replaces,
             import: None,
             label_keeper: None,
+            replaced_containers: ContainerVersions::default(),
             excludes_conditional_updates: false,
         }
     }
@@ -119,6 +123,8 @@ impl Indexer {
             let has_replacements = deletions.iter().any(|(_, ordinals)| !ordinals.is_empty());
             let mut required_setting = None;
             if let Some(((job, _), holds)) = import {
+                let containers = &pending.replaced_containers;
+                job.client.check_replaced_containers(imported_records, containers).await?;
                 if has_replacements {
                     job.check_content(imported_records, &omitted).await?;
                 } else {

@@ -190,3 +190,28 @@ async fn members_move_with_their_labels_and_deletions() {
     let result = move_files(&client, &[("y", "x")]).await;
     assert!(matches!(result, Err(Error::HeldMember { .. })), "{result:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_removes_from_members_a_label_that_their_container_gains_during_the_build() {
+    let (_servers, client) = start_cluster(1).await;
+    add_container(&client, "box", "one two", "lease").await;
+    let importer = client.begin_import().await.unwrap();
+    let (labeler, call_count) = (client.clone(), AtomicUsize::new(0));
+    // The second call is between the build and its publication.
+    importer.keep_labels(move || {
+        if call_count.fetch_add(1, Relaxed) == 1 {
+            let change = change_labels(&labeler, "box", "late", "");
+            tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(change));
+        }
+        Ok(sealdex_text::LabelSelection::default())
+    });
+    let mut body = Body::from_extracted_file("box".into(), Bytes::from("new"), Default::default());
+    body.mark_as_container(None);
+    finish_import(importer, vec![Document { body, ..create_document("box", "all") }]).await;
+    let mut split = open_split(&client, "box").await;
+    store_members(&mut split, &split_words("one two three"), "lease").await.unwrap();
+    split.finish(true).await.unwrap();
+    assert_eq!(client.get_document("box").await.unwrap().unwrap().keywords, ["all"]);
+    assert_eq!(search_ids(&client, "all").await.len(), 3);
+    assert!(search_ids(&client, "late").await.is_empty());
+}

@@ -111,7 +111,7 @@ impl Chunk {
         if let Some(keeper) = &mut label_keeper {
             keeper.add_labels(&catalog, &mut records).await?;
         }
-        self.import.client.adapt_imported_records(&mut records).await?;
+        let replaced_containers = self.import.client.adapt_imported_records(&mut records).await?;
         self.import.load_holds()?.keep_held_analyses(cluster, &catalog, &mut records).await?;
         drop(catalog);
         let (line_versions, records) = run_blocking(64 * records.len(), move || {
@@ -134,6 +134,7 @@ impl Chunk {
         let streamed = self.streamed.iter().flat_map(|stored| &stored.packs);
         pending.contents.packs.extend(select_uploads(records, streamed.chain(&content_uploads)));
         pending.label_keeper = label_keeper;
+        pending.replaced_containers = replaced_containers;
         pending.excludes_conditional_updates = excludes_conditional_updates;
         let buckets = part.buckets.start as u8..=(part.buckets.end - 1) as u8;
         pending.import =

@@ -40,7 +40,7 @@ pub(in crate::indexer) struct PartPlan {
 }
 
 pub(in crate::indexer) struct ImportJob {
-    pub(super) client: Client,
+    pub(in crate::indexer) client: Client,
     pub(super) job: Arc<Job>,
     pub(super) fence: RepeatFence,
     pub(super) position: Mutex<InputPosition>,
