@@ -128,7 +128,8 @@ pub(crate) fn build_range_term(name: &str, value: &str) -> Term {
 
 /// Whether `term` is one of the [terms of ranges](crate::list_range_terms).
 pub fn is_range_term(term: &str) -> bool {
-    term.starts_with('R')
+    // A label's name is never empty, and `R:` starts the term of a document's role.
+    term.starts_with('R') && !term.starts_with("R:")
 }
 
 /// Whether `keyword` has a form that a word of a text can have.
