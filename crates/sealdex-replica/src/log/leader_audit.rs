@@ -14,6 +14,7 @@ use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
 
 use super::Log;
+use super::leader_state::DisputedClaim;
 use super::quorum::has_majority;
 use super::verified_sync::{VerifiedSync, Violation};
 use crate::tasks::{OPERATION_TIMEOUT, POLL_INTERVAL};
@@ -148,18 +149,37 @@ impl Log {
         let others = replies.iter().filter(|reply| reply.witness.server.number != number);
         let (earlier, later): (Vec<_>, Vec<_>) =
             others.partition(|reply| reply.witness.term < term);
-        let (earlier, membership) = (list_numbers(earlier), self.get_membership());
-        // Without a state, or during a change, the voters of that term are not known.
-        if !membership.is_changing() && has_majority(&membership, |other| earlier.contains(&other))
-        {
-            self.context.quarantine_server(
-                number,
-                format_args!("it claims term {term}, in which no majority has voted"),
-            );
-        } else if self.has_state() || earlier.len() <= later.len() {
+        let claim = DisputedClaim { term, earlier_numbers: list_numbers(earlier) };
+        if !self.has_state() && claim.earlier_numbers.len() > later.len() {
+            self.leader.avoid_server(number, DEPOSITION_PERIOD);
+        }
+        if !claim.earlier_numbers.is_empty() {
+            self.audit.findings.lock().disputed_claims.insert(number, claim);
+        }
+        self.resolve_disputed_claims();
+    }
+
+    /// Quarantines each server that claims a term in which no majority has voted. Without a state,
+    /// the voters are not known, so the claims are kept.
+    pub(super) fn resolve_disputed_claims(&self) {
+        if !self.has_state() {
             return;
         }
-        self.leader.avoid_server(number, DEPOSITION_PERIOD);
+        let membership = self.get_membership();
+        // The lock is held so that no caller returns before another has quarantined its claims.
+        for (number, claim) in self.audit.findings.lock().disputed_claims.drain() {
+            let DisputedClaim { term, earlier_numbers } = claim;
+            // During a change, the voters of that term are not known.
+            if !membership.is_changing()
+                && has_majority(&membership, |other| earlier_numbers.contains(&other))
+            {
+                self.context.quarantine_server(
+                    number,
+                    format_args!("it claims term {term}, in which no majority has voted"),
+                );
+                self.leader.avoid_server(number, DEPOSITION_PERIOD);
+            }
+        }
     }
 
     /// Compares `sync` with what the servers stated `before` it, and with what they state now.
@@ -171,6 +191,8 @@ impl Log {
         let Witness { server, term, head, .. } = sync.leader;
         let membership = sync.predict_membership(&self.replica.read());
         let mut after = self.poll_digests(&membership, head.index).await;
+        // An audit that began before the first state has only asked the seeds so far.
+        self.check_claimed_term(server.number, term, &after);
         // A server in a later term knows a later leader, which is not this one's fault.
         after.retain(|reply| reply.witness.term <= term && reply.witness.leader.is_some());
         let ahead = before

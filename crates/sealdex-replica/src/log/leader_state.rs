@@ -1,5 +1,6 @@
 //! Which server the client takes for the leader, and what it has found wrong with leaders.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -61,6 +62,15 @@ pub(super) struct Findings {
     pub replicated: Option<ChainHead>,
     /// When a leader was last deposed for its silence.
     pub silence_time: Option<Instant>,
+    /// The claims that were disputed before the first state named the voters, by the claimant's number.
+    pub disputed_claims: foldhash::HashMap<u16, DisputedClaim>,
+}
+
+/// A server's claim to lead in `term`.
+pub(super) struct DisputedClaim {
+    pub term: u64,
+    /// The other servers that have stated an earlier term since.
+    pub earlier_numbers: HashSet<u16>,
 }
 
 impl LeaderAudit {

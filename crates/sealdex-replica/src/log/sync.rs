@@ -149,12 +149,17 @@ impl Log {
             self.barriers.record_index(state.index);
         };
         let observe_state = |state: &LogState| self.update_feed.observe_state(state);
-        sync.apply_to_replica(
+        let is_first_state = !self.has_state();
+        let result = sync.apply_to_replica(
             &self.replica,
             || self.head_file.get_head(),
             observe_state,
             record_state,
-        )
+        );
+        if is_first_state {
+            self.resolve_disputed_claims();
+        }
+        result
     }
 
     async fn verify_reply(

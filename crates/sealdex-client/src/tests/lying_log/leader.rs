@@ -209,13 +209,10 @@ async fn operator_removes_a_leader_that_refuses_every_proposal() {
     wait_until(async || try_search(&reader).await).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn follower_that_claims_the_highest_term_does_not_pass_for_the_leader() {
-    let Scenario { servers, writer, .. } = Scenario::start(3).await;
-    let leader = wait_for_leader_index(&writer).await;
-    let liar = (leader + 1) % 3;
-    let addresses = servers.seeds();
-    let mut reply = fetch_whole_state(&servers, &writer).await;
+/// Makes a follower answer each sync as the leader of the highest term, and returns its index.
+async fn claim_the_highest_term(servers: &InProcessCluster, writer: &Client) -> usize {
+    let liar = (wait_for_leader_index(writer).await + 1) % 3;
+    let mut reply = fetch_whole_state(servers, writer).await;
     reply.leader.server.number = liar as u16 + 1;
     reply.leader.leader = Some(liar as u16 + 1);
     reply.leader.term = u64::MAX;
@@ -231,6 +228,31 @@ async fn follower_that_claims_the_highest_term_does_not_pass_for_the_leader() {
             Box::new(|result| *result = Ok(Response::Synced(reply)))
         })),
     );
+    liar
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn claim_that_is_disputed_before_the_first_state_ends_in_a_quarantine() {
+    let Scenario { servers, writer, .. } = Scenario::start(3).await;
+    let liar_number = claim_the_highest_term(&servers, &writer).await as u16 + 1;
+    let (cluster, _shutdown) =
+        Cluster::start(&create_config(&servers), Default::default()).unwrap();
+    wait_until(async || {
+        cluster.log.wait_for_discovery().await;
+        cluster.log.get_leader_number() == Some(liar_number)
+    })
+    .await;
+    cluster.log.audit_leader().await;
+    assert!(!cluster.log.has_state());
+    wait_until(async || cluster.run_barrier().await.is_ok()).await;
+    assert!(cluster.context.is_quarantined(liar_number));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follower_that_claims_the_highest_term_does_not_pass_for_the_leader() {
+    let Scenario { servers, writer, .. } = Scenario::start(3).await;
+    let liar = claim_the_highest_term(&servers, &writer).await;
+    let addresses = servers.seeds();
     let config = ClientConfig { seeds: vec![addresses[liar].clone()], ..create_config(&servers) };
     let (cluster, _shutdown) = Cluster::start(&config, Default::default()).unwrap();
     wait_until(async || cluster.run_barrier().await.is_ok()).await;
