@@ -51,7 +51,7 @@ The checker of histories rejected 118 of 120 altered ones; both others lacked on
 | 5 | A gateway with a copy of another's data directory, and one old server disk | The same | directed schedules | the same |
 | 6 | An old disk undoes an update that no gateway has seen | The server that had applied it refuses the leader until `node accept-loss` | reading | [open](../bugs/open/unacknowledged-update-blocks-server.md) |
 | 7 | A retry without `Sealdex-Log-Index` after 4,096 other jobs | 409 instead of 200. Nothing applies | reading | a documented limit |
-| 8 | A power loss just after `node revoke-gateway`, which also loses a server | The others wait for the revoked gateway, because a restart forgets that the revocation was applied. They did not after 10 s | directed schedules | [open](../bugs/open/recovery-waits-for-revoked-gateway.md). It is a refusal that `node accept-loss` is meant for |
+| 8 | A power loss just after `node revoke-gateway`, which also loses a server | The others wait for the revoked gateway, because a restart forgets that the revocation was applied. They did not after 10 s | directed schedules | [fixed](../bugs/fixed/log/recovery-waits-for-revoked-gateway.md) |
 
 The scripts of finds 1 to 5 pass on `6cf602fb`. No random campaign found 1, 4 or 5: each needs two rare events on one document or one write.
 

@@ -73,6 +73,26 @@ def test_delete_survives_old_disk_while_its_witnesses_are_down(cluster, director
     assert wait_until(lambda: cluster.get_status_code("GET", "/v1/documents/memo") == 404)
 
 
+def test_majority_restarts_without_a_gateway_that_was_just_revoked(start_cluster):
+    cluster = start_cluster(3, 2)
+    revoked = cluster.gateways[1]
+
+    def list_revoked_ids():
+        gateways = cluster.get_status()["gateways"]
+        return [gateway["id"] for gateway in gateways if gateway["url"] == revoked["url"]]
+
+    assert wait_until(list_revoked_ids)
+    cluster.put_document("memo", "lease")
+    (gateway_id,) = list_revoked_ids()
+    cluster.kill_process(revoked)
+    cluster.run_cli("node", "revoke-gateway", gateway_id)
+    for process in [*cluster.servers, cluster.gateway]:
+        cluster.kill_process(process)
+    for process in [*cluster.servers[:2], cluster.gateway]:
+        cluster.restart_process(process)
+    assert wait_until(lambda: cluster.get_status_code("GET", "/v1/documents/memo") == 200, 60)
+
+
 @known_bug("unacknowledged-update-blocks-server")
 def test_server_with_an_unacknowledged_update_rejoins(cluster, directory):
     cluster.put_document("memo", "lease")

@@ -1,10 +1,14 @@
 //! Changes to the cluster's servers and gateways.
 
+use std::time::Duration;
+
 use sealdex_protocol::command::{Command, MembershipCommand, Rejection};
 use sealdex_protocol::membership::MemberState;
+use sealdex_protocol::message::Request;
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{KeyFingerprint, ServerAddress, codec};
+use sealdex_transport::Lane;
 
 use crate::attempt::{Attempt, Guard};
 use crate::{Client, Error, Result};
@@ -12,6 +16,7 @@ use crate::{Client, Error, Result};
 /// Each attempt without an idempotency key writes this setting, which invalidates the command of
 /// every earlier one.
 const ATTEMPTS_SETTING: &str = "membership-attempts";
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Client {
     /// See [`Attempt::add_server`].
@@ -74,7 +79,27 @@ impl Attempt {
             let reason = "names the gateway that received this request: send it to another one";
             return Err(Error::from_input("id", reason));
         }
-        self.change_membership(MembershipCommand::RevokeGateway(id)).await
+        self.change_membership(MembershipCommand::RevokeGateway(id)).await?;
+        self.wait_for_snapshots().await;
+        Ok(())
+    }
+
+    /// Has each server that is up write a snapshot with the last command, without which a restart
+    /// forgets that it was applied. A server that fails to does so later, as the log orders.
+    async fn wait_for_snapshots(&self) {
+        let cluster = self.get_cluster();
+        let Ok(()) = cluster.run_barrier().await else { return };
+        let (request, membership) =
+            (Request::Purge { index: cluster.get_index() }, cluster.get_membership());
+        let calls = membership.members.iter().filter(|member| !member.is_down).map(|member| {
+            cluster.context.connections.call(
+                &member.address,
+                Lane::Bulk,
+                &request,
+                SNAPSHOT_TIMEOUT,
+            )
+        });
+        futures::future::join_all(calls).await;
     }
 
     /// Starts removing a server, which must keep running until the change is done.
