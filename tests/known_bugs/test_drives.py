@@ -101,7 +101,6 @@ def test_deleted_file_that_is_edited_and_moved_during_an_upgrade_stays_deleted(
     check_behavior(not revived_ids, revived_ids)
 
 
-@known_bug("printed-command-drops-labels")
 @pytest.mark.usefixtures("walled_key")
 @pytest.mark.parametrize("has_backup_file", [False, True])
 def test_printed_command_keeps_the_labels_of_an_edited_file(cluster, directory, has_backup_file):

@@ -21,6 +21,7 @@ use super::relations::Relations;
 use super::rules::{DirectoryPolicy, extend_labels};
 
 const VANISHED_FILE_EVIDENCE: &str = "a vanished file has, and no rule covers this directory";
+const MAX_PRINTED_FORMER_FILES: usize = 4;
 
 /// The labels of one file, and those that it must not lack.
 #[derive(Default)]
@@ -28,6 +29,15 @@ pub(super) struct LabelChoice {
     pub labels: Vec<String>,
     /// Each with a clause that says where it was seen.
     requirements: Vec<(ProtectedLabel, String)>,
+    /// The vanished files with protected labels of which it may be an edited version.
+    former_files: Vec<FormerFile>,
+}
+
+struct FormerFile {
+    id: String,
+    protected_labels: Vec<ProtectedLabel>,
+    /// The options of `sealdex add` that give the file all labels of the document `id`.
+    options: String,
 }
 
 impl LabelChoice {
@@ -53,9 +63,26 @@ impl LabelChoice {
             BTreeSet::from_iter(self.iter_missing().map(|(label, _)| quote_label(label)));
         let options = String::from_iter(keywords.iter().map(|label| format!(" --keyword {label}")));
         let (label, path) = (quote_label(first), quote_path(&file.path));
+        let former_files = self.former_files.iter().filter(|former| {
+            former.protected_labels.iter().any(|label| !has_label(&self.labels, label))
+        });
+        let former_commands = String::from_iter(former_files.take(MAX_PRINTED_FORMER_FILES).map(
+            |FormerFile { id, options, .. }| {
+                format!(
+                    "`sealdex add {path}{options}` if it is an edited version of {id:?}, or else "
+                )
+            },
+        ));
+        let hint = match former_commands.is_empty() && self.depends_on_vanished_files() {
+            true => {
+                "; if it is a vanished file, pass --moved-from ID instead, which keeps all its labels"
+            }
+            false => "",
+        };
         Some(format!(
-            "it would lack the walled or held label {label}, which {evidence}; run `sealdex add \
-             {path}{options}`, or `sealdex add {path} --allow-missing-labels` if that does not apply"
+            "it would lack the walled or held label {label}, which {evidence}; run \
+             {former_commands}`sealdex add {path}{options}`, or `sealdex add {path} \
+             --allow-missing-labels` if that does not apply{hint}"
         ))
     }
 }
@@ -180,17 +207,32 @@ impl LabelChooser<'_> {
         }
         if self.has_new_content(index) && !matches!(matching.origins[index], Origin::Copied(_)) {
             for (entry, feature) in self.relations.list_former_versions(changed, policy.has_rule) {
-                let mut evidence = format!("a vanished file with its {feature} has");
-                if let Some(document) = &entry.document {
-                    evidence += &format!(
-                        " (if it is that file, pass --moved-from {})",
-                        quote_word(&document.id)
-                    );
-                }
+                let evidence = format!("a vanished file with its {feature} has");
                 choice.require_labels(self.list_protected(entry), &evidence);
+                if let Some(document) = &entry.document
+                    && choice.former_files.iter().all(|former| former.id != document.id)
+                {
+                    choice.former_files.push(self.describe_former_file(index, document));
+                }
             }
         }
         choice
+    }
+
+    /// If another file continues `document`, that one takes its ID, so the labels are spelled out.
+    fn describe_former_file(&self, index: usize, document: &EntryDocument) -> FormerFile {
+        let Relations { evidence, matching, .. } = self.relations;
+        let EntryDocument { id, keywords, .. } = document;
+        let is_kept = |label: &&String| {
+            self.protected_labels.contains(*label)
+                || !is_label_replaced(label, keywords, &self.policies[index].labels)
+        };
+        let format_option = |label: &String| format!(" --keyword={}", quote_word(label));
+        let options = match matching.successors.contains_key(&evidence.entries_by_id[id]) {
+            true => keywords.iter().filter(is_kept).map(format_option).collect(),
+            false => format!(" --moved-from {}", quote_word(id)),
+        };
+        FormerFile { id: id.clone(), protected_labels: self.select_protected(keywords), options }
     }
 
     /// Returns the labels that the file takes from the document of the entry `origin`.
