@@ -50,7 +50,6 @@ def test_public_message_inherits_no_label_of_a_walled_copy(cluster, directory, w
     check_behavior(len(visible_ids) == 2, visible_ids)
 
 
-@known_bug("unreadable-name-blocks-deletions")
 @pytest.mark.parametrize("is_link", [False, True])
 def test_unreadable_name_does_not_block_deletions(cluster, directory, is_link):
     drive = directory / "drive"
@@ -122,3 +121,25 @@ def test_printed_command_keeps_the_labels_of_an_edited_file(cluster, directory, 
     labels = cluster.get_labels(path)
     assert labels and "client:acme" in labels, result.stderr
     check_behavior("status:final" in labels, labels)
+
+
+def test_file_with_an_invalid_name_keeps_the_document_that_it_may_continue(cluster, directory):
+    drive = directory / "drive"
+    create_file(drive / "kept.txt", "lease")
+    path = create_file(drive / "resume.txt", "career")
+    cluster.run_cli("add", drive, "--sync")
+    # A copy has another birth time, so only its bytes identify it.
+    create_file(drive / os.fsdecode(b"r\xe9sum\xe9.txt"), "career")
+    path.unlink()
+    result = cluster.try_cli("add", drive, "--sync", "--delete")
+    assert "it may be a file that failed" in result.stderr
+    assert cluster.get_labels(path) == []
+
+
+def test_skipped_pipe_no_longer_fails(cluster, directory):
+    drive = create_file(directory / "drive/kept.txt", "lease").parent
+    os.mkfifo(drive / "pipe")
+    (command,) = re.findall(r"`sealdex (add [^`]*--skip)`", cluster.try_cli("add", drive).stderr)
+    cluster.run_cli(*shlex.split(command))
+    for _ in range(2):
+        cluster.run_cli("add", drive, "--sync", "--delete")

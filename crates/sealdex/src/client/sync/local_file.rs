@@ -73,10 +73,14 @@ pub(super) fn build_file_state(metadata: &Metadata, listing_depth: usize) -> Fil
 
 /// Returns the SHA-256 and the length of the file at `path`.
 pub(super) fn hash_file(path: &Path) -> std::io::Result<(String, u64)> {
-    let mut file = std::fs::File::open(path)?;
+    hash_bytes(std::fs::File::open(path)?)
+}
+
+/// Returns the SHA-256 and the length of `input`.
+pub(super) fn hash_bytes(mut input: impl Read) -> std::io::Result<(String, u64)> {
     let mut hasher = digest::Context::new(&SHA256);
     let (mut buffer, mut byte_count) = ([0; 64 << 10], 0);
-    while let length @ 1.. = file.read(&mut buffer)? {
+    while let length @ 1.. = input.read(&mut buffer)? {
         hasher.update(&buffer[..length]);
         byte_count += length as u64;
     }

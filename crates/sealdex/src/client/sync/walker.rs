@@ -7,16 +7,18 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use sealdex_api::{Drive, FileEntry, digest_path, hash_text};
+use sealdex_api::{Drive, FileEntry, FileStatus, digest_path, hash_text};
 use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_FILE_NAME_BYTES, MAX_ID_BYTES};
 
 use super::differences::{Comparison, Differences, ListedFile, ListedTree, is_file_expected};
 use super::entries::EntryCursor;
 use super::listing_depth::get_depth;
-use super::local_file::{LocalFile, build_file_state};
+use super::local_file::{LocalFile, build_file_state, hash_bytes, hash_file};
 use super::marker::is_marker_name;
 use super::positions::{Position, resolve_child, resolve_file_link};
 use super::registration::register_link_target;
+use super::registry::quote_path;
+use super::report::Outcome;
 use super::session::Session;
 use super::siblings::SiblingLabels;
 use super::surroundings::find_surrounding_labels;
@@ -111,7 +113,11 @@ impl Tree {
 
 impl Walker<'_, '_> {
     async fn visit_given_file(&mut self, path: &Path, position: &Position) -> Result<()> {
-        match path.metadata() {
+        let metadata = path.metadata();
+        if self.session.options.skip && is_special_file(&metadata) {
+            return self.skip_special_file(path, position);
+        }
+        match metadata {
             Ok(_)
                 if path.file_name().and_then(|name| name.to_str()).is_some_and(is_marker_name) => {}
             Ok(metadata) => {
@@ -119,6 +125,20 @@ impl Walker<'_, '_> {
                 self.visit_file(path.to_owned(), directory, &metadata, is_link, Vec::new()).await?;
             }
             Err(error) => self.record_read_error(path, &error.into()),
+        }
+        Ok(())
+    }
+
+    /// Records a link without a target, a pipe or a device like an empty file.
+    fn skip_special_file(&mut self, path: &Path, position: &Position) -> Result<()> {
+        let mut file =
+            self.describe_file(path, Rc::new(position.clone()), &path.symlink_metadata()?);
+        match check_names(&file) {
+            Ok(()) => {
+                file.set_hash(hash_bytes(std::io::empty())?);
+                self.comparison.differences.files.insert(file.source.clone(), file);
+            }
+            Err(error) => self.session.report.record_failure(path, &error),
         }
         Ok(())
     }
@@ -214,17 +234,31 @@ impl Walker<'_, '_> {
             self.skip_entries(|path| path < child_digest, true).await?;
             let path = child.path();
             let is_link = child.file_type().is_ok_and(|file_type| file_type.is_symlink());
-            match if is_link { path.metadata() } else { child.metadata() } {
-                Ok(metadata) if metadata.is_dir() => {
+            let metadata = if is_link { path.metadata() } else { child.metadata() };
+            let is_directory = metadata.as_ref().is_ok_and(Metadata::is_dir);
+            let mut entries = Vec::new();
+            while !is_directory
+                && let Some(entry) =
+                    self.cursor.pop_entry_if(|key| key.path == child_digest).await?
+            {
+                entries.push(entry);
+            }
+            match metadata {
+                Err(error) if error.kind() == ErrorKind::NotFound && !is_link => {
+                    let differences = &mut self.comparison.differences;
+                    entries.into_iter().for_each(|entry| differences.add_missing_entry(entry));
+                }
+                // Entries under the path show that the link has led to a directory since its skip.
+                _ if is_special_file(&metadata)
+                    && is_skipped(&entries)
+                    && !self.has_entries_under(child_digest).await? =>
+                {
+                    self.session.report.record_outcome(&path, Outcome::PreviouslyDeleted);
+                }
+                Ok(_) if is_directory => {
                     Box::pin(self.visit_subdirectory(tree, path, child_digest, is_link)).await?;
                 }
                 Ok(metadata) => {
-                    let mut entries = Vec::new();
-                    while let Some(entry) =
-                        self.cursor.pop_entry_if(|key| key.path == child_digest).await?
-                    {
-                        entries.push(entry);
-                    }
                     siblings.add_file(&entries);
                     for entry in entries.iter().filter(|entry| is_file_expected(&entry.state)) {
                         self.min_recorded_depth =
@@ -235,10 +269,14 @@ impl Walker<'_, '_> {
                             .await?;
                     }
                 }
-                Err(error) if error.kind() == ErrorKind::NotFound && !is_link => {}
                 Err(error) => {
-                    let advice =
-                        if is_link { "; mount the link's target, or remove the link" } else { "" };
+                    let advice = match is_link {
+                        true => format!(
+                            "; mount the link's target, remove the link, or run `sealdex add {} --skip`",
+                            quote_path(&path)
+                        ),
+                        false => String::new(),
+                    };
                     self.record_read_error(&path, &anyhow!("{error}{advice}"));
                     self.skip_entries(|path| path.starts_with(child_digest), false).await?;
                 }
@@ -332,60 +370,105 @@ impl Walker<'_, '_> {
         entries: Vec<FileEntry>,
     ) -> Result<()> {
         if !metadata.is_file() {
-            self.session.report.record_failure(&path, &"not a regular file; move it off the drive");
+            let error = format!(
+                "not a regular file; move it off the drive, or run `sealdex add {} --skip`",
+                quote_path(&path)
+            );
+            self.session.report.record_failure(&path, &error);
             return Ok(());
         }
-        match self.describe_file(&path, directory, metadata, is_link).await {
-            Ok(file) if file.length > MAX_CONTENT_BYTES => {
-                let error = anyhow!("the file exceeds the limit of {MAX_CONTENT_BYTES} bytes");
-                self.session.report.record_failure(&path, &error);
-                self.comparison.differences.rejected_files.push(file);
+        let mut file = self.describe_file(&path, directory, metadata);
+        if let Err(error) = check_names(&file) {
+            return self.reject_named_file(file, &error).await;
+        }
+        if is_link {
+            let directory = (*file.directory).clone();
+            match resolve_file_link(&mut self.session.registry, directory, &path).await {
+                Ok(directory) => file.directory = Rc::new(directory),
+                Err(error) => {
+                    self.record_read_error(&path, &error);
+                    return Ok(());
+                }
             }
-            Ok(file) => {
-                let remainder = file.get_name_digest() % VERIFICATION_PERIOD;
-                let is_verified = self.verified_remainder == Some(remainder);
-                let listed = ListedFile { file, entries, is_verified };
-                self.comparison.add_file(self.session, listed).await?;
+        }
+        if file.length > MAX_CONTENT_BYTES {
+            let error = anyhow!("the file exceeds the limit of {MAX_CONTENT_BYTES} bytes");
+            self.session.report.record_failure(&path, &error);
+            self.comparison.differences.rejected_files.push(file);
+            return Ok(());
+        }
+        let remainder = file.get_name_digest() % VERIFICATION_PERIOD;
+        let is_verified = self.verified_remainder == Some(remainder);
+        self.comparison.add_file(self.session, ListedFile { file, entries, is_verified }).await
+    }
+
+    /// Fails a `file` whose path cannot be an ID. Its bytes show which vanished files it may be.
+    async fn reject_named_file(
+        &mut self,
+        mut file: LocalFile,
+        error: &anyhow::Error,
+    ) -> Result<()> {
+        let path = file.path.clone();
+        match tokio::task::spawn_blocking(move || hash_file(&path)).await? {
+            Ok(hash) => {
+                file.set_hash(hash);
+                self.session.report.record_failure(&file.path, error);
+                let differences = &mut self.comparison.differences;
+                differences.rejected_files.push(file);
+                // No label was chosen for it, so it may be any protected file in an edited version.
+                differences.depends_on_vanished_files = true;
             }
-            Err(error) => self.record_read_error(&path, &error),
+            Err(_) => self.record_read_error(&file.path, error),
         }
         Ok(())
     }
 
-    async fn describe_file(
-        &mut self,
+    /// The ID and the source are valid only if [`check_names`] passes.
+    fn describe_file(
+        &self,
         path: &Path,
-        mut directory: Rc<Position>,
+        directory: Rc<Position>,
         metadata: &Metadata,
-        is_link: bool,
-    ) -> Result<LocalFile> {
-        let registry = &mut self.session.registry;
-        let spelling = path
-            .to_str()
-            .context("the path is not valid UTF-8, so it cannot be an ID; rename the file")?;
+    ) -> LocalFile {
+        let spelling = path.to_string_lossy();
         let source = directory.source.clone() + spelling.rsplit('/').next().unwrap_or_default();
-        let id = registry.build_id(&source).filter(|_| directory.is_in_drive);
-        let id = id.unwrap_or_else(|| spelling.to_owned());
-        ensure!(id.len() <= MAX_ID_BYTES, "its ID exceeds the limit of {MAX_ID_BYTES} bytes");
-        ensure!(
-            source.len() <= MAX_FILE_NAME_BYTES,
-            "its source exceeds the limit of {MAX_FILE_NAME_BYTES} bytes"
-        );
-        if is_link {
-            directory = Rc::new(resolve_file_link(registry, (*directory).clone(), path).await?);
-        }
+        let id = self.session.registry.build_id(&source).filter(|_| directory.is_in_drive);
         let path_digest = digest_path(&source);
-        Ok(LocalFile {
+        LocalFile {
             state: build_file_state(metadata, self.listing_depth.min(path_digest.len())),
             path: path.to_owned(),
             length: metadata.len(),
-            id,
+            id: id.unwrap_or_else(|| spelling.into_owned()),
             source,
             path_digest,
             directory,
             ..LocalFile::default()
-        })
+        }
     }
+}
+
+fn check_names(LocalFile { path, id, source, .. }: &LocalFile) -> Result<()> {
+    path.to_str().context("the path is not valid UTF-8, so it cannot be an ID; rename the file")?;
+    ensure!(id.len() <= MAX_ID_BYTES, "its ID exceeds the limit of {MAX_ID_BYTES} bytes");
+    ensure!(
+        source.len() <= MAX_FILE_NAME_BYTES,
+        "its source exceeds the limit of {MAX_FILE_NAME_BYTES} bytes"
+    );
+    Ok(())
+}
+
+/// Whether `metadata`, which follows links, is that of a link without a target, a pipe or a device.
+fn is_special_file(metadata: &std::io::Result<Metadata>) -> bool {
+    match metadata {
+        Ok(metadata) => !metadata.is_file() && !metadata.is_dir(),
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    }
+}
+
+/// Whether the `entries` of a path say that `--skip` has left it without a document.
+fn is_skipped(entries: &[FileEntry]) -> bool {
+    entries.iter().any(|entry| entry.state.status == FileStatus::Skipped)
+        && entries.iter().all(|entry| !entry.has_document)
 }
 
 /// Returns the children of `directory` except its marker, sorted by the digests of their names.
