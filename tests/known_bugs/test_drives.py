@@ -68,7 +68,6 @@ def test_unreadable_name_does_not_block_deletions(cluster, directory, is_link):
     check_behavior(cluster.get_labels(vanished) is None, result.stderr)
 
 
-@known_bug("first-spelling-after-upgrade-sets-ids")
 def test_first_add_after_an_upgrade_keeps_the_prefix_of_ids(start_cluster, directory):
     cluster, drive_name = start_upgraded_cluster(start_cluster, directory)
     subdirectory = directory / "drive/hr"

@@ -281,3 +281,10 @@ pub struct FindDrivesBody {
     /// Compared with the path of each location, on any host.
     pub paths: Vec<String>,
 }
+
+impl FileState {
+    /// Whether no `add` of this release has seen the file, as after an upgrade or an import.
+    pub fn is_unlisted(&self) -> bool {
+        (self.birth_time, self.modification_time) == (0, 0)
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! | Stage | Modules |
 //! |---|---|
-//! | Find the source of each directory | `marker`, `registry`, `positions`, `registration` |
+//! | Find the source of each directory | `marker`, `registry`, `id_prefix`, `positions`, `registration` |
 //! | Join the files with their entries, and keep the differences | `walker`, `differences` |
 //! | Get the entries that bear on those | `evidence`, `prober`, `rules` |
 //! | Decide, without I/O | `matching`, `relations`, `actions`, `labels`, `plan` |
@@ -14,6 +14,7 @@ mod drive_command;
 mod entries;
 mod evidence;
 mod executor;
+mod id_prefix;
 mod labels;
 mod listing_depth;
 mod local_file;

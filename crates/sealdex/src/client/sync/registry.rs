@@ -9,6 +9,7 @@ use sealdex_api::{
     Drive, DriveList, DriveLocation, ErrorCode, FindDrivesBody, hash_text, iter_source_directories,
 };
 
+use super::id_prefix::choose_id_prefix;
 use super::marker::{has_marker, read_marker, write_marker};
 use crate::client::GatewayClient;
 use crate::client::error::has_error_code;
@@ -172,9 +173,13 @@ impl<'a> Registry<'a> {
         if known.is_some_and(|known| known.path == path && known.has_marker == has_marker) {
             return Ok(());
         }
+        let id_prefix = match self.build_id(name) {
+            Some(id_prefix) => id_prefix,
+            None => choose_id_prefix(self.gateway, name, format_directory(spelling)).await?,
+        };
         let mut drive = stored.cloned().unwrap_or_else(|| Drive {
             name: name.to_owned(),
-            id_prefix: self.build_id(name).unwrap_or_else(|| format_directory(spelling)),
+            id_prefix,
             ..Drive::default()
         });
         let is_same_directory =

@@ -81,9 +81,11 @@ impl VanishedFiles {
             }
             if let Some(document) = find_deletable_document(entry, differences) {
                 let is_confirmed = entry.state.status == FileStatus::Gone;
-                let is_unseen = (entry.state.birth_time, entry.state.modification_time) == (0, 0);
-                let unmoved_labels =
-                    if is_unseen { entry.protected_labels.clone() } else { Vec::new() };
+                let unmoved_labels = if entry.state.is_unlisted() {
+                    entry.protected_labels.clone()
+                } else {
+                    Vec::new()
+                };
                 let (document, path) = (document.clone(), entry.path.clone());
                 vanished.documents.push(VanishedDocument {
                     document,
