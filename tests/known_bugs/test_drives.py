@@ -35,7 +35,6 @@ def start_upgraded_cluster(start_cluster, directory):
     return cluster, source.removesuffix("notice.txt")
 
 
-@known_bug("public-message-inherits-wall")
 def test_public_message_inherits_no_label_of_a_walled_copy(cluster, directory, walled_key):
     drive = directory / "drive"
     create_file(drive / "first/inbox.mbox", build_mailbox("circular", "agenda"))
@@ -48,6 +47,14 @@ def test_public_message_inherits_no_label_of_a_walled_copy(cluster, directory, w
     assert len(cluster.search_ids("agenda OR offer OR menu", api_key=walled_key)) == 2
     visible_ids = cluster.search_ids("circular", api_key=walled_key)
     check_behavior(len(visible_ids) == 2, visible_ids)
+    # Once no public copy is stored, the next one inherits, as does a message that never had one.
+    for name in ["first", "second"]:
+        (drive / name / "inbox.mbox").unlink()
+        create_file(drive / name / "note.txt", name)
+    cluster.run_cli("add", drive, "--sync", "--delete", "--expected-count=2")
+    create_file(drive / "third/copy.mbox", build_mailbox("circular", "offer", "lunch"))
+    cluster.run_cli("add", drive, "--sync")
+    assert len(cluster.search_ids("circular OR offer OR lunch", api_key=walled_key)) == 1
 
 
 @pytest.mark.parametrize("is_link", [False, True])

@@ -10,6 +10,7 @@ mod backlog;
 mod change;
 mod commit;
 mod completeness;
+mod copies;
 mod deletions;
 mod moves;
 mod queries;

@@ -148,9 +148,14 @@ impl<'a> Splitter<'a> {
             group.iter().map(|member| (member.key.clone(), hex::encode(member.content_hash)));
         let members = Vec::from_iter(members);
         let find_origins = move || {
-            Vec::from_iter(members.iter().map(|(key, sha256)| evidence.find_origin(key, sha256)))
+            let origins = members.iter().map(|(key, sha256)| evidence.find_origin(key, sha256));
+            (Vec::from_iter(origins), members, evidence)
         };
-        self.user.run_blocking(find_origins).await
+        let (mut origins, members, evidence) = self.user.run_blocking(find_origins).await?;
+        for (member, origin) in members.iter().zip(&mut origins) {
+            evidence.exempt_public_copy(&self.state.client, member, origin).await?;
+        }
+        Ok(origins)
     }
 
     async fn load_body(

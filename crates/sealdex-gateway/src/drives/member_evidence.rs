@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use sealdex_api::{FileEntry, FileStatus, hash_labels};
-use sealdex_client::{ContainerSplit, QUARANTINE_LABEL};
+use sealdex_client::{Client, ContainerSplit, QUARANTINE_LABEL, StoredDocument};
 
 use super::evidence::{EMPTY_FILE_SHA256, Evidence};
 use super::protected_hashes::ProtectedHashes;
@@ -18,6 +18,8 @@ pub(crate) struct MemberOrigin {
     /// Whether someone has deleted an equal document.
     pub is_deleted: bool,
     pub protected_labels: Vec<String>,
+    /// Those of `protected_labels` that equal members only have from their containers.
+    container_labels: Vec<String>,
 }
 
 /// The entries at one index, for the members of one container.
@@ -78,13 +80,14 @@ impl MemberEvidence {
 
         let list_protected = |entry: &FileEntry| protected.select_hashes(&entry.label_hashes);
         let has_name = |hash: u64| self.container_hashes.iter().any(|own| own >> 48 == hash >> 48);
-        let mut hashes = BTreeSet::new();
+        let (mut hashes, mut container_hashes) = (BTreeSet::new(), BTreeSet::new());
         for entry in &members {
             // One message is in the mailboxes of several people, each with its own `custodian:`.
-            let is_own = entry.key.id_hash == 0;
-            hashes.extend(
-                list_protected(entry).into_iter().filter(|&hash| is_own || !has_name(hash)),
-            );
+            match entry.key.id_hash {
+                0 => hashes.extend(list_protected(entry)),
+                _ => container_hashes
+                    .extend(list_protected(entry).into_iter().filter(|&hash| !has_name(hash))),
+            }
         }
         // As for a file, a copy needs no label if an equal document has none, or if the container has
         // another of the same name.
@@ -99,7 +102,35 @@ impl MemberEvidence {
         hashes.retain(|hash| !self.container_hashes.contains(hash));
         // A hash in a period or a range does not give its label.
         let find_label = |hash| protected.find_label(hash).map_or(QUARANTINE_LABEL, String::as_str);
-        let labels = BTreeSet::from_iter(hashes.into_iter().map(find_label));
-        MemberOrigin { is_deleted, protected_labels: labels.into_iter().map(Into::into).collect() }
+        let [own, others] = [hashes, container_hashes]
+            .map(|hashes| BTreeSet::from_iter(hashes.into_iter().map(find_label)));
+        MemberOrigin {
+            is_deleted,
+            protected_labels: own.union(&others).map(|&label| label.into()).collect(),
+            container_labels: others.difference(&own).map(|&label| label.into()).collect(),
+        }
+    }
+
+    /// Removes from `origin` the labels of other containers if a stored equal member has no protected
+    /// label, as for a circular in a walled and a public mailbox. An entry outlives its member, so
+    /// only a search shows that.
+    pub async fn exempt_public_copy(
+        &self,
+        client: &Client,
+        (key, sha256): &(String, String),
+        origin: &mut MemberOrigin,
+    ) -> Result<(), ApiError> {
+        if origin.container_labels.is_empty() {
+            return Ok(());
+        }
+        let is_public = |member: &StoredDocument| {
+            self.evidence.protected.select_hashes(&hash_labels(&member.keywords)).is_empty()
+                && member.keywords.iter().all(|label| label != QUARANTINE_LABEL)
+        };
+        let members = client.list_equal_members(key, sha256, &origin.container_labels).await?;
+        if members.iter().any(is_public) {
+            origin.protected_labels.retain(|label| !origin.container_labels.contains(label));
+        }
+        Ok(())
     }
 }

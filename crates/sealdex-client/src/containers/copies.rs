@@ -1,0 +1,43 @@
+//! Finds the stored members that equal a member of another file.
+
+use sealdex_text::query::Query;
+
+use super::access::build_request;
+use crate::file_entry::digest_member_path;
+use crate::record::relation::{IS_MEMBER, MEMBER_SEPARATOR};
+use crate::{Client, Restriction, Result, SearchRequest, StoredDocument};
+
+/// Other members can have the words of the name, but only copies have the hash in that of a message.
+const MAX_CANDIDATES: usize = 16;
+const MAX_NAME_WORDS: usize = 16;
+
+impl Client {
+    /// Returns some of the members that have the name of `key`, equal the member with that key and
+    /// the hexadecimal `sha256`, and have neither one of `excluded_labels` nor an inherited wall.
+    pub async fn list_equal_members(
+        &self,
+        key: &str,
+        sha256: &str,
+        excluded_labels: &[String],
+    ) -> Result<Vec<StoredDocument>> {
+        // A further copy in one container has a number, such as ` (2)`.
+        let name = key.rsplit('/').next().and_then(|name| name.split(" (").next());
+        let words = name.unwrap_or_default().split(|next: char| !next.is_alphanumeric());
+        let words = words.filter(|word| !word.is_empty()).take(MAX_NAME_WORDS);
+        let mut parts = Vec::from_iter(words.map(Query::from_keyword));
+        parts.push(Query::from_term(IS_MEMBER));
+        parts.push(!Query::any(excluded_labels.iter().map(|label| Query::from_label(label))));
+        let request = build_request(Query::all(parts), &Restriction::default());
+        let request = SearchRequest { limit: Some(MAX_CANDIDATES), skip_count: true, ..request };
+        let ids = self.search(request).await?.collect_ids().await?;
+        let mut members = self.get_documents(&ids).await?;
+        let path = digest_member_path(key, sha256);
+        members.retain(|StoredDocument { id, record, content_hash, .. }| {
+            record.get_container_id().zip(*content_hash).is_some_and(|(container_id, hash)| {
+                let key = &id[container_id.len() + MEMBER_SEPARATOR.len()..];
+                digest_member_path(key, &hex::encode(hash)) == path
+            }) && record.get_relation().is_some_and(|relation| relation.inherited_walls.is_empty())
+        });
+        Ok(members)
+    }
+}
