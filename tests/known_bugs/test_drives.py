@@ -89,16 +89,22 @@ def test_first_add_after_an_upgrade_keeps_the_prefix_of_ids(start_cluster, direc
     check_behavior(document_id == "drive/hr/new.txt", document_id)
 
 
-@known_bug("deleted-file-returns-after-upgrade")
+@pytest.mark.parametrize(
+    "name",
+    [
+        "deleted.txt",
+        pytest.param("renamed.txt", marks=known_bug("renamed-deleted-file-returns-after-upgrade")),
+    ],
+)
 def test_deleted_file_that_is_edited_and_moved_during_an_upgrade_stays_deleted(
-    start_cluster, directory
+    start_cluster, directory, name
 ):
     cluster, drive_name = start_upgraded_cluster(start_cluster, directory)
     cluster.run_cli("drive", "attach", drive_name, "drive", cwd=directory)
     path = directory / "drive/clients/Acme/lease/deleted.txt"
     # The fixture's other deleted.txt has a walled label, which would refuse this name.
     cluster.run_cli("wall", "remove", "client")
-    write_file(path.rename(directory / "drive/hr/deleted.txt"), "expunged draft, edited")
+    write_file(path.rename(directory / "drive/hr" / name), "expunged draft, edited")
     create_file(directory / "drive/hr/new.txt", "sabbatical")
     result = cluster.try_cli("add", "drive", "--sync", cwd=directory)
     assert cluster.search_ids("sabbatical") == {"drive/hr/new.txt"}, result.stderr

@@ -156,6 +156,21 @@ pub struct FindEntriesResponse {
     pub entries: Vec<FoundEntry>,
     /// The documents with the IDs of the files, with or without an entry.
     pub documents: Vec<EntryDocument>,
+    /// The other files with the name of a file whose documents were deleted under an earlier release.
+    /// Only for a caller without restrictions.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deleted_names: Vec<DeletedName>,
+}
+
+/// A deleted file of an earlier release, which did not record its birth time.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeletedName {
+    /// The source of the requested file with the same name.
+    pub source: String,
+    /// The source of the directory that was added, and that contains both at any depth.
+    pub directory: String,
+    /// The last 32 bits of the hash of the deleted file's source.
+    pub source_hash: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -101,11 +101,15 @@ impl EntryReader {
         body: FindEntriesBody,
     ) -> Result<FindEntriesResponse, ApiError> {
         let ids = Vec::from_iter(body.files.iter().map(|file: &FileQuery| file.id.clone()));
-        let files = self
-            .shared
-            .inspect_evidence(move |evidence| evidence.find_related(&body.files, &body.keys));
-        let mut response = FindEntriesResponse::default();
-        for ResolvedEntry { entry, document } in self.resolve_files(files.await?).await? {
+        let is_restricted = !self.restriction.is_empty();
+        let inspection = self.shared.inspect_evidence(move |evidence| {
+            let files = body.files.iter().filter(|_| !is_restricted);
+            let names = files.flat_map(|file| evidence.list_deleted_names(&file.source)).collect();
+            (evidence.find_related(&body.files, &body.keys), names)
+        });
+        let (files, deleted_names) = inspection.await?;
+        let mut response = FindEntriesResponse { deleted_names, ..FindEntriesResponse::default() };
+        for ResolvedEntry { entry, document } in self.resolve_files(files).await? {
             if document.is_some() || self.restriction.is_empty() {
                 let keywords = document.as_ref().map_or(&[][..], |document| &document.keywords);
                 let protected_labels =

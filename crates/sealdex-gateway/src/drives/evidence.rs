@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use sealdex_api::{
-    ContentDigest, EntryKey, FileEntry, FileQuery, FileState, FileStatus, LABEL_MARKER,
-    digest_path, hash_directory_identity, hash_label_identity, hash_text, hash_time_identity,
-    iter_name_identities,
+    ContentDigest, DeletedName, EntryKey, FileEntry, FileQuery, FileState, FileStatus,
+    LABEL_MARKER, digest_path, hash_directory_identity, hash_label_identity, hash_text,
+    hash_time_identity, iter_name_identities, iter_source_directories,
 };
 use sealdex_client::{EntryAttribute, FileEntries, RecordedFile};
 
@@ -144,12 +144,31 @@ impl Evidence {
         Some((list_names(common), subdirectory.is_some()))
     }
 
+    /// Returns what [`sealdex_api::FindEntriesResponse::deleted_names`] describes.
+    pub fn list_deleted_names(&self, source: &str) -> Vec<DeletedName> {
+        let identities = iter_source_directories(source).zip(iter_name_identities(source));
+        let names = identities.flat_map(|(directory, (origin_key, _))| {
+            let hashes = self.iter_other_origins(origin_key, source).take(MAX_SIMILAR_ENTRIES);
+            hashes.map(|source_hash| DeletedName {
+                source: source.to_owned(),
+                directory: directory.to_owned(),
+                source_hash,
+            })
+        });
+        names.collect()
+    }
+
+    /// Iterates over the source hashes under `origin_key`, except that of `source`.
+    fn iter_other_origins(&self, origin_key: u64, source: &str) -> impl Iterator<Item = u32> {
+        let origins = self.entries.list_fingerprint_values(origin_key).into_iter();
+        origins.map(|origin| origin as u32).filter(|&hash| hash != hash_text(source) as u32)
+    }
+
     /// Returns the labels of the other files with the name of `source` whose documents were deleted
     /// under an earlier release. Of their paths, only that name is known.
     fn list_released_names(&self, source: &str) -> impl Iterator<Item = RecordedFile> {
         let identities = iter_name_identities(source).filter(|&(origin_key, _)| {
-            let mut origins = self.entries.list_fingerprint_values(origin_key).into_iter();
-            origins.any(|origin| origin as u32 != hash_text(source) as u32)
+            self.iter_other_origins(origin_key, source).next().is_some()
         });
         identities.flat_map(|(_, id_hash)| {
             let path = Vec::from_iter(digest_path(source).pop());

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_api::{
-    EntryDocument, EntryKey, FileQuery, FileState, FileStatus, FindEntriesBody, FoundEntry,
-    PathDigest, ProtectedLabel,
+    DeletedName, EntryDocument, EntryKey, FileQuery, FileState, FileStatus, FindEntriesBody,
+    FoundEntry, PathDigest, ProtectedLabel, iter_source_directories,
 };
 
 use super::differences::{Differences, is_file_expected};
@@ -75,6 +75,9 @@ pub(super) struct Evidence {
     pub entries: Vec<KnownEntry>,
     /// The documents with the IDs of `files`.
     pub documents: HashMap<String, EntryDocument>,
+    /// The sources of the `files` with the name of a file that has not been seen since an earlier
+    /// release deleted its document.
+    pub sources_with_deleted_names: HashSet<String>,
     pub entries_by_id: HashMap<String, usize>,
     entries_by_path: HashMap<PathDigest, Vec<usize>>,
 }
@@ -87,7 +90,8 @@ impl Evidence {
         prober: &mut Prober,
     ) -> Result<Self> {
         let files = Vec::from_iter(std::mem::take(&mut differences.files).into_values());
-        let (found_entries, documents) = fetch_entries(session, &files, differences).await?;
+        let (found_entries, documents, deleted_names) =
+            fetch_entries(session, &files, differences).await?;
         let files_by_path: HashMap<_, _> =
             files.iter().map(|file| (&file.path_digest, file)).collect();
         let files_by_id: HashMap<_, _> = files.iter().map(|file| (&file.id, file)).collect();
@@ -135,7 +139,8 @@ impl Evidence {
                 is_listed,
             });
         }
-        Ok(Self { documents, ..Self::new(files, entries) })
+        let sources_with_deleted_names = select_unseen_names(session, deleted_names, &entries);
+        Ok(Self { documents, sources_with_deleted_names, ..Self::new(files, entries) })
     }
 
     pub fn new(files: Vec<LocalFile>, entries: Vec<KnownEntry>) -> Self {
@@ -203,11 +208,28 @@ fn is_alias(file: &LocalFile, document: &EntryDocument) -> bool {
     directory.is_some_and(|directory| file.directory.aliases.iter().any(|alias| alias == directory))
 }
 
+/// Returns the sources of those `names` whose deleted files are not at their paths. The first
+/// synchronization of a name's directory gives its file an entry or finds it gone, which ends this.
+fn select_unseen_names(
+    session: &Session,
+    mut names: Vec<DeletedName>,
+    entries: &[KnownEntry],
+) -> HashSet<String> {
+    let present = entries.iter().filter(|entry| entry.presence == Presence::Present);
+    let present_hashes: HashSet<_> = present.map(|entry| entry.key.id_hash as u32).collect();
+    names.retain(|name| {
+        !present_hashes.contains(&name.source_hash)
+            && iter_source_directories(&name.directory)
+                .all(|directory| session.registry.get_sync_count(directory) == 0)
+    });
+    names.into_iter().map(|name| name.source).collect()
+}
+
 async fn fetch_entries(
     session: &Session<'_>,
     files: &[LocalFile],
     differences: &Differences,
-) -> Result<(Vec<FoundEntry>, HashMap<String, EntryDocument>)> {
+) -> Result<(Vec<FoundEntry>, HashMap<String, EntryDocument>, Vec<DeletedName>)> {
     let build_query = |file: &LocalFile, id: &String| FileQuery {
         source: file.source.clone(),
         id: id.clone(),
@@ -230,7 +252,9 @@ async fn fetch_entries(
     let requests = futures::stream::iter(file_requests.chain(key_requests));
     let mut replies = requests.map(send_request).buffered(MAX_CONCURRENT_REQUESTS);
     let (mut entries, mut documents) = (BTreeMap::new(), HashMap::new());
+    let mut deleted_names = Vec::new();
     while let Some(reply) = replies.try_next().await? {
+        deleted_names.extend(reply.deleted_names);
         for found in reply.entries {
             // The records of an earlier release can share a key.
             let FoundEntry { entry, document, .. } = &found;
@@ -245,5 +269,5 @@ async fn fetch_entries(
     let mut ids = HashSet::new();
     let is_distinct =
         |found: &FoundEntry| found.document.as_ref().is_none_or(|own| ids.insert(own.id.clone()));
-    Ok((entries.into_values().filter(is_distinct).collect(), documents))
+    Ok((entries.into_values().filter(is_distinct).collect(), documents, deleted_names))
 }
