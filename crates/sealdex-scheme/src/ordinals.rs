@@ -121,6 +121,27 @@ impl OrdinalSet {
         }
     }
 
+    /// Appends the ordinals from `start` to `output`, until that has at least `min_length`. Returns
+    /// the next start, unless it has reached the end.
+    pub fn copy_ordinals(
+        &self,
+        start: u32,
+        min_length: usize,
+        output: &mut Vec<u32>,
+    ) -> Option<u32> {
+        match self {
+            Self::Sparse(ordinals) => {
+                let later = &ordinals[ordinals.partition_point(|&ordinal| ordinal < start)..];
+                let count = later.len().min(min_length.saturating_sub(output.len()));
+                output.extend_from_slice(&later[..count]);
+                later.get(count).copied()
+            }
+            Self::Dense(bits) => {
+                dispatch!(Level::new(), _ => copy_set_bits(bits.as_slice(), start, min_length, output))
+            }
+        }
+    }
+
     /// Keeps the ordinals that satisfy `is_kept`, without a branch on it.
     #[inline(always)]
     pub fn retain_ordinals(&mut self, mut is_kept: impl FnMut(u32) -> bool) {
@@ -224,6 +245,41 @@ impl OrdinalSet {
 #[inline(always)]
 fn count_set_bits(blocks: &[Block]) -> usize {
     blocks.iter().fold(0, |sum, block| sum + block.count_ones() as usize)
+}
+
+#[inline(always)]
+fn copy_set_bits(
+    blocks: &[Block],
+    start: u32,
+    min_length: usize,
+    output: &mut Vec<u32>,
+) -> Option<u32> {
+    /// The bits of a block are written this many at a time, so that few branches depend on their number.
+    const GROUP_LENGTH: usize = 4;
+    let mut length = output.len();
+    let mut mask = Block::MAX << (start % Block::BITS);
+    let mut later = (start / Block::BITS..).zip(blocks.get((start / Block::BITS) as usize..)?);
+    while length < min_length
+        && let Some((index, &block)) = later.next()
+    {
+        if output.len() < length + Block::BITS as usize {
+            output.resize(2 * length + Block::BITS as usize, 0);
+        }
+        let mut block = block & std::mem::replace(&mut mask, Block::MAX);
+        let groups = output[length..][..Block::BITS as usize].as_chunks_mut::<GROUP_LENGTH>().0;
+        length += block.count_ones() as usize;
+        for group in groups {
+            for ordinal in group {
+                *ordinal = index * Block::BITS + block.trailing_zeros();
+                block &= block.wrapping_sub(1);
+            }
+            if block == 0 {
+                break;
+            }
+        }
+    }
+    output.truncate(length);
+    later.next().map(|(index, _)| start.max(index * Block::BITS))
 }
 
 #[inline(always)]
@@ -361,6 +417,11 @@ mod tests {
                 assert_eq!(actual.is_empty(), expected.is_empty());
                 assert!(actual.iter_from(0).eq(expected.iter().copied()));
                 assert!(actual.iter_from(start).eq(expected.range(start..).copied()));
+                let (mut copied, mut next_start) = (Vec::new(), Some(start));
+                while let Some(start) = next_start {
+                    next_start = actual.copy_ordinals(start, copied.len() + 100, &mut copied);
+                }
+                assert!(copied.iter().eq(expected.range(start..)));
             }
         }
     }

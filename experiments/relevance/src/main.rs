@@ -10,8 +10,7 @@ use cpu_time::ProcessTime;
 use rand::prelude::*;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::ranking::{
-    PartialIndex, Presence, RankedTerm, RankingIndex, Score, Scorer, Statistics, TopSelector,
-    encode_ranking_index,
+    Presence, RankedTerm, RankingEncoder, RankingIndex, Score, Scorer, Statistics, TopSelector,
 };
 use sealdex_text::Analyzer;
 use sealdex_text::term::Field;
@@ -47,12 +46,19 @@ fn read_texts(path: &str) -> anyhow::Result<Vec<Text>> {
 }
 
 fn build_index(texts: &[Text]) -> RankingIndex {
+    let (mut words, mut numbers) = (Vec::new(), HashMap::new());
+    let rows = Vec::from_iter(texts.iter().map(|text| {
+        Vec::from_iter(text.iter_words().map(|word| {
+            *numbers.entry(word).or_insert_with(|| {
+                words.push(word);
+                words.len() as u32 - 1
+            })
+        }))
+    }));
     let (start, text_count) = (ProcessTime::now(), texts.len() as u32);
-    let part = PartialIndex::new(0..text_count, |ordinal| {
-        let text = &texts[ordinal as usize];
-        Some((text.iter_words(), &text.1[..]))
-    });
-    let bytes = encode_ranking_index(vec![part]);
+    let encoder = RankingEncoder::new(words.len() as u32, |number| words[number as usize]);
+    let get_text = |ordinal: u32| (&rows[ordinal as usize][..], &texts[ordinal as usize].1[..]);
+    let bytes = encoder.encode_parts(vec![encoder.analyze_texts(0..text_count, get_text)]);
     println!(
         "{text_count} texts: {:.1} us and {} bytes each, {} of them in the dictionary",
         start.elapsed().as_secs_f64() * 1e6 / f64::from(text_count),
@@ -78,7 +84,8 @@ fn main() -> anyhow::Result<()> {
         for _ in 0..QUERY_COUNT {
             let text = texts.choose(rng).context("the file is empty")?;
             let words = text.iter_words().choose_multiple(rng, word_count);
-            let sets = words.iter().map(|word| OrdinalSet::from_ordinals(&postings[word], text_count));
+            let sets =
+                words.iter().map(|word| OrdinalSet::from_ordinals(&postings[word], text_count));
             let sets = Vec::from_iter(sets);
             let mut matches = OrdinalSet::from_union(&sets, text_count);
             let presences = Vec::from_iter(sets.into_iter().map(|set| match is_conjunction {

@@ -9,7 +9,7 @@ use sealdex_protocol::catalog::{Run, SegmentLayout};
 use sealdex_scheme::facets::{FacetIndex, NameCipher, encode_facet_section, expand_facet_section};
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::Ordinals;
-use sealdex_scheme::ranking::{PartialIndex, RankingIndex, encode_ranking_index};
+use sealdex_scheme::ranking::{RankingIndex, encode_ranking_index};
 use sealdex_scheme::resident::{KeywordList, ResidentIndex, encode_resident_index};
 use sealdex_scheme::segment::{AttachmentSection, SchemeError, SegmentReader, TextIndex};
 use sealdex_transport::Lane;
@@ -64,9 +64,7 @@ impl RunIndex {
             ordinals,
         }));
         let bytes = encode_resident_index(records.len() as u32, lists.iter().copied(), usize::MAX);
-        let get_text = |ordinal: u32| records[ordinal as usize].get_words_and_stream();
-        let ranking =
-            encode_ranking_index(vec![PartialIndex::new(0..records.len() as u32, get_text)]);
+        let ranking = encode_ranking_index(records.iter().map(Record::get_words_and_stream));
         let facets = encode_facet_section(records.len() as u32, |ordinal, visit| {
             records[ordinal as usize].visit_field_labels(visit);
         });

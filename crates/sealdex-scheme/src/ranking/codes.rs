@@ -1,7 +1,9 @@
 //! The quantized inputs of a score. Segments store them, so a change needs a new format.
 
+use std::hash::Hash;
+
 use sealdex_text::stream::{Symbol, iter_symbols};
-use sealdex_text::term::{Term, is_internal, strip_title_tag};
+use sealdex_text::term::Term;
 
 /// An *occurrence code* is a [`Location`] above a frequency class. It is 0 for a word that is not prominent.
 pub(super) const CODE_BITS: u32 = 5;
@@ -11,7 +13,7 @@ pub(super) const FREQUENCY_MASK: u8 = (1 << FREQUENCY_BITS) - 1;
 /// The least number of occurrences in each frequency class.
 pub(super) const MIN_FREQUENCIES: [u32; 1 << FREQUENCY_BITS] = [1, 2, 3, 4, 6, 10, 18, 36];
 const HEADING_TOKENS: u32 = 32;
-const OPENING_TOKENS: u32 = 96;
+const OPENING_TOKENS: u32 = 64;
 /// A length code is the exponent of an `f32` and this many bits of its fraction.
 const LENGTH_FRACTION_BITS: u32 = 3;
 const LENGTH_SHIFT: u32 = f32::MANTISSA_DIGITS - 1 - LENGTH_FRACTION_BITS;
@@ -70,57 +72,53 @@ pub(super) fn decode_length(code: u8) -> f32 {
     f32::from_bits((u32::from(code) + LENGTH_BIAS) << LENGTH_SHIFT)
 }
 
-/// Computes the codes of one text after another, and reuses its buffers.
+/// Computes the codes of one text after another, and reuses its buffers. `W` identifies a word.
 #[derive(Default)]
-pub(super) struct CodeAnalyzer<'a> {
-    words: Vec<&'a [u8]>,
+pub(super) struct CodeAnalyzer<W> {
     counts: Vec<u32>,
     locations: Vec<u8>,
-    title_words: foldhash::HashSet<&'a [u8]>,
-    prominent: Vec<(u32, u8)>,
+    title_words: foldhash::HashSet<W>,
+    prominent: Vec<(W, u8)>,
 }
 
-impl<'a> CodeAnalyzer<'a> {
-    /// Returns the length code of the token `stream` over `words`, and its prominent words with their codes.
+impl<W: Copy + Default + Eq + Hash> CodeAnalyzer<W> {
+    /// Returns the length code of the token `stream` over `words`, and its prominent words with their
+    /// codes. `strip_title` returns the word that a term of the file name or of a subject stands for.
     pub fn analyze_text(
         &mut self,
-        words: impl Iterator<Item = &'a [u8]>,
+        words: &[W],
         stream: &[u8],
-    ) -> (u8, impl Iterator<Item = (&'a [u8], u8)>) {
-        self.words.clear();
-        self.words.extend(words);
-        let token_count = self.count_occurrences(stream);
+        strip_title: impl Fn(W) -> Option<W>,
+    ) -> (u8, &[(W, u8)]) {
+        let token_count = self.count_occurrences(words.len(), stream);
         self.title_words.clear();
-        self.title_words.extend(self.words.iter().filter_map(|word| strip_title_tag(word)));
+        self.title_words.extend(words.iter().copied().filter_map(strip_title));
         if !self.title_words.is_empty() {
-            for (word, location) in self.words.iter().zip(&mut self.locations) {
+            for (word, location) in words.iter().zip(&mut self.locations) {
                 if self.title_words.contains(word) {
                     *location = Location::Title as u8;
                 }
             }
         }
         // About two words in five are prominent, so a branch on that would be mispredicted.
-        self.prominent.resize(self.words.len(), (0, 0));
+        self.prominent.resize(words.len().max(self.prominent.len()), Default::default());
         let mut prominent_count = 0;
-        for (word_index, (&count, &location)) in (0..).zip(self.counts.iter().zip(&self.locations))
-        {
+        for (&word, &count, &location) in itertools::izip!(words, &self.counts, &self.locations) {
             let class = FREQUENCY_CLASSES[(count as usize).min(FREQUENCY_CLASSES.len() - 1)];
             let code = location << FREQUENCY_BITS | class;
-            self.prominent[prominent_count] = (word_index, code);
+            self.prominent[prominent_count] = (word, code);
             prominent_count += usize::from(code != 0);
         }
-        let prominent = self.prominent[..prominent_count].iter();
-        let prominent = prominent.map(|&(index, code)| (self.words[index as usize], code));
-        (encode_length(token_count), prominent.filter(|(word, _)| !is_internal(word)))
+        (encode_length(token_count), &self.prominent[..prominent_count])
     }
 
     /// Fills `counts` and `locations`, and returns the number of tokens.
-    fn count_occurrences(&mut self, stream: &[u8]) -> u32 {
-        let Self { words, counts, locations, .. } = self;
-        counts.clear();
-        counts.resize(words.len(), 0);
-        locations.clear();
-        locations.resize(words.len(), 0);
+    fn count_occurrences(&mut self, word_count: usize, stream: &[u8]) -> u32 {
+        self.counts.clear();
+        self.counts.resize(word_count, 0);
+        self.locations.clear();
+        self.locations.resize(word_count, 0);
+        let (counts, locations) = (&mut self.counts[..], &mut self.locations[..]);
         let mut position = 0;
         for symbol in iter_symbols(stream) {
             let (word_index, step) = match symbol {
@@ -128,10 +126,10 @@ impl<'a> CodeAnalyzer<'a> {
                 Symbol::JoinedWord { word_index, .. } => (word_index as usize, 0),
                 Symbol::Gap | Symbol::PartEnd => continue,
             };
-            if position < OPENING_TOKENS && counts[word_index] == 0 {
-                let is_heading = position < HEADING_TOKENS;
-                locations[word_index] =
-                    if is_heading { Location::Heading } else { Location::Opening } as u8;
+            if position < OPENING_TOKENS {
+                let location =
+                    if position < HEADING_TOKENS { Location::Heading } else { Location::Opening };
+                locations[word_index] = locations[word_index].max(location as u8);
             }
             counts[word_index] += 1;
             position += step;

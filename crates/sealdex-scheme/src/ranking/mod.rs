@@ -14,7 +14,7 @@ mod statistics;
 mod text;
 
 pub use self::codes::RankedTerm;
-pub use self::encode::{PartialIndex, encode_ranking_index};
+pub use self::encode::{PartialIndex, RankingEncoder, encode_ranking_index};
 pub use self::index::RankingIndex;
 pub use self::scorer::{Score, Scorer};
 pub use self::selection::{Presence, TopSelector};

@@ -1,12 +1,14 @@
 //! Selects the matches with the highest scores, one run after another.
 //!
 //! It adds one term at a time to a chunk of matches, starting with the term that can add most. After
-//! each, it drops the matches that the remaining terms cannot lift to the lowest selected score.
+//! each, it drops the matches that the remaining terms cannot lift to the lowest selected score. Once
+//! the first term must be prominent for that, its list supplies the chunks.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::codes::combine_codes;
+use super::codes::{CODE_MASK, combine_codes};
 use super::index::{RankingIndex, TermLists, read_codes};
 use super::list::count_leading;
 use super::scorer::{Score, Scorer, TermScorer};
@@ -18,6 +20,8 @@ const MIN_CHUNK_LENGTH: usize = 1 << 9;
 const MAX_CHUNK_LENGTH: usize = 1 << 12;
 /// Each chunk visits every list, so it has at least this many matches for each.
 const MIN_MATCHES_PER_LIST: usize = 64;
+/// Filtering this many entries of a list costs about as much as scoring one match.
+const ENTRIES_PER_MATCH: usize = 16;
 
 /// The matches of a run to which a term adds.
 #[derive(Clone)]
@@ -80,11 +84,23 @@ impl<'a> TopSelector<'a> {
         let (mut selected, max_count) = (Vec::new(), self.best.max_count);
         // A later ordinal loses a tie, so it needs more than the last of `max_count` selected ones.
         let mut min_score = self.best.get_threshold();
-        let mut ordinals = matches.iter_from(0).peekable();
-        while min_score <= max_score && ordinals.peek().is_some() {
+        let (mut candidates, mut next_ordinal) = (Cow::Borrowed(matches), Some(0));
+        let match_count = matches.count_ordinals();
+        while let Some(first_ordinal) = next_ordinal.filter(|_| min_score <= max_score) {
+            if let (Cow::Borrowed(_), Some(term)) = (&candidates, terms.first()) {
+                let needed_score = min_score.saturating_sub(max_score - term.max_score);
+                if let Some(mut set) =
+                    term.list_candidates(first_ordinal, needed_score, match_count)
+                {
+                    set.intersect_with(matches);
+                    candidates = Cow::Owned(set);
+                }
+            }
             let length = self.chunk_length.max(list_count * MIN_MATCHES_PER_LIST);
-            self.chunk_length = MAX_CHUNK_LENGTH.min(2 * self.chunk_length);
-            self.chunk.load_matches(index, ordinals.by_ref().take(length));
+            next_ordinal = self.chunk.load_matches(index, &candidates, first_ordinal, length);
+            if next_ordinal.is_some() {
+                self.chunk_length = MAX_CHUNK_LENGTH.min(2 * self.chunk_length);
+            }
             let mut remaining_score = max_score;
             for term in &terms {
                 self.chunk.add_term(term);
@@ -131,6 +147,26 @@ impl<'a> TopSelector<'a> {
     }
 }
 
+impl RunTerm<'_> {
+    /// Returns the documents from `start` on to which this term may add `needed_score`, if that
+    /// takes less time than scoring `match_count` matches.
+    fn list_candidates(
+        &self,
+        start: u32,
+        needed_score: u32,
+        match_count: usize,
+    ) -> Option<OrdinalSet> {
+        let suffices = |code: u32| self.scorer.score_code(0, code as u8) >= needed_score;
+        match &self.lists[..] {
+            [list] if list.length <= match_count * ENTRIES_PER_MATCH && !suffices(0) => {
+                let code_set = (1..=CODE_MASK).map(|code| u32::from(suffices(code)) << code).sum();
+                Some(OrdinalSet::Sparse(list.list_ordinals(start, code_set).into()))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl BestScores {
     fn add_score(&mut self, score: u32) {
         if self.scores.len() < self.max_count {
@@ -148,14 +184,22 @@ impl BestScores {
 }
 
 impl Chunk {
-    fn load_matches(&mut self, index: &RankingIndex, ordinals: impl Iterator<Item = u32>) {
+    /// Loads about `length` of the `matches` from `start` on, and returns the next start.
+    fn load_matches(
+        &mut self,
+        index: &RankingIndex,
+        matches: &OrdinalSet,
+        start: u32,
+        length: usize,
+    ) -> Option<u32> {
         self.ordinals.clear();
-        self.ordinals.extend(ordinals);
+        let next_start = matches.copy_ordinals(start, length, &mut self.ordinals);
         self.length_codes.clear();
         let length_codes = self.ordinals.iter().map(|&ordinal| index.get_length_code(ordinal));
         self.length_codes.extend(length_codes);
         self.scores.clear();
         self.scores.resize(self.ordinals.len(), 0);
+        next_start
     }
 
     fn add_term(&mut self, term: &RunTerm) {
@@ -211,13 +255,22 @@ impl Chunk {
         if min_score == 0 {
             return;
         }
+        let length = self.scores.len();
+        let (scores, ordinals) = (&mut self.scores[..], &mut self.ordinals[..length]);
+        let length_codes = &mut self.length_codes[..length];
         let mut kept_count = 0;
-        for index in 0..self.scores.len() {
-            let score = self.scores[index];
-            self.ordinals[kept_count] = self.ordinals[index];
-            self.length_codes[kept_count] = self.length_codes[index];
-            self.scores[kept_count] = score;
-            kept_count += usize::from(score >= min_score);
+        for start in (0..length).step_by(u32::BITS as usize) {
+            let group = &scores[start..length.min(start + u32::BITS as usize)];
+            let bits = (0..).zip(group).map(|(bit, &score)| u32::from(score >= min_score) << bit);
+            let mut kept = bits.fold(0, |all, bit| all | bit);
+            while kept != 0 {
+                let index = start + kept.trailing_zeros() as usize;
+                ordinals[kept_count] = ordinals[index];
+                length_codes[kept_count] = length_codes[index];
+                scores[kept_count] = scores[index];
+                kept_count += 1;
+                kept &= kept - 1;
+            }
         }
         self.ordinals.truncate(kept_count);
         self.length_codes.truncate(kept_count);

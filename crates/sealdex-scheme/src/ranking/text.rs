@@ -1,5 +1,6 @@
 //! The codes of one text that is in no run yet.
 
+use sealdex_text::term::strip_title_tag;
 use smallvec::SmallVec;
 
 use super::codes::{CodeAnalyzer, RankedTerm, combine_codes};
@@ -16,8 +17,9 @@ impl TextCodes {
     /// Analyzes the token `stream` over `words`.
     pub fn new<'a>(words: impl Iterator<Item = &'a [u8]>, stream: &[u8]) -> Self {
         let mut analyzer = CodeAnalyzer::default();
-        let (length_code, prominent) = analyzer.analyze_text(words, stream);
-        let mut words = Vec::from_iter(prominent.map(|(word, code)| (word.into(), code)));
+        let (length_code, prominent) =
+            analyzer.analyze_text(&Vec::from_iter(words), stream, strip_title_tag);
+        let mut words = Vec::from_iter(prominent.iter().map(|&(word, code)| (word.into(), code)));
         words.sort_unstable();
         Self { length_code, words }
     }

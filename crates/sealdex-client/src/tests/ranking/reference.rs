@@ -80,7 +80,7 @@ impl Text {
                 let bonus = match position {
                     _ if self.name_and_subject.iter().flatten().any(|title| title == word) => 1.75,
                     0..32 => 1.125,
-                    32..96 => 0.4375,
+                    32..64 => 0.4375,
                     _ => 0.0,
                 };
                 words.entry(word).or_insert((0, bonus)).0 += 1;

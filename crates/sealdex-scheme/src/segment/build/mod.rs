@@ -116,6 +116,7 @@ impl PreparedSegment {
         let document_count = source.document_count();
         let ciphers = &SegmentCiphers::new(keys, &segment_id);
         let text_ciphers = &TextCiphers::new(keys, &segment_id);
+        let ranking = ranking::encode_section(source, &vocabulary);
         let (text_directory, text_lists) = text::build_text_lists(
             text_ciphers,
             source,
@@ -133,8 +134,7 @@ impl PreparedSegment {
         let facets = encode_facet_section(document_count, |ordinal, visit| {
             source.visit_field_labels(ordinal, visit);
         });
-        let (attachment, section_ends) =
-            join_sections([resident, text_directory, ranking::encode_section(source), facets]);
+        let (attachment, section_ends) = join_sections([resident, text_directory, ranking, facets]);
 
         let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
         let heap_bytes_per_pair =

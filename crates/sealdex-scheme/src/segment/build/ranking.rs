@@ -3,15 +3,18 @@
 use rayon::prelude::*;
 
 use super::source::SegmentSource;
-use super::vocabulary::divide_documents;
-use crate::ranking::{PartialIndex, encode_ranking_index};
+use super::vocabulary::{Vocabulary, divide_documents};
+use crate::ranking::RankingEncoder;
 
-pub(super) fn encode_section(source: &impl SegmentSource) -> Vec<u8> {
+pub(super) fn encode_section(source: &impl SegmentSource, vocabulary: &Vocabulary) -> Vec<u8> {
     let get_text = |ordinal| {
-        let text = source.get_text(ordinal)?;
-        Some((source.get_keywords(ordinal).take(text.word_count as usize), text.stream))
+        let text = source.get_text(ordinal).unwrap_or_default();
+        (&vocabulary.documents.get_row(ordinal as usize)[..text.word_count as usize], text.stream)
     };
+    let keyword_count = vocabulary.digests.len() as u32;
+    let encoder = RankingEncoder::new(keyword_count, |rank| vocabulary.get_text(rank as usize));
     let tasks = divide_documents(source).into_par_iter();
-    let parts = tasks.map(|task| PartialIndex::new(task.start as u32..task.end as u32, get_text));
-    encode_ranking_index(parts.collect())
+    let parts =
+        tasks.map(|task| encoder.analyze_texts(task.start as u32..task.end as u32, get_text));
+    encoder.encode_parts(parts.collect())
 }
