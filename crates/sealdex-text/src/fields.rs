@@ -49,7 +49,8 @@ pub fn parse_field_name(text: &str) -> Result<Term, FieldNameError> {
     }
 }
 
-pub(crate) fn is_date_field(name: &str) -> bool {
+/// Whether the values of the field `name` come from dates, and not only from labels.
+pub fn is_date_field(name: &str) -> bool {
     [YEAR_FIELD, MONTH_FIELD].contains(&name)
 }
 

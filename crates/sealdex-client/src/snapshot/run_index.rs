@@ -28,7 +28,7 @@ pub(crate) struct RunIndex {
     /// `None` for a segment of format 8.
     facets: Option<FacetIndex>,
     /// Likewise.
-    pub ranking: Option<RankingIndex>,
+    ranking: Option<RankingIndex>,
     pub source: IndexSource,
 }
 
@@ -46,6 +46,15 @@ impl RunIndex {
         self.facets.as_ref().ok_or_else(|| Error::Unavailable {
             reason: "facets and `field:*` need the segments that are being rewritten after an \
                      upgrade; retry later, or search without them"
+                .into(),
+        })
+    }
+
+    /// Like [`Self::get_facet_index`].
+    pub fn get_ranking_index(&self) -> Result<&RankingIndex> {
+        self.ranking.as_ref().ok_or_else(|| Error::Unavailable {
+            reason: "sorting by relevance needs the segments that are being rewritten after an \
+                     upgrade; retry later, or search in another order"
                 .into(),
         })
     }

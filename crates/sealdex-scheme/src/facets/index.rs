@@ -4,6 +4,9 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use foldhash::HashSet;
+use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::packed::PackedArray;
@@ -56,6 +59,25 @@ impl FacetIndex {
         ordinals.retain_ordinals(|ordinal| {
             let mut row = self.row_starts.get_range(ordinal);
             row.any(|position| values.contains(&self.rows.get_value(position)))
+        });
+    }
+
+    /// Keeps the `ordinals` whose documents have any of `labels`, each a field's name and a value.
+    pub fn retain_with_labels<'a>(
+        &self,
+        labels: impl Iterator<Item = (&'a str, &'a str)>,
+        ordinals: &mut OrdinalSet,
+    ) {
+        let mut indexes = FixedBitSet::with_capacity(self.name_offsets.len() as usize);
+        for (name, values) in labels.into_group_map() {
+            let values = HashSet::from_iter(values.into_iter().map(str::as_bytes));
+            let found =
+                self.find_values(name).filter(|&index| values.contains(&*self.get_name(index)));
+            indexes.extend(found.map(|index| index as usize));
+        }
+        ordinals.retain_ordinals(|ordinal| {
+            let mut row = self.row_starts.get_range(ordinal);
+            row.any(|position| indexes.contains(self.rows.get_value(position) as usize))
         });
     }
 

@@ -89,6 +89,12 @@ impl Terms {
         self.retain_ordinals(index, &[], set, false);
     }
 
+    /// Keeps only the matches in `set`. The terms must be [testable](Self::is_testable).
+    pub fn retain_matches(&self, index: &ResidentIndex, set: &mut OrdinalSet) {
+        assert!(self.is_testable(index), "the terms need lists that are not resident");
+        self.retain_ordinals(index, &[], set, true);
+    }
+
     /// Like [`Self::remove_matches`], if each document of `set` has another label of the same field.
     /// Then only the documents with several labels can match.
     pub fn remove_further_labels(&self, index: &ResidentIndex, set: &mut OrdinalSet) {

@@ -6,6 +6,7 @@
 
 mod presence;
 mod query;
+mod requirement;
 mod sample;
 mod scores;
 

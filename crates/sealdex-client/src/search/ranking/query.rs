@@ -6,13 +6,13 @@
 use foldhash::HashMap;
 use sealdex_scheme::keys::{KeywordDigest, LookupKeys};
 use sealdex_scheme::ranking::{MAX_RANKED_TERMS, RankedTerm};
-use sealdex_scheme::search::Formula;
 use sealdex_text::query::{Pattern, Query};
 use sealdex_text::term::{can_be_word, is_internal, strip_title_tag};
 use smallvec::SmallVec;
 
+use super::requirement::Requirement;
 use crate::Restriction;
-use crate::formula::{Condition, convert_query, get_pattern};
+use crate::formula::get_pattern;
 
 /// A shorter prefix stands for too many lists, so it is ranked like a word.
 const MIN_RANKED_PREFIX_BYTES: usize = 4;
@@ -27,8 +27,7 @@ pub(in crate::search) struct RankedQuery {
     /// The same for the leaves that are keywords. It is empty if every term adds to every match.
     pub(super) keywords: HashMap<KeywordDigest, TermIndexes>,
     pub(super) root: Clause,
-    /// What the caller's rule requires of a sampled text, also as a formula.
-    pub(super) requirement: Option<(Query, Formula<Condition>)>,
+    pub(super) requirement: Requirement,
 }
 
 /// A conjunction, reduced to what has terms.
@@ -39,7 +38,7 @@ pub(super) struct Clause {
     pub alternatives: Vec<(Query, Clause)>,
 }
 
-/// Returns the parts of a conjunction that [`convert_query`] keeps.
+/// Returns the parts of a conjunction that [`convert_query`](crate::formula::convert_query) keeps.
 fn iter_searched_parts(parts: &[Query]) -> impl Iterator<Item = &Query> {
     let implied = Query::list_pattern_terms(parts);
     parts.iter().filter(move |&part| !implied.contains(part))
@@ -68,12 +67,7 @@ impl RankedQuery {
                 _ => None,
             }));
         }
-        let requirement = restriction.iter_required().next().map(|_| {
-            let query = build_requirement(restriction);
-            let formula = convert_query(keys, &query);
-            (query, formula)
-        });
-        Self { root, requirement, ..self }
+        Self { root, requirement: Requirement::new(keys, restriction), ..self }
     }
 
     /// Returns the ascending indexes of the terms that add to a match in the tail, for which
@@ -133,15 +127,6 @@ impl RankedQuery {
             leaf => clause.term_indexes.extend(self.leaves.get(leaf).into_iter().flatten()),
         }
     }
-}
-
-/// Returns the part of the required and granted labels of `restriction` that names fields. Only
-/// servers can test another label, unless it is resident, and that depends on hidden documents.
-fn build_requirement(restriction: &Restriction) -> Query {
-    let is_field_label = |leaf: &Query| matches!(leaf, Query::Term(term) if term.contains(':') && !is_internal(term.as_bytes()));
-    Query::all(restriction.iter_required()).replace_leaves(&|leaf, is_positive| {
-        if is_field_label(leaf) { leaf.clone() } else { Query::from_constant(!is_positive) }
-    })
 }
 
 /// A word of the file name or of a subject is ranked as that word of the text.

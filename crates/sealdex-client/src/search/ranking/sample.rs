@@ -7,7 +7,7 @@
 use sealdex_scheme::ranking::{RankingIndex, Statistics, Weights};
 
 use super::query::RankedQuery;
-use crate::formula::retain_possible;
+use crate::Result;
 use crate::search::batch::SnapshotView;
 use crate::search::mask::Mask;
 use crate::search::request::PreparedSearch;
@@ -18,37 +18,39 @@ use crate::snapshot::{RunTable, TailText, TailTexts, get_hash_prefix};
 /// The unit tests have small collections, which must be sampled too.
 const MIN_SAMPLE_TEXTS: u64 = if cfg!(test) { 64 } else { 4096 };
 
+/// Some ascending ordinals of a run.
+type RunTexts<'a> = (&'a RunTable, &'a RankingIndex, Vec<u32>);
+
 /// The visible texts whose hash prefixes have at most `bit_count` significant bits.
 struct Sample<'a> {
     bit_count: u32,
-    /// With ascending ordinals.
-    runs: Vec<(&'a RunTable, &'a RankingIndex, Vec<u32>)>,
+    runs: Vec<RunTexts<'a>>,
     /// With ascending hash prefixes.
     tail: Vec<(u32, &'a TailText)>,
 }
 
-/// Every run of `snapshot` must have a ranking index.
 pub(super) fn compute_weights(
     search: &PreparedSearch,
     query: &RankedQuery,
     (snapshot, tail): (&SnapshotView, &TailTexts),
     mask: &Mask,
-) -> Weights {
+) -> Result<Weights> {
     let mut statistics = Statistics::new(&query.terms);
     if query.terms.is_empty() {
-        return statistics.compute_weights();
+        return Ok(statistics.compute_weights());
     }
-    let take_sample = |bit_count| Sample {
-        bit_count,
-        runs: list_run_texts(query, snapshot, mask, bit_count),
-        tail: list_tail_texts(search, query, tail, bit_count),
+    let take_sample = |bit_count| -> Result<_> {
+        let runs = list_run_texts(query, snapshot, mask, bit_count)?;
+        Ok(Sample { bit_count, runs, tail: list_tail_texts(search, query, tail, bit_count) })
     };
     // The first guess affects only the time.
     let excess = snapshot.catalog.stored_document_count / MIN_SAMPLE_TEXTS;
-    let mut sample = take_sample(u32::BITS.saturating_sub(excess.max(1).ilog2()));
-    while sample.bit_count < u32::BITS && sample.count_texts(sample.bit_count) < MIN_SAMPLE_TEXTS {
-        let shortfall = MIN_SAMPLE_TEXTS / (sample.count_texts(sample.bit_count) + 1);
-        sample = take_sample(u32::BITS.min(sample.bit_count + shortfall.ilog2() + 1));
+    let mut sample = take_sample(u32::BITS.saturating_sub(excess.max(1).ilog2()))?;
+    while sample.bit_count < u32::BITS
+        && let text_count @ ..MIN_SAMPLE_TEXTS = sample.count_texts(sample.bit_count)
+    {
+        let shortfall = MIN_SAMPLE_TEXTS / (text_count + 1);
+        sample = take_sample(u32::BITS.min(sample.bit_count + shortfall.ilog2() + 1))?;
     }
     while sample.bit_count > 0 && sample.count_texts(sample.bit_count - 1) >= MIN_SAMPLE_TEXTS {
         sample.bit_count -= 1;
@@ -59,7 +61,7 @@ pub(super) fn compute_weights(
     for (_, text) in sample.select_tail(sample.bit_count) {
         statistics.add_text(text.get_codes());
     }
-    statistics.compute_weights()
+    Ok(statistics.compute_weights())
 }
 
 impl Sample<'_> {
@@ -86,21 +88,20 @@ fn list_run_texts<'a>(
     snapshot: &'a SnapshotView,
     mask: &Mask,
     bit_count: u32,
-) -> Vec<(&'a RunTable, &'a RankingIndex, Vec<u32>)> {
-    let scope = Scope::from_end(1 << bit_count);
+) -> Result<Vec<RunTexts<'a>>> {
+    let (scope, mut sampled) = (Scope::from_end(1 << bit_count), Vec::new());
     let runs = snapshot.catalog.runs.iter().enumerate();
-    let runs = runs.filter(|(_, run)| scope.overlaps_shard(run.run.shard));
-    let texts = runs.filter_map(|(run_index, run)| {
-        let (table, index) = (run.get_table(), run.get_index().ranking.as_ref()?);
+    for (run_index, run) in runs.filter(|(_, run)| scope.overlaps_shard(run.run.shard)) {
+        let (table, index) = (run.get_table(), run.get_index().get_ranking_index()?);
         let mut texts = index.list_texts(scope.locate_documents(table).end);
-        if let Some((_, formula)) = &query.requirement {
-            retain_possible(formula, &run.get_index().resident, &mut texts, true);
-        }
+        query.requirement.retain_satisfying(run, &mut texts)?;
         texts.remove_bits(&snapshot.hidden[run_index]);
         mask.remove_walled(run_index, run, &mut texts, false);
-        (!texts.is_empty()).then(|| (table, index, texts.iter_from(0).collect()))
-    });
-    texts.collect()
+        let mut ordinals = Vec::new();
+        texts.copy_ordinals(0, usize::MAX, &mut ordinals);
+        sampled.extend((!ordinals.is_empty()).then_some((table, index, ordinals)));
+    }
+    Ok(sampled)
 }
 
 fn list_tail_texts<'a>(
@@ -112,9 +113,7 @@ fn list_tail_texts<'a>(
     let texts = tail.iter_texts().map(|(hash, text)| (get_hash_prefix(hash), text));
     let mut texts =
         Vec::from_iter(texts.take_while(|&(prefix, _)| u64::from(prefix) < 1 << bit_count));
-    if let Some((requirement, _)) = &query.requirement {
-        texts.retain(|(_, text)| text.record.matches(requirement));
-    }
+    texts.retain(|(_, text)| query.requirement.is_satisfied_by(&text.record));
     let mut denied = search.restriction.iter_denied().peekable();
     if !texts.is_empty() && denied.peek().is_some() {
         let is_denied = create_wall_test(denied);

@@ -10,12 +10,12 @@ use sealdex_scheme::ranking::{Score, Scorer, TextCodes, TopSelector};
 use super::presence::list_presences;
 use super::query::RankedQuery;
 use super::sample::compute_weights;
+use crate::Result;
 use crate::search::batch::ExecutedSearch;
 use crate::search::mask::Mask;
 use crate::search::matches::{Matches, RunMatches};
 use crate::search::request::PreparedSearch;
 use crate::search::tail::map_tail_records;
-use crate::{Error, Result};
 
 pub(in crate::search) struct Ranking<'a> {
     query: &'a RankedQuery,
@@ -35,15 +35,14 @@ impl<'a> Ranking<'a> {
         matches: &Matches,
     ) -> Result<Self> {
         let snapshot = &executed.snapshot;
-        if snapshot.catalog.runs.iter().any(|run| run.get_index().ranking.is_none()) {
-            let reason = "sorting by relevance needs the segments that are being rewritten after an \
-                          upgrade; retry later";
-            return Err(Error::Unavailable { reason: reason.into() });
+        // Whether a search fails must not depend on the runs that have a match.
+        for run in &snapshot.catalog.runs {
+            run.get_index().get_ranking_index()?;
         }
         let texts = snapshot.tail_texts.as_ref().expect("the search is ranked");
         let weights = match &search.ranked_after {
             Some(after) => after.weights.clone(),
-            None => compute_weights(search, query, (snapshot, texts), mask),
+            None => compute_weights(search, query, (snapshot, texts), mask)?,
         };
         let scorer = Scorer::new(&query.terms, weights);
         let shared_query = query.clone();
@@ -69,7 +68,7 @@ impl<'a> Ranking<'a> {
     ) -> Vec<(Reverse<Score>, u32)> {
         let ExecutedSearch { plan, snapshot, .. } = self.executed;
         let run = &snapshot.catalog.runs[*run_index];
-        let index = run.get_index().ranking.as_ref().expect("`new` has checked every run");
+        let index = run.get_index().get_ranking_index().expect("`new` has checked every run");
         let fetched = snapshot.fetched.get(*run_index);
         let presences = list_presences(self.query, plan, (run, fetched), ordinals);
         selector.select_in_run(index, ordinals, &presences, start)

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use sealdex_scheme::search::Terms;
 use sealdex_text::query::parse_query;
 
 use self::reference::{Expression, Model, Text};
@@ -148,6 +149,7 @@ async fn replies_depend_on_neither_storage_nor_hidden_documents() {
         Restriction::new(&[], &["confidential".into()]).unwrap(),
         Restriction::new(&["office:paris".into()], &[]).unwrap(),
         Restriction::new(&["open".into()], &[]).unwrap(),
+        Restriction::new(&["office:paris".into(), "client:3".into()], &[]).unwrap(),
     ];
     let search_all = async || {
         let searches = rules.iter().map(|rule| search_pages(&client, &expressions, rule));
@@ -172,6 +174,16 @@ async fn replies_depend_on_neither_storage_nor_hidden_documents() {
         merge_runs(&connect_indexer(&servers, 0, resident_keyword_count).await, depth).await;
         assert_eq!(search_all().await, expected, "a merge to depth {depth}");
     }
+    // These fields take the place of the arrays of `office` and `matter`.
+    let fields = Vec::from_iter((0..300).map(|number| format!("field{number}:a")));
+    let labels = Vec::from_iter(labels.into_iter().chain(fields.iter().map(String::as_str)));
+    import_documents(&client, generate_documents(rng, &mut Model::new(), 400..1200, &labels)).await;
+    merge_runs(&connect_indexer(&servers, 0, 0).await, 0).await;
+    assert_eq!(search_all().await, expected, "hidden documents with many fields");
+    let office = Terms::from_keyword(&client.0.cluster.keys, b"office:paris");
+    let catalog = client.0.snapshots.get_cached_catalog();
+    assert!(catalog.runs.iter().any(|run| !office.is_testable(&run.get_index().resident)));
+
     let deletes = (300..1500).map(|number| Operation::Delete(format!("d{number}")));
     client.apply_batch(deletes.collect(), None).await.unwrap();
     assert_eq!(search_all().await, expected, "deleted hidden documents");
