@@ -56,7 +56,7 @@ impl Default for IndexerConfig {
         Self {
             enabled: true,
             purge_deadline_seconds: 24 * 3600,
-            import_chunk_bytes: 64 << 30,
+            import_chunk_bytes: 128 << 30,
             min_segment_pairs: 1_000_000,
             resident_keyword_count: BuildOptions::default().resident_keyword_count,
             max_stored_list_documents: BuildOptions::default().max_stored_list_documents,

@@ -18,8 +18,10 @@ async fn last_version_wins_across_spills_and_chunks_and_without_a_disk() {
         let importer = client.begin_import_attempt(attempt, directory.path().join(subdirectory));
         let mut importer = importer.await.unwrap();
         let create_text = |number| format!("number{number}{}", " ".repeat(1 << 20));
+        // The record of a text has each label twice, so these make it 1 MiB.
+        let long_labels = String::from_iter((0..2100).map(|index| format!(" k:{index:x<247}")));
         for number in 0..75 {
-            let labels = format!("all pass{}", number / 30);
+            let labels = format!("all pass{}{long_labels}", number / 30);
             let document = create_document(&format!("d{}", number % 30), &labels);
             let mut encoded = EncodedDocuments::default();
             encoded.push(Document { body: Body::Text(create_text(number)), ..document }).unwrap();
@@ -34,6 +36,55 @@ async fn last_version_wins_across_spills_and_chunks_and_without_a_disk() {
         let document = client.get_document("d20").await.unwrap().unwrap();
         assert!(read_bytes(&client, &document).await == create_text(50).as_bytes());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn contents_are_stored_once_while_they_are_received_and_not_for_a_finished_job() {
+    let (_servers, client) = start_cluster(1).await;
+    let count_bytes = || client.0.cluster.read_state(|state| state.added.packs.uploaded_bytes);
+    let create_text = |number: u8| {
+        let mut bytes = [0; 20_000];
+        blake3::Hasher::new().update(&[number]).finalize_xof().fill(&mut bytes);
+        hex::encode(bytes)
+    };
+    for min_new_bytes in [600_000, 0] {
+        let attempt = client.begin_attempt(Some("key"), None);
+        let mut importer =
+            client.begin_import_attempt(attempt, std::env::temp_dir()).await.unwrap();
+        let start_bytes = count_bytes();
+        for number in 0..32 {
+            let (mut encoded, id) = (EncodedDocuments::default(), format!("d{number}"));
+            let body = Body::Text(create_text(number));
+            encoded.push(Document { body, ..create_document(&id, "all") }).unwrap();
+            importer.add_documents(encoded).await.unwrap();
+        }
+        client.synchronize().await.unwrap();
+        assert!(count_bytes() - start_bytes >= min_new_bytes && !importer.may_have_published());
+        importer.finish().await.unwrap();
+        assert!((32 * 20_000..32 * 24_000).contains(&count_bytes()), "{}", count_bytes());
+    }
+    for number in 0..32 {
+        let document = client.get_document(&format!("d{number}")).await.unwrap().unwrap();
+        assert!(read_bytes(&client, &document).await == create_text(number).as_bytes());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chunk_ends_before_one_bucket_exceeds_the_memory() {
+    let servers = InProcessCluster::start(1).await;
+    let config = ClientConfig { memory_budget_bytes: Some(128 << 20), ..create_config(&servers) };
+    let client = Client::connect(config).await.unwrap();
+    let mut importer = client.begin_import().await.unwrap();
+    let labels = String::from_iter((0..50_000).map(|index| format!(" k{index}")));
+    let mut version = 0;
+    while !importer.may_have_published() {
+        version += 1;
+        assert!(version < 200, "the chunk did not end");
+        let document = create_document("same", &format!("v{version}{labels}"));
+        importer.add_documents(encode_document(document)).await.unwrap();
+    }
+    importer.finish().await.unwrap();
+    assert_eq!(search_ids(&client, &format!("v{version}")).await, ["same"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -113,9 +164,9 @@ async fn concurrent_imports_build_only_the_parts_that_fit_in_the_memory_budget()
     let client = Client::connect(config).await.unwrap();
     let mut importers = Vec::new();
     for id in ["a", "b", "c", "d"] {
-        // A build needs three times its content, so the 64 MiB for builds admit only one.
-        let body = Body::Text(" ".repeat(12 << 20));
-        let document = Document { body, ..create_document(id, "all") };
+        // A build needs over twice its 12 MiB of records, so the 46 MiB for builds admit only one.
+        let labels = String::from_iter((0..25_000).map(|index| format!(" k:{index:x<247}")));
+        let document = create_document(id, &format!("all date:2031-01-01{labels}"));
         let mut importer = client.begin_import().await.unwrap();
         importer.add_documents(encode_document(document)).await.unwrap();
         importers.push(importer);

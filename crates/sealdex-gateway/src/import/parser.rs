@@ -64,7 +64,7 @@ impl DocumentCollection for SizedDocuments {
         line_bytes: usize,
     ) -> sealdex_client::Result<()> {
         // Checks the limits while the line number is known.
-        EncodedDocuments::default().push(document.clone())?;
+        EncodedDocuments::check_document(&document)?;
         self.push((document, line_bytes));
         Ok(())
     }

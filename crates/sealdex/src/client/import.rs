@@ -26,7 +26,7 @@ use super::output::{format_count, start_progress, write_output};
 use super::transfer::inspect_input;
 
 /// Below what a gateway spools before it builds.
-const DEFAULT_BATCH_MIB: u16 = 48 << 10;
+const DEFAULT_BATCH_MIB: u32 = 96 << 10;
 /// A file up to this size is applied as one batch, which builds no segment. It has
 /// fewer lines than a batch may have operations.
 const MAX_ATOMIC_FILE_BYTES: u64 = 96 << 10;
@@ -39,8 +39,8 @@ pub struct ImportArguments {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     start_line: u64,
     /// MiB of input in one request
-    #[arg(long, default_value_t = DEFAULT_BATCH_MIB, value_parser = clap::value_parser!(u16).range(1..))]
-    batch_mib: u16,
+    #[arg(long, default_value_t = DEFAULT_BATCH_MIB, value_parser = clap::value_parser!(u32).range(1..))]
+    batch_mib: u32,
     /// Let a line without text or file overwrite a document that has content
     #[arg(long)]
     replace: bool,

@@ -2,24 +2,27 @@
 
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use sealdex_protocol::Shard;
 use sealdex_protocol::command::Task;
 
+use super::content_uploader::ContentUploader;
 use super::job::ImportJob;
 use super::label_keeper::LabelKeeper;
 use super::lines::{PendingLines, PendingPart};
-use super::plan::{Part, compute_max_shared_bytes, plan_parts};
+use super::plan::{Part, plan_parts};
 use super::spool::Spool;
 use crate::cluster::run_blocking;
 use crate::indexer::Indexer;
-use crate::packs::{PackWriter, select_uploads};
+use crate::packs::select_uploads;
 use crate::snapshot::HashedRecord;
 use crate::update::Uploaded;
 use crate::{Error, Result};
 
-const MAX_CONCURRENT_PARTS: usize = 3;
+/// Each reserves its memory, which allows fewer large ones.
+const MAX_CONCURRENT_PARTS: usize = 8;
+const MAX_CONCURRENT_SPILL_READS: usize = 8;
 const MAX_PART_ATTEMPTS: usize = 3;
 
 /// The records that fitted in the spool.
@@ -27,6 +30,7 @@ pub(super) struct Chunk {
     pub indexer: Arc<Indexer>,
     pub import: Arc<ImportJob>,
     pub spool: Arc<Spool>,
+    pub contents: ContentUploader,
     /// The contents that were uploaded before they were added.
     pub streamed: Vec<Uploaded>,
     /// Whether the import has other chunks.
@@ -75,9 +79,7 @@ impl Chunk {
             return Ok(());
         }
         let session = cluster.open_session(Task::Import).await?;
-        let mut writer = PackWriter::new(cluster, session.id);
-        let spills = self.read_spills(part, &mut writer).await?;
-        let content_uploads = writer.finish_uploads().await?;
+        let spills = self.read_spills(part).await?;
         let content_check = self.import.content_check.get().cloned();
         let (hashes, mut records) = run_blocking(part.size.record_bytes as usize, move || {
             let mut records = Vec::from_iter(spills.into_iter().flatten());
@@ -132,7 +134,8 @@ impl Chunk {
             .await?;
         let records = pending.runs.iter().flat_map(|run| &run.records).map(|new| &new.record);
         let streamed = self.streamed.iter().flat_map(|stored| &stored.packs);
-        pending.contents.packs.extend(select_uploads(records, streamed.chain(&content_uploads)));
+        pending.contents.packs.extend(select_uploads(records, streamed));
+        pending.contents.sessions.extend(self.contents.get_session());
         pending.label_keeper = label_keeper;
         pending.replaced_containers = replaced_containers;
         pending.excludes_conditional_updates = excludes_conditional_updates;
@@ -142,35 +145,14 @@ impl Chunk {
         self.indexer.publish_runs(pending).await
     }
 
-    /// Returns the part's records for each spill. Contents that exceed the memory go to `writer`.
-    async fn read_spills(
-        &self,
-        part: &Part,
-        writer: &mut PackWriter,
-    ) -> Result<Vec<Vec<HashedRecord>>> {
-        let mut spills = vec![Vec::new(); self.spool.count_spills()];
-        let max_bytes = compute_max_shared_bytes(self.indexer.workers.get_max_build_weight());
-        // Random orders, so that a content's offset says nothing about its document's hash.
-        for spill_index in shuffle_indexes(spills.len()) {
-            let spool = self.spool.clone();
-            let buckets = part.buckets.clone();
-            let read = run_blocking(usize::MAX, move || spool.read_records(spill_index, buckets));
-            let mut records = read.await??;
-            if part.size.content_bytes > max_bytes {
-                writer.pack_inline_contents(&mut records).await?;
-                // This frees the block that holds the contents.
-                for HashedRecord { record, .. } in &mut records {
-                    record.0 = record.0.to_vec().into();
-                }
+    /// Returns the part's records for each spill.
+    async fn read_spills(&self, part: &Part) -> Result<Vec<Vec<HashedRecord>>> {
+        let reads = Vec::from_iter((0..self.spool.count_spills()).map(|spill_index| {
+            let (spool, buckets) = (self.spool.clone(), part.buckets.clone());
+            async move {
+                run_blocking(usize::MAX, move || spool.read_records(spill_index, buckets)).await?
             }
-            spills[spill_index] = records;
-        }
-        Ok(spills)
+        }));
+        futures::stream::iter(reads).buffered(MAX_CONCURRENT_SPILL_READS).try_collect().await
     }
-}
-
-fn shuffle_indexes(count: usize) -> Vec<usize> {
-    let mut indexes = Vec::from_iter(0..count);
-    indexes.shuffle(&mut rand::rng());
-    indexes
 }

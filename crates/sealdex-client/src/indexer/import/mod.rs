@@ -2,18 +2,22 @@
 
 mod batches;
 mod chunk;
+mod content_uploader;
 mod input_summary;
 pub(super) mod job;
 pub(super) mod label_keeper;
 pub(super) mod lines;
 mod plan;
+mod receiver;
 mod recent;
 mod repeats;
 mod spool;
 
 use std::path::PathBuf;
+use std::slice;
 use std::sync::Arc;
 
+use itertools::izip;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -23,28 +27,26 @@ use self::input_summary::Fingerprint;
 use self::job::{ImportJob, hash_input_document};
 pub use self::label_keeper::KeptLabels;
 use self::lines::LineState;
-use self::spool::Spool;
+use self::receiver::ChunkReceiver;
 pub(crate) use self::spool::get_bucket;
 use super::{Indexer, check_build_memory};
 use crate::cluster::run_blocking;
+use crate::packs::InlineContents;
 use crate::record::Record;
 use crate::update::Uploaded;
 use crate::{Attempt, Client, Document, Error, HoldExemption, JobKind, Result, SingleSteps};
 
-/// Records go to the disk whenever they reach this size in memory.
-const SPILL_BYTES: u64 = 32 << 20;
 const MAX_STREAMED_CONTENTS: usize = 64;
-/// The memory that a record needs besides its bytes.
-const RECORD_OVERHEAD_BYTES: usize = 128;
 
-/// Documents that are validated and tokenized. Several threads can each fill one in parallel.
+/// Documents that are validated, tokenized and compressed. Several threads can each fill one in parallel.
 #[derive(Default)]
 pub struct EncodedDocuments {
     records: Vec<Record>,
+    /// For each record, those of its contents that are too large to stay in it.
+    contents: Vec<Option<InlineContents>>,
     /// One hash for each document.
     hashes: Vec<u8>,
     streamed: Vec<Uploaded>,
-    byte_count: usize,
     /// A cluster has stored the documents, so no limit of input applies.
     pub(crate) is_restored: bool,
 }
@@ -56,9 +58,15 @@ impl EncodedDocuments {
         Ok(())
     }
 
+    /// Fails if [`Self::push`] would.
+    pub fn check_document(document: &Document) -> Result<()> {
+        Record::encode(document).map(drop)
+    }
+
     pub(crate) fn push_record(&mut self, record: Record, document: Document) {
         self.hashes.extend(hash_input_document(&document));
-        self.byte_count += record.0.len() + RECORD_OVERHEAD_BYTES;
+        let has_contents = record.count_oversized_bytes() > 0;
+        self.contents.push(has_contents.then(|| InlineContents::encode(slice::from_ref(&record))));
         self.records.push(record);
         self.streamed.extend(document.body.into_uploaded());
     }
@@ -75,8 +83,11 @@ pub struct Importer {
     import: Arc<ImportJob>,
     spool_directory: PathBuf,
     /// `None` after a failed or cancelled call, so that `finish` cannot succeed then.
-    spool: Option<Spool>,
-    pending: EncodedDocuments,
+    receiver: Option<ChunkReceiver>,
+    /// The contents of the current chunk that were uploaded before they were added.
+    streamed: Vec<Uploaded>,
+    /// Whether another attempt had finished the job before this one began.
+    was_finished: bool,
     document_count: u64,
     has_earlier_chunk: bool,
 }
@@ -104,21 +115,19 @@ impl Client {
         kind: JobKind,
         spool_directory: PathBuf,
     ) -> Result<Importer> {
-        let cluster = &self.0.cluster;
         let import = ImportJob::begin(self, &attempt, kind).await?;
         // The tail overrides every run, so updates that precede the import must leave it first.
-        if !import.job.is_finished().await? {
+        let was_finished = import.job.is_finished().await?;
+        if !was_finished {
             self.seal().await.map_err(Error::into_unapplied)?;
         }
         Ok(Importer {
             indexer: self.0.indexer.clone(),
             import,
-            spool: Some(Spool::new(
-                cluster.keys.get_data_keys().current.clone(),
-                spool_directory.clone(),
-            )),
+            receiver: Some(ChunkReceiver::new(self.0.indexer.clone(), spool_directory.clone())),
             spool_directory,
-            pending: EncodedDocuments::default(),
+            streamed: Vec::new(),
+            was_finished,
             document_count: 0,
             has_earlier_chunk: false,
         })
@@ -159,7 +168,8 @@ impl Importer {
             "`publish_documents` ends the input"
         );
         let client = self.import.client.clone();
-        let documents = run_blocking(documents.byte_count / 16, move || {
+        let byte_count: usize = documents.records.iter().map(|record| record.0.len()).sum();
+        let documents = run_blocking(byte_count / 16, move || {
             client.redate_imported_records(&mut documents.records)?;
             let mut records = documents.records.iter().filter(|_| !documents.is_restored);
             records.try_for_each(|record| check_build_memory(record, &client.0.cluster.memory))?;
@@ -168,32 +178,33 @@ impl Importer {
         .await??;
         self.document_count += documents.records.len() as u64;
         self.import.fence.input.lock().add_hashes(&documents.hashes);
-        let spool = self.spool.take();
-        for (record, input_hash) in documents.records.into_iter().zip(documents.hashes.chunks(32)) {
+        self.receive_documents(documents).await.map_err(|error| self.import.qualify_error(error))
+    }
+
+    async fn receive_documents(&mut self, documents: EncodedDocuments) -> Result<()> {
+        let EncodedDocuments { records, contents, hashes, streamed, .. } = documents;
+        let mut receiver = self.take_receiver()?;
+        for (record, contents, input_hash) in izip!(records, contents, hashes.chunks(32)) {
             match self.import.add_line(input_hash, record.get_header().id)? {
-                LineState::New => self.pending.records.push(record),
+                LineState::New => {
+                    receiver.add_record(record, contents.filter(|_| !self.was_finished)).await?;
+                }
                 state => self.import.skip_done_line(state, &record.get_id(), || Ok(record)).await?,
             }
         }
-        self.spool = spool;
-        self.pending.streamed.extend(documents.streamed);
-        self.pending.byte_count += documents.byte_count;
-        if self.pending.byte_count >= self.get_buffer_bytes() || self.has_many_sessions() {
-            self.flush_records(false).await.map_err(|error| self.import.qualify_error(error))?;
+        self.streamed.extend(streamed);
+        // Each streamed content keeps a session open until it is published.
+        if self.streamed.len() >= MAX_STREAMED_CONTENTS || !receiver.spill_records().await? {
+            return self.publish_chunk(receiver, false).await;
         }
+        self.receiver = Some(receiver);
         Ok(())
     }
 
-    /// Returns the bytes of documents that the import keeps in memory while it receives them.
+    /// Returns the bytes of records and packs that the import keeps in memory while it receives them.
     pub fn get_buffer_bytes(&self) -> usize {
-        let max_bytes = SPILL_BYTES.min(self.indexer.config.import_chunk_bytes) as usize;
-        max_bytes
-            .min(self.indexer.cluster.memory.get_share_bytes(crate::MemoryShare::Requests) / 32)
-    }
-
-    /// Each streamed content keeps a session open until it is published.
-    fn has_many_sessions(&self) -> bool {
-        self.pending.streamed.len() >= MAX_STREAMED_CONTENTS
+        // Two spills, and four packs that have the size of a full spill.
+        6 * self.indexer.get_spill_bytes() as usize
     }
 
     /// For a request that changes more than documents, returns the steps of those changes. They must
@@ -234,52 +245,40 @@ impl Importer {
     async fn end_input(&mut self) -> Result<Fingerprint> {
         self.import.position.lock().check_end()?;
         let fingerprint = self.import.fence.input.lock().end_input();
-        if self.import.fence.fingerprint.set(fingerprint).is_ok() || self.spool.is_none() {
-            self.flush_records(true).await?;
+        if self.import.fence.fingerprint.set(fingerprint).is_ok() || self.receiver.is_none() {
+            let receiver = self.take_receiver()?;
+            self.publish_chunk(receiver, true).await?;
         }
         Ok(fingerprint)
     }
 
-    async fn flush_records(&mut self, is_last: bool) -> Result<()> {
+    fn take_receiver(&mut self) -> Result<ChunkReceiver> {
         let failure =
             || Error::Unavailable { reason: "an earlier step of the import failed".into() };
-        let mut spool = self.spool.take().ok_or_else(failure)?;
-        self.import.job.check_running()?;
-        let records = std::mem::take(&mut self.pending.records);
-        self.pending.byte_count = 0;
-        let max_bytes =
-            if self.has_many_sessions() { 0 } else { self.indexer.config.import_chunk_bytes };
-        let (mut spool, has_room) = run_blocking(usize::MAX, move || {
-            spool.add_spill(records);
-            let has_room = !is_last
-                && spool.write_last_spill(max_bytes).unwrap_or_else(|error| {
-                    tracing::warn!(%error, "cannot spool an import, so it publishes small chunks");
-                    false
-                });
-            (spool, has_room)
-        })
-        .await?;
-        if !has_room {
-            if !self.has_earlier_chunk {
-                self.import.fence.register_import().await?;
-            }
-            let empty = Spool::new(
-                self.indexer.cluster.keys.get_data_keys().current.clone(),
-                self.spool_directory.clone(),
-            );
-            let lines = self.import.position.lock().end_lines();
-            let chunk = Chunk {
-                lines,
-                indexer: self.indexer.clone(),
-                import: self.import.clone(),
-                spool: Arc::new(std::mem::replace(&mut spool, empty)),
-                streamed: std::mem::take(&mut self.pending.streamed),
-                is_bulk: self.has_earlier_chunk || !is_last,
-            };
-            self.has_earlier_chunk = true;
-            AbortOnDropHandle::new(get_bulk_runtime().spawn(chunk.publish_parts())).await??;
+        let receiver = self.receiver.take().ok_or_else(failure)?;
+        self.import.job.check_running().map(|()| receiver)
+    }
+
+    /// Publishes what `receiver` has, and begins the next chunk.
+    async fn publish_chunk(&mut self, receiver: ChunkReceiver, is_last: bool) -> Result<()> {
+        let (spool, contents) = receiver.finish_chunk().await?;
+        if !self.has_earlier_chunk {
+            self.import.fence.register_import().await?;
         }
-        self.spool = Some(spool);
+        let lines = self.import.position.lock().end_lines();
+        let chunk = Chunk {
+            lines,
+            indexer: self.indexer.clone(),
+            import: self.import.clone(),
+            spool: spool.into(),
+            contents,
+            streamed: std::mem::take(&mut self.streamed),
+            is_bulk: self.has_earlier_chunk || !is_last,
+        };
+        self.has_earlier_chunk = true;
+        AbortOnDropHandle::new(get_bulk_runtime().spawn(chunk.publish_parts())).await??;
+        self.receiver =
+            Some(ChunkReceiver::new(self.indexer.clone(), self.spool_directory.clone()));
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use crate::indexer::footprint::{BUILD_BYTES_PER_WEIGHT, InputSize};
 use crate::indexer::merge_passes::count_pass_bits;
 use crate::indexer::policy::{self, RunSummary};
 
-/// Several shards form one part up to this weight, and up to these bytes of records and contents.
+/// Several shards form one part up to this weight, and up to these bytes of records.
 const MAX_SHARED_WEIGHT: u64 = 32_000_000;
 const MAX_SHARED_BYTES: u64 = 256 << 20;
 /// With this many documents, an empty bucket means that the caller divided the input by hash.
@@ -20,8 +20,8 @@ pub(super) struct Part {
     pub size: InputSize,
 }
 
-/// Returns the most bytes of records and contents that a part holds, which it copies twice.
-pub(super) fn compute_max_shared_bytes(max_build_weight: u64) -> u64 {
+/// Returns the most bytes of records that a part holds, which it copies twice.
+fn compute_max_shared_bytes(max_build_weight: u64) -> u64 {
     MAX_SHARED_BYTES.min(max_build_weight * BUILD_BYTES_PER_WEIGHT / 3)
 }
 
@@ -47,8 +47,7 @@ pub(super) fn plan_parts(
         if let Some(last) = parts.last_mut()
             && let joined = [last.size, size].into_iter().sum::<InputSize>()
             && joined.weight <= MAX_SHARED_WEIGHT.min(2 * max_build_weight)
-            && joined.record_bytes + joined.content_bytes
-                <= compute_max_shared_bytes(max_build_weight)
+            && joined.record_bytes <= compute_max_shared_bytes(max_build_weight)
         {
             last.buckets.end = buckets.end;
             last.size = joined;

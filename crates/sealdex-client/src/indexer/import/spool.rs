@@ -56,20 +56,18 @@ impl Spool {
             let header = record.get_header();
             let hash = self.keys.hash_document_id(header.id);
             let bucket = usize::from(get_bucket(hash));
-            let content_bytes = record.count_oversized_bytes();
             let size = &mut self.bucket_sizes[bucket];
             size.document_count += 1;
             size.weight += policy::get_weight(1, record.count_weighted_pairs());
-            size.record_bytes += (record.0.len() - content_bytes) as u64;
-            size.content_bytes += content_bytes as u64;
+            size.record_bytes += record.0.len() as u64;
             buckets[bucket].push(HashedRecord { hash, record });
         }
         self.spills.push(buckets.into_iter().map(Block::Memory).collect());
     }
 
-    /// Moves the last spill to the disk. Returns whether the file may grow further: it stays below
-    /// `max_bytes`, and takes at most half of the free space.
-    pub fn write_last_spill(&mut self, max_bytes: u64) -> io::Result<bool> {
+    /// Moves the last spill to the disk. Returns whether the file may grow further: it takes at
+    /// most half of the free space.
+    pub fn write_last_spill(&mut self) -> io::Result<bool> {
         let file = match &mut self.file {
             Some(file) => file,
             absent => absent.insert(tempfile::tempfile_in(&self.directory)?),
@@ -88,7 +86,7 @@ impl Spool {
                 *block = Block::Disk { id, range, plaintext_length: plaintext.len() as u64 };
             }
         }
-        Ok(self.file_length < max_bytes.min(fs4::available_space(&self.directory)?))
+        Ok(self.file_length < fs4::available_space(&self.directory)?)
     }
 
     pub fn count_spills(&self) -> usize {
