@@ -9,7 +9,7 @@ use sealdex_scheme::keys::{Keys, MasterKey};
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::InProcessSearcher;
 use sealdex_scheme::segment::{
-    BuildOptions, Operation, PendingOperation, SegmentSource, build_segment,
+    BuildOptions, Clause, Operation, PendingOperation, SegmentSource, build_segment,
 };
 use sealdex_text::query::{parse_denied_keyword, parse_query};
 
@@ -53,7 +53,10 @@ fn create_request(searcher: &Searcher, divisor: u8) -> (Vec<u8>, [PendingOperati
     let candidates = &OrdinalSet::from_ordinals(&[3, 4], DOCUMENT_COUNT);
     let mut request = Vec::new();
     let pending = [
-        Operation::Scan { s_term, clauses: &[&[keyword]] },
+        Operation::Scan {
+            s_term,
+            clauses: &[Clause { keywords: &[keyword], has_resident_keyword: false }],
+        },
         Operation::Probe { keyword, candidates },
     ]
     .map(|operation| {

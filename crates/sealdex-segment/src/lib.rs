@@ -16,7 +16,9 @@ mod probe;
 mod request;
 mod scan;
 mod segment;
+mod tiers;
 mod view;
 
 pub use error::IndexError;
 pub use segment::Segment;
+pub use tiers::MemoryTier;

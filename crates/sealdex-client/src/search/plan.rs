@@ -38,9 +38,12 @@ impl SearchPlan {
         scope: Scope,
         catalog: &CatalogView,
     ) -> Arc<Self> {
+        let text = TextPlan::new(keys, &mut formula);
+        let mut formula = Plan::new(formula, |keyword| catalog.estimate_count(keyword));
+        formula.resolve_residency(|keyword| catalog.is_resident(keyword));
         Arc::new(Self {
-            text: TextPlan::new(keys, &mut formula),
-            formula: Plan::new(formula, |keyword| catalog.estimate_count(keyword)),
+            text,
+            formula,
             scope,
             is_too_large: false.into(),
             has_used_servers: false.into(),

@@ -116,6 +116,15 @@ impl CatalogView {
         .sum()
     }
 
+    /// Whether some of the sampled segments, which must be loaded, have a resident list of `keyword`,
+    /// and none stores one.
+    pub fn is_resident(&self, keyword: KeywordDigest) -> bool {
+        let mut indexes =
+            self.sample_indexes.iter().map(|&run| &self.runs[run].get_index().resident);
+        indexes.clone().any(|index| index.has_list(keyword))
+            && indexes.all(|index| index.has_list(keyword) || !index.is_stored(keyword))
+    }
+
     pub fn get_run_index(&self, run: RunId) -> Option<usize> {
         self.run_indexes.get(&run).copied()
     }

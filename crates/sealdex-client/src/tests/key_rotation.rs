@@ -35,7 +35,7 @@ async fn start_with_both_keys(server_count: usize) -> (InProcessCluster, Client)
     (servers, client)
 }
 
-async fn finish_rotation(client: &Client) {
+pub(super) async fn finish_rotation(client: &Client) {
     let mut outdated = None;
     wait_until(async || {
         client.0.indexer.advance_rotation(&mut outdated).await.unwrap();

@@ -103,10 +103,22 @@ impl ResidentIndex {
         self.samples.as_ref()?.find_sample(keyword)
     }
 
+    /// Whether servers hold a list of `keyword`. Otherwise it is resident, or no document has it.
+    #[inline]
+    pub fn is_stored(&self, keyword: KeywordDigest) -> bool {
+        self.find_sample(keyword).is_some()
+    }
+
+    /// Whether the index has a list of `keyword`.
+    #[inline]
+    pub fn has_list(&self, keyword: KeywordDigest) -> bool {
+        self.lists.contains_key(&keyword.to_integer())
+    }
+
     /// Whether the index has every document with `keyword`.
     #[inline]
     pub fn is_resident(&self, keyword: KeywordDigest) -> bool {
-        self.samples.is_none() || self.lists.contains_key(&keyword.to_integer())
+        self.samples.is_none() || self.has_list(keyword)
     }
 
     /// Iterates over the [set key](get_set_key) and the estimated count of each keyword, except the

@@ -21,7 +21,7 @@ const MAX_CAPACITY: usize = 1 << 17;
 const MIN_LONG_DOCUMENT_KEYWORDS: u64 = 192;
 /// Long documents have this many times [`ResidentLimits::min_keyword_count`] resident keywords,
 /// because a document's columns grow with the square of its other keywords.
-const LONG_DOCUMENT_FACTOR: usize = 4;
+const LONG_DOCUMENT_FACTOR: usize = 2;
 /// A sample ignores a keyword that is in fewer than one of this many of its documents.
 const MAX_DOCUMENTS_PER_OCCURRENCE: u32 = 1 << 16;
 /// A keyword must pass a threshold by this many sampled documents, so that noise changes no set.

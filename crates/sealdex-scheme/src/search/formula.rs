@@ -107,6 +107,12 @@ impl<C> Plan<C> {
         Self { root, is_bounded: cost != Cost::Unbounded, max_match_count }
     }
 
+    /// Records for each keyword whether the segments that have it make it resident. This affects
+    /// only the requests to the other segments.
+    pub fn resolve_residency(&mut self, is_resident: impl Fn(KeywordDigest) -> bool) {
+        self.root.resolve_residency(&is_resident);
+    }
+
     /// Whether every match has a label of the field of `labels` that is none of them.
     pub fn requires_other_label(&self, labels: &Terms) -> bool {
         let parts = match &self.root {
@@ -168,6 +174,17 @@ fn order_parts<C>(
 }
 
 impl<C> Node<C> {
+    fn resolve_residency(&mut self, is_resident: &impl Fn(KeywordDigest) -> bool) {
+        match self {
+            Self::Terms { terms, .. } => terms.resolve_residency(is_resident),
+            Self::Condition(_) => {}
+            Self::Not(part) => part.resolve_residency(is_resident),
+            Self::All { parts, .. } | Self::Any(parts) => {
+                parts.iter_mut().for_each(|part| part.resolve_residency(is_resident));
+            }
+        }
+    }
+
     pub fn has_condition(&self) -> bool {
         match self {
             Self::Terms { .. } => false,

@@ -6,15 +6,17 @@
 //!
 //! A scan is filtered by the terms that are required beside its keyword. It omits only documents
 //! that fail such a term, and so fail the conjunction whatever the keyword's own value is.
+//!
+//! A keyword that the run lacks is not scanned, since the reply would show servers its absence too.
+//! It is probed like any other.
 
 use rand::seq::SliceRandom;
 use smallvec::SmallVec;
 
 use super::formula::{Node, Plan};
-use crate::keys::KeywordDigest;
 use crate::ordinals::{OrdinalSet, OrdinalUnion};
 use crate::resident::ResidentIndex;
-use crate::segment::{Operation, POSTINGS_PER_PROBE, Postings, TextSearch};
+use crate::segment::{Clause, Operation, POSTINGS_PER_PROBE, Postings, TextSearch};
 
 /// A further column would cost more bytes than the postings that it removes.
 const MAX_CLAUSES: usize = 4;
@@ -26,8 +28,7 @@ const MAX_PROBES_WITHOUT_SCANS: usize = 4096;
 /// this estimate it is scanned, which costs less than a probe of each candidate.
 const MAX_IMPLICIT_POSTINGS: usize = 32;
 
-/// For each of some required terms, its alternatives.
-type Clauses<'a> = SmallVec<[&'a [KeywordDigest]; MAX_CLAUSES]>;
+type Clauses<'a> = SmallVec<[Clause<'a>; MAX_CLAUSES]>;
 
 /// The verified replies of one search in one run.
 #[derive(Default)]
@@ -100,7 +101,7 @@ fn add_clauses<'a, C>(outer: &Clauses<'a>, parts: &'a [Node<C>], own_index: usiz
         Node::Terms { terms, .. }
             if index != own_index && terms.digests.len() <= MAX_CLAUSE_ALTERNATIVES =>
         {
-            Some(&terms.digests[..])
+            Some(terms.get_clause())
         }
         _ => None,
     });
@@ -160,7 +161,8 @@ impl<'a, C> RunSearch<'a, C> {
                     Access::Test => terms.is_testable(self.index),
                 };
                 if !is_local {
-                    for s_term in terms.iter_remote(self.index) {
+                    let remote = terms.iter_remote(self.index);
+                    for s_term in remote.filter(|&keyword| self.index.is_stored(keyword)) {
                         visit(*leaf_index, Operation::Scan { s_term, clauses });
                     }
                 }
@@ -257,7 +259,9 @@ impl<'a, C> RunSearch<'a, C> {
                 && posting_count <= candidate_count * POSTINGS_PER_PROBE
             {
                 let clauses = &add_clauses(clauses, parts, part_index);
-                visit(leaf_index, Operation::Scan { s_term: keyword, clauses });
+                if posting_count > 0 {
+                    visit(leaf_index, Operation::Scan { s_term: keyword, clauses });
+                }
             } else {
                 visit(leaf_index, Operation::Probe { keyword, candidates });
             }

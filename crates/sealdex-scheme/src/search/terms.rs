@@ -5,6 +5,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::keys::{KeywordDigest, LookupKeys};
 use crate::ordinals::{OrdinalSet, OrdinalUnion};
 use crate::resident::{FieldCoverage, FieldName, LabelField, ResidentIndex, get_field_name};
+use crate::segment::Clause;
 
 /// More labels of one field are listed from its array, which costs less than a scan of each.
 const MAX_SCANNED_LABELS: usize = 32;
@@ -21,6 +22,8 @@ pub struct Terms {
     /// Ascending by [`KeywordDigest::to_integer`], which is an order that servers cannot interpret.
     pub(super) digests: SmallVec<[KeywordDigest; 1]>,
     field: Option<FieldName>,
+    /// In a plan, whether each of `digests` is resident in the collection's segments that have it.
+    residency: SmallVec<[bool; 8]>,
 }
 
 impl Terms {
@@ -29,6 +32,7 @@ impl Terms {
         Self {
             digests: smallvec![keys.digest_keyword(keyword)],
             field: get_field_name(keyword).map(FieldName::from_slice),
+            residency: SmallVec::new(),
         }
     }
 
@@ -129,10 +133,25 @@ impl Terms {
         self.digests.len() > MAX_SCANNED_LABELS && self.field.is_some()
     }
 
-    /// Iterates over the keywords whose lists are only on servers.
+    pub(super) fn resolve_residency(&mut self, is_resident: impl Fn(KeywordDigest) -> bool) {
+        self.residency = self.digests.iter().copied().map(is_resident).collect();
+    }
+
+    /// Returns the terms as a clause of a scan.
+    #[inline]
+    pub(super) fn get_clause(&self) -> Clause<'_> {
+        Clause { keywords: &self.digests, has_resident_keyword: self.residency.contains(&true) }
+    }
+
+    /// Iterates over the keywords that only servers can test. One that no document of `index` has is
+    /// treated as in the other segments, so that servers do not learn of its absence.
     #[inline]
     pub(super) fn iter_remote(&self, index: &ResidentIndex) -> impl Iterator<Item = KeywordDigest> {
-        self.digests.iter().copied().filter(|&digest| !index.is_resident(digest))
+        let is_remote = |&(digest_index, &digest): &(usize, &KeywordDigest)| {
+            !index.is_resident(digest)
+                && (self.residency.get(digest_index) != Some(&true) || index.is_stored(digest))
+        };
+        self.digests.iter().enumerate().filter(is_remote).map(|(_, &digest)| digest)
     }
 
     /// Returns the matches, given the `fetched` documents of the remote keywords.

@@ -23,5 +23,7 @@ pub use build::{
     Vocabulary, build_segment,
 };
 pub use error::{FailedCheck, SchemeError};
-pub use reader::{Operation, POSTINGS_PER_PROBE, PendingOperation, Postings, SegmentReader};
+pub use reader::{
+    Clause, Operation, POSTINGS_PER_PROBE, PendingOperation, Postings, SegmentReader,
+};
 pub use text::{BlockRequest, Blocks, DateKind, StepLimit, TextIndex, TextQuery, TextSearch};

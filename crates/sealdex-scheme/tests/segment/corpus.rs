@@ -9,7 +9,7 @@ use sealdex_scheme::keys::{Keys, KeywordDigest, MasterKey};
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::{Formula, InProcessError, InProcessSearcher, Terms};
 use sealdex_scheme::segment::{
-    BuildOptions, Operation, PendingOperation, Postings, SegmentSource, build_segment,
+    BuildOptions, Clause, Operation, PendingOperation, Postings, SegmentSource, build_segment,
 };
 use sealdex_segment::Segment;
 
@@ -152,7 +152,9 @@ impl PlainQuery {
                 .iter()
                 .map(|group| Vec::from_iter(group.iter().copied().map(digest_keyword))),
         );
-        let clauses = &Vec::from_iter(groups.iter().map(Vec::as_slice));
+        let clauses = &Vec::from_iter(
+            groups.iter().map(|keywords| Clause { keywords, has_resident_keyword: false }),
+        );
         let scan = Operation::Scan { s_term: digest_keyword(self.s_term), clauses };
         searcher.reader.begin_operation(&searcher.index, scan, limit, request)
     }

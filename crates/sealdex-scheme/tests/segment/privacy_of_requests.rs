@@ -241,12 +241,8 @@ fn probes_cover_the_padding_and_the_survivors_that_resident_lists_would_remove()
 }
 
 /// Returns the keywords that `formula` scans and probes, in the order of the requests.
-fn list_requested_keywords(
-    searcher: &Searcher,
-    formula: Formula<Infallible>,
-) -> Vec<KeywordDigest> {
+fn list_requested_keywords(searcher: &Searcher, plan: &Plan<Infallible>) -> Vec<KeywordDigest> {
     let Searcher { segment, reader, index, .. } = searcher;
-    let plan = &Plan::new(formula, |keyword| index.estimate_count(keyword).into());
     let mut keywords = Vec::new();
     let mut add_keyword = |operation: Operation| {
         let (Operation::Scan { s_term: keyword, .. } | Operation::Probe { keyword, .. }) =
@@ -280,8 +276,40 @@ fn probes_and_the_scans_of_exclusions_and_alternatives_take_every_order() {
         Formula::Any(terms.map(|term| require_keyword(0, &[term])).to_vec()),
     ]
     .map(|formula| {
-        let orders = (0..200).map(|_| list_requested_keywords(searcher, formula.clone()));
+        let estimate_count = |keyword| searcher.index.estimate_count(keyword).into();
+        let plans = (0..200).map(|_| Plan::new(formula.clone(), estimate_count));
+        let orders = plans.map(|plan| list_requested_keywords(searcher, &plan));
         BTreeSet::from_iter(orders).len()
     });
     assert_eq!(order_counts, [6; 3]);
+}
+
+/// Plans the conjunction of `keywords`, in their order, in a collection whose `resident` keyword is
+/// in other segments.
+fn plan_conjunction(keywords: &[u32], resident: u32) -> Plan<Infallible> {
+    let parts = keywords.iter().map(|&keyword| match_any(&[keyword]));
+    let mut plan = Plan::new(Formula::All(parts.collect()), |digest| {
+        keywords.iter().position(|&keyword| digest_keyword(keyword) == digest).unwrap() as u64
+    });
+    plan.resolve_residency(|digest| digest == digest_keyword(resident));
+    plan
+}
+
+#[test]
+fn only_the_absence_of_an_s_term_changes_the_requests() {
+    const ABSENT: u32 = 9_999_999;
+    // Only keywords 0 and 1 are resident.
+    let searcher = &create_corpus().open_searcher(1, 2);
+    for (keywords, resident, expected) in [
+        ([ABSENT, 2], 0, &[][..]),
+        ([2, ABSENT], 0, &[2, ABSENT]),
+        ([2, ABSENT], ABSENT, &[2]),
+        ([ABSENT, 2], ABSENT, &[2]),
+        // A segment that follows an earlier set still stores the keyword.
+        ([2, 3], 3, &[2, 3]),
+    ] {
+        let requested = list_requested_keywords(searcher, &plan_conjunction(&keywords, resident));
+        let expected = Vec::from_iter(expected.iter().copied().map(digest_keyword));
+        assert_eq!(requested, expected, "{keywords:?}, resident = {resident}");
+    }
 }

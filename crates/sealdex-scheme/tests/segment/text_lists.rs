@@ -413,7 +413,7 @@ fn segment_without_text_has_no_blocks_and_is_not_asked() {
 }
 
 #[test]
-fn long_documents_have_four_times_the_resident_keywords_and_half_the_space() {
+fn long_documents_have_twice_the_resident_keywords_and_half_the_space() {
     let texts = Texts::new((0..200).map(|number| {
         String::from_iter((0..1000).map(|index| format!("w{} ", (number * 100 + index) % 20_000)))
     }));
@@ -421,7 +421,7 @@ fn long_documents_have_four_times_the_resident_keywords_and_half_the_space() {
     let digests =
         (0..20_000).map(|number| create_keys().digest_keyword(format!("w{number}").as_bytes()));
     // One more is the label of every document.
-    assert_eq!(digests.filter(|&digest| searcher.index.is_resident(digest)).count(), 16_383);
+    assert_eq!(digests.filter(|&digest| searcher.index.is_resident(digest)).count(), 8191);
     let layout = Layout::new(searcher.segment.header());
     let bytes_per_pair = (layout.heap.len() + layout.cross_tags.len()) / 200_000;
     assert!(bytes_per_pair <= 35, "bytes_per_pair = {bytes_per_pair}");

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Bound;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use memmap2::Mmap;
@@ -19,6 +19,7 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, NewFile};
 use sealdex_segment::Segment;
 
+use super::locked_memory::LockedRange;
 use crate::log::is_media_error;
 
 /// Writes leave this much of the disk to the log, or a twentieth of a smaller disk.
@@ -45,8 +46,11 @@ pub struct FileEntry {
 pub struct SegmentState {
     /// Set when the complete file is first mapped.
     pub mapping: OnceLock<Segment<Mmap>>,
-    pub is_preloaded: AtomicBool,
-    pub is_locked: AtomicBool,
+    /// The locks of the first tiers of the file.
+    pub(super) locked_tiers: Mutex<Vec<Vec<LockedRange>>>,
+    /// The length of `locked_tiers`, which evaluations read without waiting for a lock in progress.
+    pub locked_tier_count: AtomicUsize,
+    pub preloaded_tier_count: AtomicUsize,
     /// The chunks of a partial file that have been written.
     pub written_chunks: Mutex<BTreeSet<u64>>,
 }

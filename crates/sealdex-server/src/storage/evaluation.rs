@@ -10,12 +10,12 @@ use memmap2::{Advice, Mmap};
 use nix::sys::resource::{UsageWho, getrusage};
 use sealdex_protocol::message::{SegmentRequest, ServerError};
 use sealdex_protocol::storage_message::FileKey;
-use sealdex_segment::Segment;
+use sealdex_segment::{MemoryTier, Segment};
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
 
 use super::Storage;
-use super::segment_file::convert_index_error;
+use super::segment_mapping::convert_index_error;
 
 const FAULT_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// More major page faults than this in one sample mean that segments are not in memory.
@@ -48,7 +48,8 @@ impl Storage {
         let entry = self.directory.get_entry(key).filter(|entry| !entry.is_partial);
         let state = entry.and_then(|entry| entry.segment).ok_or(ServerError::NotFound)?;
         let pools = &self.evaluation;
-        let is_paging = !state.is_locked() && pools.is_paging.load(Ordering::Relaxed);
+        let is_paging = pools.is_paging.load(Ordering::Relaxed)
+            && !state.is_locked(MemoryTier::from_requests(&body));
         let is_resident = !is_paging && state.mapping.get().is_some();
         let evaluate = move |storage: &Self| {
             compute_reply(state.load_mapping(&storage.directory, key)?, &body, is_resident)

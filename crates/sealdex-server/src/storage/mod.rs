@@ -16,6 +16,7 @@ mod requested_replicas;
 mod residency;
 mod scrub;
 mod segment_file;
+mod segment_mapping;
 mod segment_repair;
 mod suspect_files;
 

@@ -1,4 +1,4 @@
-//! Locks segments in memory while they fit.
+//! Locks the [tiers](MemoryTier) of segments in memory, as far as they fit.
 //!
 //! A search touches a few random pages of each segment, so most pages look idle. The kernel would
 //! evict them in favor of the files that merges write, and searches would then wait for the disk.
@@ -7,30 +7,36 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sealdex_protocol::storage_message::FileKey;
+use sealdex_segment::MemoryTier;
 
 use super::Storage;
+use super::directory::Directory;
+use super::segment_mapping::lock_segments;
 
 const MAPPING_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Storage {
-    /// Maps and locks the assigned segments: after a restart, and when memory becomes free.
+    /// Locks the assigned segments: after a restart, and when they or the free memory change.
     pub(super) async fn keep_segments_resident(self: &Arc<Self>) {
         loop {
             let (server, catalog) =
                 (self.log.server_id(), self.log.read_state(|state| state.catalog.clone()));
-            for run in
-                catalog.runs.iter().rev().filter(|run| run.segment.replicas.contains(&server))
-            {
+            let runs = catalog.runs.iter().rev();
+            let runs = runs.filter(|run| run.segment.replicas.contains(&server));
+            let segments = Vec::from_iter(runs.filter_map(|run| {
                 let key = FileKey::for_segment(run.segment.id);
-                let entry = self.directory.get_entry(key).filter(|entry| !entry.is_partial);
-                if let Some(state) =
-                    entry.and_then(|entry| entry.segment).filter(|state| !state.is_locked())
-                {
-                    // The scrubber reports a file that cannot be mapped.
-                    _ = self
-                        .access_files(move |directory| state.lock_mapping(directory, key))
-                        .await;
-                }
+                let entry = self.directory.get_entry(key).filter(|entry| !entry.is_partial)?;
+                Some((key, entry.segment?))
+            }));
+            drop(catalog);
+            if segments.iter().any(|(_, state)| !state.is_locked(MemoryTier::Reads)) {
+                let lock = move |directory: &Directory| {
+                    lock_segments(directory, &segments);
+                    Ok(())
+                };
+                _ = self.access_files(lock).await;
+            } else {
+                drop(segments);
             }
             tokio::time::sleep(MAPPING_INTERVAL).await;
         }

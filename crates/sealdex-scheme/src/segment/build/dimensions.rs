@@ -115,7 +115,8 @@ pub(super) fn choose_dimensions(
 
     // Columns grow with the square of a document's keywords, so long documents cannot have all.
     let keyword_count = pad_count(index.find_median_length(), 8);
-    let has_resident_columns = MIN_COLUMNS_PER_KEYWORD * keyword_count <= max_column_count as usize;
+    let has_resident_columns = !index.has_long_documents()
+        && MIN_COLUMNS_PER_KEYWORD * keyword_count <= max_column_count as usize;
     let covered_count = if has_resident_columns {
         keyword_count
     } else {

@@ -34,8 +34,8 @@ pub(super) struct StoredLists {
     pub postings: Rows<u32>,
     /// For each document, the classes of its keywords that the columns hold.
     pub classes: Rows<u16>,
-    /// The number of pairs that precede each document, then that of all pairs.
-    pub pair_offsets: Vec<u32>,
+    /// Each ordinal, repeated in proportion to the keywords of its document.
+    pub padding_pool: Vec<u32>,
 }
 
 impl<'a> InvertedIndex<'a> {
@@ -118,8 +118,18 @@ impl<'a> InvertedIndex<'a> {
         let documents = &self.vocabulary.documents;
         drop(self);
         let classes = list_classes(documents, &classes_by_rank);
-        StoredLists { keywords, postings, classes, pair_offsets: documents.offsets.clone() }
+        StoredLists { keywords, postings, classes, padding_pool: create_padding_pool(documents) }
     }
+}
+
+fn create_padding_pool(documents: &Rows<u32>) -> Vec<u32> {
+    const MEAN_REPEAT_COUNT: usize = 8;
+    let unit = (documents.values.len() / (MEAN_REPEAT_COUNT * documents.offsets.len())).max(1);
+    let repeat_counts = documents.iter_lengths().map(|length| length.div_ceil(unit));
+    (0..)
+        .zip(repeat_counts)
+        .flat_map(|(ordinal, count)| std::iter::repeat_n(ordinal, count))
+        .collect()
 }
 
 /// Stands for the class of a keyword that no column holds.

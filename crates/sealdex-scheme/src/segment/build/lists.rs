@@ -46,7 +46,7 @@ impl<'a> ListWriter<'a> {
             stored,
             random: RandomStream::new(&ciphers.randomness, Domain::PostingOrder, 0),
             postings: Vec::new(),
-            is_listed: FixedBitSet::with_capacity(stored.pair_offsets.len()),
+            is_listed: FixedBitSet::with_capacity(stored.classes.offsets.len()),
             columns: Vec::new(),
             choices: Vec::new(),
             tokens: Vec::new(),
@@ -94,24 +94,25 @@ impl<'a> ListWriter<'a> {
     /// documents in proportion to their keywords, as a real list does.
     fn draw_postings(&mut self, index: usize, length: usize) {
         let Self { stored, random, postings, is_listed, .. } = self;
-        let pair_count = *stored.pair_offsets.last().expect("offsets start with 0") as usize;
-        let mut draw_document = || {
-            let pair = random.generate_below(pair_count) as u32;
-            stored.pair_offsets.partition_point(|&offset| offset <= pair) as u32 - 1
-        };
+        let pool = &stored.padding_pool[..];
         postings.clear();
         postings.extend_from_slice(stored.postings.get_row(index));
         let member_count = postings.len();
-        postings.resize_with(length, &mut draw_document);
+        postings.resize_with(length, || {
+            let pool_index = random.generate_below(pool.len());
+            prefetch_element(pool, pool_index);
+            pool_index as u32
+        });
         let (members, padding) = postings.split_at_mut(member_count);
         is_listed.extend(members.iter().map(|&ordinal| ordinal as usize));
-        for ordinal in padding {
+        for posting in padding {
+            let mut ordinal = pool[*posting as usize];
             let mut draw_count = 1;
-            while is_listed.put(*ordinal as usize) && draw_count < MAX_PADDING_DRAWS {
-                *ordinal = draw_document();
+            while is_listed.put(ordinal as usize) && draw_count < MAX_PADDING_DRAWS {
+                ordinal = pool[random.generate_below(pool.len())];
                 draw_count += 1;
             }
-            *ordinal |= IS_PADDING;
+            *posting = ordinal | IS_PADDING;
         }
         for ordinal in postings.iter().map(|posting| (posting % IS_PADDING) as usize) {
             is_listed.remove(ordinal);

@@ -5,6 +5,7 @@ mod cross_tag_table;
 mod dimensions;
 mod hash_table;
 mod heap;
+mod interner;
 mod inverted_index;
 mod lists;
 mod mapped_array;

@@ -4,10 +4,9 @@ use std::cmp::Reverse;
 use std::mem::take;
 use std::ops::Range;
 
-use foldhash::HashMap;
 use rayon::prelude::*;
-use sealdex_segment::format::bits::{decode_integer, read_word};
 
+use super::interner::Interner;
 use super::partition::{Rows, divide_range, split_slice};
 use super::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource};
 use crate::keys::LookupKeys;
@@ -32,75 +31,30 @@ pub struct Vocabulary {
 }
 
 /// The keywords of a range of documents, numbered in order of first appearance.
-#[derive(Default)]
 struct LocalVocabulary<'a> {
     keywords: Vec<Keyword>,
     texts: Vec<&'a [u8]>,
     counts: Vec<u32>,
 }
 
-struct InternedKeyword {
-    number: u32,
-    count: u32,
-    last_ordinal: u32,
-}
-
 impl<'a> LocalVocabulary<'a> {
-    /// Fills `numbers` with those of the keywords of all `ordinals`.
+    /// Fills `numbers` with those of the keywords of all `ordinals`. `lengths` has those of all rows.
     fn new(
         keys: &LookupKeys,
         source: &'a impl SegmentSource,
         ordinals: Range<usize>,
-        numbers: &mut [u32],
+        lengths: &[usize],
+        mut numbers: &mut [u32],
     ) -> Self {
-        let mut local = Self::default();
-        let mut short_keywords = HashMap::default();
-        let mut long_keywords = HashMap::default();
-        let mut numbers = numbers.iter_mut();
-        for ordinal in ordinals.start as u32..ordinals.end as u32 {
-            for (keyword, output) in source.get_keywords(ordinal).zip(&mut numbers) {
-                let create_entry = || {
-                    let number = local.keywords.len() as u32;
-                    local.keywords.push(keys.digest_keyword(keyword).into());
-                    local.texts.push(keyword);
-                    InternedKeyword { number, count: 0, last_ordinal: u32::MAX }
-                };
-                let entry = match pack_short_keyword(keyword) {
-                    Some(packed) => short_keywords.entry(packed).or_insert_with(create_entry),
-                    None => long_keywords.entry(keyword).or_insert_with(create_entry),
-                };
-                entry.count +=
-                    u32::from(std::mem::replace(&mut entry.last_ordinal, ordinal) != ordinal);
-                *output = entry.number;
-            }
+        let mut interner = Interner::new();
+        for ordinal in ordinals {
+            let row = numbers.split_off_mut(..lengths[ordinal]).expect("the rows fit the part");
+            interner.add_document(ordinal as u32, source.get_keywords(ordinal as u32), row);
         }
-        local.counts.resize(local.keywords.len(), 0);
-        for entry in short_keywords.values().chain(long_keywords.values()) {
-            local.counts[entry.number as usize] = entry.count;
-        }
-        local
+        let (texts, counts) = interner.into_keywords();
+        let keywords = texts.iter().map(|text| keys.digest_keyword(text).into()).collect();
+        Self { keywords, texts, counts }
     }
-}
-
-/// Encodes a keyword of at most 15 bytes as a distinct integer. Comparing such a key follows no
-/// pointer, which saves a cache miss for each pair.
-#[inline]
-pub(super) fn pack_short_keyword(keyword: &[u8]) -> Option<u128> {
-    let length = keyword.len();
-    // The two reads overlap, with equal bytes.
-    let bytes = match length {
-        0..4 => read_word(keyword, 0).into(),
-        4..8 => {
-            decode_integer::<4>(*keyword.first_chunk()?)
-                | decode_integer::<4>(*keyword.last_chunk()?) << (8 * (length - 4))
-        }
-        8..16 => {
-            decode_integer::<8>(*keyword.first_chunk()?)
-                | decode_integer::<8>(*keyword.last_chunk()?) << (8 * (length - 8))
-        }
-        _ => return None,
-    };
-    Some(bytes | (length as u128) << 120)
 }
 
 /// Returns the ordinals of each task that numbers keywords.
@@ -132,8 +86,8 @@ impl Vocabulary {
         let part_lengths = tasks.iter().map(|ordinals| lengths[ordinals.clone()].iter().sum());
         let mut parts = split_slice(&mut documents.values, part_lengths);
         let locals = (tasks, &mut parts).into_par_iter();
-        let locals =
-            locals.map(|(ordinals, part)| LocalVocabulary::new(keys, source, ordinals, part));
+        let locals = locals
+            .map(|(ordinals, part)| LocalVocabulary::new(keys, source, ordinals, &lengths, part));
         let (vocabulary, ranks_by_task) = Self::merge_locals(locals.collect());
         (ranks_by_task, parts).into_par_iter().for_each(|(ranks, part)| {
             part.iter_mut().for_each(|number| *number = ranks[*number as usize]);
@@ -204,22 +158,5 @@ impl Vocabulary {
 
     pub(super) fn get_text(&self, rank: usize) -> &[u8] {
         &self.text_bytes[self.text_offsets[rank]..self.text_offsets[rank + 1]]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn packed_keyword_holds_every_byte_and_the_length() {
-        let text = b"abcdefghijklmnop";
-        for length in 0..16 {
-            let mut expected = [0; 16];
-            expected[..length].copy_from_slice(&text[..length]);
-            expected[15] = length as u8;
-            assert_eq!(pack_short_keyword(&text[..length]), Some(u128::from_le_bytes(expected)));
-        }
-        assert_eq!(pack_short_keyword(text), None);
     }
 }

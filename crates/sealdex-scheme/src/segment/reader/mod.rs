@@ -10,6 +10,6 @@ mod probe;
 mod scan;
 mod state;
 
-pub use self::operation::{Operation, POSTINGS_PER_PROBE, PendingOperation};
+pub use self::operation::{Clause, Operation, POSTINGS_PER_PROBE, PendingOperation};
 pub use self::postings::Postings;
 pub use self::state::SegmentReader;

@@ -12,6 +12,15 @@ use crate::segment::error::SchemeError;
 /// A probe moves as many bytes as this many postings with their padding.
 pub const POSTINGS_PER_PROBE: usize = 12;
 
+/// X-terms of which a match must have one.
+#[derive(Clone, Copy)]
+pub struct Clause<'a> {
+    /// The alternatives.
+    pub keywords: &'a [KeywordDigest],
+    /// Whether one of them is resident in other segments.
+    pub has_resident_keyword: bool,
+}
+
 /// A question about a keyword that is not resident.
 #[derive(Clone, Copy)]
 pub enum Operation<'a> {
@@ -19,8 +28,8 @@ pub enum Operation<'a> {
     Scan {
         /// The keyword whose list is read.
         s_term: KeywordDigest,
-        /// A document satisfies a clause if it has any of its keywords.
-        clauses: &'a [&'a [KeywordDigest]],
+        /// The terms that are required beside it.
+        clauses: &'a [Clause<'a>],
     },
     /// Asks which of `candidates` have `keyword`.
     Probe {
@@ -54,11 +63,12 @@ impl SegmentReader {
             operation;
         let pending = match operation {
             Operation::Scan { s_term, clauses } => {
-                let has_columns = |clause: &&[KeywordDigest]| {
+                let has_columns = |clause: &&Clause| {
                     self.summary.dimensions.has_resident_columns
-                        || !clause.iter().any(|&keyword| index.is_resident(keyword))
+                        || !(clause.has_resident_keyword
+                            || clause.keywords.iter().any(|&keyword| index.is_resident(keyword)))
                 };
-                let clauses = clauses.iter().copied().filter(has_columns);
+                let clauses = clauses.iter().filter(has_columns).map(|clause| clause.keywords);
                 Pending::Scan(self.begin_scan(s_term.into(), clauses, max_reply_bytes, request))
             }
             Operation::Probe { keyword, candidates } => {

@@ -159,9 +159,14 @@ fn measure_searches(
         seconds = start.elapsed().as_secs_f64();
     }
     let traffic = searcher.traffic;
-    // Each search has a match, so some segment scans its stored keyword.
-    let is_stored = |keyword: &String| !set.contains(keys.digest_keyword(keyword.as_bytes()));
-    let server_count = queries.iter().filter(|query| query.iter().any(is_stored)).count();
+    // Each search has a match, so some segment scans its s-term. Gateways test any other label.
+    let uses_servers = |query: &&Vec<String>| {
+        let get_digest = |keyword: &String| keys.digest_keyword(keyword.as_bytes());
+        let rarest = query.iter().min_by_key(|word| searcher.index.estimate_count(get_digest(word)));
+        let words = query.iter().filter(|keyword| !keyword.contains(':'));
+        words.chain(rarest).any(|keyword| !set.contains(get_digest(keyword)))
+    };
+    let server_count = queries.iter().filter(uses_servers).count();
     println!(
         "  a search: {:.1}% on servers, {:.0} bytes, {:.0} CPU µs, {:.1} scans, {:.1} probe requests",
         100.0 * server_count as f64 / search_count,
