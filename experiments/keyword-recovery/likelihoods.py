@@ -58,9 +58,13 @@ def estimate_counts(linked: LinkedView, scheme: Scheme) -> tuple[Floats, Floats]
     expected = PADDING_FACTORS * means + 5.3
     priors = -((sizes - 1) * np.log(expected) + sizes * variances / expected) / 2
     priors *= sizes == scheme.segment_count
-    # The segments in which a keyword is resident have its longer lists.
     shares = sizes / scheme.segment_count
-    counts += np.sqrt(counts) * np.exp(-(ndtri(shares) ** 2) / 2) / np.sqrt(2 * np.pi) / shares
+    if scheme.segment_format >= 9:
+        # All segments have the same resident keywords, so one without a scan lacks the keyword.
+        counts *= shares
+    else:
+        # The segments in which a keyword is resident have its longer lists.
+        counts += np.sqrt(counts) * np.exp(-(ndtri(shares) ** 2) / 2) / np.sqrt(2 * np.pi) / shares
     # Each search shows that its s-term is rarer than its x-terms, which undoes much of the padding.
     edges = np.array([(pair.s_node, pair.x_node) for pair in linked.pairs])
     rarer, commoner = edges[(edges[:, 1] != NONE) & (edges[:, 1] < len(rows))].T

@@ -11,9 +11,19 @@ from knowledge import build_knowledge
 from linking import link_searches
 from recorded_cluster import start_cluster
 from transcript import Evaluation, Scheme, list_evaluations, parse_search
-from workload import TERM_COUNT, Integers, Workload, count_words, create_workload, draw_searches
+from workload import (
+    PASSAGE_WORDS,
+    TERM_COUNT,
+    Integers,
+    Workload,
+    count_words,
+    create_workload,
+    draw_searches,
+)
 
 DEFAULT_RESIDENT_KEYWORD_COUNT = 4096
+# From this many keywords in the mean document, format 9 makes twice as many keywords resident.
+MIN_LONG_DOCUMENT_KEYWORDS = 192
 
 
 def record_searches(
@@ -32,6 +42,9 @@ def record_searches(
             body = {"query": query, "explain": not arguments.no_explain}
             calls = cluster.check_search(body, np.flatnonzero(lists[search].all(axis=0)).tolist())
             transcript.append(list(dict.fromkeys(list_evaluations(calls))))
+    mean_length = np.mean([len(words) for words in workload.indexed_passages])
+    if arguments.segment_format >= 9 and mean_length >= MIN_LONG_DOCUMENT_KEYWORDS:
+        resident_count *= 2
     scheme = Scheme(
         arguments.segment_format, resident_count, arguments.segments, len(workload.indexed)
     )
@@ -63,7 +76,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the sealdex executable")
     parser.add_argument("corpus", type=Path, help="a JSONL file with a `text` on each line")
-    parser.add_argument("--segment-format", type=int, choices=[6, 7], default=7)
+    parser.add_argument("--segment-format", type=int, choices=[6, 7, 9], default=9)
+    parser.add_argument("--passage-words", type=int, default=PASSAGE_WORDS)
     parser.add_argument("--resident-keywords", type=int, default=DEFAULT_RESIDENT_KEYWORD_COUNT)
     parser.add_argument("--segments", type=int, default=16)
     parser.add_argument("--searches", type=int, default=30_000)
@@ -79,7 +93,9 @@ def main() -> None:
     gc.disable()
     arguments = parse_arguments()
     rng = np.random.default_rng(arguments.seed).spawn(1)[0]
-    workload = create_workload(arguments.corpus, arguments.empty_fraction, rng)
+    workload = create_workload(
+        arguments.corpus, arguments.passage_words, arguments.empty_fraction, rng
+    )
     searches = draw_searches(workload.indexed, workload, arguments.searches, rng)
     if arguments.transcript and arguments.transcript.exists():
         scheme, transcript = pickle.loads(arguments.transcript.read_bytes())

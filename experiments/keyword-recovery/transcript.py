@@ -1,4 +1,4 @@
-"""Parses the calls of conjunctive searches in segment format 6 or 7. It uses no secret key."""
+"""Parses the calls of conjunctive searches in segment format 6, 7 or 9. It uses no secret key."""
 
 import io
 from collections.abc import Iterator
@@ -16,7 +16,7 @@ SCAN, PROBE = 2, 3
 TOKEN_BYTES = 16
 TAG_BYTES = 8
 # By segment format. An address of format 7 is a bucket index.
-ADDRESS_BYTES = {6: 7, 7: 3}
+ADDRESS_BYTES = {6: 7, 7: 3, 9: 3}
 POSTING_BYTES = 3
 MIN_COLUMN_LENGTH = 8
 

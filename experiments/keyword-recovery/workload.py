@@ -38,16 +38,18 @@ class Workload:
     auxiliary_starts: Integers
 
 
-def split_passages(text: str) -> Document:
+def split_passages(text: str, passage_words: int) -> Document:
     words = re.findall(r"[a-z]{2,30}", text.lower())
-    starts = range(0, len(words), PASSAGE_WORDS)
-    return [words[start : start + PASSAGE_WORDS] for start in starts]
+    starts = range(0, len(words), passage_words)
+    return [words[start : start + passage_words] for start in starts]
 
 
-def split_corpus(path: Path, rng: np.random.Generator) -> list[list[Document]]:
+def split_corpus(
+    path: Path, rng: np.random.Generator, passage_words: int = PASSAGE_WORDS
+) -> list[list[Document]]:
     """Returns two random halves of the documents, which so share no text."""
     with path.open(encoding="utf-8") as lines:
-        documents = [split_passages(json.loads(line)["text"]) for line in lines]
+        documents = [split_passages(json.loads(line)["text"], passage_words) for line in lines]
     halves = np.array_split(rng.permutation(len(documents)), 2)
     return [[documents[number] for number in numbers] for numbers in halves]
 
@@ -66,8 +68,10 @@ def count_words(passages: list[set[str]]) -> dict[str, int]:
     return dict(sorted(counts.items(), key=lambda item: (-item[1], item[0])))
 
 
-def create_workload(corpus_path: Path, empty_fraction: float, rng: np.random.Generator) -> Workload:
-    halves = split_corpus(corpus_path, rng)
+def create_workload(
+    corpus_path: Path, passage_words: int, empty_fraction: float, rng: np.random.Generator
+) -> Workload:
+    halves = split_corpus(corpus_path, rng, passage_words)
     indexed, auxiliary = (
         [set(words) for document in half for words in document] for half in halves
     )
