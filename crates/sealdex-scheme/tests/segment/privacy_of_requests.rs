@@ -298,15 +298,14 @@ fn plan_conjunction(keywords: &[u32], resident: u32) -> Plan<Infallible> {
 #[test]
 fn only_the_absence_of_an_s_term_changes_the_requests() {
     const ABSENT: u32 = 9_999_999;
-    // Only keywords 0 and 1 are resident.
-    let searcher = &create_corpus().open_searcher(1, 2);
+    let searcher = &Corpus::generate(1, 6000, 300, 40).open_searcher(1, 10);
     for (keywords, resident, expected) in [
-        ([ABSENT, 2], 0, &[][..]),
-        ([2, ABSENT], 0, &[2, ABSENT]),
-        ([2, ABSENT], ABSENT, &[2]),
-        ([ABSENT, 2], ABSENT, &[2]),
+        ([ABSENT, 60], 0, &[][..]),
+        ([60, ABSENT], 0, &[60, ABSENT]),
+        ([60, ABSENT], ABSENT, &[60]),
+        ([ABSENT, 60], ABSENT, &[60]),
         // A segment that follows an earlier set still stores the keyword.
-        ([2, 3], 3, &[2, 3]),
+        ([60, 30], 30, &[60, 30]),
     ] {
         let requested = list_requested_keywords(searcher, &plan_conjunction(&keywords, resident));
         let expected = Vec::from_iter(expected.iter().copied().map(digest_keyword));

@@ -150,7 +150,9 @@ pub(super) fn pad_for_distinct_labels(
 ) {
     let (all_pair_count, _) = pad_pair_counts(index);
     let step = all_pair_count / 16;
-    let pair_count = all_pair_count.saturating_sub(word_pair_count / step * step);
+    let label_pair_count = index.postings.values.len().saturating_sub(word_pair_count);
+    // Without words, this is `all_pair_count`.
+    let pair_count = label_pair_count.max(1).next_multiple_of(step.max(256)).min(all_pair_count);
     let heap_bytes = (heap_bytes_per_pair * pair_count).next_multiple_of(2 * all_pair_count);
     let document_count = pad_count(index.count_documents() as usize, 256);
     let directory_bytes = RESIDENT_DIRECTORY_BYTES

@@ -78,7 +78,8 @@ fn main() -> Result<()> {
                 continue;
             }
             let file = tempfile::tempfile_in(&arguments.directory)?;
-            let set = measure_build(keys, shard, arguments.depth, options, &mut BufWriter::new(&file))?;
+            let set =
+                measure_build(keys, shard, arguments.depth, options, &mut BufWriter::new(&file))?;
             // SAFETY: the file has no name, and is not written again.
             let mut searcher = InProcessSearcher::open(keys, unsafe { Mmap::map(&file) }?)?;
             print_sizes(&searcher, shard.document_count().into());
@@ -162,7 +163,8 @@ fn measure_searches(
     // Each search has a match, so some segment scans its s-term. Gateways test any other label.
     let uses_servers = |query: &&Vec<String>| {
         let get_digest = |keyword: &String| keys.digest_keyword(keyword.as_bytes());
-        let rarest = query.iter().min_by_key(|word| searcher.index.estimate_count(get_digest(word)));
+        let rarest =
+            query.iter().min_by_key(|word| searcher.index.estimate_count(get_digest(word)));
         let words = query.iter().filter(|keyword| !keyword.contains(':'));
         words.chain(rarest).any(|keyword| !set.contains(get_digest(keyword)))
     };

@@ -42,8 +42,9 @@ impl Shard {
     /// Returns the ordinals of the documents with all of the distinct `keywords`, by a full scan.
     pub fn find_matches(&self, keywords: &[String]) -> Vec<u32> {
         let is_queried = |own: &&[u8]| keywords.iter().any(|keyword| keyword.as_bytes() == *own);
-        let is_match =
-            |&ordinal: &u32| self.get_keywords(ordinal).filter(is_queried).count() == keywords.len();
+        let is_match = |&ordinal: &u32| {
+            self.get_keywords(ordinal).filter(is_queried).count() == keywords.len()
+        };
         (0..self.document_count()).into_par_iter().filter(is_match).collect()
     }
 }
