@@ -155,3 +155,18 @@ def test_skipped_pipe_no_longer_fails(cluster, directory):
     cluster.run_cli(*shlex.split(command))
     for _ in range(2):
         cluster.run_cli("add", drive, "--sync", "--delete")
+
+
+@pytest.mark.parametrize("is_synchronized", [False, True])
+def test_new_file_may_have_the_name_of_a_released_deletion_that_is_accounted_for(
+    start_cluster, directory, is_synchronized
+):
+    cluster, drive_name = start_upgraded_cluster(start_cluster, directory)
+    cluster.run_cli("drive", "attach", drive_name, "drive", cwd=directory)
+    cluster.run_cli("wall", "remove", "client")
+    if is_synchronized:
+        (directory / "drive/clients/Acme/lease/deleted.txt").unlink()
+        cluster.try_cli("add", "drive", "--sync", cwd=directory)
+    create_file(directory / "drive/hr/deleted.txt", "sabbatical")
+    result = cluster.try_cli("add", "drive", "--sync", cwd=directory)
+    assert cluster.search_ids("sabbatical") == {"drive/hr/deleted.txt"}, result.stderr

@@ -14,6 +14,7 @@ nothing on the gateways and servers reveals the old key. Refusing both requests 
 | Keep the first key under the new one while the window has such a request | The new key and any disk image of that period would then read all earlier data for good, which the rotation exists to prevent |
 | Refuse every request with a key until those have left the window | Stops all of the product's own clients, for ever on a quiet cluster |
 | Refuse them only without [`Sealdex-Log-Index`](../fixed/updates/request-held-past-window-applies-again.md), which no client of that release sends | Still stops every other program that sends a key |
+| Refuse the removal of the key while the window has such a request | Request IDs do not show their release, and the window of a quiet cluster never advances |
 | Fill the window with empty commands during the rotation | The retry still applies again |
 
 **Test.** `request_of_an_earlier_release_keeps_its_idempotency_key_after_a_rotation` is marked as expected to fail.

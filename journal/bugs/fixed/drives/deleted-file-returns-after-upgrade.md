@@ -12,4 +12,4 @@ still at its path with its bytes, or if it equals a stored document. So an unrel
 
 **What remains.** A file that is edited and also gets another name before that run has nothing in common with the fingerprints.
 
-**Test.** `test_deleted_file_that_is_edited_and_moved_during_an_upgrade_stays_deleted` in `tests/known_bugs/test_drives.py`.
+**Tests.** `test_deleted_file_that_is_edited_and_moved_during_an_upgrade_stays_deleted` and `test_new_file_may_have_the_name_of_a_released_deletion_that_is_accounted_for` in `tests/known_bugs/test_drives.py`.
