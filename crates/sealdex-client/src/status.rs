@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::future::join_all;
+use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response, ServerStatus};
@@ -224,7 +225,7 @@ impl Client {
                 unavailable_segment_count,
                 index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
                 object_count: state.objects.count_objects(),
-                object_bytes: state.objects.iter_range(..).map(|(_, layout)| layout.length).sum(),
+                object_bytes: state.objects.count_bytes(),
                 tolerated_server_losses: losses.count_tolerated_losses(None).unwrap_or(0),
                 tolerates_zone_loss: losses.check_zone_losses(),
                 membership_change_pending: membership.is_changing()
@@ -334,13 +335,17 @@ impl LossCounter<'_> {
             let intact_count = members.filter(|member| intact.contains(&member.id.number)).count();
             intact_count.checked_sub(voters.len() / 2 + 1)
         });
-        let spare_holders = self.state.objects.iter_range(..).map(|(object, layout)| {
-            let holders = if self.suspects.contains(&object) { &trusted } else { &intact };
+        let count_spare_holders = |layout: &ObjectLayout, holders: &HashSet<u16>| {
             let count =
                 membership.count_holders(layout, |member| holders.contains(&member.id.number));
             count.checked_sub(layout.data_fragments.into())
-        });
-        spare_voters.chain(spare_holders).min()?
+        };
+        let objects = &self.state.objects;
+        let spare_holders =
+            objects.iter_placements().map(|(layout, _)| count_spare_holders(&layout, &intact));
+        let suspects = self.suspects.iter().filter_map(|&object| objects.get_layout(object));
+        let spare_trusted = suspects.map(|layout| count_spare_holders(&layout, &trusted));
+        spare_voters.chain(spare_holders).chain(spare_trusted).min()?
     }
 
     fn check_zone_losses(&self) -> Option<bool> {

@@ -81,7 +81,7 @@ impl Client {
             members.iter().map(|member| get_checks(member).map(|checks| checks.count)),
         );
         let objects = cluster.read_state(|state| state.objects.clone());
-        let objects = Vec::from_iter(objects.iter_range(..).map(|(object, _)| object));
+        let objects = Vec::from_iter(objects.iter_ids(..));
         let mut checks = futures::stream::iter(objects)
             .map(|object| async move { (object, self.verify_listed_object(object).await) })
             .buffer_unordered(8);

@@ -47,11 +47,15 @@ pub const MAX_OBJECT_BYTES: usize = OBJECT_BYTES + OBJECT_BYTES / 32;
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
 /// Bytes of commands in the reply to a barrier's sync, of which a gateway has many in flight.
 pub const MAX_SYNC_BYTES: usize = 512 << 10;
+/// Bytes of a state, a Raft snapshot or a backlog of commands that travel in one message.
+pub const CHUNK_BYTES: usize = 4 << 20;
+/// Bytes of an encoded state, snapshot or backlog. The object table of 100 TB has a sixteenth of this.
+pub const MAX_STATE_BYTES: u64 = 2 << 30;
 /// Bytes of records in the tail, above which only its reserve takes updates until a seal.
 pub const MAX_TAIL_BYTES: u64 = 96 << 20;
 /// The tail with its reserve, of which 32 MiB remain after the largest batch.
 pub const MAX_TAIL_WITH_RESERVE_BYTES: u64 = 256 << 20;
-/// The tail's own part of the state, above which the reserve takes no update. The state is one frame.
+/// The tail's own part of the state, above which the reserve takes no update.
 pub const MAX_INLINE_TAIL_BYTES: u64 = MAX_FRAME_BYTES as u64 / 2;
 /// Bytes of the reserve that one gateway grants one user between two seals.
 pub const MAX_USER_RESERVE_BYTES: u64 = 8 << 20;

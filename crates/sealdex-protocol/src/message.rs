@@ -48,7 +48,7 @@ pub enum Request {
     DeposeLeader(u16),
     /// Like `Sync`, but any server answers, for its own applied state. It sends no whole state.
     GetCommands { after_index: u64 },
-    /// Like `Sync`, without its limit on the reply's size. A gateway sends one at a time.
+    /// Like `Sync`, for changes of any size. A gateway sends one at a time.
     DownloadBacklog { after_index: u64 },
     /// Asks for a [`StateDescription`], which a server gives before its log is verified too.
     DescribeState { includes_deposits: bool },
@@ -58,6 +58,11 @@ pub enum Request {
     ExchangePublishedHeads(Option<(KeyFingerprint, Bytes)>),
     /// Ends the server's [`RecoveryWait`] if a majority answers, which can lose updates.
     AcceptLoss,
+    /// Asks any server for the encoded [`LogState`](crate::chain::LogState) at `head`, which its last
+    /// checkpoint covers, from `offset`.
+    GetStateChunk { head: ChainHead, offset: u64 },
+    /// Asks any server for the commands that follow this head.
+    GetCommandChunk(ChainHead),
 }
 
 impl Request {
@@ -72,6 +77,8 @@ impl Request {
             | Self::ReportHead(_)
             | Self::ExchangePublishedHeads(_)
             | Self::AcceptLoss
+            | Self::GetStateChunk { .. }
+            | Self::GetCommandChunk(_)
             | Self::DescribeState { .. }
             | Self::ReportCheckedObjects { .. }
             | Self::GetDigest { .. }
@@ -140,6 +147,10 @@ pub enum Response {
     PublishedHeads(Vec<Bytes>),
     /// Answers [`Request::AcceptLoss`].
     LossAccepted,
+    /// Answers [`Request::GetStateChunk`] with up to [`CHUNK_BYTES`](crate::limits::CHUNK_BYTES).
+    StateChunk(Bytes),
+    /// Answers [`Request::GetCommandChunk`] with about as many bytes of commands.
+    CommandChunk(Vec<HashedProposal>),
 }
 
 /// What a server knows that can contradict the state of a leader.
@@ -206,6 +217,9 @@ pub enum Changes {
     Commands { previous: Digest, proposals: Vec<HashedProposal> },
     /// The whole state, when those commands are no longer kept.
     State(Box<CheckpointedLog>),
+    /// Stands for one of the others if that exceeds a chunk: the commands after `start`, and the
+    /// state at `start` if `state_bytes` gives its size.
+    Chunked { start: ChainHead, state_bytes: Option<u64> },
 }
 
 /// A server's counters.

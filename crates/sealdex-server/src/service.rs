@@ -191,12 +191,21 @@ impl Handler for Service {
         }
         Ok(match request {
             Request::Evaluate(requests) => self.evaluate_requests(lane, requests).await,
-            Request::Sync { after_index } => {
+            Request::Sync { after_index: Some(after_index) } => {
                 sealdex_transport::priority::record_read();
-                Response::Synced(self.log.get_handle()?.get_changes(after_index, false)?)
+                Response::Synced(self.log.get_handle()?.get_changes(after_index)?)
             }
-            Request::DownloadBacklog { after_index } => {
-                Response::Synced(self.log.get_handle()?.get_changes(Some(after_index), true)?)
+            Request::Sync { after_index: None } => {
+                Response::Synced(Box::pin(self.log.get_handle()?.get_backlog(None)).await?)
+            }
+            Request::DownloadBacklog { after_index } => Response::Synced(
+                Box::pin(self.log.get_handle()?.get_backlog(Some(after_index))).await?,
+            ),
+            Request::GetStateChunk { head, offset } => Response::StateChunk(
+                Box::pin(self.log.get_handle()?.get_state_chunk(head, offset)).await?,
+            ),
+            Request::GetCommandChunk(head) => {
+                Response::CommandChunk(self.log.get_handle()?.get_command_chunk(head)?)
             }
             Request::GetCommands { after_index } => {
                 Response::Synced(self.log.get_handle()?.get_commands(after_index)?)

@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::membership::{Member, MemberState, Membership};
@@ -81,8 +80,10 @@ impl ObjectWriter<'_> {
         }
         let mut voters: Vec<&Member> = self.membership.members.iter().collect();
         voters.retain(|member| member.state != MemberState::Learner);
-        // Reads go to the data fragments, which come first.
-        voters.shuffle(&mut rand::rng());
+        // Reads go to the data fragments, which come first. The state stores a rotation compactly.
+        voters.sort_by_key(|member| member.id);
+        let first_index = rand::random_range(0..voters.len().max(1));
+        voters.rotate_left(first_index);
         voters.sort_by_key(|member| !member.state.is_target());
         let mut servers = voters.clone();
         servers.retain(|member| health::is_writable(self.connections, member));

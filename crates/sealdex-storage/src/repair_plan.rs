@@ -18,10 +18,11 @@ pub fn count_pending_repairs(state: &ClusterState) -> (usize, usize) {
         let preferred = placement::get_preferred_replicas(membership, run.shard);
         preferred.iter().any(|server| !run.segment.replicas.contains(server))
     });
-    let objects = state.objects.iter_range(..).filter(|(object, layout)| {
-        !membership.is_durable(layout) || state.unverified_changes.contains_key(object)
-    });
-    (runs.count(), objects.count())
+    let placements = state.objects.iter_placements();
+    let not_durable = placements.filter(|(layout, _)| !membership.is_durable(layout));
+    let unverified = state.unverified_changes.keys().filter_map(|&id| state.objects.get_layout(id));
+    let unverified_count = unverified.filter(|layout| membership.is_durable(layout)).count();
+    (runs.count(), not_durable.map(|(_, count)| count).sum::<usize>() + unverified_count)
 }
 
 /// What a server should do about a segment.

@@ -4,12 +4,14 @@
 
 #![forbid(unsafe_code)]
 
+mod chunks;
 mod interception;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use chunks::read_chunks;
 use interception::InterceptedService;
 pub use interception::{Interceptor, ResultEditor};
 use sealdex_protocol::KeyFingerprint;

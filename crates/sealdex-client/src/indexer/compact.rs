@@ -111,7 +111,7 @@ impl Indexer {
             self.wait_for_session_end(session).await?;
         }
         let cluster = &self.cluster;
-        Ok(cluster.read_state(|state| state.objects.iter_range(..).map(|(id, _)| id).collect()))
+        Ok(cluster.read_state(|state| state.objects.iter_ids(..).collect()))
     }
 
     fn list_sessions(&self, is_selected: impl Fn(&Task) -> bool) -> Vec<SessionId> {
@@ -171,7 +171,7 @@ impl Indexer {
                 envelope.objects.iter().for_each(|object| _ = objects.remove(object));
             }
             state.added.packs.iter_packs().for_each(|pack| _ = objects.remove(&pack.object));
-            objects.retain(|&object| state.objects.get_layout(object).is_some());
+            objects.retain(|&object| state.objects.contains_object(object));
         });
     }
 

@@ -78,7 +78,7 @@ impl Indexer {
         let cluster = &self.cluster;
         let Some((rotation, objects)) = cluster.read_state(|state| {
             let rotation = state.get_key_rotation()?;
-            let objects = state.objects.iter_range(..).map(|(object, _)| object);
+            let objects = state.objects.iter_ids(..);
             (!state.has_session_before(rotation.start_index))
                 .then(|| (rotation, Vec::from_iter(objects)))
         }) else {

@@ -107,7 +107,7 @@ fn catalog_switches_only_to_a_durable_and_current_encoding_of_an_open_session() 
     state.apply(&Command::CloseSession(session)).unwrap();
     let expired = create_switch(2, create_layout(3, 3));
     assert_eq!(state.apply(&expired), Err(Rejection::SessionClosed(session)));
-    assert_eq!(state.objects.get_layout(OBJECT), Some(&create_layout(2, 3)));
+    assert_eq!(state.objects.get_layout(OBJECT), Some(create_layout(2, 3)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

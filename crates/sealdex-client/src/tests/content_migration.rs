@@ -53,7 +53,7 @@ async fn store_shared_object(client: &Client) -> ObjectId {
 }
 
 fn has_object(client: &Client, object: ObjectId) -> bool {
-    client.0.cluster.read_state(|state| state.objects.get_layout(object).is_some())
+    client.0.cluster.read_state(|state| state.objects.contains_object(object))
 }
 
 /// Runs `work` while labels are added to `kept`, and checks that it loses neither those nor its text.

@@ -3,8 +3,10 @@
 //!
 //! ```text
 //! version 9  =                index version_9_fields
-//! version 10 = MARKER version index version_9_fields version_10_fields
+//! version 10 = MARKER version index version_9_fields version_10_fields objects
 //! ```
+//!
+//! From version 10, the object table among the version 9 fields is empty.
 
 use std::fmt;
 
@@ -12,10 +14,11 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::ClusterState;
+use super::object_table::CompactTable;
 use crate::codec::{VERSION_MARKER, read_field, read_version};
 use crate::version::Version;
 
-const MAX_FIELD_COUNT: usize = 5;
+const MAX_FIELD_COUNT: usize = 6;
 
 /// Selects the derived encoding, which skips the fields of later versions.
 #[derive(Serialize)]
@@ -26,11 +29,14 @@ struct Version9Fields(#[serde(with = "ClusterState")] ClusterState);
 
 impl Serialize for ClusterState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let fields = BorrowedVersion9Fields(self);
         if self.version < Version::V10 {
-            return (self.index, fields).serialize(serializer);
+            return (self.index, BorrowedVersion9Fields(self)).serialize(serializer);
         }
-        (VERSION_MARKER, self.version, self.index, fields, &self.added).serialize(serializer)
+        let mut state = self.clone();
+        let objects = CompactTable(std::mem::take(&mut state.objects));
+        let fields = BorrowedVersion9Fields(&state);
+        (VERSION_MARKER, self.version, self.index, fields, &self.added, objects)
+            .serialize(serializer)
     }
 }
 
@@ -55,8 +61,11 @@ impl<'de> Visitor<'de> for StateVisitor {
             index => (Version::V9, index),
         };
         let Version9Fields(state) = read_field(&mut fields)?;
-        let added =
-            if version < Version::V10 { Default::default() } else { read_field(&mut fields)? };
-        Ok(ClusterState { index, version, added, ..state })
+        if version < Version::V10 {
+            return Ok(ClusterState { index, version, ..state });
+        }
+        let added = read_field(&mut fields)?;
+        let CompactTable(objects) = read_field(&mut fields)?;
+        Ok(ClusterState { index, version, added, objects, ..state })
     }
 }

@@ -40,12 +40,12 @@ impl ClusterState {
             let replicas = run.segment.replicas.iter().filter_map(|&id| membership.get_member(id));
             replicas.filter(is_live_target).count() >= required.min(SEGMENT_REPLICAS)
         });
-        let mut objects = self.objects.iter_range(..);
+        let mut objects = self.objects.iter_placements();
         are_segments_replicated
             && self.unverified_changes.values().all(|change| {
                 membership.is_durable_in(&change.verified_layout, MemberState::is_target)
             })
-            && objects.all(|(_, layout)| membership.is_durable_in(layout, MemberState::is_target))
+            && objects.all(|(layout, _)| membership.is_durable_in(&layout, MemberState::is_target))
     }
 
     pub(super) fn change_membership(

@@ -13,6 +13,7 @@ mod objects;
 mod pack_table;
 mod packs;
 mod permissions;
+mod placement_code;
 mod publication;
 mod repair;
 mod sessions;

@@ -16,15 +16,15 @@ impl ClusterState {
     ) -> Result<(), Rejection> {
         for upload in uploads {
             self.check_session(upload.session)?;
-            let layout = self.objects.get_layout(upload.object).unwrap_or(&upload.layout);
-            if !self.membership.is_durable(layout) {
+            let layout = self.objects.get_layout(upload.object);
+            if !self.membership.is_durable(layout.as_ref().unwrap_or(&upload.layout)) {
                 return Err(Rejection::NotDurable(upload.object));
             }
         }
         let uploaded: BTreeSet<ObjectId> = uploads.iter().map(|upload| upload.object).collect();
         let references = envelopes.iter().flat_map(|envelope| &envelope.objects);
         for &object in references.clone() {
-            if !uploaded.contains(&object) && self.objects.get_layout(object).is_none() {
+            if !uploaded.contains(&object) && !self.objects.contains_object(object) {
                 return Err(Rejection::ObjectMissing(object));
             }
         }

@@ -97,8 +97,8 @@ impl ClusterState {
     }
 
     fn check_durability(&self, upload: &Upload) -> Result<(), Rejection> {
-        let layout = self.objects.get_layout(upload.object).unwrap_or(&upload.layout);
-        match self.membership.is_durable(layout) {
+        let layout = self.objects.get_layout(upload.object);
+        match self.membership.is_durable(layout.as_ref().unwrap_or(&upload.layout)) {
             true => Ok(()),
             false => Err(Rejection::NotDurable(upload.object)),
         }

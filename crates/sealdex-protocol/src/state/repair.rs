@@ -10,9 +10,9 @@ use crate::{ObjectId, ServerId, SessionId};
 
 impl ClusterState {
     /// Returns the current layout of `object`, and then the verified one if that differs.
-    pub fn list_layouts(&self, object: ObjectId) -> impl Iterator<Item = &Arc<ObjectLayout>> {
+    pub fn list_layouts(&self, object: ObjectId) -> impl Iterator<Item = Arc<ObjectLayout>> {
         let verified = self.unverified_changes.get(&object).map(|change| &change.verified_layout);
-        self.objects.get_layout(object).into_iter().chain(verified)
+        self.objects.get_layout(object).into_iter().chain(verified.cloned())
     }
 
     /// Whether a layout or a run lists any incarnation of server `number` as a holder of `key`.
@@ -44,16 +44,16 @@ impl ClusterState {
         if let Some(session) = session {
             self.check_session(*session)?;
         }
-        let current = self.objects.get_layout_mut(*object)?;
+        let current = self.objects.require_layout(*object)?;
         // A server could restore an equal layout after its fragments were deleted.
         let last_change_index = self.unverified_changes.get(object).map(|change| change.index);
-        if current != expected || last_change_index != *change_index {
+        if current != *expected || last_change_index != *change_index {
             return Err(Rejection::Conflict);
         }
         if !self.membership.is_durable(layout) {
             return Err(Rejection::NotDurable(*object));
         }
-        *current = layout.clone();
+        self.objects.set_layout(*object, layout);
         self.unverified_changes.remove(object);
         removed.push(FileId::Object(*object));
         Ok(())
@@ -63,7 +63,7 @@ impl ClusterState {
     pub(super) fn discard_unverified_changes(&mut self, removed: &[FileId]) {
         for file in removed {
             if let FileId::Object(object) = file
-                && self.objects.get_layout(*object).is_none()
+                && !self.objects.contains_object(*object)
             {
                 self.unverified_changes.remove(object);
             }
@@ -95,8 +95,8 @@ impl ClusterState {
         match command {
             RepairCommand::SetObjectLayout { session, object, expected, layout } => {
                 self.check_session(*session)?;
-                let current = self.objects.get_layout_mut(*object)?;
-                if current != expected
+                let current = self.objects.require_layout(*object)?;
+                if current != *expected
                     || layout.length != expected.length
                     || (self.is_adopted && layout.holders.len() > 2 * membership.members.len())
                 {
@@ -105,20 +105,21 @@ impl ClusterState {
                 if !membership.is_durable(layout) {
                     return Err(Rejection::NotDurable(*object));
                 }
-                let previous = std::mem::replace(current, layout.clone());
-                self.record_unverified_change(*object, previous, Some(*session));
+                self.objects.set_layout(*object, layout);
+                self.record_unverified_change(*object, current, Some(*session));
                 removed.push(FileId::Object(*object));
             }
             RepairCommand::DropFragment { object, generation, server } => {
-                let current = self.objects.get_layout_mut(*object)?;
+                let current = self.objects.require_layout(*object)?;
                 if current.generation != *generation {
                     return Err(Rejection::Conflict);
                 }
-                let previous = current.clone();
-                for holder in &mut Arc::make_mut(current).holders {
+                let mut layout = ObjectLayout::clone(&current);
+                for holder in &mut layout.holders {
                     holder.take_if(|holder| holder == server);
                 }
-                self.record_unverified_change(*object, previous, None);
+                self.objects.set_layout(*object, &layout);
+                self.record_unverified_change(*object, current, None);
                 removed.push(FileId::Object(*object));
             }
             RepairCommand::AddReplica { session, segment, server } => {

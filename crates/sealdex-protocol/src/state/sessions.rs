@@ -64,9 +64,7 @@ impl ClusterState {
                     return Err(Rejection::TooManyScans);
                 }
             }
-            Task::LegacyScan => {
-                pinned_objects.extend(self.objects.iter_range(..).map(|(id, _)| id))
-            }
+            Task::LegacyScan => pinned_objects.extend(self.objects.iter_ids(..)),
             _ => {}
         }
         pinned_objects.iter().for_each(|&object| self.objects.add_reference(object));

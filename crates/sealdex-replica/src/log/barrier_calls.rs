@@ -17,12 +17,12 @@ use tokio::time::{Instant, sleep};
 use super::Log;
 use super::barrier_queue::{BarrierReceiver, Freshness, RunningBarrier};
 use super::barrier_state::{BarrierState, Step};
+use super::download_state::DOWNLOAD_TIMEOUT;
 use super::head_reports::REPORT_INTERVAL;
 use super::verified_sync::VerifiedSync;
 use crate::tasks::{OPERATION_TIMEOUT, POLL_INTERVAL};
 use crate::{Error, Result};
 
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A barrier that takes longer requests an audit of the leader.
 const AUDIT_DELAY: Duration = Duration::from_millis(400);
@@ -114,7 +114,10 @@ impl Log {
                 Ok(ControlFlow::Break(())) => return Ok(()),
                 Ok(ControlFlow::Continue(())) => {}
                 Err(error @ Error::WrongMasterKey) => return Err(error),
-                Err(error) if start_time.elapsed() >= OPERATION_TIMEOUT => {
+                Err(error)
+                    if start_time.elapsed() >= OPERATION_TIMEOUT
+                        && (self.has_state() || !self.downloads.is_in_progress()) =>
+                {
                     // Its leader is avoided, so the last attempt may have found none.
                     return Err(first_state_refusal.filter(|_| !self.has_state()).unwrap_or(error));
                 }

@@ -17,7 +17,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A checkpoint is due after this many bytes of commands, plus half the size of the settings and of
 /// the object table. That keeps the cost of hashing proportional to the commands.
 const INTERVAL_BYTES: u64 = 4 << 20;
-const BYTES_PER_OBJECT: usize = 128;
+const BYTES_PER_OBJECT: usize = 40;
 /// Below that size, servers keep commands for about this long.
 const MAX_AGE: Duration = Duration::from_secs(60);
 

@@ -123,6 +123,7 @@ impl Log {
             let sync = match self.fetch_changes(Instant::now() + OPERATION_TIMEOUT, false).await {
                 Ok(sync) => sync,
                 Err(Error::WrongMasterKey) => return,
+                Err(_) if self.downloads.is_in_progress() => return,
                 Err(_) => return self.depose_silent_leader(&before).await,
             };
             let Witness { server, head, .. } = sync.leader;

@@ -8,6 +8,8 @@ mod barrier_state;
 mod cancellation;
 mod challenges;
 mod checkpoints;
+mod download;
+mod download_state;
 mod head_exchange;
 mod head_file;
 mod head_reports;
@@ -64,6 +66,7 @@ pub struct Log {
     first_download: tokio::sync::Mutex<()>,
     /// Held while commands are fetched from a follower, so that concurrent barriers do not repeat it.
     follower_download: tokio::sync::Mutex<()>,
+    downloads: download_state::Downloads,
     audit: leader_state::LeaderAudit,
     barriers: barrier_queue::BarrierQueue,
     /// The other gateways.
@@ -125,6 +128,7 @@ impl Log {
             has_refused_adoption: AtomicBool::new(false),
             first_download: Default::default(),
             follower_download: Default::default(),
+            downloads: Default::default(),
             audit: Default::default(),
             barriers: Default::default(),
             peers,

@@ -45,7 +45,7 @@ impl Log {
                 true => Some(self.survey_servers(true).await),
                 false => None,
             };
-            let cause = match self.call_leader(&request, deadline).await {
+            let cause = match self.request_changes(&request, deadline, is_download).await {
                 Ok((number, Response::Synced(reply))) => {
                     if after_index.is_none()
                         && let Changes::State(log) = &reply.changes
@@ -76,12 +76,7 @@ impl Log {
                     }
                 }
                 Ok((number, _)) => self.describe_and_report(number, &Violation::MalformedReply),
-                Err(error) => {
-                    if error == CallError::Server(ServerError::BacklogTooLarge) {
-                        self.download_requested.notify_one();
-                    }
-                    error.to_string()
-                }
+                Err(cause) => cause,
             };
             if Instant::now() >= deadline {
                 return Err(Error::Unavailable {
@@ -92,6 +87,30 @@ impl Log {
             }
             self.wait_for_discovery().await;
         }
+    }
+
+    /// Like [`Self::call_leader`], and downloads the chunks that the reply names if `is_download`.
+    async fn request_changes(
+        &self,
+        request: &Request,
+        deadline: Instant,
+        is_download: bool,
+    ) -> Result<(u16, Response), String> {
+        let mut result = self.call_leader(request, deadline).await;
+        if let Ok((_, Response::Synced(reply))) = &mut result
+            && let Changes::Chunked { start, state_bytes } = reply.changes
+        {
+            if is_download {
+                let download = Box::pin(self.download_changes(&reply.leader, start, state_bytes));
+                reply.changes = download.await.map_err(|error| error.to_string())?;
+            } else {
+                result = Err(ServerError::BacklogTooLarge.into());
+            }
+        }
+        if matches!(result, Err(CallError::Server(ServerError::BacklogTooLarge))) {
+            self.download_requested.notify_one();
+        }
+        result.map_err(|error| error.to_string())
     }
 
     /// Fails if `survey` contradicts the state in `sync`, and then looks for another leader.
@@ -149,6 +168,9 @@ impl Log {
             self.barriers.record_index(state.index);
         };
         let observe_state = |state: &LogState| self.update_feed.observe_state(state);
+        if sync.has_whole_state() {
+            self.downloads.discard_state();
+        }
         let is_first_state = !self.has_state();
         let result = sync.apply_to_replica(
             &self.replica,

@@ -69,7 +69,7 @@ impl UpdateFeed {
                 if setting_version != backlog.observed_setting_version {
                     backlog.gap_index = entry.index;
                 }
-                let get_layout = |&id| Some((id, state.objects.get_layout(id)?.clone()));
+                let get_layout = |&id| Some((id, state.objects.get_layout(id)?));
                 backlog.layouts.extend(entry.records.objects.iter().filter_map(get_layout));
                 backlog
                     .entries

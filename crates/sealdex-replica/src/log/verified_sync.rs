@@ -97,6 +97,7 @@ impl VerifiedSync {
                 let CheckpointedLog { base, proposals } = *log;
                 (base.get_head(), Some(Box::new(base)), proposals)
             }
+            Changes::Chunked { .. } => return Err(Violation::MalformedReply),
         };
         if let Some(base) = &base {
             check_checkpoint(keys, base, &proposals)?;

@@ -65,7 +65,7 @@ impl Servers {
     /// Checks every fragment of `object` that its holder returns. Returns the numbers of the holders
     /// of wrong ones, and schedules their repair.
     pub async fn verify_object(&self, object: ObjectId) -> Result<Vec<u16>> {
-        let layout = self.log.read_state(|state| state.objects.get_layout(object).cloned());
+        let layout = self.log.read_state(|state| state.objects.get_layout(object));
         let layout = layout.ok_or(Rejection::ObjectMissing(object))?;
         let permit = self.reserve_check(&layout).await?;
         let checked = self.check_layout(object, &layout, None).await?;
@@ -124,7 +124,7 @@ impl Servers {
         let read_layout = || {
             self.log.read_state(|state| {
                 let change = state.unverified_changes.get(&object).cloned();
-                let layout = state.objects.get_layout(object)?.clone();
+                let layout = state.objects.get_layout(object)?;
                 // Servers repair an object that is not durable.
                 let is_due =
                     (is_suspect || change.is_some()) && state.membership.is_durable(&layout);
@@ -201,7 +201,7 @@ impl Servers {
         };
         // In a layout that a server wrote, a wrong fragment need not be its holder's fault.
         if self.log.read_state(|state| {
-            state.list_layouts(object).last().is_some_and(|last| **last == *layout)
+            state.list_layouts(object).last().is_some_and(|last| *last == *layout)
         }) {
             for &number in &wrong_holders {
                 if !self.context.is_quarantined(number) {

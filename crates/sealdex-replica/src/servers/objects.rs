@@ -133,7 +133,7 @@ impl Servers {
     /// Returns the current layouts of those `objects` that are in the catalog.
     pub fn get_layouts(&self, objects: impl Iterator<Item = ObjectId>) -> Layouts {
         self.log.read_state(|state| {
-            objects.filter_map(|id| Some((id, state.objects.get_layout(id)?.clone()))).collect()
+            objects.filter_map(|id| Some((id, state.objects.get_layout(id)?))).collect()
         })
     }
 
@@ -182,7 +182,7 @@ impl Servers {
     ) -> Result<Plaintext> {
         let object = extent.object;
         let list_layouts =
-            || self.log.read_state(|state| Vec::from_iter(state.list_layouts(object).cloned()));
+            || self.log.read_state(|state| Vec::from_iter(state.list_layouts(object)));
         let mut layouts = list_layouts();
         if layouts.is_empty() {
             layouts.push(earlier.get(&object).ok_or(Rejection::ObjectMissing(object))?.clone());

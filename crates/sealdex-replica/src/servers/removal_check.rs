@@ -66,9 +66,7 @@ impl Servers {
                 && let Some((range, ids)) = missing.pop()
             {
                 ranges = ranges.union(range);
-                self.log.read_state(|state| {
-                    objects.extend(state.objects.iter_range(ids).map(|(id, _)| id))
-                });
+                self.log.read_state(|state| objects.extend(state.objects.iter_ids(ids)));
             }
             match self.check_objects(objects, &failed_holders).await {
                 true => checked = checked.union(ranges),
@@ -103,7 +101,7 @@ impl Servers {
         loop {
             let membership = self.log.get_membership();
             let is_durable = |layout: &_| membership.is_durable_in(layout, MemberState::is_target);
-            let verified = self.log.read_state(|state| state.list_layouts(object).last().cloned());
+            let verified = self.log.read_state(|state| state.list_layouts(object).last());
             let Some(layout) = verified.filter(|layout| is_durable(layout)) else { return Ok(()) };
             let permit = self.reserve_check(&layout).await?;
             // The disk of a leaving server may be failing, so that each read lasts until its timeout.

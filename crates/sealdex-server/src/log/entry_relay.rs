@@ -14,6 +14,7 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::chunks::SnapshotChunk;
 use super::replica::Replica;
 use super::rpc::{Message, RaftCall};
 use super::types::LogId;
@@ -23,8 +24,8 @@ const RELAY_DELAY: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a peer waits for a new command before it answers.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// A snapshot can be large, so it gets this much time from a peer that has just answered.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(300);
+/// The chunk of a snapshot gets this much time from a peer that has just answered.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The answer to [`Message::GetCommittedEntries`].
 #[derive(Serialize, Deserialize)]
@@ -50,19 +51,24 @@ pub(super) async fn run_relayed_replication(replica: Arc<Replica>) {
         let configuration = replica.get_configuration();
         let peers = configuration.nodes().filter(|(node, _)| **node != replica.node);
         let Some((_, peer)) = peers.choose(&mut rand::rng()) else { continue };
-        let mut accepts_snapshot = false;
+        let mut snapshot_offset = None;
         while is_cut_off() {
             let applied = get_applied(&replica);
-            let message = Message::GetCommittedEntries { applied, accepts_snapshot };
-            let wait = if accepts_snapshot { SNAPSHOT_TIMEOUT } else { POLL_TIMEOUT };
+            let message = Message::GetCommittedEntries { applied, snapshot_offset };
+            let wait = if snapshot_offset.is_some() { SNAPSHOT_TIMEOUT } else { POLL_TIMEOUT };
             let (network, start_time) = (&replica.network, Instant::now());
             let reply = message.send_to(&network.connections, peer, wait + network.call_timeout);
             match reply.await {
-                Ok(RelayReply::NeedsSnapshot) if !accepts_snapshot => accepts_snapshot = true,
+                Ok(RelayReply::NeedsSnapshot) if snapshot_offset.is_none() => {
+                    snapshot_offset = Some(0)
+                }
                 Ok(RelayReply::Call(
                     call @ (RaftCall::Append(_) | RaftCall::InstallSnapshot { .. }),
                 )) if is_cut_off() && !replica.is_deposed(peer.number) => {
-                    accepts_snapshot = false;
+                    snapshot_offset = match &call {
+                        RaftCall::InstallSnapshot { chunk, .. } => chunk.get_next_offset(),
+                        _ => None,
+                    };
                     let mut indexes = replica.machine.index.subscribe();
                     if replica.run_call(call, false).await.is_err() {
                         break;
@@ -82,7 +88,7 @@ pub(super) async fn run_relayed_replication(replica: Arc<Replica>) {
 pub(super) async fn create_reply(
     replica: &Replica,
     applied: Option<LogId>,
-    accepts_snapshot: bool,
+    snapshot_offset: Option<u64>,
 ) -> RelayReply {
     let has_leader = || replica.timer.has_heard_leader(RELAY_DELAY);
     let mut indexes = replica.machine.index.subscribe();
@@ -107,12 +113,11 @@ pub(super) async fn create_reply(
         let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
         return RelayReply::Call(RaftCall::Append(request));
     }
-    match replica.machine.clone().get_current_snapshot().await {
-        Ok(Some(saved)) if accepts_snapshot => RelayReply::Call(RaftCall::InstallSnapshot {
-            vote,
-            meta: saved.meta,
-            snapshot: saved.snapshot,
-        }),
+    match (replica.machine.clone().get_current_snapshot().await, snapshot_offset) {
+        (Ok(Some(saved)), Some(offset)) => {
+            let chunk = SnapshotChunk::new(replica.node, &saved, offset);
+            RelayReply::Call(RaftCall::InstallSnapshot { vote, meta: saved.meta, chunk })
+        }
         _ => RelayReply::NeedsSnapshot,
     }
 }

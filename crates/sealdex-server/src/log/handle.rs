@@ -3,18 +3,22 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use sealdex_protocol::ServerId;
 use sealdex_protocol::catalog::FileId;
-use sealdex_protocol::chain::HashedProposal;
+use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal};
 use sealdex_protocol::command::{Command, Rejection};
-use sealdex_protocol::limits::{DEPOSITION_PERIOD, DIGEST_WAIT};
-use sealdex_protocol::message::{DigestReply, Response, Role, ServerError, SyncReply, Witness};
+use sealdex_protocol::limits::{CHUNK_BYTES, DEPOSITION_PERIOD, DIGEST_WAIT};
+use sealdex_protocol::message::{
+    Changes, DigestReply, Response, Role, ServerError, SyncReply, Witness,
+};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::removal::{ObjectRanges, Removal};
 use sealdex_protocol::state::ClusterState;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::chunks::slice_chunk;
 use super::machine::Applied;
 use super::replica::Replica;
 use super::rpc::forward_proposal;
@@ -123,36 +127,81 @@ impl LogHandle {
         *self.0.deposed_leader.lock() = Some((number, Instant::now() + period));
     }
 
-    /// Answers `Request::Sync`, or `Request::DownloadBacklog` if `is_download`, without
-    /// a message to the Raft core.
-    pub(crate) fn get_changes(
-        &self,
-        after_index: Option<u64>,
-        is_download: bool,
-    ) -> Result<SyncReply, ServerError> {
+    /// Answers `Request::Sync` for a gateway that has a state, without a message to the Raft core.
+    pub(crate) fn get_changes(&self, after_index: u64) -> Result<SyncReply, ServerError> {
         let term = self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
         let applied = self.0.machine.applied.read();
-        if let Some(index) = after_index.filter(|_| !is_download) {
-            applied.check_backlog(index)?;
-        }
-        Ok(SyncReply {
-            leader: self.create_witness(term, Some(self.server_id().number), &applied),
-            voter_sets: applied.voter_sets.clone(),
-            changes: applied.get_changes(after_index),
-        })
+        let changes = applied.get_commands(after_index)?;
+        Ok(self.create_sync_reply(term, Some(self.server_id().number), &applied, changes))
+    }
+
+    /// Answers `Request::DownloadBacklog`, or `Request::Sync` for a gateway without a state.
+    pub(crate) async fn get_backlog(
+        &self,
+        after_index: Option<u64>,
+    ) -> Result<SyncReply, ServerError> {
+        let term = self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
+        let leader = Some(self.server_id().number);
+        let (mut reply, base) = {
+            let applied = self.0.machine.applied.read();
+            if let Some(changes) = after_index.and_then(|index| applied.get_backlog(index)) {
+                return Ok(self.create_sync_reply(term, leader, &applied, changes));
+            }
+            let base = applied.get_base();
+            let changes = applied.get_backlog(base.index).expect("the base's commands are kept");
+            (self.create_sync_reply(term, leader, &applied, changes), base)
+        };
+        let state_bytes = self.0.encoded_states.encode_state(&base).await?.len();
+        reply.changes = match reply.changes {
+            Changes::Commands { proposals, .. } if state_bytes <= CHUNK_BYTES => Changes::State(
+                CheckpointedLog { base: Arc::unwrap_or_clone(base), proposals }.into(),
+            ),
+            _ => Changes::Chunked { start: base.get_head(), state_bytes: Some(state_bytes as u64) },
+        };
+        Ok(reply)
+    }
+
+    /// Answers `Request::GetStateChunk`.
+    pub(crate) async fn get_state_chunk(
+        &self,
+        head: ChainHead,
+        offset: u64,
+    ) -> Result<Bytes, ServerError> {
+        let encoded = match self.0.encoded_states.find_state(head).await {
+            Some(encoded) => encoded?,
+            None => {
+                let base = Some(self.0.machine.applied.read().get_base());
+                let base = base.filter(|base| base.get_head() == head);
+                self.0.encoded_states.encode_state(&base.ok_or(ServerError::NotFound)?).await?
+            }
+        };
+        Ok(slice_chunk(&encoded, offset))
+    }
+
+    /// Answers `Request::GetCommandChunk`.
+    pub(crate) fn get_command_chunk(
+        &self,
+        head: ChainHead,
+    ) -> Result<Vec<HashedProposal>, ServerError> {
+        self.0.machine.applied.read().get_command_chunk(head).ok_or(ServerError::NotFound)
     }
 
     /// Answers `Request::GetCommands`.
     pub(crate) fn get_commands(&self, after_index: u64) -> Result<SyncReply, ServerError> {
         let (term, leader) = self.0.get_followed_leader();
         let applied = self.0.machine.applied.read();
-        applied.check_backlog(after_index)?;
-        let changes = applied.get_changes(Some(after_index));
-        Ok(SyncReply {
-            leader: self.create_witness(term, leader, &applied),
-            voter_sets: applied.voter_sets.clone(),
-            changes,
-        })
+        Ok(self.create_sync_reply(term, leader, &applied, applied.get_commands(after_index)?))
+    }
+
+    fn create_sync_reply(
+        &self,
+        term: u64,
+        leader: Option<u16>,
+        applied: &Applied,
+        changes: Changes,
+    ) -> SyncReply {
+        let leader = self.create_witness(term, leader, applied);
+        SyncReply { leader, voter_sets: applied.voter_sets.clone(), changes }
     }
 
     /// Answers `Request::ReportCheckedObjects`.

@@ -21,6 +21,7 @@ mod admission;
 mod announced_peers;
 mod announcements;
 mod applied_marker;
+mod chunks;
 mod disk;
 mod election;
 mod election_timer;

@@ -20,6 +20,7 @@ use sealdex_protocol::ServerAddress;
 use sealdex_protocol::message::ServerError;
 use sealdex_transport::{CallError, Connections};
 
+use super::chunks::SnapshotChunk;
 use super::disk::LogStore;
 use super::peer_write_counts::PeerWriteCounts;
 use super::rpc::{Message, NodeWriteCount, RaftCall};
@@ -105,6 +106,22 @@ impl PeerClient {
         Ok(response)
     }
 
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        snapshot: &RaftSnapshot,
+    ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
+        let mut offset = 0;
+        loop {
+            let chunk = SnapshotChunk::new(self.network.node, snapshot, offset);
+            let next_offset = chunk.get_next_offset();
+            let call = RaftCall::InstallSnapshot { vote, meta: snapshot.meta.clone(), chunk };
+            let Some(next_offset) = next_offset else { return self.send_call(call).await };
+            self.send_call::<()>(call).await?;
+            offset = next_offset;
+        }
+    }
+
     /// Records that this peer has granted `vote`, and fails unless each voter so far, asked only now,
     /// is still the process that granted it.
     ///
@@ -180,7 +197,7 @@ impl RaftNetworkV2<Types> for PeerClient {
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        RaftSnapshot { meta, snapshot }: RaftSnapshot,
+        snapshot: RaftSnapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
@@ -189,7 +206,7 @@ impl RaftNetworkV2<Types> for PeerClient {
             return Err(Unreachable::from_string("the peer answers no heartbeat").into());
         }
         tokio::select! {
-            result = self.send_call(RaftCall::InstallSnapshot { vote, meta, snapshot }) => Ok(result?),
+            result = self.send_snapshot(vote, &snapshot) => Ok(result?),
             closed = cancel => Err(closed.into()),
         }
     }

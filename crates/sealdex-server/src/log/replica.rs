@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::applied_marker::AppliedMarker;
+use super::chunks::{EncodedStates, PartialSnapshot};
 use super::disk::{LogDirectory, LogStore, create_corruption_error};
 use super::election_timer::ElectionTimer;
 use super::machine::StateMachine;
@@ -110,6 +111,8 @@ pub(super) struct Replica {
     expected_entry: Mutex<EntryId>,
     /// The last vote that this process has granted. The disk's vote may have been rolled back since.
     granted_vote: Mutex<Option<Vote>>,
+    pub encoded_states: EncodedStates,
+    partial_snapshot: Mutex<PartialSnapshot>,
     is_verified: AtomicBool,
     /// The stored term at the start. Leadership of that term ended with the previous process.
     initial_term: u64,
@@ -169,6 +172,8 @@ impl Replica {
             reported_configuration: Mutex::default(),
             expected_entry: Mutex::default(),
             granted_vote: Mutex::default(),
+            encoded_states: EncodedStates::default(),
+            partial_snapshot: Mutex::default(),
             is_verified: AtomicBool::new(false),
             initial_term,
             tasks,
@@ -431,8 +436,11 @@ impl Replica {
                 *self.transfer_time.lock() = Some(std::time::Instant::now());
                 self.encode_reply(self.raft.handle_transfer_leader(request).await)
             }
-            RaftCall::InstallSnapshot { vote, meta, snapshot } => {
+            RaftCall::InstallSnapshot { vote, meta, chunk } => {
                 self.check_leader(&vote)?;
+                let Some(snapshot) = self.partial_snapshot.lock().add_chunk(chunk)? else {
+                    return self.encode_reply(Ok::<_, ServerError>(()));
+                };
                 let snapshot = RaftSnapshot { meta, snapshot };
                 if vote.leader_id.term >= self.store.get_term() {
                     let RaftSnapshot { meta, snapshot } = snapshot.clone();

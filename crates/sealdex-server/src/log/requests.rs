@@ -106,10 +106,10 @@ impl Log {
                 }
                 codec::encode(&())
             }
-            Message::GetCommittedEntries { applied, accepts_snapshot } => {
+            Message::GetCommittedEntries { applied, snapshot_offset } => {
                 self.require_member(peer)?;
                 let LogHandle(replica) = self.get_handle()?;
-                let reply = entry_relay::create_reply(&replica, applied, accepts_snapshot);
+                let reply = entry_relay::create_reply(&replica, applied, snapshot_offset);
                 codec::encode(&Box::pin(reply).await)
             }
             Message::Ping => codec::encode(&()),

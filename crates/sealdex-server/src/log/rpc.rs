@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::message::{Request, Response, ServerError};
@@ -12,6 +11,7 @@ use sealdex_transport::{CallError, Connections, Lane};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::chunks::SnapshotChunk;
 use super::types::{LogId, NodeId, SnapshotMeta, Types, Vote};
 use super::wire;
 
@@ -39,7 +39,8 @@ pub(super) enum Message {
     GetCommittedEntries {
         #[serde(with = "wire")]
         applied: Option<LogId>,
-        accepts_snapshot: bool,
+        /// Set to ask for the chunk of a snapshot, if the entries are purged.
+        snapshot_offset: Option<u64>,
     },
 }
 
@@ -66,12 +67,13 @@ pub(super) enum RaftCall {
     PreVote(#[serde(with = "wire")] VoteRequest<Types>),
     Vote(#[serde(with = "wire")] VoteRequest<Types>),
     TransferLeader(#[serde(with = "wire")] TransferLeaderRequest<Types>),
+    /// The response to every chunk but the last is `()`.
     InstallSnapshot {
         #[serde(with = "wire")]
         vote: Vote,
         #[serde(with = "wire")]
         meta: SnapshotMeta,
-        snapshot: Bytes,
+        chunk: SnapshotChunk,
     },
     /// Replaces the `Append` of an isolated leader. It does not postpone the receiver's election.
     Probe,
@@ -99,7 +101,16 @@ impl Message {
         let is_large = bytes.len() > MAX_SMALL_MESSAGE_BYTES
             || matches!(self, Self::GetCommittedEntries { .. });
         let lane = if is_large { Lane::Large } else { Lane::Consensus };
-        let timeout = timeout + Duration::from_secs_f64(bytes.len() as f64 / MIN_BYTES_PER_SECOND);
+        // The reply to the last chunk of a snapshot follows the installation of all.
+        let byte_count = match self {
+            Self::Raft { call: RaftCall::InstallSnapshot { chunk, .. }, .. }
+                if chunk.get_next_offset().is_none() =>
+            {
+                chunk.source.total_bytes
+            }
+            _ => bytes.len() as u64,
+        };
+        let timeout = timeout + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
         let request = Request::Consensus(bytes.into());
         let reply = match connections.call(address, lane, &request, timeout).await? {
             Response::Consensus(reply) => codec::decode(&reply).ok(),

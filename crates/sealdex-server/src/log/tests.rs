@@ -158,7 +158,7 @@ async fn relayed_entries_do_not_continue_a_forked_log() {
         follower.raft.wait(Some(TIMEOUT)).applied_index(Some(last_index), "").await.unwrap();
     }
     peer.timer.record_leader_contact();
-    let reply = create_reply(&peer, Some(create_log_id(1, 3)), false).await;
+    let reply = create_reply(&peer, Some(create_log_id(1, 3)), None).await;
     let RelayReply::Call(call @ RaftCall::Append(_)) = reply else { panic!("expected entries") };
     assert!(forked.run_call(call, false).await.is_err());
     assert_eq!(forked.store.get_last_log_id(), Some(create_log_id(1, 3)));

@@ -12,6 +12,7 @@ use sealdex_protocol::{ServerAddress, ServerId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::chunks::{SnapshotChunk, SnapshotSource};
 use super::rpc::{Message, NodeWriteCount, RaftCall, Subject};
 use super::types::{Configuration, Entry, EntryData, LogId, SnapshotMeta, Types, Vote};
 use super::wire::{RaftReply, WireFormat};
@@ -72,8 +73,10 @@ fn raft_calls_keep_their_encodings() {
     );
     let meta =
         SnapshotMeta { last_log_id: log_id, last_membership: Configuration::new(None, nodes) };
-    let call = RaftCall::InstallSnapshot { vote, meta, snapshot: vec![42].into() };
-    check_encoding(call, &[4, 5, 6, 1, 1, 3, 4, 0, 1, 1, 7, 1, 7, 9, 1, b'a', 1, 42]);
+    let source = SnapshotSource { node: 2, entry_index: None, total_bytes: 4 };
+    let chunk = SnapshotChunk { source, offset: 3, bytes: vec![42].into() };
+    let call = RaftCall::InstallSnapshot { vote, meta, chunk };
+    check_encoding(call, &[4, 5, 6, 1, 1, 3, 4, 0, 1, 1, 7, 1, 7, 9, 1, b'a', 2, 0, 4, 3, 1, 42]);
     check_encoding(RaftCall::Probe, &[5]);
     check_encoding(RaftCall::ConfirmVote(vote), &[6, 5, 6, 1]);
 }
@@ -113,7 +116,7 @@ fn messages_keep_their_encodings() {
     );
     let applied = Some(create_log_id(3, 4));
     check_encoding(
-        Message::GetCommittedEntries { applied, accepts_snapshot: false },
+        Message::GetCommittedEntries { applied, snapshot_offset: None },
         &[5, 1, 3, 4, 0],
     );
 }

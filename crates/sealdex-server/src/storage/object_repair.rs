@@ -92,7 +92,7 @@ impl Storage {
             sleep(TAKEOVER_DELAY).await;
             let is_unchanged = |repair: &Repair| {
                 self.log.read_state(|state| {
-                    state.objects.get_layout(repair.object) == Some(&repair.layout)
+                    state.objects.get_layout(repair.object).as_ref() == Some(&repair.layout)
                 })
             };
             if !observed.is_empty() && observed.iter().all(is_unchanged) {
@@ -109,7 +109,7 @@ impl Storage {
     ) -> Option<Vec<Repair>> {
         let page: Vec<_> = self.log.read_state(|state| {
             let objects = state.objects.iter_range(*range).take(PAGE_OBJECT_COUNT);
-            objects.map(|(object, layout)| (object, layout.clone())).collect()
+            objects.collect()
         });
         range.0 = Bound::Excluded(page.last()?.0);
         let repairs = page.into_iter().filter_map(|(object, layout)| {
@@ -185,8 +185,7 @@ impl Storage {
         let data = match read(&expected).await {
             Ok(data) => data,
             Err(error) => {
-                let verified =
-                    self.log.read_state(|state| state.list_layouts(object).nth(1).cloned());
+                let verified = self.log.read_state(|state| state.list_layouts(object).nth(1));
                 read(&*verified.ok_or(error)?).await?
             }
         };

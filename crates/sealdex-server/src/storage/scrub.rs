@@ -215,8 +215,7 @@ impl Storage {
                 Some(RepairCommand::DropReplica { segment, server, min_remaining: 0 })
             }
             FileId::Object(object) => {
-                let layout =
-                    self.log.read_state(|state| state.objects.get_layout(object).cloned())?;
+                let layout = self.log.read_state(|state| state.objects.get_layout(object))?;
                 let holder_count = layout.holders.iter().flatten().count();
                 let is_redundant = holder_count > usize::from(layout.data_fragments);
                 let generation = key.generation;

@@ -112,7 +112,8 @@ impl Cluster {
                 response = self.call_server(index, Request::DownloadBacklog { after_index }).await;
             }
             if let Ok(Response::Synced(reply)) = response {
-                replies.push(reply);
+                let call_server = async |request| self.call_server(index, request).await.ok();
+                replies.extend(sealdex_testkit::read_chunks(reply, call_server).await);
             }
         }
         replies.into_iter().find(|reply| {
@@ -136,7 +137,7 @@ impl Cluster {
     pub async fn read_state(&self) -> ClusterState {
         match self.run_barrier(None).await.changes {
             Changes::State(log) => ClusterState::clone(&log.replay_unverified().unwrap()),
-            Changes::Commands { .. } => panic!("expected the whole state"),
+            _ => panic!("expected the whole state"),
         }
     }
 

@@ -168,7 +168,7 @@ impl Fixture {
                 &self.connections,
                 &state.membership,
                 *object,
-                layout,
+                &layout,
                 0..layout.length,
                 Lane::Bulk,
             );

@@ -77,10 +77,16 @@ pub async fn call_leader(cluster: &mut Cluster, request: &Request) -> Result<Res
 }
 
 pub async fn fetch_state(cluster: &mut Cluster) -> Result<Box<ClusterState>> {
-    match call_leader(cluster, &Request::Sync { after_index: None }).await? {
-        Response::Synced(SyncReply { changes: Changes::State(log), .. }) => {
+    let Response::Synced(reply) =
+        call_leader(cluster, &Request::Sync { after_index: None }).await?
+    else {
+        bail!("expected the reply to a sync");
+    };
+    let call_server = async |request| call_leader(cluster, &request).await.ok();
+    match sealdex_testkit::read_chunks(reply, call_server).await {
+        Some(SyncReply { changes: Changes::State(log), .. }) => {
             Ok(Box::new(ClusterState::clone(&*log.replay_unverified()?)))
         }
-        response => bail!("expected the whole state, got {response:?}"),
+        reply => bail!("expected the whole state, got {reply:?}"),
     }
 }

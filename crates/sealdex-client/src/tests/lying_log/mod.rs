@@ -1,5 +1,6 @@
 //! Real servers whose replies about the log and about stored objects are edited.
 
+mod chunks;
 mod collusion;
 mod deposits;
 mod forged_syncs;
@@ -136,6 +137,7 @@ fn edit_proposals(reply: &mut SyncReply, edit: impl FnOnce(&mut Vec<Proposal>)) 
             (ChainHead { index, digest: *previous }, proposals)
         }
         Changes::State(log) => (log.base.get_head(), &mut log.proposals),
+        Changes::Chunked { .. } => unreachable!("the states of these tests fit a chunk"),
     };
     let mut edited = Vec::from_iter(proposals.iter().map(|hashed| hashed.get_proposal().clone()));
     edit(&mut edited);

@@ -57,7 +57,7 @@ impl StoredObject {
     }
 
     fn get_layout(&self) -> Arc<ObjectLayout> {
-        self.cluster.read_state(|state| state.objects.get_layout(self.object).unwrap().clone())
+        self.cluster.read_state(|state| state.objects.get_layout(self.object).unwrap())
     }
 
     /// Stores a copy of each fragment as a new generation, with zeros from `first_wrong_index` on.

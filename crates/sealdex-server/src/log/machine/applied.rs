@@ -9,6 +9,7 @@ use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal, LogState};
 use sealdex_protocol::codec::{self, DecodeError};
 use sealdex_protocol::command::{Command, Rejection};
+use sealdex_protocol::limits::{CHUNK_BYTES, MAX_SYNC_BYTES};
 use sealdex_protocol::message::{Changes, ServerError};
 use sealdex_protocol::state::Format5State;
 use sealdex_protocol::{ServerId, SessionId};
@@ -107,18 +108,30 @@ impl Applied {
         Position { log_id: self.meta.last_log_id, head: self.state.get_head() }
     }
 
-    /// Returns what brings a copy of the state at `after_index` up to date.
-    pub fn get_changes(&self, after_index: Option<u64>) -> Changes {
-        let commands = after_index.and_then(|index| self.history.get_commands(&self.state, index));
-        commands.unwrap_or_else(|| Changes::State(Box::new(self.history.export_log(&self.state))))
+    /// Returns the commands after `after_index`, and fails unless they are few.
+    pub fn get_commands(&self, after_index: u64) -> Result<Changes, ServerError> {
+        let is_small = self.history.fits_in(&self.state, after_index, MAX_SYNC_BYTES);
+        let commands = is_small.then(|| self.history.get_commands(&self.state, after_index));
+        commands.flatten().ok_or(ServerError::BacklogTooLarge)
     }
 
-    /// Fails unless the changes after `after_index` are a few commands.
-    pub fn check_backlog(&self, after_index: u64) -> Result<(), ServerError> {
-        self.history
-            .fits_in_sync(&self.state, after_index)
-            .then_some(())
-            .ok_or(ServerError::BacklogTooLarge)
+    /// Returns the commands after `after_index`, or where their chunks start, if they are kept.
+    pub fn get_backlog(&self, after_index: u64) -> Option<Changes> {
+        if self.history.fits_in(&self.state, after_index, CHUNK_BYTES) {
+            return self.history.get_commands(&self.state, after_index);
+        }
+        let start = self.history.find_head(&self.state, after_index)?;
+        Some(Changes::Chunked { start, state_bytes: None })
+    }
+
+    /// Answers `Request::GetCommandChunk`.
+    pub fn get_command_chunk(&self, head: ChainHead) -> Option<Vec<HashedProposal>> {
+        self.history.get_chunk(&self.state, head)
+    }
+
+    /// Returns the state from which a gateway starts.
+    pub fn get_base(&self) -> Arc<LogState> {
+        self.history.get_base(&self.state)
     }
 
     fn apply_proposal(&mut self, proposal: &HashedProposal) -> Result<u64, Rejection> {

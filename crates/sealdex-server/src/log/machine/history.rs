@@ -1,20 +1,23 @@
 //! The last checkpoint's state and the recent commands, from which gateways verify the log.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use sealdex_protocol::chain::{CheckpointedLog, Digest, HashedProposal, LogState};
+use sealdex_protocol::chain::{ChainHead, CheckpointedLog, Digest, HashedProposal, LogState};
 use sealdex_protocol::command::{Checkpoint, Command, Rejection};
-use sealdex_protocol::limits::MAX_SYNC_BYTES;
+use sealdex_protocol::limits::CHUNK_BYTES;
 use sealdex_protocol::message::Changes;
 
 /// A gateway that is further behind than this, and than the checkpoint, receives the whole state.
 const MAX_RECENT_BYTES: usize = 32 << 20;
+/// A larger state takes longer to download, and its reader then needs the commands of that time.
+const RECENT_BYTES_PER_OBJECT: usize = 256;
 
 /// Every `state` parameter is the state that the recorded commands lead to.
 #[derive(Default)]
 pub(super) struct History {
     /// The state at the last checkpoint, or the one that a gateway is about to adopt.
-    base: Option<LogState>,
+    base: Option<Arc<LogState>>,
     /// At least the commands after `base`, each with the digest that precedes it.
     commands: VecDeque<(Digest, HashedProposal)>,
     byte_count: usize,
@@ -24,7 +27,7 @@ impl History {
     /// Returns the history of `log` and the state that it leads to.
     pub fn replay_log(log: CheckpointedLog) -> Result<(Self, LogState), Rejection> {
         let mut state = log.base.clone();
-        let mut history = Self { base: Some(log.base), ..Self::default() };
+        let mut history = Self { base: Some(log.base.into()), ..Self::default() };
         for hashed in log.proposals {
             let previous = state.get_head().digest;
             state.append_proposal(&hashed)?;
@@ -38,16 +41,39 @@ impl History {
     }
 
     pub fn export_log(&self, state: &LogState) -> CheckpointedLog {
-        let base = self.base.as_ref().unwrap_or(state).clone();
+        let base = self.base.as_deref().unwrap_or(state).clone();
         let offset = self.find_offset(state, base.index).expect("commands after the base are kept");
         CheckpointedLog { base, proposals: self.list_proposals(offset) }
     }
 
-    /// Whether the commands after `after_index` are kept, and have at most [`MAX_SYNC_BYTES`].
-    pub fn fits_in_sync(&self, state: &LogState, after_index: u64) -> bool {
+    /// Returns the state from which a gateway starts.
+    pub fn get_base(&self, state: &LogState) -> Arc<LogState> {
+        self.base.clone().unwrap_or_else(|| state.clone().into())
+    }
+
+    /// Returns the head at `index`, if the commands after it are kept.
+    pub fn find_head(&self, state: &LogState, index: u64) -> Option<ChainHead> {
+        let next = self.commands.get(self.find_offset(state, index)?);
+        Some(next.map_or(state.get_head(), |next| ChainHead { index, digest: next.0 }))
+    }
+
+    /// Returns the commands after `head` that start within a chunk, if they are kept.
+    pub fn get_chunk(&self, state: &LogState, head: ChainHead) -> Option<Vec<HashedProposal>> {
+        self.find_head(state, head.index).filter(|found| *found == head)?;
+        let commands = self.commands.range(self.find_offset(state, head.index)?..);
+        let mut byte_count = 0;
+        let chunk = commands.map(|(_, hashed)| hashed).take_while(|hashed| {
+            byte_count += hashed.count_bytes();
+            byte_count - hashed.count_bytes() < CHUNK_BYTES
+        });
+        Some(chunk.cloned().collect())
+    }
+
+    /// Whether the commands after `after_index` are kept, and have at most `max_bytes`.
+    pub fn fits_in(&self, state: &LogState, after_index: u64, max_bytes: usize) -> bool {
         let Some(offset) = self.find_offset(state, after_index) else { return false };
         let mut sizes = self.commands.range(offset..).map(|(_, hashed)| hashed.count_bytes());
-        sizes.try_fold(MAX_SYNC_BYTES, usize::checked_sub).is_some()
+        sizes.try_fold(max_bytes, usize::checked_sub).is_some()
     }
 
     pub fn get_commands(&self, state: &LogState, after_index: u64) -> Option<Changes> {
@@ -67,7 +93,7 @@ impl History {
     ) -> Result<(), Rejection> {
         let is_first = state.get_checkpoint().is_none();
         self.base.take_if(|base| is_first && !state.contains_head(base.get_head()));
-        let base = self.base.get_or_insert_with(|| state.clone());
+        let base = self.base.get_or_insert_with(|| state.clone().into());
         let is_admitted = match is_first {
             true => checkpoint.index == base.index && checkpoint.state_hash == base.compute_hash(),
             false => (base.index..=state.index).contains(&checkpoint.index),
@@ -81,6 +107,7 @@ impl History {
         self.byte_count += measure_memory(&hashed);
         self.commands.push_back((previous, hashed));
         if let (Command::Checkpoint(checkpoint), Some(base)) = (&*command, &mut self.base) {
+            let base = Arc::make_mut(base);
             let offset = self.commands.len() - (state.index - base.index) as usize;
             let count = checkpoint.index.saturating_sub(base.index) as usize;
             for (_, hashed) in self.commands.range(offset..).take(count) {
@@ -88,7 +115,8 @@ impl History {
             }
         }
         let required_count = self.base.as_ref().map_or(0, |base| state.index - base.index);
-        while self.byte_count > MAX_RECENT_BYTES
+        let max_bytes = MAX_RECENT_BYTES + RECENT_BYTES_PER_OBJECT * state.objects.count_objects();
+        while self.byte_count > max_bytes
             && self.commands.len() as u64 > required_count
             && let Some((_, oldest)) = self.commands.pop_front()
         {
