@@ -54,9 +54,9 @@ fn get_required_analyzer(client: &Client, search: &PreparedSearch) -> u8 {
     }
 }
 
-/// The runs of the previous release lack the terms by which a range finds decimals and timestamps.
+/// A search may find a label as the previous release did, but no wall or change may rely on that.
 fn needs_current_runs(search: &PreparedSearch) -> bool {
-    (!search.allows_outdated && search.query.needs_current_runs())
+    (search.requires_current_runs && search.query.needs_current_runs())
         || search.restriction.needs_current_runs()
 }
 
@@ -76,17 +76,10 @@ async fn find_obstacle(client: &Client, search: &PreparedSearch) -> Result<Optio
     let snapshots = &client.0.snapshots;
     let state = snapshots.load_migration_state().await?;
     if state.has_previous_runs && needs_current_runs(search) {
-        return Ok(Some(match search.restriction.needs_current_runs() {
-            true => {
-                "a wall on a range or a date needs the segments that are being rewritten after an \
-                 upgrade; retry later"
-            }
-            false => {
-                "a range or a date needs the segments that are being rewritten after an upgrade; \
-                 retry later, or search with allow_outdated, which can omit labels with decimals \
-                 or timestamps"
-            }
-        }));
+        return Ok(Some(
+            "a wall, a change or an export by a range or a date needs the segments that are being \
+             rewritten after an upgrade; retry later",
+        ));
     }
     let version = get_required_analyzer(client, search);
     if version <= state.min_analyzer_version {

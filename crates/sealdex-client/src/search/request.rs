@@ -43,9 +43,11 @@ pub struct SearchRequest {
     /// The search then stops when its page is full.
     pub skip_count: bool,
     /// Whether whole words are searched among those that an older version read from a file, instead
-    /// of waiting until the file is indexed again, and whether a range or a date may omit decimals and
-    /// timestamps in the runs of the previous release, instead of waiting for their rewrite.
+    /// of waiting until the file is indexed again.
     pub allow_outdated: bool,
+    /// Whether a range or a date waits for the rewrite of the previous release's runs, in which it has
+    /// that release's meaning. Set it before changing or exporting the matches.
+    pub requires_current_runs: bool,
     /// What to count among all matches, for [`SearchResults::facets`](crate::SearchResults::facets).
     pub facets: Option<FacetRequest>,
     /// Whether the versions on a page can be read: see [`SearchResults::take_hits`](crate::SearchResults::take_hits).
@@ -70,6 +72,7 @@ pub(super) struct PreparedSearch {
     /// Takes the place of [`Page::after`] in that order.
     pub ranked_after: Option<RankedPosition>,
     pub allows_outdated: bool,
+    pub requires_current_runs: bool,
     /// Whether the shape of the search, which servers see anyway, lets it join a batch.
     pub is_batchable: bool,
     pub is_traced: bool,
@@ -143,6 +146,7 @@ impl PreparedSearch {
             ranked,
             ranked_after,
             allows_outdated: request.allow_outdated,
+            requires_current_runs: request.requires_current_runs,
             is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS && !request.trace,
             is_traced: request.trace,
             keeps_matches: false,

@@ -69,6 +69,7 @@ pub(crate) async fn prepare_search(
     let mut search = QueryParser::new(context)
         .parse_and_charge(context, query_text.len(), parse, |search| search.query.as_ref())
         .await?;
+    search.requires_current_runs = true;
     context.admit_search(&mut search).await?;
     Ok(search)
 }

@@ -59,6 +59,7 @@ pub(crate) fn build_search_request(
         },
         skip_count: body.count == Some(false),
         allow_outdated: body.allow_outdated.unwrap_or_default(),
+        requires_current_runs: false,
         facets,
         keeps_hits: false,
         trace: body.trace.unwrap_or_default(),

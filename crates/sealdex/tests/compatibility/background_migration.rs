@@ -32,14 +32,11 @@ fn only_new_features_wait_for_the_migration() {
     fixture.run_command(&["add", "new.eml", "--keyword=kind:new"]);
     assert_eq!(search_ids(&fixture, &["kind:new", "subject:tax"]), ["new.eml"]);
 
-    assert!(search_ids(&fixture, &["rate:10..20", "--allow-outdated"]).is_empty());
     // The term of a member's role is not that of a range.
     assert!(search_ids(&fixture, &["--container=new.eml"]).is_empty());
 
     let search = ["search", "subject:tax", NO_RETRY];
-    let range_search = ["search", "rate:10..20", NO_RETRY];
     std::thread::scope(|scope| {
-        scope.spawn(|| fixture.assert_failure(&range_search, "rewritten after an upgrade"));
         scope.spawn(|| fixture.assert_failure(&search, "subject:, cc:, bcc: and has:ocr"));
         let deletion = ["delete", "--query=rate:10..20", "--expected-count=0", NO_RETRY];
         fixture.assert_failure(&deletion, "rewritten after an upgrade");

@@ -46,12 +46,7 @@ fn assert_documents(fixture: &Fixture) {
 
 fn assert_searches(fixture: &Fixture, options: &[&str]) {
     for (query, expected_ids) in read_answers(fixture, "matching_ids") {
-        let mut arguments = [&["search", "--query", &query], options].concat();
-        // Otherwise a range or a date waits for the rewrite of the runs.
-        arguments.extend(
-            (query.contains("date:") || query.contains("..")).then_some("--allow-outdated"),
-        );
-        let output = fixture.run_command(&arguments);
+        let output = fixture.run_command(&[&["search", "--query", &query], options].concat());
         let mut ids = Vec::from_iter(output.lines().filter(|id| is_plain(id)));
         ids.sort_unstable();
         assert_eq!(ids, Vec::from_iter(expected_ids.iter().filter(|id| is_plain(id))), "{query}");
