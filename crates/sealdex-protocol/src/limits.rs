@@ -61,7 +61,7 @@ pub const MAX_INLINE_TAIL_BYTES: u64 = MAX_FRAME_BYTES as u64 / 2;
 pub const MAX_USER_RESERVE_BYTES: u64 = 8 << 20;
 /// Sessions that are open at once.
 pub const MAX_SESSIONS: usize = 4096;
-/// Object IDs of all open scans, above which no further scan opens. They fill a quarter of a frame.
+/// Object IDs of all open scans, above which no further scan opens. They take 64 MiB of the state.
 pub const MAX_SCAN_OBJECTS: usize = 1 << 22;
 /// Number of commands for which a request ID is remembered.
 pub const DEDUPLICATION_WINDOW: u64 = 1 << 18;
