@@ -20,6 +20,7 @@ use sealdex_protocol::storage_message::{FileKey, NewFile};
 use sealdex_segment::Segment;
 
 use super::locked_memory::LockedRange;
+use super::release::{ReleaseQueue, retain_blocks};
 use crate::log::is_media_error;
 
 /// Writes leave this much of the disk to the log, or a twentieth of a smaller disk.
@@ -64,6 +65,7 @@ pub struct Directory {
     naming_lock: Mutex<()>,
     /// The keys created or renamed since [`Self::take_new_keys`].
     new_keys: Mutex<Vec<FileKey>>,
+    deleted_files: ReleaseQueue,
 }
 
 impl Directory {
@@ -97,6 +99,7 @@ impl Directory {
             entries: RwLock::new(entries),
             naming_lock: Mutex::default(),
             new_keys: Mutex::default(),
+            deleted_files: ReleaseQueue::start()?,
         })
     }
 
@@ -152,7 +155,8 @@ impl Directory {
     pub fn open_file(&self, key: FileKey, is_writable: bool) -> Result<File, ServerError> {
         let entry = self.get_entry(key).ok_or(ServerError::NotFound)?;
         let path = self.get_path(key, &entry);
-        File::options().read(true).write(is_writable).open(path).map_err(convert_io_error)
+        let file = File::options().read(true).write(is_writable).open(path);
+        Some(file.map_err(convert_io_error)?).filter(retain_blocks).ok_or(ServerError::NotFound)
     }
 
     /// Creates an empty file that will grow to `disk_bytes`. Returns `None` if the key exists.
@@ -199,7 +203,7 @@ impl Directory {
         };
         let path = self.get_path(key, &entry);
         // Freeing the blocks of a large file is slow. An open handle defers it past the lock.
-        let _handle = File::open(&path);
+        let handle = File::options().write(true).open(&path);
         match fs::remove_file(path).map_err(convert_io_error) {
             Ok(()) | Err(ServerError::NotFound) => {}
             Err(error) => return Err(error),
@@ -207,6 +211,7 @@ impl Directory {
         self.entries.write().remove(&key);
         self.total_bytes.fetch_sub(entry.disk_bytes, Ordering::Relaxed);
         drop(guard);
+        handle.into_iter().for_each(|file| self.deleted_files.add_file(file));
         Ok(())
     }
 

@@ -11,6 +11,7 @@ mod head_deposits;
 mod locked_memory;
 mod object_repair;
 mod pools;
+mod release;
 mod repair_session;
 mod requested_replicas;
 mod residency;
