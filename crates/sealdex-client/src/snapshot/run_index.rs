@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::catalog::{Run, SegmentLayout};
 use sealdex_scheme::facets::{FacetIndex, NameCipher, encode_facet_section, expand_facet_section};
-use sealdex_scheme::keys::LookupKeys;
+use sealdex_scheme::keys::{Keys, LookupKeys};
 use sealdex_scheme::ordinals::Ordinals;
 use sealdex_scheme::ranking::{RankingIndex, encode_ranking_index};
 use sealdex_scheme::resident::{KeywordList, ResidentIndex, encode_resident_index};
@@ -24,7 +24,7 @@ use crate::{Error, Result};
 const MAX_CONCURRENT_PARTS: usize = 2;
 
 pub(crate) struct RunIndex {
-    pub resident: ResidentIndex,
+    pub resident: Arc<ResidentIndex>,
     /// `None` for a segment of format 8.
     facets: Option<FacetIndex>,
     /// Likewise.
@@ -78,7 +78,7 @@ impl RunIndex {
             records[ordinal as usize].visit_field_labels(visit);
         });
         Self {
-            resident: ResidentIndex::open(&bytes.into()),
+            resident: Arc::new(ResidentIndex::open(&bytes.into())),
             facets: Some(FacetIndex::open(expand_facet_section(&facets).into(), None)),
             ranking: Some(RankingIndex::open(&ranking.into(), None, records.len() as u32)),
             source: IndexSource::Records(records),
@@ -116,18 +116,18 @@ impl RunIndex {
             Ok(bytes.into())
         };
         let bytes = store.read_table(cluster, segment.id.0, read_parts).await?;
-        let text = Box::new(reader.open_text_index(keys, &bytes));
-        let store = store.clone();
+        let (keys, store) = (Keys::clone(keys), store.clone());
         let byte_count = bytes.len();
         let open_index = move || {
             // Each section is copied, so that it stays in memory or goes to a file by itself.
             let resident = Bytes::copy_from_slice(reader.get_resident_section(&bytes));
             let stored =
                 store.store_table(resident, |bytes| Ok(ResidentIndex::get_data(bytes).to_vec()))?;
-            let resident = match stored.file {
+            let resident = Arc::new(match stored.file {
                 Some(data) => ResidentIndex::open_with_data(&stored.plaintext, data),
                 None => ResidentIndex::open(&stored.plaintext),
-            };
+            });
+            let text = Box::new(reader.open_text_index(&keys, &bytes, resident.clone()));
             let facets = reader.get_section(&bytes, AttachmentSection::Facets);
             let facets = facets.map(|section| store_facet_index(&store, section)).transpose()?;
             let ranking = reader.get_section(&bytes, AttachmentSection::Ranking);

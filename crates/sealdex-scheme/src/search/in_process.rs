@@ -1,7 +1,9 @@
 //! Runs both sides of the protocol in one process, for tests and benchmarks.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use sealdex_segment::{IndexError, Segment};
 
 use super::formula::{Formula, Plan};
@@ -39,7 +41,7 @@ pub struct InProcessSearcher<B> {
     /// The client's keys and summary.
     pub reader: SegmentReader,
     /// The client's lists.
-    pub index: ResidentIndex,
+    pub index: Arc<ResidentIndex>,
     /// The client's directory of the text lists.
     pub text: TextIndex,
     /// The totals since [`Self::open`] returned.
@@ -64,11 +66,13 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
             let reply = evaluate_request(reader.create_resident_request(part_index))?;
             resident.extend(reader.decrypt_resident_part(keys, part_index, &reply)?);
         }
+        let resident = Bytes::from(resident);
+        let index = Arc::new(ResidentIndex::open(&resident));
         Ok(Self {
             segment,
-            text: reader.open_text_index(keys, &resident),
+            text: reader.open_text_index(keys, &resident, index.clone()),
             reader,
-            index: ResidentIndex::open(&resident.into()),
+            index,
             traffic: Traffic::default(),
             request: Vec::new(),
             reply: Vec::new(),

@@ -10,9 +10,11 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::segment::{
     BlockRequest, BuildOptions, SegmentSource, SourceText, TextQuery, TextSearch, build_segment,
 };
+use sealdex_segment::IndexError::Corrupt;
+use sealdex_segment::Segment;
 use sealdex_segment::format::layout::Layout;
-use sealdex_segment::format::text_blocks::TEXT_BLOCK_BYTES;
-use sealdex_segment::format::wire::take_varint;
+use sealdex_segment::format::text_blocks::{FILE_BLOCK_BYTES, TEXT_BLOCK_BYTES};
+use sealdex_segment::format::wire::{opcode, take_varint};
 use sealdex_text::Analyzer;
 use sealdex_text::query::{Condition, DocumentText, Query, parse_query};
 use sealdex_text::term::{Field, can_match_prefix};
@@ -59,7 +61,10 @@ impl SegmentSource for Texts {
 
     fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]> {
         let words = self.0[ordinal as usize].iter().flat_map(Analyzer::iter_words);
-        words.chain(["indemnlabel"]).map(str::as_bytes)
+        // These documents have a label that is also a word, whether or not they have that word.
+        let is_labeled = ordinal.is_multiple_of(5)
+            && self.0[ordinal as usize].as_ref().is_some_and(|text| text.contains_word("court"));
+        words.chain(["indemnlabel"]).chain(is_labeled.then_some("indemn300")).map(str::as_bytes)
     }
 
     fn get_text(&self, ordinal: u32) -> Option<SourceText<'_>> {
@@ -251,6 +256,69 @@ fn random_queries_equal_the_check_of_each_document() {
     assert!(selective_count > 500, "selective_count = {selective_count}");
 }
 
+/// Positions relative to a resident list need a word that is in few of many documents.
+#[test]
+fn lists_that_refer_to_resident_lists_give_the_answers_of_the_token_streams() {
+    const DOCUMENT_COUNT: u32 = 12_000;
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut texts = Texts::new((0..DOCUMENT_COUNT).map(|_| {
+        let word_count = 1 << rng.random_range(0..7);
+        generate_words(rng, word_count, 0.0)
+    }));
+    texts.0.iter_mut().step_by(13).for_each(|text| *text = None);
+    let [some, none] = [250, 0].map(|resident_keyword_count| {
+        let options = BuildOptions { resident_keyword_count, ..BuildOptions::default() };
+        Searcher::open(&create_keys(), build_segment(&create_keys(), [1; 16], &texts, &options))
+            .unwrap()
+    });
+    let count_blocks = |searcher: &Searcher| searcher.segment.header().text_block_count;
+    assert!(10 * count_blocks(&some) < 9 * count_blocks(&none));
+    for number in (27..400).step_by(12).chain([300]) {
+        let word = format!("indemn{number}");
+        for query in [
+            format!("{word} w/3 indemn{}", number + 1),
+            format!("\"the {word}\" pre/9 of"),
+            format!("\"{word} the\""),
+            format!("{}*", &word[..word.len() - 1]),
+        ] {
+            let (leaf, text_query) = list_text_leaves(&query).pop().unwrap();
+            let ordinals = rng.random_range(0..DOCUMENT_COUNT / 2)..DOCUMENT_COUNT;
+            let search = &mut TextSearch::new(1, DOCUMENT_COUNT);
+            run_rounds(&some, search, &[text_query], ordinals.clone(), usize::MAX);
+            let expected = ordinals.filter(|&ordinal| texts.matches_leaf(ordinal, &leaf));
+            assert!(search.get_matches(0).iter_from(0).eq(expected), "{query}");
+        }
+    }
+}
+
+/// The builder sorts the tokens of rare words, and divides the entries into groups and stripes.
+#[test]
+fn segment_with_millions_of_tokens_and_many_rare_words_has_every_list() {
+    const DOCUMENT_COUNT: u32 = 2200;
+    let rng = &mut StdRng::seed_from_u64(3);
+    let documents =
+        Vec::from_iter((0..DOCUMENT_COUNT).map(|_| {
+            Vec::from_iter((0..1000).map(|_| format!("w{}", draw_keyword(rng, 300_000))))
+        }));
+    let searcher = Texts::new(documents.iter().map(|words| words.join(" "))).open_searcher(1, 500);
+    assert!(BTreeSet::from_iter(documents.iter().flatten()).len() > 100_000);
+    for (ordinal, words) in (0..).zip(&documents).step_by(20) {
+        for window in words.chunks(4).take(50) {
+            let [first, second, third, _] = window else { unreachable!() };
+            for query in [
+                format!("\"{}\"", window.join(" ")),
+                format!("\"{first} {second}\""),
+                format!("{third} w/2 {first}"),
+            ] {
+                let queries = [list_text_leaves(&query).pop().unwrap().1];
+                let search = &mut TextSearch::new(1, DOCUMENT_COUNT);
+                run_rounds(&searcher, search, &queries, ordinal..ordinal + 1, usize::MAX);
+                assert!(search.get_matches(0).contains(ordinal), "{query}");
+            }
+        }
+    }
+}
+
 /// Returns the texts of `fixtures/format-8.segment`, which depend on no random number generator.
 fn create_fixture_texts() -> Texts {
     Texts::new((0..120_u64).map(|ordinal| {
@@ -330,6 +398,27 @@ fn false_blocks_of_the_dictionary_the_offsets_and_the_postings_are_rejected() {
 }
 
 #[test]
+fn damaged_or_misplaced_block_is_reported_by_the_server() {
+    let file = Texts::new(["a short text".into()]).open_searcher(1, 1).segment.get_ref().clone();
+    let region = Layout::new(Segment::open(&file).unwrap().header()).text_blocks;
+    let mut swapped = file.clone();
+    swapped[region.clone()].as_chunks_mut::<FILE_BLOCK_BYTES>().0.swap(0, 1);
+    let flipped = (region.start..region.start + FILE_BLOCK_BYTES).map(|offset| {
+        let mut bytes = file.clone();
+        bytes[offset] ^= 1;
+        bytes
+    });
+    for damaged in flipped.chain([swapped]) {
+        let segment = Segment::open(damaged).unwrap();
+        let reply = segment.evaluate(&[opcode::READ_TEXT, 0, 1], &mut Vec::new());
+        assert!(matches!([reply, segment.verify()], [Err(Corrupt { .. }), Err(Corrupt { .. })]));
+    }
+    let past_the_end = [opcode::READ_TEXT, 1, (region.len() / FILE_BLOCK_BYTES) as u8];
+    let reply = Segment::open(file).unwrap().evaluate(&past_the_end, &mut Vec::new());
+    assert!(!matches!(reply, Ok(()) | Err(Corrupt { .. })), "{reply:?}");
+}
+
+#[test]
 fn padding_depends_on_the_phrase_and_addresses_depend_on_the_segment() {
     let text = String::from_iter((0..=200).map(|number| format!("w{number} ")));
     let texts = Texts::new(vec![text; 2000]);
@@ -392,7 +481,7 @@ fn words_of_a_proximity_select_one_of_three_copies_in_every_segment() {
 
 #[test]
 fn padding_of_a_copy_varies_between_segments_by_at_most_half_its_range() {
-    let texts = Texts::new(vec!["first second ".repeat(100); 1000]);
+    let texts = Texts::new(vec!["first second ".repeat(400); 1000]);
     let sizes = Vec::from_iter((1..=16).map(|segment_number| {
         count_bytes(
             &count_matches(&texts.open_searcher(segment_number, u32::MAX), "first w/5 first").1,

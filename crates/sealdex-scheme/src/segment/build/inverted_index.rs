@@ -57,6 +57,11 @@ impl<'a> InvertedIndex<'a> {
         (self.list_indexes[rank] as usize) < self.resident_count
     }
 
+    /// Returns the ascending documents of the keyword with `rank`.
+    pub fn get_documents(&self, rank: usize) -> &[u32] {
+        self.postings.get_row(self.list_indexes[rank] as usize)
+    }
+
     pub fn get_keyword(&self, list_index: usize) -> Keyword {
         self.vocabulary.digests[self.ranks[list_index] as usize]
     }

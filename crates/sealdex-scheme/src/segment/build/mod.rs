@@ -116,15 +116,11 @@ impl PreparedSegment {
     ) -> Self {
         let document_count = source.document_count();
         let ciphers = &SegmentCiphers::new(keys, &segment_id);
-        let text_ciphers = &TextCiphers::new(keys, &segment_id);
+        let text_ciphers = &TextCiphers::new(keys, &segment_id, FORMAT_VERSION);
         let ranking = ranking::encode_section(source, &vocabulary);
-        let (text_directory, text_lists) = text::build_text_lists(
-            text_ciphers,
-            source,
-            &vocabulary,
-            options.min_common_phrase_count,
-        );
         let index = InvertedIndex::new(&vocabulary, resident_set);
+        let (text_directory, text_lists) =
+            text::build_text_lists(text_ciphers, source, &index, options.min_common_phrase_count);
         let resident = Bytes::from(index.encode_resident_index());
         let table_shape = dimensions::choose_table_shape(&index);
         let (cross_tags, overflow_list) =
@@ -213,6 +209,6 @@ impl PreparedSegment {
             layout.text_blocks.start,
             "the regions fill the payload"
         );
-        self.text_lists.write_blocks(&TextCiphers::new(keys, segment_id), output)
+        self.text_lists.write_blocks(&TextCiphers::new(keys, segment_id, FORMAT_VERSION), output)
     }
 }

@@ -18,7 +18,7 @@ impl TextCiphers {
     /// Half of its padding depends on the segment. Otherwise the sizes of two copies would rise and
     /// fall together across segments, which would link them.
     pub fn digest_copy(&self, word: &str, copy_index: usize) -> Keyword {
-        let digest = digest_name(&self.keys, ListKind::WordCopy, &[word, COPY_NAMES[copy_index]]);
+        let digest = self.digest_name(ListKind::WordCopy, &[word, COPY_NAMES[copy_index]]);
         digest.blend_padding(self.name.encrypt_block(!digest.0) as u16)
     }
 

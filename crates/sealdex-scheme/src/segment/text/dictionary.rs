@@ -12,6 +12,7 @@ use sealdex_segment::format::text_blocks::TEXT_BLOCK_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::names::{ListKind, WELL_FORMED};
+use super::partition::Coding;
 use crate::envelope::TAG_BYTES;
 use crate::segment::ciphers::Keyword;
 
@@ -82,6 +83,7 @@ pub struct StoredList<'a> {
     pub length: usize,
     pub padded_length: usize,
     pub partition_bits: u8,
+    pub coding: Coding,
     /// The encoded [`GapCode`](super::gap_code::GapCode), or nothing.
     pub code: &'a [u8],
 }

@@ -15,6 +15,7 @@ use sealdex_segment::format::text_blocks::FORMAT_8_BLOCK_BYTES;
 use super::dictionary::{EntryKey, EntryValue, StoredList};
 use super::directory::TextDirectory;
 use super::names::{TextCiphers, WELL_FORMED};
+use super::partition::Coding;
 use crate::envelope::TAG_BYTES;
 use crate::segment::ciphers::Keyword;
 
@@ -32,8 +33,14 @@ impl SortedDictionary {
     pub fn decode_section(section: &[u8]) -> (TextDirectory, Self) {
         let (document_count, hash_bounds, common_phrases, part_ends, part_ordinals, dates) =
             postcard::from_bytes(section).expect(WELL_FORMED);
-        let directory =
-            TextDirectory { document_count, common_phrases, part_ends, part_ordinals, dates };
+        let directory = TextDirectory {
+            document_count,
+            common_phrases,
+            part_ends,
+            part_ordinals,
+            dates,
+            ..TextDirectory::default()
+        };
         (directory, Self { hash_bounds })
     }
 
@@ -73,6 +80,7 @@ impl SortedDictionary {
                     length,
                     padded_length: length,
                     partition_bits,
+                    coding: Coding::Gaps,
                     code: &[],
                 })
             } else {

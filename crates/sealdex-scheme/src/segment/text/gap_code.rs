@@ -4,11 +4,12 @@
 //! codes assume one geometric distribution. This code has a *symbol* for each bit length of a gap,
 //! with a length that fits its frequency in the list, and the gap's other bits follow unchanged.
 
+use fearless_simd::{Level, dispatch};
 use sealdex_segment::format::bits::read_word;
 
 /// Each smaller gap has a symbol of its own.
 const MIN_GROUPED_GAP: u32 = 4;
-const SYMBOL_COUNT: usize = 34;
+pub const SYMBOL_COUNT: usize = 34;
 const MAX_CODE_BITS: u32 = 8;
 /// A code of `length` bits takes `TABLE_SIZE >> length` entries of a decoder's table.
 const TABLE_SIZE: usize = 1 << MAX_CODE_BITS;
@@ -16,7 +17,7 @@ const TABLE_SIZE: usize = 1 << MAX_CODE_BITS;
 /// The number of gaps with each symbol.
 pub type Histogram = [u32; SYMBOL_COUNT];
 
-#[inline]
+#[inline(always)]
 pub fn get_symbol(gap: u32) -> usize {
     (gap | 1).ilog2() as usize + usize::from(gap > 0) + usize::from(gap >= MIN_GROUPED_GAP - 1)
 }
@@ -32,12 +33,24 @@ fn describe_symbol(symbol: usize) -> (u32, u32) {
 /// Returns the histogram of the gaps of the ascending `values`, of which the first follows 0.
 pub fn count_symbols(values: &[u32]) -> Histogram {
     // With one histogram, each count would wait for the previous one of the same symbol.
-    let mut histograms = [[0; SYMBOL_COUNT]; 2];
+    let mut histograms = [[0; SYMBOL_COUNT]; 4];
     let mut previous = 0;
-    for (index, &value) in values.iter().enumerate() {
-        histograms[index % 2][get_symbol(value - std::mem::replace(&mut previous, value))] += 1;
-    }
-    std::array::from_fn(|symbol| histograms[0][symbol] + histograms[1][symbol])
+    dispatch!(Level::new(), _simd => for (index, &value) in values.iter().enumerate() {
+        histograms[index % 4][get_symbol(value - std::mem::replace(&mut previous, value))] += 1;
+    });
+    std::array::from_fn(|symbol| histograms.iter().map(|histogram| histogram[symbol]).sum())
+}
+
+/// Returns about the size of the gaps of `histogram` with their code: their entropy, but at least a
+/// bit for each symbol.
+pub fn estimate_bits(histogram: &Histogram) -> u64 {
+    let total_bits = (histogram.iter().sum::<u32>() as f32).log2();
+    let symbols = histogram.iter().enumerate().filter(|&(_, &count)| count > 0);
+    let sizes = symbols.map(|(symbol, &count)| {
+        let code_bits = (total_bits - (count as f32).log2()).max(1.0);
+        count as f32 * (code_bits + describe_symbol(symbol).1 as f32)
+    });
+    sizes.sum::<f32>() as u64
 }
 
 /// The length of each symbol's code, or 0 if it has none.
@@ -67,14 +80,6 @@ impl GapCode {
             sizes[symbol] *= 2;
         }
         Self(sizes.map(|size| size.checked_ilog2().map_or(0, |bits| (MAX_CODE_BITS - bits) as u8)))
-    }
-
-    /// Returns the size of the gaps of `histogram`, for all of which this has codes.
-    pub fn count_bits(&self, histogram: &Histogram) -> u64 {
-        let get_bits = |symbol: usize| u32::from(self.0[symbol]) + describe_symbol(symbol).1;
-        (0..SYMBOL_COUNT)
-            .map(|symbol| u64::from(histogram[symbol]) * u64::from(get_bits(symbol)))
-            .sum()
     }
 
     /// Appends the first symbol with a code, and then 4 bits for each up to the last.
@@ -142,11 +147,19 @@ impl GapEncoder {
         Self(entries)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn write_gap(&self, gap: u32, writer: &mut BitWriter) {
         let entry = self.0[get_symbol(gap)];
         let bits = u64::from(gap - entry.min_gap) << entry.code_bits | u64::from(entry.code);
         writer.write_bits(bits, entry.total_bits.into());
+    }
+
+    /// Writes the gaps of the ascending `values`, of which the first follows `previous`.
+    #[inline(always)]
+    pub fn write_gaps(&self, mut previous: u32, values: &[u32], writer: &mut BitWriter) {
+        for &value in values {
+            self.write_gap(value - std::mem::replace(&mut previous, value), writer);
+        }
     }
 }
 
@@ -163,43 +176,66 @@ impl GapDecoder {
         Self(entries)
     }
 
-    /// Appends the `count` values whose gaps start `bytes`. The first gap follows `value`.
-    pub fn decode_values(&self, bytes: &[u8], mut value: u32, count: usize, output: &mut Vec<u32>) {
-        let mut offset = 0;
-        output.extend((0..count).map(move |_| {
-            let word = read_word(bytes, offset / 8) >> (offset % 8);
-            let entry = self.0[word as usize % TABLE_SIZE];
-            offset += usize::from(entry.total_bits);
-            value +=
-                entry.min_gap + ((word & ((1 << entry.total_bits) - 1)) >> entry.code_bits) as u32;
-            value
-        }));
+    /// Returns the gap at the bit `offset` of `bytes`, and advances that.
+    #[inline(always)]
+    pub fn read_gap(&self, bytes: &[u8], offset: &mut usize) -> u32 {
+        let word = read_word(bytes, *offset / 8) >> (*offset % 8);
+        let entry = self.0[word as usize % TABLE_SIZE];
+        *offset += usize::from(entry.total_bits);
+        entry.min_gap + ((word & ((1 << entry.total_bits) - 1)) >> entry.code_bits) as u32
+    }
+
+    /// Appends the `count` values whose gaps start `bytes`, and returns the bits of those. The first
+    /// gap follows `value`.
+    pub fn decode_values(
+        &self,
+        bytes: &[u8],
+        mut value: u32,
+        count: usize,
+        output: &mut Vec<u32>,
+    ) -> usize {
+        let (start, mut offset) = (output.len(), 0);
+        output.resize(start + count, 0);
+        for next in &mut output[start..] {
+            value += self.read_gap(bytes, &mut offset);
+            *next = value;
+        }
+        offset
     }
 }
 
 /// Appends bits to some bytes, the first bit lowest.
 pub struct BitWriter<'a> {
-    output: &'a mut Vec<u8>,
+    output: &'a mut [u8],
     /// The offset in `output` of `pending`.
     offset: usize,
     pending: u64,
     pending_bits: u32,
 }
 
-impl<'a> BitWriter<'a> {
-    /// No code of a gap is longer. Nor are Rice codes on average.
-    const MAX_GAP_BYTES: usize = 5;
+/// Appends to `output` what `write_codes` writes, which is at most `code_count` codes.
+#[inline(always)]
+pub fn append_codes(
+    output: &mut Vec<u8>,
+    code_count: usize,
+    write_codes: impl FnOnce(&mut BitWriter),
+) {
+    /// No code is longer. Nor are Rice codes on average.
+    const MAX_CODE_BYTES: usize = 5;
+    let offset = output.len();
+    output.resize(offset + code_count * MAX_CODE_BYTES + size_of::<u64>(), 0);
+    // Newer processors count leading zeros and shift in one cycle.
+    let length = dispatch!(Level::new(), _simd => {
+        let mut writer = BitWriter { output, offset, pending: 0, pending_bits: 0 };
+        write_codes(&mut writer);
+        writer.offset + usize::from(writer.pending_bits > 0)
+    });
+    output.truncate(length);
+}
 
-    /// Makes room for the codes of `gap_count` gaps.
-    #[inline]
-    pub fn new(output: &'a mut Vec<u8>, gap_count: usize) -> Self {
-        let offset = output.len();
-        output.resize(offset + gap_count * Self::MAX_GAP_BYTES + size_of::<u64>(), 0);
-        Self { output, offset, pending: 0, pending_bits: 0 }
-    }
-
+impl BitWriter<'_> {
     /// Appends `bit_count` bits, at most 56. It has no branch that depends on them.
-    #[inline]
+    #[inline(always)]
     pub fn write_bits(&mut self, bits: u64, bit_count: u32) {
         self.pending |= bits << self.pending_bits;
         self.pending_bits += bit_count;
@@ -210,16 +246,10 @@ impl<'a> BitWriter<'a> {
     }
 
     /// Appends `zero_count` zeros and a one.
-    #[inline]
+    #[inline(always)]
     pub fn write_unary(&mut self, zero_count: u32) {
         (0..zero_count / 32).for_each(|_| self.write_bits(0, 32));
         self.write_bits(1 << (zero_count % 32), zero_count % 32 + 1);
-    }
-
-    /// Removes the unused room.
-    #[inline]
-    pub fn finish_bytes(self) {
-        self.output.truncate(self.offset + usize::from(self.pending_bits > 0));
     }
 }
 
@@ -245,25 +275,15 @@ mod tests {
             let code = GapCode::new(&histogram);
             let [mut table, mut bytes] = [Vec::new(), Vec::new()];
             code.encode(&mut table);
-            let (encoder, mut writer) =
-                (GapEncoder::new(&code), BitWriter::new(&mut bytes, values.len()));
-            for (value, previous) in values.iter().zip([&0].into_iter().chain(&values)) {
-                encoder.write_gap(value - previous, &mut writer);
-            }
-            writer.finish_bytes();
-            assert_eq!(bytes.len() as u64, code.count_bits(&histogram).div_ceil(8));
+            let encoder = GapEncoder::new(&code);
+            append_codes(&mut bytes, values.len(), |writer| encoder.write_gaps(0, &values, writer));
             let mut decoded = Vec::new();
             let decoder = GapDecoder::new(&GapCode::decode(&table).unwrap());
-            decoder.decode_values(&bytes, 0, values.len(), &mut decoded);
+            let bit_count = decoder.decode_values(&bytes, 0, values.len(), &mut decoded);
             assert_eq!(decoded, values);
-
-            let total = values.len() as f64;
-            let symbols = histogram.iter().enumerate().filter(|&(_, &count)| count > 0);
-            let entropy = symbols.map(|(symbol, &count)| {
-                let code_bits = (total / f64::from(count)).log2().max(1.0);
-                f64::from(count) * (code_bits + f64::from(describe_symbol(symbol).1))
-            });
-            let excess = (code.count_bits(&histogram) as f64 - entropy.sum::<f64>()) / total;
+            assert_eq!(bytes.len(), bit_count.div_ceil(8));
+            let excess =
+                (bit_count as f64 - estimate_bits(&histogram) as f64 - 1.0) / values.len() as f64;
             assert!(excess < 0.25, "{histogram:?} takes {excess} more bits for each gap");
         }
     }

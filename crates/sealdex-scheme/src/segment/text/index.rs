@@ -1,6 +1,7 @@
 //! Finds the text lists of one segment by their names.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use sealdex_segment::format::layout::MIN_FORMAT_VERSION;
@@ -16,13 +17,15 @@ use super::expansions::Expansions;
 use super::extent::Extent;
 use super::format_8::SortedDictionary;
 use super::gap_code::GapCode;
-use super::list::{List, ListSource, count_offset_bytes};
+use super::list::{List, ListCoding, ListSource, count_offset_bytes};
 use super::names::{
-    ListKind, MAX_PHRASE_WORDS, STEM_LENGTHS, TextCiphers, WELL_FORMED, digest_name, get_prefix,
+    ListKind, MAX_PHRASE_WORDS, STEM_LENGTHS, TextCiphers, WELL_FORMED, get_prefix,
 };
-use super::partition::ListFormat;
-use crate::keys::Keys;
+use super::partition::{Coding, ListFormat};
+use super::resident_lists::ResidentLists;
+use crate::keys::{Keys, KeywordDigest};
 use crate::ordinals::OrdinalSet;
+use crate::resident::ResidentIndex;
 use crate::segment::ciphers::Keyword;
 use crate::segment::error::SchemeError;
 
@@ -32,6 +35,7 @@ pub struct TextIndex {
     pub(super) directory: TextDirectory,
     pub(super) block_bytes: usize,
     dictionary: AnyDictionary,
+    resident_lists: Arc<ResidentLists>,
 }
 
 enum AnyDictionary {
@@ -42,7 +46,7 @@ enum AnyDictionary {
 /// What a lookup needs of a list's name.
 pub(super) struct ListName {
     kind: ListKind,
-    word_count: usize,
+    word_digests: SmallVec<[KeywordDigest; MAX_PHRASE_WORDS]>,
     pub digest: Keyword,
     pub key: EntryKey,
 }
@@ -54,6 +58,7 @@ impl TextIndex {
         segment_id: &[u8; 16],
         version: u32,
         section: &[u8],
+        resident: Arc<ResidentIndex>,
     ) -> Self {
         let (directory, dictionary, block_bytes) = if version == MIN_FORMAT_VERSION {
             let (directory, dictionary) = SortedDictionary::decode_section(section);
@@ -62,7 +67,14 @@ impl TextIndex {
             let (directory, dictionary) = postcard::from_bytes(section).expect(WELL_FORMED);
             (directory, AnyDictionary::Hashed(dictionary), TEXT_BLOCK_BYTES)
         };
-        Self { ciphers: TextCiphers::new(keys, segment_id), directory, block_bytes, dictionary }
+        let document_starts = directory.list_document_starts();
+        Self {
+            ciphers: TextCiphers::new(keys, segment_id, version),
+            directory,
+            block_bytes,
+            dictionary,
+            resident_lists: Arc::new(ResidentLists { index: resident, document_starts }),
+        }
     }
 
     /// Consumes the reply to `request` from `reply`, and verifies it.
@@ -80,7 +92,7 @@ impl TextIndex {
     }
 
     pub(super) fn digest_name(&self, kind: ListKind, words: &[impl AsRef<str>]) -> Keyword {
-        digest_name(&self.ciphers.keys, kind, words)
+        self.ciphers.digest_name(kind, words)
     }
 
     /// Whether the phrase of `words` has a list of documents, and lists for its extensions.
@@ -105,21 +117,19 @@ impl TextIndex {
             Some(copy_index) => self.ciphers.digest_copy(words[0].as_ref(), copy_index),
             None => self.digest_name(kind, words),
         };
+        let digest_word = |word: &str| self.ciphers.keys.digest_keyword(word.as_bytes());
+        let word_digests: SmallVec<_> =
+            words.iter().map(|word| digest_word(word.as_ref())).collect();
         let key = match &self.dictionary {
             AnyDictionary::Hashed(dictionary) => {
-                let digest_word = |word: &str| self.ciphers.keys.digest_keyword(word.as_bytes());
-                let digests = words.iter().map(|word| digest_word(word.as_ref()).into());
-                let digests = SmallVec::<[Keyword; MAX_PHRASE_WORDS]>::from_iter(digests);
-                let bits = self.ciphers.encrypt_name(
-                    kind,
-                    copy_index.unwrap_or(0),
-                    digests.iter().copied(),
-                );
-                EntryKey::new(bits, kind, digests.iter().map(|&word| dictionary.find_number(word)))
+                let digests = word_digests.iter().map(|&digest| Keyword::from(digest));
+                let bits =
+                    self.ciphers.encrypt_name(kind, copy_index.unwrap_or(0), digests.clone());
+                EntryKey::new(bits, kind, digests.map(|word| dictionary.find_number(word)))
             }
             AnyDictionary::Format8(_) => SortedDictionary::derive_key(&self.ciphers, digest),
         };
-        ListName { kind, word_count: words.len(), digest, key }
+        ListName { kind, word_digests, digest, key }
     }
 
     /// Returns the blocks that a lookup of the entry with `hash` reads.
@@ -162,11 +172,12 @@ impl TextIndex {
             ListKind::Distances => self.directory.document_count * VALUES_PER_DOCUMENT,
             _ => self.directory.document_count,
         };
-        let mut format = ListFormat::new(value_bound, name.word_count);
+        let mut format = ListFormat::new(value_bound, name.word_digests.len());
         let mut bytes = Vec::new();
         match value {
             EntryValue::Single(value) => {
-                format.encode_partition(None, &[value], std::iter::empty(), &mut bytes);
+                format.write_header(1, std::iter::empty(), &mut bytes);
+                format.write_rice_codes(0, &[value], &mut bytes);
             }
             EntryValue::Inline(list) => bytes.extend_from_slice(list),
             EntryValue::Stored(list) => {
@@ -181,11 +192,32 @@ impl TextIndex {
                     unpadded_prefix: count_offset_bytes(format.count_partitions()),
                 };
                 let source = ListSource::Remote(extent);
-                return List { format, padded_bytes: list.padded_length, source };
+                let coding = match list.coding {
+                    Coding::Gaps => ListCoding::Gaps,
+                    Coding::Slots => ListCoding::Slots,
+                    Coding::Anchored(index) => ListCoding::Anchored(
+                        self.resident_lists.clone(),
+                        name.word_digests[usize::from(index)],
+                    ),
+                };
+                return List { format, padded_bytes: list.padded_length, source, coding };
             }
         }
         let padded_bytes = (bytes.len() as f64 * name.digest.get_padding_factor()) as usize;
-        List { format, padded_bytes, source: ListSource::Loaded(bytes) }
+        List { format, padded_bytes, source: ListSource::Loaded(bytes), coding: ListCoding::Gaps }
+    }
+
+    /// Returns the documents of the resident words that the stored lists of `prefix` omit.
+    pub(super) fn find_resident_documents(&self, prefix: &str) -> Option<List> {
+        let words = self.directory.resident_words.iter_omitted_words(prefix);
+        let words: Arc<[_]> =
+            words.map(|word| self.ciphers.keys.digest_keyword(word.as_bytes())).collect();
+        (!words.is_empty()).then(|| List {
+            format: ListFormat::new(self.directory.document_count, 0),
+            padded_bytes: 0,
+            source: ListSource::Resident(self.resident_lists.clone(), words),
+            coding: ListCoding::Gaps,
+        })
     }
 
     /// Returns the segment's words that start with `prefix`.

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use super::blocks::BlockCache;
-use super::list::{List, ListSource, MergedPostings};
+use super::list::{List, ListCoding, ListSource, MergedPostings};
 use super::partition::ListFormat;
 
 /// Collects lists of one kind and word count.
@@ -33,6 +33,7 @@ impl ListMerger {
         let Self { mut merged, format, padded_bytes } = self;
         merged.postings.plain.sort_unstable();
         merged.postings.shaped.sort_unstable_by_key(|posting| posting.value);
-        Some(List { format: format?, padded_bytes, source: ListSource::Merged(Arc::new(merged)) })
+        let source = ListSource::Merged(Arc::new(merged));
+        Some(List { format: format?, padded_bytes, source, coding: ListCoding::Gaps })
     }
 }

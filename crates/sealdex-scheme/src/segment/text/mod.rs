@@ -3,6 +3,7 @@
 //! A [`TextSearch`] names the blocks that it needs, and evaluates [`TextQuery`]s on them.
 //! `docs/internals/text-lists.md` describes the format and the leakage.
 
+pub(super) mod anchored;
 pub(super) mod blocks;
 pub(super) mod copies;
 pub(super) mod dictionary;
@@ -20,6 +21,7 @@ mod operands;
 pub(super) mod partition;
 pub(super) mod postings;
 mod query;
+pub(super) mod resident_lists;
 mod search;
 mod step;
 mod step_limit;

@@ -102,13 +102,7 @@ pub(super) struct OperandFinder<'a> {
 impl OperandFinder<'_> {
     pub fn find_operands(&mut self) -> Poll<Vec<Operand>> {
         let mut operands = ready!(match &self.query.0 {
-            Form::Prefix(prefix) => {
-                let words = std::slice::from_ref(prefix);
-                match prefix.chars().count() <= MAX_PREFIX_CHARACTERS {
-                    true => self.find_lists(ListKind::PrefixDocuments, words, None, Role::Deciding),
-                    false => self.find_lists(ListKind::Documents, words, Some(0), Role::Deciding),
-                }
-            }
+            Form::Prefix(prefix) => self.find_prefix(prefix),
             Form::Pattern(pattern, selection) => match WordProximity::from_pattern(pattern) {
                 Some(pair) if pair.words.iter().all(|word| self.index.has_distances(word)) => {
                     self.find_lists(ListKind::Distances, &pair.words, None, Role::Deciding)
@@ -124,6 +118,20 @@ impl OperandFinder<'_> {
             kept.has_both_roles |= is_duplicate && next.role != kept.role;
             is_duplicate
         });
+        Poll::Ready(operands)
+    }
+
+    fn find_prefix(&mut self, prefix: &Term) -> Poll<Vec<Operand>> {
+        let (words, role) = (vec![prefix.clone()], Role::Deciding);
+        let mut operands = ready!(match prefix.chars().count() <= MAX_PREFIX_CHARACTERS {
+            true => self.find_lists(ListKind::PrefixDocuments, &words, None, role),
+            false => self.find_lists(ListKind::Documents, &words, Some(0), role),
+        });
+        operands.extend(self.index.find_resident_documents(prefix).map(|list| {
+            // No stored list has this digest.
+            let (kind, digest) = (ListKind::PrefixDocuments, Keyword::default());
+            Operand { kind, words, digest, list, role, has_both_roles: false }
+        }));
         Poll::Ready(operands)
     }
 

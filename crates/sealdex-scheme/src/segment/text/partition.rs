@@ -1,23 +1,36 @@
 //! Encodes the postings of a list that are in one range of values.
 //!
 //! ```text
-//! partition = varint(2 * count + has_shapes) [varint(length) shapes] gaps
+//! partition = varint(2 * count + has_shapes) [varint(length) shapes] values
 //! shapes    = for each posting whose shape is not plain: varint(skipped postings) varint[words]
-//! gaps      = a code of the list's `GapCode` for each posting | low_bits unary_codes
 //! ```
 //!
-//! A gap is the difference from the previous value. A list without a [`GapCode`] has Rice codes.
-//! With all their low bits first, decoding one waits for no other.
+//! The values have the list's [`Coding`]. Without a [`GapCode`], they are the Rice codes of their
+//! gaps. With all low bits first, decoding one waits for no other.
+
+use std::ops::Range;
 
 use sealdex_segment::format::bits::read_word;
 use sealdex_segment::format::wire::{take_varint, write_varint};
+use serde::{Deserialize, Serialize};
 
-use super::gap_code::{BitWriter, GapCode, GapDecoder, GapEncoder};
+use super::gap_code::{GapCode, append_codes};
 use super::names::WELL_FORMED;
 use super::postings::{Posting, Postings};
 
 /// This many bits follow any offset in the word that starts at its byte.
 const BITS_PER_READ: usize = 56;
+
+/// What the [`GapCode`] of a list encodes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Coding {
+    /// The difference of each value from the previous one.
+    Gaps,
+    /// The [slots](super::distances) of a list of distances.
+    Slots,
+    /// Positions [relative](super::anchored) to the resident list of the word at this index.
+    Anchored(u8),
+}
 
 /// What the builder and the reader of a list agree on.
 #[derive(Clone, Copy)]
@@ -43,12 +56,17 @@ impl ListFormat {
         self.value_bound.div_ceil(1 << self.partition_bits) as usize
     }
 
-    /// Appends the partition of the ascending `values`. `shaped` has the index in `values` and the
-    /// posting of each that is not plain, and `encoder` is that of the list's code.
-    pub fn encode_partition<'a>(
+    /// Returns the values that the partition at `index` covers.
+    pub fn locate_partition(&self, index: usize) -> Range<u32> {
+        let start = (index as u32) << self.partition_bits;
+        start..self.value_bound.min(start + (1 << self.partition_bits))
+    }
+
+    /// Appends what precedes the values of a partition with `count` postings. `shaped` has the index
+    /// and the posting of each that is not plain.
+    pub fn write_header<'a>(
         &self,
-        encoder: Option<&GapEncoder>,
-        values: &[u32],
+        count: usize,
         shaped: impl Iterator<Item = (u32, &'a Posting)>,
         output: &mut Vec<u8>,
     ) {
@@ -58,33 +76,38 @@ impl ListFormat {
             write_varint(index - std::mem::replace(&mut next_index, index + 1), &mut shapes);
             posting.write_shapes(self.word_count, &mut shapes);
         }
-        write_varint((values.len() as u32) << 1 | u32::from(!shapes.is_empty()), output);
+        write_varint((count as u32) << 1 | u32::from(!shapes.is_empty()), output);
         if !shapes.is_empty() {
             write_varint(shapes.len() as u32, output);
             output.extend(shapes);
         }
-        let Some(first) = values.first() else { return };
-        let mut previous = first >> self.partition_bits << self.partition_bits;
-        let gaps = values.iter().map(move |&value| value - std::mem::replace(&mut previous, value));
-        let mut writer = BitWriter::new(output, values.len());
-        if let Some(encoder) = encoder {
-            gaps.for_each(|gap| encoder.write_gap(gap, &mut writer));
-        } else {
-            let low_bits = self.count_low_bits(values.len() as u32);
-            gaps.clone()
-                .for_each(|gap| writer.write_bits((gap % (1 << low_bits)).into(), low_bits));
-            gaps.for_each(|gap| writer.write_unary(gap >> low_bits));
-        }
-        writer.finish_bytes();
     }
 
-    /// Appends the postings of the partition at `partition_index`, with which `bytes` starts.
-    /// `decoder` is that of the list's code.
+    /// Appends the Rice codes of the ascending `values` of a partition, which starts at `previous`.
+    pub fn write_rice_codes(&self, mut previous: u32, values: &[u32], output: &mut Vec<u8>) {
+        let gaps = values.iter().map(move |&value| value - std::mem::replace(&mut previous, value));
+        let low_bits = self.count_low_bits(values.len() as u32);
+        append_codes(
+            output,
+            values.len(),
+            #[inline(always)]
+            |writer| {
+                for gap in gaps.clone() {
+                    writer.write_bits((gap % (1 << low_bits)).into(), low_bits);
+                }
+                for gap in gaps {
+                    writer.write_unary(gap >> low_bits);
+                }
+            },
+        );
+    }
+
+    /// Appends the postings of the partition with which `bytes` starts. `decode_values` appends its
+    /// values, given their bytes and their number.
     pub fn decode_partition(
         &self,
-        decoder: Option<&GapDecoder>,
-        partition_index: usize,
         mut bytes: &[u8],
+        decode_values: impl FnOnce(&[u8], usize, &mut Vec<u32>),
         output: &mut Postings,
     ) {
         let header = take_varint(&mut bytes).expect(WELL_FORMED);
@@ -95,10 +118,8 @@ impl ListFormat {
         let (mut shapes, bytes) = bytes.split_at(shape_bytes as usize);
         let count = (header >> 1) as usize;
         let start = output.plain.len();
-        let base = (partition_index as u32) << self.partition_bits;
-        match decoder {
-            Some(decoder) => decoder.decode_values(bytes, base, count, &mut output.plain),
-            None => self.decode_rice_codes(bytes, base, count, &mut output.plain),
+        if count > 0 {
+            decode_values(bytes, count, &mut output.plain);
         }
 
         let [mut read_index, mut write_index] = [start; 2];
@@ -114,7 +135,8 @@ impl ListFormat {
         output.plain.drain(write_index..read_index);
     }
 
-    fn decode_rice_codes(&self, bytes: &[u8], base: u32, count: usize, output: &mut Vec<u32>) {
+    /// Appends the `count` values of `bytes`, of which the first follows `base`.
+    pub fn decode_rice_codes(&self, bytes: &[u8], base: u32, count: usize, output: &mut Vec<u32>) {
         let low_bits = self.count_low_bits(count as u32) as usize;
         let read_bits = |offset: usize| read_word(bytes, offset / 8) >> (offset % 8);
         let start = output.len();

@@ -5,9 +5,11 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use sealdex_text::term::WORD_BREAK;
+use wide::u8x32;
 
+use super::encoder::Basis;
 use super::inversion::divide_documents;
-use super::tokens::{IRREGULAR, Side, Tokens};
+use super::tokens::{RARE, Side, Tokens};
 use super::words::Words;
 use super::writer::ListCollector;
 use crate::segment::text::directory::TextDirectory;
@@ -98,6 +100,7 @@ pub(super) fn encode_distances(
         collector.create_writer().add_values(
             words.derive_key(ListKind::Distances, 0, &pair),
             || words.digest_name(ListKind::Distances, &pair),
+            Basis::Slots,
             directory.document_count * VALUES_PER_DOCUMENT,
             &values[..count],
         );
@@ -119,18 +122,18 @@ fn lower_minima(tokens: &Tokens, indexes: &[u8], part: Range<u32>, minima: &mut 
         }
         masks
     };
-    let get_minimum = |left: &TokenCounts, right: &TokenCounts| -> TokenCounts {
-        std::array::from_fn(|index| left[index].min(right[index]))
-    };
-    let mut counts = FAR;
+    let lower_row =
+        |row: &mut TokenCounts, counts: u8x32| *row = u8x32::from(*row).min(counts).into();
+    let one = u8x32::splat(1);
+    let mut counts = u8x32::from(FAR);
     for position in part {
         let word = tokens.get_short_token(position);
         // A branch on whether the word is selected would be mispredicted for most tokens.
-        if word != IRREGULAR
+        if word < RARE
             && let index @ ..=MAX_WORD_COUNT = usize::from(indexes[usize::from(word)])
         {
-            minima[index] = get_minimum(&minima[index], &counts);
-            counts = get_minimum(&counts.map(|count| count.saturating_add(1)), &RESET_MASKS[index]);
+            lower_row(&mut minima[index], counts);
+            counts = counts.saturating_add(one).min(RESET_MASKS[index].into());
             continue;
         }
         let token = tokens.get_token(position);
@@ -138,14 +141,11 @@ fn lower_minima(tokens: &Tokens, indexes: &[u8], part: Range<u32>, minima: &mut 
         let mut continues_word = false;
         tokens.visit_words(position, token, Side::Right, |word, _| {
             continues_word |= indexes[word as usize] == BREAK_WORD;
-            minima[get_index(word)] = get_minimum(&minima[get_index(word)], &counts);
+            lower_row(&mut minima[get_index(word)], counts);
         });
-        counts = match continues_word {
-            true => counts.map(|count| count.max(1)),
-            false => counts.map(|count| count.saturating_add(1)),
-        };
+        counts = if continues_word { counts.max(one) } else { counts.saturating_add(one) };
         tokens.visit_words(position, token, Side::Left, |word, _| {
-            counts = get_minimum(&counts, &RESET_MASKS[get_index(word)]);
+            counts = counts.min(RESET_MASKS[get_index(word)].into());
         });
     }
 }

@@ -1,7 +1,7 @@
 //! Groups the occurrences of a phrase by the word beside each.
 
 use super::encoder::Occurrences;
-use super::tokens::{IRREGULAR, Side, Tokens};
+use super::tokens::{RARE, SPECIAL, Side, Tokens};
 use crate::segment::text::postings::Posting;
 
 /// A word, and the occurrences of the phrase that it completes.
@@ -20,29 +20,29 @@ impl WordGroups {
     pub fn list_groups(&self) -> Vec<Group<'_>> {
         let mut start = 0;
         let plain = self.plain_ends.iter().map(|&(word, end)| {
-            (word.into(), &self.plain[std::mem::replace(&mut start, end) as usize..end as usize])
+            let plain = &self.plain[std::mem::replace(&mut start, end) as usize..end as usize];
+            (word.into(), Occurrences { plain, ..Occurrences::default() })
         });
         Self::merge_groups(plain, &self.irregular)
     }
 
     /// Returns a group for each word with `plain` or `irregular` postings. Both ascend by word.
     pub fn merge_groups<'a>(
-        plain: impl Iterator<Item = (u32, &'a [u32])>,
+        plain: impl Iterator<Item = Group<'a>>,
         (irregular_words, irregular): &'a (Vec<u32>, Vec<Posting>),
     ) -> Vec<Group<'a>> {
         let mut groups = Vec::with_capacity(plain.size_hint().1.unwrap_or(0));
-        let mut plain = plain.filter(|(_, values)| !values.is_empty()).peekable();
-        let create_group = |(word, plain)| (word, Occurrences { plain, irregular: &[] });
+        let mut plain = plain.filter(|(_, group)| !group.plain.is_empty()).peekable();
         let mut remaining = &irregular[..];
         for words in irregular_words.chunk_by(u32::eq) {
             while let Some(group) = plain.next_if(|&(word, _)| word < words[0]) {
-                groups.push(create_group(group));
+                groups.push(group);
             }
             let plain = plain.next_if(|&(word, _)| word == words[0]).unwrap_or_default().1;
             let irregular = remaining.split_off(..words.len()).expect("each posting has a word");
-            groups.push((words[0], Occurrences { plain, irregular }));
+            groups.push((words[0], Occurrences { irregular, ..plain }));
         }
-        groups.extend(plain.map(create_group));
+        groups.extend(plain);
         groups
     }
 }
@@ -72,11 +72,13 @@ impl Grouper {
             Side::Left => (u32::MAX, 1),
             Side::Right => (word_count as u32, 0),
         };
-        // No branch of this loop depends on a token, so its cache misses overlap.
-        let neighbors = occurrences.plain.iter();
-        let neighbors =
-            neighbors.map(|value| tokens.get_short_token(value.wrapping_add(neighbor_offset)));
-        let mut neighbors = Vec::from_iter(neighbors);
+        // No branch between two loads depends on a token, so their cache misses overlap.
+        let load_neighbor =
+            |value: &u32| tokens.get_short_token(value.wrapping_add(neighbor_offset));
+        let mut neighbors: Vec<_> = match occurrences.neighbors {
+            [] => occurrences.plain.iter().map(load_neighbor).collect(),
+            known => known.iter().map(|neighbors| neighbors[side as usize]).collect(),
+        };
 
         let mut irregular = Vec::new();
         let mut extend_posting = |posting: Posting| {
@@ -85,12 +87,13 @@ impl Grouper {
             });
         };
         occurrences.irregular.iter().copied().for_each(&mut extend_posting);
-        let short_bound = word_bound.min(IRREGULAR.into()) as u16;
+        let short_bound = word_bound.min(RARE.into()) as u16;
+        let min_irregular = if word_bound > RARE.into() { RARE } else { SPECIAL };
         let mut values = vec![0; neighbors.len()];
         let mut count = 0;
         for (index, &value) in occurrences.plain.iter().enumerate() {
             let word = neighbors[index];
-            if word == IRREGULAR {
+            if word >= min_irregular {
                 extend_posting(Posting::from_value(value));
             }
             (neighbors[count], values[count]) = (word, value.wrapping_sub(shift));

@@ -1,5 +1,6 @@
 //! Builds the text lists of a segment.
 
+mod anchor;
 mod distances;
 mod encoder;
 mod groups;
@@ -17,8 +18,8 @@ pub(super) use self::store::TextStore;
 use self::tokens::Tokens;
 use self::words::Words;
 use self::writer::ListCollector;
+use super::inverted_index::InvertedIndex;
 use super::source::SegmentSource;
-use super::vocabulary::Vocabulary;
 use crate::segment::text::dictionary::Dictionary;
 use crate::segment::text::directory::TextDirectory;
 use crate::segment::text::names::TextCiphers;
@@ -31,10 +32,10 @@ const TOKENS_PER_COMMON_PHRASE: u32 = 4096;
 pub(super) fn build_text_lists(
     ciphers: &TextCiphers,
     source: &impl SegmentSource,
-    vocabulary: &Vocabulary,
+    index: &InvertedIndex,
     min_common_phrase_count: u32,
 ) -> (Vec<u8>, TextStore) {
-    let document_count = source.document_count();
+    let (document_count, vocabulary) = (source.document_count(), index.vocabulary);
     let mut directory = TextDirectory { document_count, ..TextDirectory::default() };
     let tokens = Tokens::new(source, vocabulary, &mut directory);
     let irregular_records = tokens.invert_irregular_tokens();
@@ -45,11 +46,13 @@ pub(super) fn build_text_lists(
 
     // The lists that need the most temporary memory come first, while few others exist.
     let mut collector = ListCollector::new(directory.count_positions());
-    prefixes::encode_prefixes(&collector, source, vocabulary, words);
+    directory.resident_words = prefixes::encode_prefixes(&collector, source, index, words);
     distances::encode_distances(&collector, &directory, words, &tokens, common_words);
     Phrases {
         collector: &collector,
         directory: &directory,
+        document_starts: &directory.list_document_starts(),
+        index,
         words,
         tokens: &tokens,
         min_common_count,

@@ -6,12 +6,14 @@ use std::ops::Range;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
-use super::encoder::Occurrences;
+use super::anchor::Anchor;
+use super::encoder::{Basis, Occurrences};
 use super::groups::{Group, Grouper, WordGroups};
 use super::inversion::{select_records, unpack_record};
 use super::tokens::{Side, Tokens};
 use super::words::Words;
 use super::writer::{ListCollector, ListWriter};
+use crate::segment::build::inverted_index::InvertedIndex;
 use crate::segment::text::copies::COPY_COUNT;
 use crate::segment::text::directory::TextDirectory;
 use crate::segment::text::names::{ListKind, MAX_PHRASE_WORDS};
@@ -19,7 +21,7 @@ use crate::segment::text::partition::ListFormat;
 use crate::segment::text::postings::Posting;
 
 /// The words are inverted in about this many passes over the tokens, which bounds the memory.
-const PASS_COUNT: usize = 12;
+const PASS_COUNT: usize = 16;
 const MIN_PASS_POSTINGS: usize = 1 << 23;
 /// An irregular posting takes the memory of this many others.
 const IRREGULAR_POSTING_WEIGHT: usize = 8;
@@ -29,6 +31,9 @@ const MIN_TASK_POSTINGS: usize = 1 << 17;
 pub(super) struct Phrases<'a> {
     pub collector: &'a ListCollector,
     pub directory: &'a TextDirectory,
+    /// The result of [`TextDirectory::list_document_starts`].
+    pub document_starts: &'a [u32],
+    pub index: &'a InvertedIndex<'a>,
     pub words: &'a Words<'a>,
     pub tokens: &'a Tokens,
     pub min_common_count: u32,
@@ -50,12 +55,18 @@ impl<'a> Phrases<'a> {
             let irregular = records.flat_map_iter(|&record| self.list_postings(record)).unzip();
             let frequent_count = self.words.count_frequent_words();
             let words = words.start.min(frequent_count)..words.end.min(frequent_count);
-            let rows = (!words.is_empty()).then(|| self.tokens.invert_short_tokens(words.clone()));
-            let plain = rows.iter().flat_map(|rows| {
-                (words.start as u32..).zip((0..words.len()).map(|row| rows.get_row(row)))
-            });
+            let inversion =
+                (!words.is_empty()).then(|| self.tokens.invert_short_tokens(words.clone()));
+            let rows = inversion
+                .iter()
+                .flat_map(|inversion| (0..words.len()).map(|row| inversion.get_row(row)));
+            let plain = (words.start as u32..).zip(rows.map(|(plain, neighbors)| Occurrences {
+                plain,
+                neighbors,
+                irregular: &[],
+            }));
             let groups = WordGroups::merge_groups(plain, &irregular);
-            self.encode_groups(&[], Side::Right, &groups, &mut self.create_worker());
+            self.encode_groups(&[], Side::Right, None, &groups, &mut self.create_worker());
         }
     }
 
@@ -72,9 +83,9 @@ impl<'a> Phrases<'a> {
 
     /// Returns the word of an irregular `record` with each of its postings at that position.
     fn list_postings(&self, record: u64) -> impl Iterator<Item = (u32, Posting)> {
-        let (word, position) = unpack_record(record);
-        let mut postings = SmallVec::<[_; 1]>::new();
-        let token = self.tokens.get_token(position);
+        let (word, value) = unpack_record(record);
+        let (position, mut postings) = (value >> 1, SmallVec::<[_; 1]>::new());
+        let token = if value & 1 == 0 { word + 1 } else { self.tokens.get_token(position) };
         self.tokens.visit_words(position, token, Side::Right, |other, shape| {
             let mut posting = Posting::from_value(position);
             posting.shapes[0] = shape;
@@ -89,14 +100,21 @@ impl<'a> Phrases<'a> {
     }
 
     /// Encodes the phrases that extend `phrase` on `side` by the word of each of `groups`.
-    fn encode_groups(&self, phrase: &[u32], side: Side, groups: &[Group], worker: &mut Worker) {
+    fn encode_groups(
+        &self,
+        phrase: &[u32],
+        side: Side,
+        anchor: Option<&Anchor>,
+        groups: &[Group],
+        worker: &mut Worker,
+    ) {
         let encode_task = |groups: &[Group], worker: &mut Worker| {
-            let mut extended = SmallVec::<[_; MAX_PHRASE_WORDS]>::from_slice(phrase);
-            let index = if let Side::Left = side { 0 } else { phrase.len() };
-            extended.insert(index, 0);
+            let (start, index) = if let Side::Left = side { (1, 0) } else { (0, phrase.len()) };
+            let extended = &mut [0; MAX_PHRASE_WORDS][..=phrase.len()];
+            extended[start..][..phrase.len()].copy_from_slice(phrase);
             for &(word, occurrences) in groups {
                 extended[index] = word;
-                self.encode_phrase(&extended, occurrences, worker);
+                self.encode_phrase(extended, anchor, occurrences, worker);
             }
         };
         let weights = groups.iter().map(|(_, occurrences)| occurrences.count_postings());
@@ -107,8 +125,14 @@ impl<'a> Phrases<'a> {
         tasks.for_each(|range| encode_task(&groups[range], &mut self.create_worker()));
     }
 
-    /// Encodes the lists of `phrase` and of its extensions.
-    fn encode_phrase(&self, phrase: &[u32], occurrences: Occurrences, worker: &mut Worker) {
+    /// Encodes the lists of `phrase` and of its extensions. `anchor` is of one of its words.
+    fn encode_phrase(
+        &self,
+        phrase: &[u32],
+        anchor: Option<&Anchor>,
+        occurrences: Occurrences,
+        worker: &mut Worker,
+    ) {
         let (words, kind) = (self.words, ListKind::Positions);
         let get_digest = || words.digest_name(kind, phrase);
         let is_common =
@@ -118,7 +142,15 @@ impl<'a> Phrases<'a> {
             return;
         }
         let format = ListFormat::new(self.directory.count_positions(), phrase.len());
-        let mut list = worker.writer.encode_postings(format, occurrences, get_digest);
+        let own_anchor = self.create_anchor(phrase);
+        let anchor = anchor.or(own_anchor.as_ref());
+        let basis = anchor.map_or(Basis::Gaps, |anchor| {
+            Basis::Anchor(
+                anchor,
+                phrase.iter().take_while(|&&word| word != anchor.word).count() as u8,
+            )
+        });
+        let mut list = worker.writer.encode_postings(format, basis, occurrences, get_digest);
         match *phrase {
             [word] if !self.common_words.contains(&word) => {
                 for copy_index in 0..COPY_COUNT {
@@ -131,7 +163,7 @@ impl<'a> Phrases<'a> {
         if is_common {
             self.encode_documents(phrase, occurrences, &mut worker.writer);
         }
-        // A pair is listed from its rarer word, which divides the work most evenly.
+        // A pair is listed from its rarer word, which is the better anchor.
         let word_bounds = match *phrase {
             [word] => [word, word + 1],
             _ if is_common && phrase.len() < MAX_PHRASE_WORDS => [u32::MAX; 2],
@@ -145,8 +177,18 @@ impl<'a> Phrases<'a> {
                 side,
                 word_bound,
             );
-            self.encode_groups(phrase, side, &extensions.list_groups(), worker);
+            self.encode_groups(phrase, side, anchor, &extensions.list_groups(), worker);
         }
+    }
+
+    /// Returns the anchor of a `phrase` of one resident word.
+    fn create_anchor(&self, phrase: &[u32]) -> Option<Anchor> {
+        let &[word] = phrase else { return None };
+        let ordinals = self
+            .index
+            .is_resident(word as usize)
+            .then(|| self.index.get_documents(word as usize))?;
+        Anchor::new(word, ordinals, self.document_starts)
     }
 
     fn encode_documents(&self, phrase: &[u32], occurrences: Occurrences, writer: &mut ListWriter) {
@@ -159,7 +201,7 @@ impl<'a> Phrases<'a> {
         ordinals.dedup();
         let key = self.words.derive_key(ListKind::Documents, 0, phrase);
         let digest = self.words.digest_name(ListKind::Documents, phrase);
-        writer.add_values(key, || digest, self.directory.document_count, &ordinals);
+        writer.add_values(key, || digest, Basis::Gaps, self.directory.document_count, &ordinals);
     }
 }
 

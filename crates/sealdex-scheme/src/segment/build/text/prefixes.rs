@@ -1,103 +1,91 @@
 //! Lists the documents of each short prefix and each longer word, and the words of each stem.
 
-use fixedbitset::FixedBitSet;
+use std::borrow::Cow;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use rayon::prelude::*;
 use sealdex_text::term::can_match_prefix;
 
-use super::inversion::{divide_documents, invert_values, pack_record, unpack_record};
+use super::encoder::Basis;
+use super::inversion::{pack_record, select_records};
 use super::words::Words;
 use super::writer::{ListCollector, ListWriter};
-use crate::segment::build::partition::Rows;
+use crate::segment::build::inverted_index::InvertedIndex;
 use crate::segment::build::source::SegmentSource;
-use crate::segment::build::vocabulary::Vocabulary;
 use crate::segment::text::names::{
     ListKind, MAX_PREFIX_CHARACTERS, STEM_LENGTHS, WORD_END, get_prefix,
 };
+use crate::segment::text::resident_lists::{MIN_RESIDENT_PREFIX_CHARACTERS, ResidentWords};
 
-/// Lists with a posting for this many documents are united in a bitmap, and shorter ones by sorting.
-const DOCUMENTS_PER_DENSE_POSTING: usize = 1024;
+/// Lists with a posting for this many documents are united in an array of flags, and shorter ones by sorting.
+const DOCUMENTS_PER_DENSE_POSTING: usize = 16;
 
-/// The documents of each word, without those that only have a label of that text.
-struct WordDocuments {
-    frequent: Rows<u32>,
-    /// The ascending ranks of the other words, each with the end of its documents in `rare_ordinals`.
-    rare_ends: Vec<(u32, usize)>,
-    rare_ordinals: Vec<u32>,
-}
-
-/// A word in the order of the texts.
-struct SortedWord<'a> {
+struct Word<'a> {
     text: &'a str,
     rank: u32,
-    ordinals: &'a [u32],
+    /// The documents with the word, without those that only have a label of its text.
+    ordinals: Cow<'a, [u32]>,
+    /// Whether those are its resident list.
+    is_resident: bool,
 }
 
-impl WordDocuments {
-    fn new(source: &impl SegmentSource, vocabulary: &Vocabulary, frequent_count: usize) -> Self {
-        let tasks = divide_documents(source.document_count());
-        let iter_documents = |task: usize| {
-            tasks[task].clone().filter_map(|ordinal| {
-                let word_count = source.get_text(ordinal as u32)?.word_count as usize;
-                Some((ordinal as u32, &vocabulary.documents.get_row(ordinal)[..word_count]))
-            })
-        };
-        let outputs = (0..tasks.len()).into_par_iter().map(|task| {
-            let (mut counts, mut records) = (vec![0; frequent_count], Vec::new());
-            for (ordinal, words) in iter_documents(task) {
-                words.iter().for_each(|&word| match counts.get_mut(word as usize) {
-                    Some(count) => *count += 1,
-                    None => records.push(pack_record(word, ordinal)),
-                });
-            }
-            (counts, records)
-        });
-        let (task_counts, records): (Vec<_>, Vec<_>) = outputs.unzip();
-        let frequent = invert_values(&task_counts, 0..frequent_count, |task, cursors| {
-            for (ordinal, words) in iter_documents(task) {
-                let frequent = words.iter().filter(|&&word| (word as usize) < frequent_count);
-                frequent.for_each(|&word| cursors.write_value(word as usize, ordinal));
-            }
-        });
-        let mut records = records.concat();
-        records.par_sort_unstable();
-        let (mut rare_ends, mut rare_ordinals) = (Vec::new(), Vec::with_capacity(records.len()));
-        for records in
-            records.chunk_by(|&left, &right| unpack_record(left).0 == unpack_record(right).0)
-        {
-            rare_ordinals.extend(records.iter().map(|&record| unpack_record(record).1));
-            rare_ends.push((unpack_record(records[0]).0, rare_ordinals.len()));
+/// Returns the words of all documents, in the order of their texts.
+fn list_words<'a>(
+    source: &impl SegmentSource,
+    index: &'a InvertedIndex,
+    words: &Words<'a>,
+) -> Vec<Word<'a>> {
+    let (vocabulary, ordinals) = (index.vocabulary, (0..source.document_count()).into_par_iter());
+    let split_keywords = |ordinal: u32| {
+        let word_count = source.get_text(ordinal).map_or(0, |text| text.word_count);
+        vocabulary.documents.get_row(ordinal as usize).split_at(word_count as usize)
+    };
+    let is_word =
+        Vec::from_iter(words.token_counts.iter().map(|&count| AtomicBool::new(count > 0)));
+    let check_word = |rank: u32| is_word[rank as usize].load(Relaxed);
+    ordinals.clone().for_each(|ordinal| {
+        let unordered = split_keywords(ordinal).0.iter().filter(|&&rank| !check_word(rank));
+        unordered.for_each(|&rank| is_word[rank as usize].store(true, Relaxed));
+    });
+    let label_records = ordinals.flat_map_iter(|ordinal| {
+        let (words, others) = split_keywords(ordinal);
+        let mut labels = Vec::from_iter(others.iter().filter(|&&rank| check_word(rank)));
+        if !labels.is_empty() {
+            let words = foldhash::HashSet::from_iter(words);
+            labels.retain(|rank| !words.contains(rank));
         }
-        Self { frequent, rare_ends, rare_ordinals }
-    }
+        labels.into_iter().map(move |&rank| pack_record(rank, ordinal))
+    });
+    let mut label_records: Vec<_> = label_records.collect();
+    label_records.par_sort_unstable();
 
-    fn sort_words<'a>(&'a self, words: &Words<'a>) -> Vec<SortedWord<'a>> {
-        let frequent = 0..words.count_frequent_words();
-        let frequent = frequent.map(|rank| (rank as u32, self.frequent.get_row(rank)));
-        let mut start = 0;
-        let rare = self.rare_ends.iter().map(|&(rank, end)| {
-            (rank, &self.rare_ordinals[std::mem::replace(&mut start, end)..end])
-        });
-        let present = frequent.chain(rare).filter(|(_, ordinals)| !ordinals.is_empty());
-        let mut sorted = Vec::from_iter(present.map(|(rank, ordinals)| SortedWord {
-            text: words.get_text(rank),
-            rank,
-            ordinals,
+    let mut sorted =
+        Vec::from_iter((0..is_word.len()).filter(|&rank| check_word(rank as u32)).map(|rank| {
+            let labels = select_records(&label_records, rank..rank + 1);
+            let mut ordinals = Cow::from(index.get_documents(rank));
+            if !labels.is_empty() {
+                let is_label =
+                    |ordinal| labels.binary_search(&pack_record(rank as u32, ordinal)).is_ok();
+                ordinals.to_mut().retain(|&ordinal| !is_label(ordinal));
+            }
+            let is_resident = index.is_resident(rank) && labels.is_empty();
+            Word { text: words.get_text(rank as u32), rank: rank as u32, ordinals, is_resident }
         }));
-        sorted.par_sort_unstable_by_key(|word| word.text);
-        sorted
-    }
+    sorted.par_sort_unstable_by_key(|word| word.text);
+    sorted
 }
 
+/// Returns the words that the lists omit.
 pub(super) fn encode_prefixes(
     collector: &ListCollector,
     source: &impl SegmentSource,
-    vocabulary: &Vocabulary,
+    index: &InvertedIndex,
     words: &Words,
-) {
+) -> ResidentWords {
     let document_count = source.document_count();
-    let documents = WordDocuments::new(source, vocabulary, words.count_frequent_words());
-    let mut sorted = documents.sort_words(words);
-    let is_matchable = |word: &SortedWord| can_match_prefix(word.text.as_bytes());
+    let mut sorted = list_words(source, index, words);
+    let is_matchable = |word: &Word| can_match_prefix(word.text.as_bytes());
     sorted.retain(|word| words.token_counts[word.rank as usize] > 0 || is_matchable(word));
     visit_prefixes(collector, &sorted, &STEM_LENGTHS, |writer, stem, members| {
         let mut list = Vec::new();
@@ -109,35 +97,42 @@ pub(super) fn encode_prefixes(
         writer.add_bytes(key, get_digest, list);
     });
 
+    let encode_documents = |sorted: &[_], lengths: &[usize]| {
+        visit_prefixes(collector, sorted, lengths, |writer, prefix, members| {
+            let (key, get_digest) = words.name_text(ListKind::PrefixDocuments, prefix);
+            let ordinals = unite_documents(members, document_count);
+            writer.add_values(key, get_digest, Basis::Gaps, document_count, &ordinals);
+        });
+    };
     sorted.retain(is_matchable);
-    let lengths = Vec::from_iter(1..=MAX_PREFIX_CHARACTERS);
-    visit_prefixes(collector, &sorted, &lengths, |writer, prefix, members| {
-        let (key, get_digest) = words.name_text(ListKind::PrefixDocuments, prefix);
-        writer.add_values(
-            key,
-            get_digest,
-            document_count,
-            &unite_documents(members, document_count),
-        );
-    });
+    encode_documents(&sorted, &Vec::from_iter(1..MIN_RESIDENT_PREFIX_CHARACTERS));
+    let mut resident_words = ResidentWords::default();
+    sorted
+        .extract_if(.., |word| word.is_resident)
+        .for_each(|word| resident_words.add_word(word.text));
+    encode_documents(
+        &sorted,
+        &Vec::from_iter(MIN_RESIDENT_PREFIX_CHARACTERS..=MAX_PREFIX_CHARACTERS),
+    );
     let long_words =
         sorted.par_iter().filter(|word| get_prefix(word.text, MAX_PREFIX_CHARACTERS + 1).is_some());
     long_words.for_each_init(
         || collector.create_writer(),
-        |writer, &SortedWord { rank, ordinals, .. }| {
-            let key = words.derive_key(ListKind::Documents, 0, &[rank]);
-            let get_digest = || words.digest_name(ListKind::Documents, &[rank]);
-            writer.add_values(key, get_digest, document_count, ordinals);
+        |writer, Word { rank, ordinals, .. }| {
+            let key = words.derive_key(ListKind::Documents, 0, &[*rank]);
+            let get_digest = || words.digest_name(ListKind::Documents, &[*rank]);
+            writer.add_values(key, get_digest, Basis::Gaps, document_count, ordinals);
         },
     );
+    resident_words
 }
 
 /// Calls `visit` with each prefix of `sorted` that has one of `lengths`, and with its words.
 fn visit_prefixes<'a>(
     collector: &ListCollector,
-    sorted: &[SortedWord<'a>],
+    sorted: &[Word<'a>],
     lengths: &[usize],
-    visit: impl Fn(&mut ListWriter, &'a str, &[SortedWord]) + Sync,
+    visit: impl Fn(&mut ListWriter, &'a str, &[Word]) + Sync,
 ) {
     lengths.par_iter().for_each(|&length| {
         let groups = sorted.par_chunk_by(|left, right| {
@@ -155,16 +150,23 @@ fn visit_prefixes<'a>(
 }
 
 /// Returns the ascending documents of any of `words`.
-fn unite_documents(words: &[SortedWord], document_count: u32) -> Vec<u32> {
-    let ordinals = words.iter().flat_map(|word| word.ordinals).copied();
+fn unite_documents(words: &[Word], document_count: u32) -> Vec<u32> {
     let posting_count: usize = words.iter().map(|word| word.ordinals.len()).sum();
     if words.len() > 1 && posting_count * DOCUMENTS_PER_DENSE_POSTING > document_count as usize {
-        let mut bitmap = FixedBitSet::with_capacity(document_count as usize);
-        ordinals.for_each(|ordinal| bitmap.insert(ordinal as usize));
-        return bitmap.ones().map(|ordinal| ordinal as u32).collect();
+        let mut flags = vec![false; document_count as usize];
+        for word in words {
+            word.ordinals.iter().for_each(|&ordinal| flags[ordinal as usize] = true);
+        }
+        let (mut united, mut count) = (vec![0; flags.len()], 0);
+        for (ordinal, is_member) in (0..).zip(flags) {
+            united[count] = ordinal;
+            count += usize::from(is_member);
+        }
+        united.truncate(count);
+        return united;
     }
     let mut united = Vec::with_capacity(posting_count);
-    words.iter().for_each(|word| united.extend_from_slice(word.ordinals));
+    words.iter().for_each(|word| united.extend_from_slice(&word.ordinals));
     united.sort_unstable();
     united.dedup();
     united

@@ -87,6 +87,7 @@ impl Heap {
                     length,
                     padded_length,
                     partition_bits: list.partition_bits,
+                    coding: list.coding,
                     code: list.split_bytes().0,
                 };
                 writer.add_entry(&list.key, &EntryValue::Stored(stored));

@@ -5,9 +5,9 @@ use std::ops::Range;
 use rayon::prelude::*;
 use sealdex_text::stream::{Symbol, iter_symbols};
 
-use super::inversion::{FREQUENT_WORD_COUNT, divide_documents, invert_values, pack_record};
+use super::inversion::{FREQUENT_WORD_COUNT, Inversion, divide_documents, pack_record};
 use crate::segment::build::mapped_array::MappedArray;
-use crate::segment::build::partition::{Rows, split_slice};
+use crate::segment::build::partition::split_slice;
 use crate::segment::build::source::SegmentSource;
 use crate::segment::build::vocabulary::Vocabulary;
 use crate::segment::text::directory::TextDirectory;
@@ -19,8 +19,10 @@ const STARTS_JOINED_WORD: u32 = 1 << 30;
 const ENDS_JOINED_WORD: u32 = 1 << 29;
 /// These bits of a token are its word's rank plus one, or 0 at a position between two parts.
 const WORD_BITS: u32 = ENDS_JOINED_WORD - 1;
-/// The short token of a rare word, of one with any flag, and of none.
-pub(super) const IRREGULAR: u16 = FREQUENT_WORD_COUNT as u16;
+/// The short tokens from this one are *irregular*. It stands for a rare word without a flag.
+pub(super) const RARE: u16 = FREQUENT_WORD_COUNT as u16;
+/// The short token of a word with any flag, and of none.
+pub(super) const SPECIAL: u16 = RARE + 1;
 /// The irregular tokens before each group of this many positions are counted.
 const GROUP_POSITIONS: usize = 64;
 
@@ -34,7 +36,7 @@ struct JoinedWord {
 
 /// The text of all documents, in little more than two bytes a token.
 pub(super) struct Tokens {
-    /// By position, the rank of a frequent word, or [`IRREGULAR`].
+    /// By position, the rank of a frequent word, [`RARE`] or [`SPECIAL`].
     short_tokens: MappedArray<u16>,
     /// The irregular tokens in their order.
     irregular_tokens: Vec<u32>,
@@ -128,10 +130,12 @@ impl TaskOutput {
 
     fn shorten_tokens(&mut self, tokens: &[u32], short_tokens: &mut [u16]) {
         for (short_token, &token) in short_tokens.iter_mut().zip(tokens) {
-            *short_token = token.wrapping_sub(1).min(IRREGULAR.into()) as u16;
-            match *short_token {
-                IRREGULAR => self.irregular_tokens.push(token),
-                word => self.counts[usize::from(word)] += 1,
+            if (1..=RARE.into()).contains(&token) {
+                *short_token = token as u16 - 1;
+                self.counts[token as usize - 1] += 1;
+            } else {
+                *short_token = if (1..=WORD_BITS).contains(&token) { RARE } else { SPECIAL };
+                self.irregular_tokens.push(token);
             }
         }
     }
@@ -213,10 +217,10 @@ impl Tokens {
         self.task_counts.iter().map_while(|counts| counts.get(word)).sum()
     }
 
-    /// Returns a row for each of the frequent `words`, with the positions of its short tokens.
-    pub fn invert_short_tokens(&self, words: Range<usize>) -> Rows<u32> {
+    /// Returns the positions of the short tokens of the frequent `words`.
+    pub fn invert_short_tokens(&self, words: Range<usize>) -> Inversion {
         let (first_word, word_count) = (words.start as u16, words.len() as u16);
-        invert_values(&self.task_counts, words, |task, cursors| {
+        Inversion::new(&self.task_counts, words, |task, cursors| {
             let Range { start, end } = self.task_positions[task];
             let groups = self.short_tokens[start as usize..end as usize].chunks(GROUP_POSITIONS);
             for (group_start, tokens) in (start..).step_by(GROUP_POSITIONS).zip(groups) {
@@ -224,23 +228,27 @@ impl Tokens {
                 while mask != 0 {
                     let offset = mask.trailing_zeros();
                     let row = tokens[offset as usize] - first_word;
-                    cursors.write_value(row.into(), group_start + offset);
+                    let position = group_start + offset;
+                    let neighbors = [position.wrapping_sub(1), position + 1]
+                        .map(|other| self.get_short_token(other));
+                    cursors.write_position(row.into(), position, neighbors);
                     mask &= mask - 1;
                 }
             }
         })
     }
 
-    /// Returns the ascending records of each word that starts at an irregular token, and its position.
+    /// Returns the ascending records of each word that starts at an irregular token. The value is twice
+    /// its position, plus one if the token has a flag.
     pub fn invert_irregular_tokens(&self) -> Vec<u64> {
         let groups = self.short_tokens.par_chunks(GROUP_POSITIONS).enumerate();
         let records = groups.fold(Vec::new, |mut records, (group, tokens)| {
-            let mut mask = select_tokens(tokens, IRREGULAR, 1);
+            let mut mask = select_tokens(tokens, RARE, 2);
             let irregular_tokens = &self.irregular_tokens[self.group_starts[group] as usize..];
             for &token in &irregular_tokens[..mask.count_ones() as usize] {
                 let position = (group * GROUP_POSITIONS) as u32 + mask.trailing_zeros();
                 self.visit_words(position, token, Side::Right, |word, _| {
-                    records.push(pack_record(word, position));
+                    records.push(pack_record(word, position << 1 | u32::from(token > WORD_BITS)));
                 });
                 mask &= mask - 1;
             }
@@ -252,10 +260,10 @@ impl Tokens {
         records
     }
 
-    /// Returns [`IRREGULAR`] if `position` is out of range.
+    /// Returns [`SPECIAL`] if `position` is out of range.
     #[inline]
     pub fn get_short_token(&self, position: u32) -> u16 {
-        self.short_tokens.get(position as usize).copied().unwrap_or(IRREGULAR)
+        self.short_tokens.get(position as usize).copied().unwrap_or(SPECIAL)
     }
 
     /// Returns the token at `position`, which has no word if it is out of range.
@@ -264,7 +272,7 @@ impl Tokens {
         let (index, group) = (position as usize, position as usize / GROUP_POSITIONS);
         match self.short_tokens.get(index) {
             None => 0,
-            Some(&IRREGULAR) => {
+            Some(RARE..) => {
                 let earlier = &self.short_tokens[group * GROUP_POSITIONS..index];
                 let index = self.group_starts[group] + count_irregular_tokens(earlier);
                 self.irregular_tokens[index as usize]
@@ -311,7 +319,7 @@ pub(super) enum Side {
 
 #[inline]
 fn count_irregular_tokens(short_tokens: &[u16]) -> u32 {
-    short_tokens.iter().map(|&token| u16::from(token == IRREGULAR)).sum::<u16>().into()
+    short_tokens.iter().map(|&token| u16::from(token >= RARE)).sum::<u16>().into()
 }
 
 /// Returns a bit for each of up to 64 `short_tokens`, which is set for `word_count` words from `first_word`.

@@ -7,7 +7,7 @@ use super::tokens::Tokens;
 use crate::segment::build::vocabulary::Vocabulary;
 use crate::segment::ciphers::Keyword;
 use crate::segment::text::dictionary::{EntryKey, NumberedWord};
-use crate::segment::text::names::{ListKind, MAX_PHRASE_WORDS, TextCiphers, digest_name};
+use crate::segment::text::names::{ListKind, MAX_PHRASE_WORDS, TextCiphers};
 
 /// A number takes 16 bytes of every client's memory, and saves 5 in each entry of the word's pairs.
 const MIN_NUMBERED_TOKENS: u32 = 24;
@@ -45,7 +45,7 @@ impl<'a> Words<'a> {
 
     pub fn digest_name(&self, kind: ListKind, phrase: &[u32]) -> Keyword {
         let texts = phrase.iter().map(|&word| self.get_text(word));
-        digest_name(&self.ciphers.keys, kind, &SmallVec::<[_; MAX_PHRASE_WORDS]>::from_iter(texts))
+        self.ciphers.digest_name(kind, &SmallVec::<[_; MAX_PHRASE_WORDS]>::from_iter(texts))
     }
 
     pub fn digest_copy(&self, word: u32, copy_index: usize) -> Keyword {
@@ -61,10 +61,11 @@ impl<'a> Words<'a> {
 
     /// Returns the key and the digest of the list of `kind` and `text`, which need not be a word.
     pub fn name_text(&self, kind: ListKind, text: &'a str) -> (EntryKey, impl Fn() -> Keyword) {
-        let keys = &self.ciphers.keys;
-        let digest = keys.digest_keyword(text.as_bytes()).into();
+        let digest = self.ciphers.keys.digest_keyword(text.as_bytes()).into();
         let bits = self.ciphers.encrypt_name(kind, 0, [digest].into_iter());
-        (EntryKey::new(bits, kind, [None].into_iter()), move || digest_name(keys, kind, &[text]))
+        (EntryKey::new(bits, kind, [None].into_iter()), move || {
+            self.ciphers.digest_name(kind, &[text])
+        })
     }
 
     pub fn list_numbered_words(&self) -> Vec<NumberedWord> {

@@ -5,11 +5,11 @@ use std::sync::{Arc, Mutex};
 
 use foldhash::HashSet;
 
-use super::encoder::{Occurrences, encode_list};
+use super::encoder::{Basis, Occurrences, encode_list};
 use super::placement::EntryGroup;
 use crate::segment::ciphers::Keyword;
 use crate::segment::text::dictionary::{EntryKey, EntryValue, MAX_INLINE_BYTES, get_leading_bits};
-use crate::segment::text::partition::ListFormat;
+use crate::segment::text::partition::{Coding, ListFormat};
 
 /// The entries are divided into a group for about this many tokens, which one task then places.
 const GROUP_TOKENS: u32 = 1 << 20;
@@ -22,6 +22,7 @@ const NOT_POISONED: &str = "no task of the build has panicked";
 pub(super) struct HeapList {
     pub key: EntryKey,
     pub partition_bits: u8,
+    pub coding: Coding,
     /// The size of the encoded code, with which `bytes` starts.
     pub code_length: u8,
     pub padded_length: u32,
@@ -100,15 +101,17 @@ impl<'a> ListWriter<'a> {
     pub fn encode_postings(
         &mut self,
         mut format: ListFormat,
+        basis: Basis,
         occurrences: Occurrences,
         get_digest: impl Fn() -> Keyword,
     ) -> EncodedList<'_, 'a> {
         self.list.clear();
         let single_value = occurrences.get_single_value();
-        if single_value.is_none() {
-            encode_list(&mut format, occurrences, get_digest, &mut self.list);
-        }
-        EncodedList { writer: self, format, single_value, shared_bytes: None }
+        let coding = match single_value {
+            Some(_) => Coding::Gaps,
+            None => encode_list(&mut format, basis, occurrences, get_digest, &mut self.list),
+        };
+        EncodedList { writer: self, format, coding, single_value, shared_bytes: None }
     }
 
     /// Adds the list of the ascending `values`, which are below `value_bound`, unless it is empty.
@@ -116,13 +119,15 @@ impl<'a> ListWriter<'a> {
         &mut self,
         key: EntryKey,
         get_digest: impl Fn() -> Keyword,
+        basis: Basis,
         value_bound: u32,
         values: &[u32],
     ) {
         if !values.is_empty() {
-            let occurrences = Occurrences { plain: values, irregular: &[] };
+            let occurrences = Occurrences { plain: values, ..Occurrences::default() };
             let format = ListFormat::new(value_bound, 0);
-            self.encode_postings(format, occurrences, &get_digest).add_entry(key, get_digest);
+            self.encode_postings(format, basis, occurrences, &get_digest)
+                .add_entry(key, get_digest);
         }
     }
 
@@ -130,8 +135,14 @@ impl<'a> ListWriter<'a> {
     pub fn add_bytes(&mut self, key: EntryKey, get_digest: impl Fn() -> Keyword, bytes: Vec<u8>) {
         self.list = bytes;
         let format = ListFormat::new(1, 0);
-        EncodedList { writer: self, format, single_value: None, shared_bytes: None }
-            .add_entry(key, get_digest);
+        EncodedList {
+            writer: self,
+            format,
+            coding: Coding::Gaps,
+            single_value: None,
+            shared_bytes: None,
+        }
+        .add_entry(key, get_digest);
     }
 
     #[inline]
@@ -163,6 +174,7 @@ impl Drop for ListWriter<'_> {
 pub(super) struct EncodedList<'a, 'b> {
     writer: &'a mut ListWriter<'b>,
     format: ListFormat,
+    coding: Coding,
     single_value: Option<u32>,
     shared_bytes: Option<Arc<[u8]>>,
 }
@@ -185,11 +197,13 @@ impl EncodedList<'_, '_> {
             let bytes = self.shared_bytes.get_or_insert_with(|| {
                 let mut code = Vec::new();
                 self.format.code.inspect(|gap_code| gap_code.encode(&mut code));
-                code.iter().chain(&list).copied().collect()
+                code.extend_from_slice(&list);
+                code.into()
             });
             self.writer.heap_lists.push(HeapList {
                 key,
                 partition_bits: self.format.partition_bits,
+                coding: self.coding,
                 code_length: (bytes.len() - list.len()) as u8,
                 padded_length: padded_length.try_into().expect("a text list is shorter than 4 GiB"),
                 bytes: bytes.clone(),
