@@ -14,7 +14,7 @@ use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::DocumentDate;
 
 use super::run_data::serialize_records;
-use super::vocabulary::{WeighedShard, split_into_shards};
+use super::vocabulary::{WeighedShard, count_pairs, split_into_shards};
 use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::{ObjectWriter, retry_operation, run_blocking};
@@ -96,10 +96,6 @@ impl SegmentSource for LocatedRecords {
 
 pub(super) fn count_weighted_pairs<'a>(records: impl IntoIterator<Item = &'a HashedRecord>) -> u64 {
     records.into_iter().map(|hashed| hashed.record.count_weighted_pairs()).sum()
-}
-
-fn count_pairs<'a>(records: impl IntoIterator<Item = &'a HashedRecord>) -> u64 {
-    records.into_iter().map(|hashed| u64::from(hashed.record.get_header().keyword_count)).sum()
 }
 
 impl Indexer {
@@ -300,7 +296,7 @@ impl Indexer {
         let id = SegmentId::generate();
         let keys = self.cluster.keys.derive_run_keys(run, key_epoch)?;
         let options = self.config.get_build_options();
-        let _memory = self.workers.reserve_memory(weight * options.get_size_factor()).await?;
+        let _memory = self.workers.reserve_memory(weight).await?;
         let read_vocabulary = move || (Vocabulary::new(&keys, &records), keys, records);
         let (vocabulary, keys, records) =
             self.workers.run_build(weight, self.is_throttled(), read_vocabulary).await?;

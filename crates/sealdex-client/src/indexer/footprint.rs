@@ -4,10 +4,10 @@ use sealdex_protocol::limits::OBJECT_BYTES;
 
 use crate::snapshot::RunView;
 
-/// Bytes that a segment build allocates for each unit of weight, its output included.
+/// Bytes that a segment build allocates for each unit of weight, without its output.
 pub(super) const BUILD_BYTES_PER_WEIGHT: u64 = 56;
-/// Further bytes of a segment that is padded for distinct labels.
-const PADDING_BYTES_PER_WEIGHT: u64 = 18;
+/// Bytes of a segment's file for each unit of weight.
+const FILE_BYTES_PER_WEIGHT: u64 = 74;
 /// Bytes of the vectors that refer to one record.
 const BYTES_PER_DOCUMENT: u64 = 256;
 /// The objects that a task is reading, filling, encoding or sending.
@@ -40,11 +40,13 @@ impl InputSize {
         2 * self.record_bytes + BYTES_PER_DOCUMENT * self.document_count
     }
 
-    /// The phases of a build add up, because the allocator returns their memory late.
-    pub fn estimate_build_memory(self) -> u64 {
+    /// The phases of a build add up, because the allocator returns their memory late. At most
+    /// `buffer_bytes` of a segment's file are in memory.
+    pub fn estimate_build_memory(self, buffer_bytes: u64) -> u64 {
         self.estimate_record_memory()
             + self.record_bytes
-            + (BUILD_BYTES_PER_WEIGHT + PADDING_BYTES_PER_WEIGHT) * self.weight
+            + BUILD_BYTES_PER_WEIGHT * self.weight
+            + buffer_bytes.min(FILE_BYTES_PER_WEIGHT * self.weight)
             + MAX_CONTENT_BYTES.min(3 * self.content_bytes)
     }
 }

@@ -160,7 +160,7 @@ impl Indexer {
         self.cluster
             .memory
             .get_background_account()
-            .reserve(size.estimate_build_memory() as usize)
+            .reserve(size.estimate_build_memory(self.get_segment_buffer_bytes()) as usize)
             .await
     }
 

@@ -1,14 +1,14 @@
 //! Weighs the records of one run by their distinct words, and splits runs that are too heavy to build.
 //!
-//! Each distinct word and each distinct pair of adjacent words has its own text lists, so a table of
-//! identifiers needs ten times the memory of prose (`journal/bugs/fixed/resources/distinct-words-abort-seal.md`).
+//! Each distinct word has its own lists, so a table of identifiers needs many times the memory of
+//! prose (`journal/bugs/fixed/resources/distinct-words-abort-seal.md`).
 
 use std::hash::BuildHasher;
 
 use foldhash::HashSet;
 use foldhash::quality::RandomState;
 use sealdex_protocol::Shard;
-use sealdex_text::stream::{Symbol, iter_symbols};
+use sealdex_scheme::segment::MAX_PAIR_COUNT;
 
 use super::footprint::BUILD_BYTES_PER_WEIGHT;
 use super::policy::get_weight;
@@ -18,8 +18,7 @@ use crate::record::Record;
 use crate::snapshot::HashedRecord;
 use crate::{MemoryBudget, Result};
 
-const WEIGHT_PER_DISTINCT_WORD: u64 = 8;
-const WEIGHT_PER_DISTINCT_PAIR: u64 = 2;
+const WEIGHT_PER_DISTINCT_WORD: u64 = 10;
 /// One distinct value in this many is kept. The error is under 2% wherever the count is used.
 const SAMPLING_PERIOD: u64 = 64;
 /// Bounds the splits of a few heavy documents whose hashes have a long common prefix.
@@ -32,29 +31,6 @@ pub(super) struct WeighedShard {
     pub weighted_pair_count: u64,
 }
 
-/// Estimates the number of distinct hashes.
-#[derive(Default)]
-struct DistinctCounter(HashSet<u64>);
-
-impl DistinctCounter {
-    fn add_hash(&mut self, hash: u64) {
-        if hash.is_multiple_of(SAMPLING_PERIOD) {
-            self.0.insert(hash);
-        }
-    }
-
-    fn estimate_count(&self) -> u64 {
-        self.0.len() as u64 * SAMPLING_PERIOD
-    }
-}
-
-fn iter_word_indexes(stream: &[u8]) -> impl Iterator<Item = u32> {
-    iter_symbols(stream).filter_map(|symbol| match symbol {
-        Symbol::Word(word_index) | Symbol::JoinedWord { word_index, .. } => Some(word_index),
-        Symbol::Gap | Symbol::PartEnd => None,
-    })
-}
-
 /// Fails if the text lists of `record` cannot be built within `budget`, even in a run of its own.
 /// The counts are exact, so that each retry gets the same result.
 pub(crate) fn check_build_memory(record: &Record, budget: &MemoryBudget) -> Result<()> {
@@ -63,28 +39,17 @@ pub(crate) fn check_build_memory(record: &Record, budget: &MemoryBudget) -> Resu
     if record.0.len() as u64 * WEIGHT_PER_DISTINCT_WORD <= max_weight {
         return Ok(());
     }
-    let Some(details) = record.get_details() else { return Ok(()) };
-    let word_weight = WEIGHT_PER_DISTINCT_WORD * u64::from(details.word_count);
-    let compute_weight =
-        |pair_count: usize| word_weight + WEIGHT_PER_DISTINCT_PAIR * pair_count as u64;
-    if compute_weight(details.stream.len()) <= max_weight {
+    let Some(details) = record.get_details().filter(|details| details.word_count > 0) else {
         return Ok(());
-    }
-    let mut pairs = HashSet::default();
-    let mut previous_index = u32::MAX;
-    for word_index in iter_word_indexes(details.stream) {
-        if compute_weight(pairs.len()) > max_weight {
-            break;
-        }
-        pairs.insert((std::mem::replace(&mut previous_index, word_index), word_index));
-    }
+    };
+    let word_weight = WEIGHT_PER_DISTINCT_WORD * u64::from(details.word_count);
     let field = format!(
-        "the memory to index the {} distinct words of document {:?}, a share of the gateway's \
-         memory_budget_bytes,",
+        "the memory to index the text of document {:?} with {} distinct words, a share of the \
+         gateway's memory_budget_bytes,",
+        String::from_utf8_lossy(record.get_header().id),
         details.word_count,
-        String::from_utf8_lossy(record.get_header().id)
     );
-    let [actual, limit] = [compute_weight(pairs.len()), max_weight]
+    let [actual, limit] = [word_weight.max(record.count_weighted_pairs()), max_weight]
         .map(|weight| (weight * BUILD_BYTES_PER_WEIGHT) as usize);
     check_limit(&field, actual, limit)
 }
@@ -93,25 +58,17 @@ pub(crate) fn check_build_memory(record: &Record, budget: &MemoryBudget) -> Resu
 fn count_weighted_pairs(records: &[HashedRecord], max_weight: u64) -> u64 {
     // The seed is random, so that no writer can choose words that the sample omits.
     let hasher = RandomState::default();
-    let [mut words, mut pairs] = <[DistinctCounter; 2]>::default();
-    let mut word_hashes = Vec::new();
+    let mut sampled_hashes = HashSet::default();
     let mut pair_count = 0;
     for HashedRecord { record, .. } in records {
         pair_count += record.count_weighted_pairs();
         let Some(details) = record.get_details() else { continue };
-        let record_words = record.get_header().iter_keywords().take(details.word_count as usize);
-        word_hashes.clear();
-        word_hashes.extend(record_words.map(|word| hasher.hash_one(word)));
-        word_hashes.iter().for_each(|&hash| words.add_hash(hash));
-        let mut previous_hash = 0;
-        for word_index in iter_word_indexes(details.stream) {
-            let hash = word_hashes[word_index as usize];
-            pairs.add_hash(hasher.hash_one((previous_hash, hash)));
-            previous_hash = hash;
-        }
+        let words = record.get_header().iter_keywords().take(details.word_count as usize);
+        let hashes = words.map(|word| hasher.hash_one(word));
+        sampled_hashes.extend(hashes.filter(|hash| hash.is_multiple_of(SAMPLING_PERIOD)));
     }
-    let vocabulary_weight = WEIGHT_PER_DISTINCT_WORD * words.estimate_count()
-        + WEIGHT_PER_DISTINCT_PAIR * pairs.estimate_count();
+    let vocabulary_weight =
+        WEIGHT_PER_DISTINCT_WORD * SAMPLING_PERIOD * sampled_hashes.len() as u64;
     // Most words of any small run are distinct, and the merge policy must not take it for larger.
     if vocabulary_weight > compute_unreserved_weight(max_weight) {
         pair_count.max(vocabulary_weight)
@@ -120,8 +77,12 @@ fn count_weighted_pairs(records: &[HashedRecord], max_weight: u64) -> u64 {
     }
 }
 
-/// Groups the ascending `records` by their shard at `depth`. A group above `max_weight` is split
-/// further, unless it has one document.
+pub(super) fn count_pairs(records: &[HashedRecord]) -> u64 {
+    records.iter().map(|hashed| u64::from(hashed.record.get_header().keyword_count)).sum()
+}
+
+/// Groups the ascending `records` by their shard at `depth`. A group above `max_weight` or the
+/// limits of a segment is split further, unless it has one document.
 pub(super) fn split_into_shards(
     records: &[HashedRecord],
     depth: u8,
@@ -131,7 +92,8 @@ pub(super) fn split_into_shards(
     let mut shards = Vec::new();
     for records in records.chunk_by(|left, right| get_shard(left) == get_shard(right)) {
         let weighted_pair_count = count_weighted_pairs(records, max_weight);
-        let is_too_heavy = get_weight(records.len() as u64, weighted_pair_count) > max_weight;
+        let is_too_heavy = get_weight(records.len() as u64, weighted_pair_count) > max_weight
+            || count_pairs(records) > MAX_PAIR_COUNT as u64;
         if is_too_heavy && records.len() > 1 && depth < MAX_SPLIT_DEPTH {
             shards.extend(split_into_shards(records, depth + 1, max_weight));
         } else {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use sealdex_scheme::segment::MAX_DOCUMENT_COUNT;
 use sealdex_transport::priority::{ThreadPriority, get_core_count, set_thread_priority};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -15,11 +16,7 @@ pub(super) const MAX_SMALL_WEIGHT: u64 = 2_000_000;
 const MAX_WEIGHT_IN_MEMORY: u64 = 128_000_000;
 
 // A heavier run is split before it is built, so the merge policy's estimates cannot exceed a segment.
-const _: () = {
-    use sealdex_scheme::segment::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT};
-    assert!(MAX_WEIGHT_IN_MEMORY <= MAX_PAIR_COUNT as u64);
-    assert!(MAX_WEIGHT_IN_MEMORY <= 16 * MAX_DOCUMENT_COUNT as u64);
-};
+const _: () = assert!(MAX_WEIGHT_IN_MEMORY <= 16 * MAX_DOCUMENT_COUNT as u64);
 
 const MAX_LARGE_UPLOADS: usize = 8;
 
@@ -63,11 +60,10 @@ impl BuildWorkers {
                     reason: format!("failed to start build threads: {error}"),
                 })
         };
-        let large_thread_count = (core_count * 3 / 4).clamp(1, 12);
         Ok(Self {
             small_pool: create_pool((core_count / 2).clamp(1, 4))?,
-            large_pool: create_pool(large_thread_count)?,
-            throttled_pool: create_pool((core_count / 4).max(4).min(large_thread_count))?,
+            large_pool: create_pool(core_count)?,
+            throttled_pool: create_pool((core_count / 4).max(4).min((core_count * 3 / 4).max(1)))?,
             build_token: Arc::default(),
             uploads: Semaphore::new(MAX_LARGE_UPLOADS),
             memory: Semaphore::new(max_weight as usize),

@@ -29,8 +29,9 @@ use crate::error::{Error, Result};
 
 pub(super) const RECORD_FORMAT: u8 = 4;
 pub(super) const FIRST_FORMAT_WITH_DETAILS: u8 = 2;
-/// A build needs as much memory for this many bytes of a token stream as for one index term.
+/// This many bytes of a token stream need as much memory in a build as one label, and so do this many words.
 const STREAM_BYTES_PER_PAIR: u64 = 8;
+const WORDS_PER_PAIR: u64 = 6;
 const WELL_FORMED: &str = "a record is well-formed: it was encoded here or authenticated";
 
 /// An encoded record.
@@ -184,13 +185,14 @@ impl Record {
         terms.map(unescape_word).collect()
     }
 
-    /// Returns the number of index terms, or more if the text lists need more memory to build.
+    /// Returns the number of labels that would need as much memory in a build as this record.
     pub fn count_weighted_pairs(&self) -> u64 {
-        let stream_bytes = self.get_details().map_or(0, |details| details.stream.len() as u64);
         let pair_count = u64::from(self.get_header().keyword_count);
-        let is_long = pair_count >= 512;
-        let keyword_weight = if is_long { pair_count / 2 } else { pair_count };
-        pair_count.max(keyword_weight + stream_bytes / STREAM_BYTES_PER_PAIR)
+        let Some(details) = self.get_details() else { return pair_count };
+        let word_count = u64::from(details.word_count);
+        pair_count - word_count
+            + word_count.div_ceil(WORDS_PER_PAIR)
+            + (details.stream.len() as u64).div_ceil(STREAM_BYTES_PER_PAIR)
     }
 
     /// Returns the date by which the document is sorted.

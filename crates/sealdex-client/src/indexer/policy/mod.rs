@@ -9,22 +9,23 @@ use std::collections::BTreeMap;
 
 use sealdex_protocol::{RunId, Shard};
 
-/// The largest mean weight of a leaf, which bounds the memory of a segment build.
-const MAX_LEAF_WEIGHT: u64 = 64_000_000;
+/// The largest mean weight of a leaf, which bounds the memory of a segment build. With 420,000 texts
+/// of 1,000 words that is about 8 GiB (`journal/decisions/index/large-segments.md`).
+const MAX_LEAF_WEIGHT: u64 = 108_000_000;
 /// Data is spread over more leaves only while each keeps this weight.
 const MIN_LEAF_WEIGHT: u64 = 4096;
 /// Up to this many leaves, each replica group gets two, which balances the groups. Beyond it each
 /// gets one, because every leaf costs every search its tokens (`journal/measurements/full-scale.md`).
 const MAX_BALANCING_LEAVES: u64 = 16;
 /// Bounds the records that one merge holds in memory.
-const MAX_MERGE_WEIGHT: u64 = 2 * MAX_LEAF_WEIGHT;
+const MAX_MERGE_WEIGHT: u64 = 128_000_000;
 /// A split makes at most `2^SPLIT_BITS` runs.
 const SPLIT_BITS: u8 = 3;
 /// A run merges with the smaller runs of its shard once it is at most this many times their sum.
 const INNER_MERGE_RATIO: u64 = 3;
 const LEAF_MERGE_RATIO: u64 = 16;
 /// From this weight a merge delays searches, so routine ones run one at a time in the cluster.
-const MIN_PACED_WEIGHT: u64 = MAX_LEAF_WEIGHT / 4;
+const MIN_PACED_WEIGHT: u64 = 16_000_000;
 
 /// What the policy knows about a run.
 #[derive(Clone, Copy, Debug)]

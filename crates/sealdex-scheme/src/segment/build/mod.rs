@@ -65,11 +65,6 @@ impl BuildOptions {
             max_stored_list_documents: self.max_stored_list_documents,
         }
     }
-
-    /// Bounds the size of a segment, as a multiple of its size with the default options.
-    pub fn get_size_factor(&self) -> u64 {
-        if self.resident_keyword_count < dimensions::DEFAULT_RESIDENT_COUNT { 3 } else { 1 }
-    }
 }
 
 /// Returns the segment file of a collection that consists of `source`. See [`PreparedSegment::new`].
