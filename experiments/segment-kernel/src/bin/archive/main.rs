@@ -3,6 +3,7 @@
 //!
 //! `cargo run --release --bin archive -- --documents 100000000 --depth 8 --bounds 16384,32768`
 
+mod cold;
 mod shard;
 
 use std::io::{BufWriter, Write};
@@ -49,6 +50,9 @@ struct Arguments {
     /// Builds no lists of positions, which a conjunction does not read.
     #[arg(long)]
     no_streams: bool,
+    /// Repeats this many searches with a cold page cache, on Linux. `directory` must be on a disk.
+    #[arg(long, default_value_t = 0)]
+    cold_searches: usize,
     /// Where the segment is written. With 0 searches it is discarded instead.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
@@ -88,6 +92,18 @@ fn main() -> Result<()> {
                 ensure!(matches.iter_from(0).eq(shard.find_matches(query)), "wrong: {query:?}");
             }
             measure_searches(keys, &mut searcher, &set, &queries, arguments.depth)?;
+            if arguments.cold_searches > 0 {
+                let InProcessSearcher { segment, reader, index, .. } = searcher;
+                drop(segment);
+                let queries = &queries[..arguments.cold_searches.min(queries.len())];
+                cold::measure_cold_searches(
+                    keys,
+                    &file,
+                    (&reader, &index),
+                    queries,
+                    arguments.depth,
+                )?;
+            }
         }
     }
     Ok(())
@@ -134,6 +150,7 @@ fn print_sizes(searcher: &InProcessSearcher<Mmap>, document_count: f64) {
         ("cross-tags", layout.cross_tags.len()),
         ("attachment", layout.attachment.len()),
         ("unpadded", searcher.reader.count_resident_bytes()),
+        ("text lists", layout.text_blocks.len()),
         ("file", layout.get_file_length()),
     ];
     let sizes = sizes.map(|(name, bytes)| format!("{name} {:.0}", bytes as f64 / document_count));
