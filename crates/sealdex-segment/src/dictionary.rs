@@ -1,14 +1,11 @@
-//! Finds the lists of a batch of tokens in the heap, or proves that a list is absent.
+//! Finds the lists of a batch of tokens in the heap.
 
 use crate::IndexError;
-use crate::format::absence::{ProofSource, is_list_absent};
 use crate::format::blocks::PAYLOAD_BYTES;
-use crate::format::layout::PAGE_BYTES;
 use crate::format::list::{
     DICTIONARY_CELL_BYTES, LIST_HEADER_BYTES, ListShape, decode_header, expand_tokens,
 };
 use crate::format::loops::compact_values;
-use crate::format::modular::TAG_BYTES;
 use crate::format::table::{CellSet, find_cells, select_bucket};
 use crate::view::SegmentView;
 
@@ -82,39 +79,4 @@ impl DictionaryReader {
         }
         Ok(lists)
     }
-}
-
-/// Copies each unit that it reads from `view` to `reply`.
-struct ProofWriter<'a, 'b> {
-    view: &'a mut SegmentView<'b>,
-    reply: &'a mut Vec<u8>,
-}
-
-impl ProofSource for ProofWriter<'_, '_> {
-    type Error = IndexError;
-
-    fn read_bucket(&mut self, index: usize) -> Result<[u8; PAYLOAD_BYTES], IndexError> {
-        let bucket = self.view.layout.dictionary.read_bucket(&self.view.file, index)?;
-        self.reply.extend_from_slice(bucket);
-        Ok(*bucket)
-    }
-
-    fn read_page(&mut self, index: usize) -> Result<[u8; PAGE_BYTES], IndexError> {
-        let SegmentView { file, layout, .. } = self.view;
-        let mut page = [0; PAGE_BYTES];
-        page.copy_from_slice(file.read_bytes(layout.pages.start + index * PAGE_BYTES, PAGE_BYTES)?);
-        self.reply.extend_from_slice(&page);
-        let tag = file.read_bytes(layout.page_tags.start + index * TAG_BYTES, TAG_BYTES)?;
-        self.reply.extend_from_slice(tag);
-        Ok(page)
-    }
-}
-
-/// Appends the proof for a `token` that has no list.
-pub(crate) fn write_absence_proof(
-    view: &mut SegmentView,
-    token: u128,
-    reply: &mut Vec<u8>,
-) -> Result<(), IndexError> {
-    is_list_absent(view.layout, view.hash, token, &mut ProofWriter { view, reply }).map(drop)
 }

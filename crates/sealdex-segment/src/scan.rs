@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::IndexError;
-use crate::dictionary::{DictionaryReader, List, write_absence_proof};
+use crate::dictionary::{DictionaryReader, List};
 use crate::format::filter::PositionFilter;
 use crate::format::list::{LIST_HEADER_BYTES, POSTING_BYTES};
 use crate::format::modular::{TAG_BYTES, reduce_tag};
@@ -80,21 +80,17 @@ impl ScanEvaluator {
         Ok(())
     }
 
-    /// Appends the reply to the `request` that `find_survivors` received at `request_index`.
+    /// Appends the reply to the request that `find_survivors` received at `request_index`.
     #[inline(never)]
     pub fn write_reply(
         &self,
         view: &mut SegmentView,
-        request: &ScanRequest,
         request_index: usize,
         reply: &mut Vec<u8>,
     ) -> Result<(), IndexError> {
         match &self.outcomes[request_index] {
-            None => {
-                write_varint(0, reply);
-                write_absence_proof(view, request.list_token, reply)?;
-            }
-
+            // Clients scan only the lists that their resident index names, and reject this reply.
+            None => write_varint(0, reply),
             Some(scan) => {
                 write_varint(scan.list.shape.length, reply);
                 reply.extend_from_slice(&self.intersections.chunks[scan.chunks.clone()]);

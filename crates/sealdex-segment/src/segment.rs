@@ -167,8 +167,8 @@ fn evaluate_batch(
     let mut scan_index = 0;
     for request in requests {
         match request {
-            Request::Scan(request) => {
-                scan.write_reply(view, request, scan_index, replies)?;
+            Request::Scan(_) => {
+                scan.write_reply(view, scan_index, replies)?;
                 scan_index += 1;
             }
             Request::Probe(request) => probe.write_reply(request, replies),

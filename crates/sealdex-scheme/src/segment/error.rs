@@ -23,8 +23,8 @@ pub enum FailedCheck {
     /// The list length, a column or a posting is not the stored one.
     #[error("the lists of a scan do not match their tags")]
     ScanTag,
-    /// The reply claims that no document holds the s-term, but does not prove it.
-    #[error("the proof that a keyword is absent is invalid")]
+    /// The reply claims that no document holds the s-term, which the resident index lists.
+    #[error("the list of a stored keyword is reported as absent")]
     Absence,
     /// A cross-tag bucket is not the requested one.
     #[error("the buckets of a probe do not match their tags")]

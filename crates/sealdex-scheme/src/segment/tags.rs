@@ -1,4 +1,4 @@
-//! The tags that authenticate lists, cross-tags, dictionary buckets and pages.
+//! The tags that authenticate lists and cross-tags.
 //!
 //! Each stored fact is encoded as a *statement* of one AES block: its subject, XORed with a kind, an
 //! index and 96 bits of data. A tag is the sum of the PRF values of some statements, so tags can be
@@ -7,12 +7,12 @@
 use bytemuck::{cast, pod_read_unaligned};
 use sealdex_segment::format::bits::read_word;
 use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher, xor_blocks};
-use sealdex_segment::format::layout::PAGE_BYTES;
 use sealdex_segment::format::modular::{TAG_BYTES, reduce_tag};
-use sealdex_segment::format::table::BUCKET_BYTES;
+use sealdex_segment::format::wire::take_array;
 use wide::u32x4;
 
 use super::ciphers::Keyword;
+use super::error::{FailedCheck, SchemeError};
 
 const DATA_BYTES: usize = 12;
 const INDEX_BITS: u32 = 30;
@@ -24,8 +24,6 @@ enum Kind {
     List = 0,
     /// Without a subject, a bucket of the cross-tag table.
     ChunkBytes = 1,
-    BucketBytes = 2,
-    PageBytes = 3,
 }
 
 #[inline(always)]
@@ -142,19 +140,6 @@ impl<'a> TagSum<'a> {
         self.add_bytes(0, Kind::ChunkBytes, index as usize, bucket);
     }
 
-    /// Returns the tag of the dictionary `bucket` at `index`. The sum must be empty.
-    #[inline]
-    pub fn compute_bucket_tag(&mut self, index: usize, bucket: &[u8; BUCKET_BYTES]) -> u64 {
-        self.add_bytes(0, Kind::BucketBytes, index, bucket);
-        self.take_tag()
-    }
-
-    /// Returns the tag of the `page` at `index`. The sum must be empty.
-    pub fn compute_page_tag(&mut self, index: usize, page: &[u8; PAGE_BYTES]) -> u64 {
-        self.add_bytes(0, Kind::PageBytes, index, page);
-        self.take_tag()
-    }
-
     /// Returns the tag of all that was added, and empties the sum.
     #[inline]
     pub fn take_tag(&mut self) -> u64 {
@@ -173,6 +158,19 @@ impl<'a> TagSum<'a> {
         self.cipher.encrypt_blocks(blocks);
         self.sum += sum_values(blocks);
     }
+}
+
+/// Consumes a tag from `reply`, and fails with `check` unless it is `expected`.
+#[inline]
+pub(super) fn check_tag(
+    reply: &mut &[u8],
+    expected: u64,
+    check: FailedCheck,
+) -> Result<(), SchemeError> {
+    if u64::from_le_bytes(take_array(reply)?) != expected {
+        return Err(check.into());
+    }
+    Ok(())
 }
 
 /// Returns the first 16 of `bytes`, zero-extended.

@@ -8,16 +8,13 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use sealdex_scheme::segment::{BuildOptions, SchemeError, SegmentReader, build_segment};
 use sealdex_segment::Segment;
-use sealdex_segment::format::absence::{ProofSource, is_list_absent};
-use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
-use sealdex_segment::format::cipher::PublicHash;
 use sealdex_segment::format::cross_tags::{self, ADDRESS_BYTES};
-use sealdex_segment::format::layout::{Layout, PAGE_BYTES};
 use sealdex_segment::format::modular::TAG_BYTES;
-use sealdex_segment::format::table::BUCKET_BYTES;
 use sealdex_segment::format::wire::{MalformedMessage, Selector, take_varint, write_varint};
 
-use crate::corpus::{Corpus, PlainQuery, Searcher, begin_probe, create_keys, exchange_messages};
+use crate::corpus::{
+    Corpus, PlainQuery, Searcher, begin_probe, create_keys, digest_keyword, exchange_messages,
+};
 
 /// The offset of the first x-term in a scan request without a reply limit.
 const TERMS_OFFSET: usize = 19;
@@ -33,7 +30,6 @@ struct LyingServer {
     searcher: Searcher,
     /// The same documents under another segment ID.
     twin: Searcher,
-    payload: Vec<u8>,
     earlier_replies: Vec<Vec<u8>>,
     rng: StdRng,
 }
@@ -41,9 +37,7 @@ struct LyingServer {
 impl LyingServer {
     fn new(corpus: &Corpus, resident_count: usize) -> Self {
         let [searcher, twin] = [1, 2].map(|number| corpus.open_searcher(number, resident_count));
-        let blocks = searcher.segment.as_bytes().chunks(BLOCK_BYTES);
-        let payload = blocks.flat_map(|block| &block[..PAYLOAD_BYTES]).copied().collect();
-        Self { searcher, twin, payload, earlier_replies: Vec::new(), rng: StdRng::seed_from_u64(1) }
+        Self { searcher, twin, earlier_replies: Vec::new(), rng: StdRng::seed_from_u64(1) }
     }
 
     /// Returns an empty reply to an invalid `request`.
@@ -116,24 +110,8 @@ impl LyingServer {
                 ));
             }
         }
-        let token = u128::from_le_bytes(*request[1..].first_chunk().unwrap());
-        for forged_step in 0..4 {
-            for forgery in [Forgery::None, Forgery::Erased, Forgery::Neighbor] {
-                lies.push(("false absence", self.forge_absence(token, forged_step, forgery)));
-            }
-        }
+        lies.push(("false absence", [&[0], rest].concat()));
         lies
-    }
-
-    /// Returns the proof that a lookup of `token` gives with one forged bucket or page.
-    fn forge_absence(&self, token: u128, forged_step: usize, forgery: Forgery) -> Vec<u8> {
-        let header = self.searcher.segment.header();
-        let layout = &Layout::new(header);
-        let mut forgeries = vec![Forgery::None; forged_step];
-        forgeries.insert(0, forgery);
-        let mut forger = ProofForger { layout, payload: &self.payload, forgeries, reply: vec![0] };
-        _ = is_list_absent(layout, &PublicHash::new(&header.segment_id), token, &mut forger);
-        forger.reply
     }
 
     fn forge_probe_replies(&mut self, request: &[u8], reply: &[u8]) -> Lies {
@@ -147,64 +125,6 @@ impl LyingServer {
         rotated[..reply.len() - TAG_BYTES].rotate_left(cross_tags::BUCKET_BYTES);
         lies.push(("other order of buckets", rotated));
         lies
-    }
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Forgery {
-    None,
-    /// Zeros under the stored tag.
-    Erased,
-    /// The adjacent unit with its valid tag.
-    Neighbor,
-}
-
-struct ProofForger<'a> {
-    layout: &'a Layout,
-    payload: &'a [u8],
-    /// The last applies to the next unit.
-    forgeries: Vec<Forgery>,
-    reply: Vec<u8>,
-}
-
-impl ProofForger<'_> {
-    /// Appends the unit at `index` and its tag, whose offsets `locate_unit` returns.
-    fn append_unit(
-        &mut self,
-        index: usize,
-        length: usize,
-        locate_unit: impl Fn(usize) -> (usize, usize),
-    ) -> &[u8] {
-        let forgery = self.forgeries.pop().unwrap_or(Forgery::None);
-        let (offset, tag_offset) = locate_unit(index ^ usize::from(forgery == Forgery::Neighbor));
-        let start = self.reply.len();
-        self.reply.extend(&self.payload[offset..][..length]);
-        if forgery == Forgery::Erased {
-            self.reply[start..].fill(0);
-        }
-        self.reply.extend(&self.payload[tag_offset..][..TAG_BYTES]);
-        &self.reply[start..]
-    }
-}
-
-impl ProofSource for ProofForger<'_> {
-    type Error = ();
-
-    fn read_bucket(&mut self, index: usize) -> Result<[u8; PAYLOAD_BYTES], ()> {
-        let start = self.layout.dictionary.buckets.start;
-        let locate_unit =
-            |index| (start + index * PAYLOAD_BYTES, start + index * PAYLOAD_BYTES + BUCKET_BYTES);
-        Ok(*self.append_unit(index, BUCKET_BYTES, locate_unit).first_chunk().unwrap())
-    }
-
-    fn read_page(&mut self, index: usize) -> Result<[u8; PAGE_BYTES], ()> {
-        let Layout { pages, page_tags, .. } = self.layout;
-        if index * PAGE_BYTES >= pages.len() {
-            return Err(());
-        }
-        let locate_unit =
-            |index| (pages.start + index * PAGE_BYTES, page_tags.start + index * TAG_BYTES);
-        Ok(*self.append_unit(index, PAGE_BYTES, locate_unit).first_chunk().unwrap())
     }
 }
 
@@ -258,7 +178,9 @@ fn a_million_false_replies_of_every_kind_are_rejected() {
     for resident_count in [0, 3] {
         let mut server = LyingServer::new(&corpus, resident_count);
         for _ in 0..QUERIES_PER_SEGMENT {
-            let s_term = PlainQuery::generate(rng, 4000).s_term;
+            let is_stored = |&s_term: &u32| server.searcher.index.is_stored(digest_keyword(s_term));
+            let mut s_terms = std::iter::repeat_with(|| PlainQuery::generate(rng, 4000).s_term);
+            let s_term = s_terms.find(is_stored).unwrap();
             rejections
                 .check_search(&mut server, &PlainQuery { s_term, ..PlainQuery::generate(rng, 30) });
         }

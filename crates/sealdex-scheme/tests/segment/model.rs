@@ -78,11 +78,13 @@ fn all_distinct_keywords_fill_the_dictionary_exactly() {
 }
 
 #[test]
-fn absent_keywords_match_nothing_despite_fingerprint_collisions() {
+fn tokens_of_absent_keywords_find_no_list_despite_fingerprint_collisions() {
     // About one token in 60 matches the dictionary fingerprint of an unrelated cell.
-    let mut searcher = Corpus::generate(1, 100, 10, 10).open_searcher(1, 10);
+    let mut searcher = Corpus::generate(1, 100, 10, 10).open_searcher(1, 5);
     for keyword in 10..100_000 {
-        assert_eq!(PlainQuery::from_keywords([keyword]).find_matches(&mut searcher), Ok(vec![]));
+        let query = PlainQuery::from_keywords([keyword]);
+        assert_eq!(query.find_matches(&mut searcher), Ok(vec![]));
+        assert_eq!(query.exchange_scan(&searcher).2, [0]);
     }
 }
 

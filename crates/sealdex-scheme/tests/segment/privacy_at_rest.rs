@@ -37,11 +37,9 @@ fn create_corpora() -> [Corpus; 5] {
 
 /// Returns the first way in which `payload` differs from random data in the layout of `header`.
 fn find_structure(header: &Header, payload: &[u8]) -> Option<&'static str> {
-    let Layout { summary, dictionary, heap, page_tags, cross_tags, attachment, .. } =
-        Layout::new(header);
-    let tagged_buckets = payload[dictionary.buckets].chunks(PAYLOAD_BYTES);
-    let mut buckets = tagged_buckets
-        .clone()
+    let Layout { summary, dictionary, heap, cross_tags, attachment, .. } = Layout::new(header);
+    let mut buckets = payload[dictionary.buckets]
+        .chunks(PAYLOAD_BYTES)
         .map(|bucket| bucket[..BUCKET_BYTES - 4].split_last_chunk::<8>().unwrap());
     if !is_uniform(&buckets.clone().map(|(_, &[.., count])| count.into()).collect::<Vec<_>>()) {
         return Some("uneven buckets");
@@ -51,12 +49,10 @@ fn find_structure(header: &Header, payload: &[u8]) -> Option<&'static str> {
     }) {
         return Some("insertion order");
     }
-    let bucket_tags =
-        Vec::from_iter(tagged_buckets.flat_map(|bucket| &bucket[BUCKET_BYTES..]).copied());
-    let regions = [summary, dictionary.cells, heap, page_tags, cross_tags, attachment]
-        .map(|range| &payload[range]);
+    let regions =
+        [summary, dictionary.cells, heap, cross_tags, attachment].map(|range| &payload[range]);
     let mut words = HashSet::new();
-    for region in regions.into_iter().chain([&bucket_tags[..]]) {
+    for region in regions {
         for window in region.chunks_exact(2048) {
             let mut counts = [0; 256];
             window.iter().for_each(|&byte| counts[usize::from(byte)] += 1);

@@ -14,7 +14,7 @@ use crate::IndexError;
 pub const FORMAT_VERSION: u32 = 9;
 /// The earliest version that is still evaluated, while merges rewrite its files.
 pub const MIN_FORMAT_VERSION: u32 = 8;
-/// The size of each of [`Layout::pages`].
+/// The dictionary's cells and the heap together are a multiple of this size.
 pub const PAGE_BYTES: usize = 480;
 
 const MAGIC: [u8; 8] = *b"SDXSEGMT";
@@ -87,10 +87,6 @@ pub struct Layout {
     pub dictionary: HashTable,
     /// Posting lists and filler.
     pub heap: Range<usize>,
-    /// The dictionary's cells and the heap together: a whole number of pages.
-    pub pages: Range<usize>,
-    /// A tag for each of `pages`.
-    pub page_tags: Range<usize>,
     /// The cross-tag table: a whole number of blocks.
     pub cross_tags: Range<usize>,
     /// Ciphertext that clients read by range, and authenticate themselves.
@@ -108,10 +104,10 @@ impl Layout {
         let summary = HEADER_BYTES..HEADER_BYTES + header.summary_bytes as usize;
         let dictionary = HashTable::new(summary.end, header.entry_count);
         let page_count = dictionary.cells.len().div_ceil(PAGE_BYTES) + header.heap_pages as usize;
-        let pages = dictionary.cells.start..dictionary.cells.start + page_count * PAGE_BYTES;
-        let heap = dictionary.cells.end..pages.end;
-        let page_tags = pages.end..pages.end + page_count * TAG_BYTES;
-        let table_start = page_tags.end.next_multiple_of(PAYLOAD_BYTES);
+        let heap = dictionary.cells.end..dictionary.cells.start + page_count * PAGE_BYTES;
+        // Format 8 has a tag for each page, which nothing reads.
+        let tag_count = if header.version == MIN_FORMAT_VERSION { page_count } else { 0 };
+        let table_start = (heap.end + tag_count * TAG_BYTES).next_multiple_of(PAYLOAD_BYTES);
         let cross_tags = table_start..table_start + header.bucket_count as usize * PAYLOAD_BYTES;
         let attachment = cross_tags.end..cross_tags.end + header.attachment_bytes as usize;
         let block_count = header.text_block_count as usize;
@@ -125,8 +121,6 @@ impl Layout {
             summary,
             dictionary,
             heap,
-            pages,
-            page_tags,
             cross_tags,
             attachment,
             format_8_text_blocks,

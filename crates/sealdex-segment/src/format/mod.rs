@@ -1,7 +1,6 @@
 //! The encodings of a segment file and of its requests and replies, and the steps of a search that
 //! a client repeats to verify a reply.
 
-pub mod absence;
 pub mod bits;
 pub mod blocks;
 pub mod cipher;

@@ -9,7 +9,7 @@
 //! | 40 | the low bytes of its first fingerprints |
 //! | 8 | for each *group*, a value of a fingerprint's 3 high bits: the cell count up to its end |
 //! | 4 | the index of its first cell |
-//! | 8 | the tag of the preceding bytes |
+//! | 8 | unused |
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -17,13 +17,12 @@ use std::ops::Range;
 use super::bits::read_word;
 use super::blocks::{BlockReader, PAYLOAD_BYTES};
 use super::list::DICTIONARY_CELL_BYTES;
-use super::modular::TAG_BYTES;
 use crate::IndexError;
 
 /// The width of a fingerprint.
 pub const FINGERPRINT_BITS: u32 = 11;
-/// The size of a bucket without its tag.
-pub const BUCKET_BYTES: usize = PAYLOAD_BYTES - TAG_BYTES;
+/// The size of a bucket without its unused bytes.
+pub const BUCKET_BYTES: usize = PAYLOAD_BYTES - 8;
 
 const GROUP_COUNT: usize = 1 << (FINGERPRINT_BITS - u8::BITS);
 const MAX_FINGERPRINTS: usize = BUCKET_BYTES - GROUP_COUNT - size_of::<u32>();
@@ -98,7 +97,7 @@ impl HashTable {
         file.prefetch_blocks(buckets.map(|bucket| first_block + bucket));
     }
 
-    /// Returns the bucket at `index`, with its tag.
+    /// Returns the bucket at `index`.
     #[inline(always)]
     pub(crate) fn read_bucket<'a>(
         &self,

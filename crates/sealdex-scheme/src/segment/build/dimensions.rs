@@ -39,7 +39,7 @@ const RESIDENT_DIRECTORY_BYTES: usize = 80 << 10;
 const BYTES_PER_RESIDENT_LIST: usize = 13;
 /// In a small segment, this bounds the bytes of the directory and the fields for each pair.
 const MAX_DIRECTORY_BYTES_PER_PAIR: usize = 32;
-/// The 30-bit indexes of page tags cover 12 GiB, which the heap shares with the dictionary.
+/// The cells of the dictionary address 16 GiB, and the heap's size is rounded up.
 const MAX_HEAP_BYTES: usize = 11 << 30;
 
 /// Returns the padded length of the list of each keyword that is not resident.

@@ -55,7 +55,7 @@ impl<F: Fn(usize, &mut [u128])> TableEntries<'_, F> {
     }
 }
 
-/// Writes `table` to `payload`, without the tags of its buckets.
+/// Writes `table` to `payload`.
 pub(super) fn write_hash_table(
     entries: TableEntries<impl Fn(usize, &mut [u128]) + Sync>,
     table: &HashTable,

@@ -4,10 +4,8 @@ use std::io;
 use std::ops::Range;
 
 use rayon::prelude::*;
-use sealdex_segment::format::blocks::PAYLOAD_BYTES;
-use sealdex_segment::format::layout::{Layout, PAGE_BYTES};
+use sealdex_segment::format::layout::Layout;
 use sealdex_segment::format::list::{LIST_ALIGNMENT, ListShape, encode_dictionary_entry};
-use sealdex_segment::format::modular::TAG_BYTES;
 
 use super::block_writer::BlockWriter;
 use super::dimensions::count_list_bytes;
@@ -18,13 +16,11 @@ use super::mapped_array::MappedArray;
 use super::partition::split_slice;
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::random::{Domain, RandomStream};
-use crate::segment::tags::TagSum;
 
 /// A task generates this much of the heap, and the rest of its last list.
 const TASK_BYTES: usize = 128 << 10;
 /// Only the output of this many tasks is in memory.
 const BATCH_TASKS: usize = 128;
-const TASK_TAGS: usize = 256;
 
 #[derive(Clone, Copy)]
 struct PlacedList {
@@ -81,37 +77,25 @@ impl<'a> Heap<'a> {
         Self { ciphers, layout, stored, column_count, lists }
     }
 
-    /// Writes `prefix`, which is the payload up to the end of the summary, and then the dictionary,
-    /// the heap and the page tags.
+    /// Writes `prefix`, which is the payload up to the end of the summary, and then the dictionary
+    /// and the heap.
     pub fn write_regions(self, prefix: &[u8], writer: &mut BlockWriter) -> io::Result<()> {
-        let Layout { dictionary, pages, page_tags, .. } = self.layout;
-        let mut head = MappedArray::zeroed(dictionary.cells.end);
+        let mut head = MappedArray::zeroed(self.layout.heap.start);
         head[..prefix.len()].copy_from_slice(prefix);
         self.write_dictionary(&mut head);
-        let (head_pages, rest) = head[pages.start..].as_chunks::<PAGE_BYTES>();
-        writer.write_payload(&head[..head.len() - rest.len()])?;
-        let mut tags = Vec::with_capacity(page_tags.len() / TAG_BYTES);
-        self.append_page_tags(head_pages, &mut tags);
-        // It starts with the bytes of the last incomplete page.
-        let mut buffer = rest.to_vec();
-        let mut pending_bytes = buffer.len();
+        writer.write_payload(&head)?;
         drop(head);
+        let mut buffer = Vec::new();
         for tasks in self.divide_heap().chunks(BATCH_TASKS) {
             let lengths = tasks.iter().map(|task| task.range.len());
-            let end = pending_bytes + lengths.clone().sum::<usize>();
-            buffer.resize(buffer.len().max(end), 0);
-            let outputs = split_slice(&mut buffer[pending_bytes..], lengths);
-            (tasks, outputs).into_par_iter().for_each_init(
+            buffer.resize(lengths.clone().sum(), 0);
+            (tasks, split_slice(&mut buffer, lengths)).into_par_iter().for_each_init(
                 || ListWriter::new(self.ciphers, &self.stored),
                 |list_writer, (task, output)| self.write_lists(task, list_writer, output),
             );
-            let whole_pages = buffer[..end].as_chunks::<PAGE_BYTES>().0;
-            self.append_page_tags(whole_pages, &mut tags);
-            writer.write_payload(whole_pages.as_flattened())?;
-            pending_bytes = end % PAGE_BYTES;
-            buffer.copy_within(end - pending_bytes..end, 0);
+            writer.write_payload(&buffer)?;
         }
-        writer.write_payload(tags.as_flattened())
+        Ok(())
     }
 
     fn write_dictionary(&self, payload: &mut [u8]) {
@@ -129,24 +113,6 @@ impl<'a> Heap<'a> {
         };
         let entries = TableEntries { ciphers, count: lists.len(), generate };
         write_hash_table(entries, &layout.dictionary, payload);
-        let buckets = payload[layout.dictionary.buckets.clone()].par_chunks_mut(PAYLOAD_BYTES);
-        let create_sum = || TagSum::new(&ciphers.tag);
-        buckets.with_min_len(TASK_TAGS).enumerate().for_each_init(
-            create_sum,
-            |tags, (index, tagged)| {
-                let (bucket, tag) = tagged.split_first_chunk_mut().expect("a bucket fits a block");
-                tag.copy_from_slice(&tags.compute_bucket_tag(index, bucket).to_le_bytes());
-            },
-        );
-    }
-
-    /// `pages` follow those that `tags` covers.
-    fn append_page_tags(&self, pages: &[[u8; PAGE_BYTES]], tags: &mut Vec<[u8; TAG_BYTES]>) {
-        let first_index = tags.len();
-        tags.par_extend(pages.par_iter().with_min_len(TASK_TAGS).enumerate().map_init(
-            || TagSum::new(&self.ciphers.tag),
-            |sum, (index, page)| sum.compute_page_tag(first_index + index, page).to_le_bytes(),
-        ));
     }
 
     fn divide_heap(&self) -> Vec<HeapTask<'_>> {

@@ -192,7 +192,6 @@ impl PreparedSegment {
         let writer = &mut BlockWriter::new(output);
         Heap::new(ciphers, layout, self.stored_lists, self.list_lengths, dimensions.column_count)
             .write_regions(&prefix, writer)?;
-        writer.finish_block()?;
         self.cross_tags.write_buckets(ciphers, layout.cross_tags.len(), writer)?;
         let padded_bytes = dimensions.resident_bytes as usize;
         write_parts(keys, segment_id, self.attachment, padded_bytes, |part| {

@@ -3,7 +3,6 @@
 //! [`SegmentReader::begin_operation`] appends a request and returns the state with which
 //! [`SegmentReader::read_postings`] consumes the reply. So many searches can share one message.
 
-mod absence;
 mod operation;
 mod postings;
 mod probe;

@@ -26,7 +26,7 @@ pub struct Clause<'a> {
 pub enum Operation<'a> {
     /// Asks for the documents of `s_term`. The reply may omit those that fail one of `clauses`.
     Scan {
-        /// The keyword whose list is read.
+        /// The keyword whose list is read. It must be [stored](ResidentIndex::is_stored).
         s_term: KeywordDigest,
         /// The terms that are required beside it.
         clauses: &'a [Clause<'a>],

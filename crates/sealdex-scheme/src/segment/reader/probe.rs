@@ -4,7 +4,6 @@ use sealdex_segment::format::cross_tags::{ADDRESS_BYTES, BUCKET_BYTES};
 use sealdex_segment::format::wire::{opcode, take_bytes, write_varint};
 use smallvec::{SmallVec, smallvec};
 
-use super::absence::check_tag;
 use super::postings::Postings;
 use super::state::SegmentReader;
 use crate::keys::KeywordDigest;
@@ -13,7 +12,7 @@ use crate::resident::ResidentIndex;
 use crate::segment::ciphers::{Keyword, visit_encrypted};
 use crate::segment::cross_tags::{Bucket, CrossTag, apply_bucket_pads, scale_block};
 use crate::segment::error::{FailedCheck, SchemeError};
-use crate::segment::tags::TagSum;
+use crate::segment::tags::{TagSum, check_tag};
 
 /// The number of buckets that are decrypted in one call.
 const BATCH_BUCKETS: usize = 8;

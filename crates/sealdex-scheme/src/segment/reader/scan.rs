@@ -13,7 +13,6 @@ use sealdex_segment::format::wire::{
 };
 use smallvec::{SmallVec, smallvec};
 
-use super::absence::check_tag;
 use super::postings::Postings;
 use super::state::SegmentReader;
 use crate::keys::KeywordDigest;
@@ -22,12 +21,11 @@ use crate::segment::ciphers::{IS_PADDING, Keyword};
 use crate::segment::columns::{BLOCK_CLASSES, extract_choice, rotate_column, select_column};
 use crate::segment::error::{FailedCheck, SchemeError};
 use crate::segment::scratch::with_scratch_blocks;
-use crate::segment::tags::{TagSum, encode_posting_statement};
+use crate::segment::tags::{TagSum, check_tag, encode_posting_statement};
 
 /// A scan request that awaits its reply.
 pub(super) struct Scan {
     s_term: Keyword,
-    list_token: [u8; 16],
     selectors: SmallVec<[[u8; Selector::ENCODED_BYTES]; 4]>,
     /// As in the request.
     reply_limit: u32,
@@ -68,7 +66,7 @@ impl SegmentReader {
         write_varint(reply_limit, request);
         request.push(selectors.len().try_into().expect("a scan has at most 255 selectors"));
         request.extend_from_slice(selectors.as_flattened());
-        Scan { s_term, list_token, selectors, reply_limit }
+        Scan { s_term, selectors, reply_limit }
     }
 
     /// Returns the list token, and adds a selector for each class and `is_alternative` of `x_terms`.
@@ -113,8 +111,7 @@ impl SegmentReader {
     ) -> Result<Option<Postings>, SchemeError> {
         let length = take_varint(reply)?;
         if length == 0 {
-            self.verify_absence(u128::from_le_bytes(scan.list_token), reply)?;
-            return Ok(Some(Postings::from_members(Ordinals::new())));
+            return Err(FailedCheck::Absence.into());
         } else if length > 2 * self.summary.document_count + 8 {
             return Err(MalformedMessage("a list length exceeds that of any padded list").into());
         }

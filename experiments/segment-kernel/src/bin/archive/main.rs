@@ -146,7 +146,7 @@ fn print_sizes(searcher: &InProcessSearcher<Mmap>, document_count: f64) {
     let layout = Layout::new(searcher.segment.header());
     let sizes = [
         ("dictionary", layout.heap.start),
-        ("heap", layout.heap.len() + layout.page_tags.len()),
+        ("heap", layout.heap.len()),
         ("cross-tags", layout.cross_tags.len()),
         ("attachment", layout.attachment.len()),
         ("unpadded", searcher.reader.count_resident_bytes()),
