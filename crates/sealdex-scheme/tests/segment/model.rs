@@ -205,7 +205,7 @@ fn concatenated_and_split_requests_equal_the_model() {
     let corpus = Corpus::generate(3, 3000, 200, 30);
     let searcher = corpus.open_searcher(1, 0);
     let (reader, segment) = (&searcher.reader, &searcher.segment);
-    let keywords = Vec::from_iter((0..100).map(|index| [index * 3, index % 7]));
+    let keywords = Vec::from_iter((0..100).map(|index| [index * 3 % 199, index % 7]));
     let queries = Vec::from_iter(keywords.iter().copied().map(PlainQuery::from_keywords));
 
     let (scans, _, reply) = exchange_messages(segment, |request| {

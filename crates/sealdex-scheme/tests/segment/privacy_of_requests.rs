@@ -297,8 +297,12 @@ fn plan_conjunction(keywords: &[u32], resident: u32) -> Plan<Infallible> {
 
 #[test]
 fn only_the_absence_of_an_s_term_changes_the_requests() {
-    const ABSENT: u32 = 9_999_999;
-    let searcher = &Corpus::generate(1, 6000, 300, 40).open_searcher(1, 10);
+    const ABSENT: u32 = 9999;
+    let searcher = &Corpus::generate(1, 6000, 5000, 40).open_searcher(1, 10);
+    // Other keywords set bits of the absent one's column.
+    assert!(
+        !PlainQuery::from_keywords([60, ABSENT]).find_survivors(searcher).survivors().is_empty()
+    );
     for (keywords, resident, expected) in [
         ([ABSENT, 60], 0, &[][..]),
         ([60, ABSENT], 0, &[60, ABSENT]),
