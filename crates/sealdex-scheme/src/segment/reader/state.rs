@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use sealdex_segment::format::layout::Layout;
 use sealdex_segment::format::wire::{opcode, take_bytes, take_varint, write_varint};
 
 use crate::keys::Keys;
@@ -19,7 +18,6 @@ const IN_EVERY_FORMAT: &str = "every format has this section";
 pub struct SegmentReader {
     pub(super) ciphers: SegmentCiphers,
     pub(super) summary: Summary,
-    pub(super) layout: Layout,
     segment_id: [u8; 16],
 }
 
@@ -37,9 +35,7 @@ impl SegmentReader {
     ) -> Result<Self, SchemeError> {
         let length = take_varint(&mut summary_reply)? as usize;
         let summary = Summary::decrypt(keys, &segment_id, take_bytes(&mut summary_reply, length)?)?;
-        let layout =
-            Layout::new(&summary.dimensions.create_header(summary.get_format(), segment_id));
-        Ok(Self { ciphers: SegmentCiphers::new(keys, &segment_id), summary, layout, segment_id })
+        Ok(Self { ciphers: SegmentCiphers::new(keys, &segment_id), summary, segment_id })
     }
 
     /// Returns the format version of the segment.
