@@ -96,9 +96,10 @@ fn main() -> anyhow::Result<()> {
                 false => Presence::Some(set),
             }));
             let terms = Vec::from_iter(words.iter().map(|word| RankedTerm {
-                word: String::from_utf8_lossy(word).into(),
+                words: [String::from_utf8_lossy(word).into()].into(),
                 is_prefix: false,
                 is_alternative: false,
+                is_joint: is_conjunction,
             }));
             let start = ProcessTime::now();
             let mut statistics = Statistics::new(&terms);

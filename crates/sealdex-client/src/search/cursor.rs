@@ -106,7 +106,10 @@ impl RankedPosition {
     pub fn format_cursor(&self, keys: &LookupKeys, terms: &[RankedTerm]) -> String {
         let mut bytes = [&self.hash.0.to_be_bytes()[..], &self.score.0.to_be_bytes()].concat();
         self.weights.append_bytes(&mut bytes);
-        let terms = terms.iter().map(|term| (&*term.word, term.is_prefix, term.is_alternative));
+        let terms = terms.iter().map(|term| {
+            let words = Vec::from_iter(term.words.iter().map(|word| word.as_str()));
+            (words, term.is_prefix, term.is_alternative, term.is_joint)
+        });
         let checked = codec::encode(&(RANKED_CURSOR_TAG, &bytes, Vec::from_iter(terms)));
         let check = keys.derive_request_key(Purpose::Cursor, &checked);
         bytes.extend(&check.as_bytes()[..CHECK_BYTES]);

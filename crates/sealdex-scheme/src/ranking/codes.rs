@@ -4,6 +4,7 @@ use std::hash::Hash;
 
 use sealdex_text::stream::{Symbol, iter_symbols};
 use sealdex_text::term::Term;
+use smallvec::SmallVec;
 
 /// An *occurrence code* is a [`Location`] above a frequency class. It is 0 for a word that is not prominent.
 pub(super) const CODE_BITS: u32 = 5;
@@ -12,6 +13,7 @@ const FREQUENCY_BITS: u32 = 3;
 pub(super) const FREQUENCY_MASK: u8 = (1 << FREQUENCY_BITS) - 1;
 /// The least number of occurrences in each frequency class.
 pub(super) const MIN_FREQUENCIES: [u32; 1 << FREQUENCY_BITS] = [1, 2, 3, 4, 6, 10, 18, 36];
+pub(super) const LOCATION_COUNT: usize = 1 << (CODE_BITS - FREQUENCY_BITS);
 const HEADING_TOKENS: u32 = 32;
 const OPENING_TOKENS: u32 = 64;
 /// A length code is the exponent of an `f32` and this many bits of its fraction.
@@ -39,21 +41,23 @@ enum Location {
     Title,
 }
 
-/// A word or a prefix of a query that adds to the score.
+/// A word, its forms or a prefix of a query, which adds to the score. Several words of a text count
+/// with the highest frequency and the best location among them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RankedTerm {
-    pub word: Term,
-    /// A prefix has the highest frequency and the best location of its words.
+    pub words: SmallVec<[Term; 1]>,
     pub is_prefix: bool,
     /// Whether it is one alternative in a phrase or a proximity. A match may lack it, so it counts
     /// only where it is prominent.
     pub is_alternative: bool,
+    /// Whether it shares the bonus for the worst location of all such terms.
+    pub is_joint: bool,
 }
 
 /// Returns the index of the [`Location`] in `code`, or 0 for the rest of the text.
 #[inline]
-pub(super) fn get_location(code: u8) -> usize {
-    usize::from(code >> FREQUENCY_BITS)
+pub(super) fn get_location(code: u8) -> u8 {
+    (code >> FREQUENCY_BITS) % LOCATION_COUNT as u8
 }
 
 /// Returns the code with the higher frequency and the better location of both.

@@ -77,15 +77,16 @@ impl RankingIndex {
     pub(super) fn find_lists(&self, term: &RankedTerm) -> TermLists<'_> {
         let open_list = |offset: u64| ProminenceList::open(&self.data[offset as usize..]);
         let mut lists = TermLists::new();
-        match &self.dictionary {
-            Some(dictionary) if term.is_prefix => {
-                let mut words = dictionary.search(Str::new(&term.word).starts_with()).into_stream();
-                while let Some((_, offset)) = words.next() {
-                    lists.push(open_list(offset));
-                }
+        let Some(dictionary) = &self.dictionary else { return lists };
+        for word in &term.words {
+            if !term.is_prefix {
+                lists.extend(dictionary.get(word).map(open_list));
+                continue;
             }
-            Some(dictionary) => lists.extend(dictionary.get(&term.word).map(open_list)),
-            None => {}
+            let mut extensions = dictionary.search(Str::new(word).starts_with()).into_stream();
+            while let Some((_, offset)) = extensions.next() {
+                lists.push(open_list(offset));
+            }
         }
         lists
     }

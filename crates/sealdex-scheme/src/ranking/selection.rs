@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::codes::{CODE_MASK, combine_codes};
+use super::codes::{CODE_MASK, LOCATION_COUNT, combine_codes, get_location};
 use super::index::{RankingIndex, TermLists, read_codes};
 use super::list::count_leading;
 use super::scorer::{Score, Scorer, TermScorer};
@@ -49,6 +49,8 @@ struct RunTerm<'a> {
     scorer: TermScorer<'a>,
     lists: TermLists<'a>,
     presence: &'a Presence,
+    is_joint: bool,
+    /// Without the joint bonus.
     max_score: u32,
 }
 
@@ -56,7 +58,10 @@ struct RunTerm<'a> {
 struct Chunk {
     ordinals: Vec<u32>,
     length_codes: Vec<u8>,
+    /// Without the joint bonus.
     scores: Vec<u32>,
+    /// The worst location of the joint terms so far.
+    joint_locations: Vec<u8>,
     codes: Vec<u8>,
     /// The indexes and the ordinals of the matches that have an optional term.
     present: (Vec<u32>, Vec<u32>),
@@ -78,7 +83,9 @@ impl<'a> TopSelector<'a> {
         presences: &[Presence],
         start: (Reverse<Score>, u32),
     ) -> Vec<(Reverse<Score>, u32)> {
-        let terms = self.open_terms(index, presences);
+        let (terms, max_location) = self.open_terms(index, presences);
+        let get_bonus =
+            |location: u8| self.scorer.joint_bonuses[usize::from(location) % LOCATION_COUNT];
         let max_score: u32 = terms.iter().map(|term| term.max_score).sum();
         let list_count: usize = terms.iter().map(|term| term.lists.len()).sum();
         let (mut selected, max_count) = (Vec::new(), self.best.max_count);
@@ -86,12 +93,17 @@ impl<'a> TopSelector<'a> {
         let mut min_score = self.best.get_threshold();
         let (mut candidates, mut next_ordinal) = (Cow::Borrowed(matches), Some(0));
         let match_count = matches.count_ordinals();
-        while let Some(first_ordinal) = next_ordinal.filter(|_| min_score <= max_score) {
+        while let Some(first_ordinal) = next_ordinal
+            && min_score <= max_score + get_bonus(max_location)
+        {
             if let (Cow::Borrowed(_), Some(term)) = (&candidates, terms.first()) {
-                let needed_score = min_score.saturating_sub(max_score - term.max_score);
-                if let Some(mut set) =
-                    term.list_candidates(first_ordinal, needed_score, match_count)
-                {
+                let suffices = |code| {
+                    let location = if term.is_joint { get_location(code) } else { max_location };
+                    let bonus = get_bonus(location.min(max_location));
+                    term.scorer.score_code(0, code) + max_score - term.max_score + bonus
+                        >= min_score
+                };
+                if let Some(mut set) = term.list_candidates(first_ordinal, suffices, match_count) {
                     set.intersect_with(matches);
                     candidates = Cow::Owned(set);
                 }
@@ -101,13 +113,20 @@ impl<'a> TopSelector<'a> {
             if next_ordinal.is_some() {
                 self.chunk_length = MAX_CHUNK_LENGTH.min(2 * self.chunk_length);
             }
+            self.chunk.joint_locations.clear();
+            self.chunk.joint_locations.resize(self.chunk.ordinals.len(), max_location);
             let mut remaining_score = max_score;
             for term in &terms {
                 self.chunk.add_term(term);
                 remaining_score -= term.max_score;
-                self.chunk.retain_matches(min_score.saturating_sub(remaining_score));
+                if min_score > remaining_score {
+                    self.chunk.retain_matches(min_score - remaining_score, get_bonus);
+                }
             }
-            for (&ordinal, &score) in self.chunk.ordinals.iter().zip(&self.chunk.scores) {
+            let Chunk { ordinals, scores, joint_locations, .. } = &self.chunk;
+            for (&ordinal, &score, &location) in itertools::izip!(ordinals, scores, joint_locations)
+            {
+                let score = score + get_bonus(location);
                 let key = (Reverse(Score(score)), ordinal);
                 if score < min_score || key < start {
                     continue;
@@ -128,39 +147,48 @@ impl<'a> TopSelector<'a> {
         selected
     }
 
-    /// Returns the terms that add to a match, by descending `max_score`.
-    fn open_terms<'b>(&self, index: &'b RankingIndex, presences: &'b [Presence]) -> Vec<RunTerm<'b>>
+    /// Returns the terms that add to a match, by descending `max_score`, and the best location that
+    /// all joint terms may have.
+    fn open_terms<'b>(
+        &self,
+        index: &'b RankingIndex,
+        presences: &'b [Presence],
+    ) -> (Vec<RunTerm<'b>>, u8)
     where
         'a: 'b,
     {
-        let present = presences.iter().enumerate();
-        let present = present
-            .filter(|(_, presence)| !matches!(presence, Presence::Some(set) if set.is_empty()));
-        let mut terms = Vec::from_iter(present.map(|(term_index, presence)| {
-            let lists = index.find_lists(&self.scorer.terms[term_index]);
-            let max_code = lists.iter().map(|list| list.max_code).fold(0, combine_codes);
-            let scorer = self.scorer.get_term_scorer(term_index);
-            RunTerm { scorer, lists, presence, max_score: scorer.score_code(0, max_code) }
-        }));
+        let (mut terms, mut max_location) = (Vec::new(), LOCATION_COUNT as u8 - 1);
+        for (term_index, (term, presence)) in self.scorer.terms.iter().zip(presences).enumerate() {
+            let mut max_code = 0;
+            if !matches!(presence, Presence::Some(set) if set.is_empty()) {
+                let lists = index.find_lists(term);
+                max_code = lists.iter().map(|list| list.max_code).fold(0, combine_codes);
+                let scorer = self.scorer.get_term_scorer(term_index);
+                let (is_joint, max_score) = (term.is_joint, scorer.score_code(0, max_code));
+                terms.push(RunTerm { scorer, lists, presence, is_joint, max_score });
+            }
+            if term.is_joint {
+                max_location = max_location.min(get_location(max_code));
+            }
+        }
         terms.sort_unstable_by_key(|term| Reverse(term.max_score));
-        terms
+        (terms, max_location)
     }
 }
 
 impl RunTerm<'_> {
-    /// Returns the documents from `start` on to which this term may add `needed_score`, if that
+    /// Returns the documents from `start` on in which this term has a code that `suffices`, if that
     /// takes less time than scoring `match_count` matches.
     fn list_candidates(
         &self,
         start: u32,
-        needed_score: u32,
+        suffices: impl Fn(u8) -> bool,
         match_count: usize,
     ) -> Option<OrdinalSet> {
-        let suffices = |code: u32| self.scorer.score_code(0, code as u8) >= needed_score;
         match &self.lists[..] {
             [list] if list.length <= match_count * ENTRIES_PER_MATCH && !suffices(0) => {
-                let code_set = (1..=CODE_MASK).map(|code| u32::from(suffices(code)) << code).sum();
-                Some(OrdinalSet::Sparse(list.list_ordinals(start, code_set).into()))
+                let codes = (1..=CODE_MASK).map(|code| u32::from(suffices(code as u8)) << code);
+                Some(OrdinalSet::Sparse(list.list_ordinals(start, codes.sum()).into()))
             }
             _ => None,
         }
@@ -209,6 +237,11 @@ impl Chunk {
             for (score, (&length_code, &code)) in self.scores.iter_mut().zip(inputs) {
                 *score += term.scorer.score_code(length_code, code);
             }
+            if term.is_joint {
+                for (location, &code) in self.joint_locations.iter_mut().zip(&self.codes) {
+                    *location = get_location(code).min(*location);
+                }
+            }
             return;
         };
         self.find_members(set);
@@ -217,6 +250,13 @@ impl Chunk {
         for (&index, &code) in indexes.iter().zip(&self.codes) {
             let index = index as usize;
             self.scores[index] += term.scorer.score_code(self.length_codes[index], code);
+        }
+        if term.is_joint {
+            let mut members = indexes.iter().zip(&self.codes).peekable();
+            for (index, location) in (0..).zip(&mut self.joint_locations) {
+                let member = members.next_if(|&(&member_index, _)| member_index == index);
+                *location = member.map_or(0, |(_, &code)| get_location(code)).min(*location);
+            }
         }
     }
 
@@ -251,23 +291,25 @@ impl Chunk {
         ordinals.extend(indexes.iter().map(|&index| self.ordinals[index as usize]));
     }
 
-    fn retain_matches(&mut self, min_score: u32) {
-        if min_score == 0 {
-            return;
-        }
+    /// Keeps the matches whose scores reach `min_score` with their joint bonuses.
+    fn retain_matches(&mut self, min_score: u32, get_bonus: impl Fn(u8) -> u32) {
         let length = self.scores.len();
         let (scores, ordinals) = (&mut self.scores[..], &mut self.ordinals[..length]);
         let length_codes = &mut self.length_codes[..length];
+        let locations = &mut self.joint_locations[..length];
         let mut kept_count = 0;
         for start in (0..length).step_by(u32::BITS as usize) {
-            let group = &scores[start..length.min(start + u32::BITS as usize)];
-            let bits = (0..).zip(group).map(|(bit, &score)| u32::from(score >= min_score) << bit);
-            let mut kept = bits.fold(0, |all, bit| all | bit);
+            let group = scores[start..].iter().zip(&locations[start..]);
+            let mut kept = 0;
+            for (bit, (&score, &location)) in (0..u32::BITS).zip(group) {
+                kept |= u32::from(score + get_bonus(location) >= min_score) << bit;
+            }
             while kept != 0 {
                 let index = start + kept.trailing_zeros() as usize;
                 ordinals[kept_count] = ordinals[index];
                 length_codes[kept_count] = length_codes[index];
                 scores[kept_count] = scores[index];
+                locations[kept_count] = locations[index];
                 kept_count += 1;
                 kept &= kept - 1;
             }
@@ -275,5 +317,6 @@ impl Chunk {
         self.ordinals.truncate(kept_count);
         self.length_codes.truncate(kept_count);
         self.scores.truncate(kept_count);
+        self.joint_locations.truncate(kept_count);
     }
 }

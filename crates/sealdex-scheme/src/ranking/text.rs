@@ -30,10 +30,11 @@ impl TextCodes {
     }
 
     pub(super) fn find_code(&self, term: &RankedTerm) -> u8 {
-        let start = term.word.as_bytes();
-        let later = &self.words[self.words.partition_point(|(word, _)| &word[..] < start)..];
-        let matching = later.iter().take_while(|(word, _)| {
-            word.starts_with(start) && (term.is_prefix || word.len() == start.len())
+        let matching = term.words.iter().map(|word| word.as_bytes()).flat_map(|start| {
+            let later = &self.words[self.words.partition_point(|(word, _)| &word[..] < start)..];
+            later.iter().take_while(|(word, _)| {
+                word.starts_with(start) && (term.is_prefix || word.len() == start.len())
+            })
         });
         matching.map(|&(_, code)| code).fold(0, combine_codes)
     }

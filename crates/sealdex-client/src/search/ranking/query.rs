@@ -34,6 +34,9 @@ pub(in crate::search) struct RankedQuery {
 #[derive(Default)]
 pub(super) struct Clause {
     pub term_indexes: Vec<usize>,
+    /// The terms of its disjunctions in which only one alternative has any. So is a phrase lowered,
+    /// beside the label that it spells.
+    sole_indexes: Vec<usize>,
     /// The alternatives of its disjunctions.
     pub alternatives: Vec<(Query, Clause)>,
 }
@@ -61,6 +64,9 @@ impl RankedQuery {
     ) -> Self {
         let mut root = Clause::default();
         self.extend_clause(&mut root, searched);
+        for &index in root.term_indexes.iter().chain(&root.sole_indexes) {
+            self.terms[index].is_joint = !self.terms[index].is_alternative;
+        }
         if !root.alternatives.is_empty() {
             self.keywords.extend(self.leaves.iter().filter_map(|(leaf, indexes)| match leaf {
                 Query::Term(term) => Some((keys.digest_keyword(term.as_bytes()), indexes.clone())),
@@ -116,12 +122,16 @@ impl RankedQuery {
                 iter_searched_parts(parts).for_each(|part| self.extend_clause(clause, part));
             }
             Query::Any(parts) => {
+                let earlier_count = clause.alternatives.len();
                 for part in parts {
                     let mut inner = Clause::default();
                     self.extend_clause(&mut inner, part);
                     if !inner.term_indexes.is_empty() || !inner.alternatives.is_empty() {
                         clause.alternatives.push((part.clone(), inner));
                     }
+                }
+                if let [(_, sole)] = &clause.alternatives[earlier_count..] {
+                    clause.sole_indexes.extend(sole.term_indexes.iter().chain(&sole.sole_indexes));
                 }
             }
             leaf => clause.term_indexes.extend(self.leaves.get(leaf).into_iter().flatten()),
@@ -134,9 +144,10 @@ fn create_term(term: &str, is_prefix: bool, is_alternative: bool) -> Option<Rank
     let word =
         &term[term.len() - strip_title_tag(term.as_bytes()).map_or(term.len(), <[u8]>::len)..];
     (can_be_word(word) && !is_internal(word.as_bytes())).then(|| RankedTerm {
-        word: word.into(),
+        words: [word.into()].into(),
         is_prefix: is_prefix && word.len() >= MIN_RANKED_PREFIX_BYTES,
         is_alternative,
+        is_joint: false,
     })
 }
 

@@ -54,7 +54,7 @@ impl<'a> Ranking<'a> {
         let no_text = TextCodes::default();
         let tail_scores = matched_terms.await?.into_iter().map(|(hash, term_indexes)| {
             let codes = texts.find_text(hash).map_or(&no_text, |text| text.get_codes());
-            (hash, scorer.score_text(codes, term_indexes.into_iter()))
+            (hash, scorer.score_text(codes, &term_indexes))
         });
         Ok(Self { query, executed, tail_scores: tail_scores.collect(), scorer })
     }

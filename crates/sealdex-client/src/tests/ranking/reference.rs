@@ -71,22 +71,22 @@ impl Text {
         (length >> shift << shift) as f64
     }
 
-    /// Returns the frequency of `term` and the bonus of its location.
-    fn measure_term(&self, term: &str) -> (usize, f64) {
+    /// Returns the frequency of `term`, and its location: 0 for the body, up to 3 for the title.
+    fn measure_term(&self, term: &str) -> (usize, usize) {
         let name = self.name_and_subject.iter().map(|[name, _]| name);
-        let mut words = BTreeMap::<_, (usize, f64)>::new();
+        let mut words = BTreeMap::<_, (usize, usize)>::new();
         for (position, word) in self.words.iter().chain(name).enumerate() {
             if term.strip_suffix('*').map_or(word == term, |prefix| word.starts_with(prefix)) {
-                let bonus = match position {
-                    _ if self.name_and_subject.iter().flatten().any(|title| title == word) => 1.75,
-                    0..32 => 1.125,
-                    32..64 => 0.4375,
-                    _ => 0.0,
+                let location = match position {
+                    _ if self.name_and_subject.iter().flatten().any(|title| title == word) => 3,
+                    0..32 => 2,
+                    32..64 => 1,
+                    _ => 0,
                 };
-                words.entry(word).or_insert((0, bonus)).0 += 1;
+                words.entry(word).or_insert((0, location)).0 += 1;
             }
         }
-        words.into_values().fold((0, 0.0), |best, next| (best.0.max(next.0), best.1.max(next.1)))
+        words.into_values().fold((0, 0), |best, next| (best.0.max(next.0), best.1.max(next.1)))
     }
 }
 
@@ -135,35 +135,60 @@ impl Expression {
         }
     }
 
+    /// Returns the terms that share the joint bonus, or `None` if no term adds to a score.
+    fn find_joint_terms(&self) -> Option<BTreeSet<&String>> {
+        match self {
+            Self::Word(word) => Some([word].into()),
+            Self::Phrase(words) => Some(words.iter().collect()),
+            Self::Label(_) | Self::Not(_) => None,
+            Self::All(parts) => {
+                parts.iter().filter_map(Self::find_joint_terms).reduce(|left, right| &left | &right)
+            }
+            Self::Any(parts) => {
+                parts.iter().filter_map(Self::find_joint_terms).reduce(|_, _| BTreeSet::new())
+            }
+        }
+    }
+
     /// Returns the score of each match in `model`, with the statistics of `sample`.
     pub fn score_matches<'a>(&self, model: &'a Model, sample: &[&Text]) -> BTreeMap<&'a str, f64> {
         let total_length: f64 = sample.iter().map(|text| text.get_rounded_length()).sum();
         let mean_length = (total_length / sample.len() as f64).floor();
+        let joint_terms = self.find_joint_terms().unwrap_or_default();
         let mut idfs = BTreeMap::new();
-        let mut score_term = |text: &Text, term: &String| {
-            let idf = *idfs.entry(term.clone()).or_insert_with(|| {
+        let mut get_idf = |term: &String| {
+            *idfs.entry(term.clone()).or_insert_with(|| {
                 let measures = sample.iter().map(|text| text.measure_term(term));
-                let count = measures.filter(|&(count, bonus)| count > 1 || bonus > 0.0).count();
+                let count = measures.filter(|&(count, location)| count > 1 || location > 0).count();
                 (((sample.len() + 1) as f64 / (count as f64 + 0.5)).ln() * 128.0).ceil() / 128.0
-            });
-            let (count, bonus) = text.measure_term(term);
-            let frequency = match count {
-                ..4 => count as f64,
-                4..6 => 4.5,
-                6..10 => 7.0,
-                10..18 => 13.0,
-                18..36 => 24.0,
-                _ => 60.0,
-            };
-            let normalization = 0.15 + 0.85 * text.get_rounded_length() / mean_length;
-            idf * (2.2 * frequency / (frequency + 1.2 * normalization) + bonus)
+            })
         };
-        let scores = model.iter().filter_map(|(id, text)| {
-            Some((
-                &**id,
-                self.find_terms(text)?.into_iter().map(|term| score_term(text, term)).sum(),
-            ))
-        });
-        scores.collect()
+        let mut scores = BTreeMap::new();
+        for (id, text) in model {
+            let Some(terms) = self.find_terms(text) else { continue };
+            let normalization = 0.1 + 0.9 * text.get_rounded_length() / mean_length;
+            let joint_locations = joint_terms
+                .iter()
+                .map(|term| if terms.contains(term) { text.measure_term(term).1 } else { 0 });
+            let joint_bonus = [0.0, 0.875, 1.5, 2.0][joint_locations.min().unwrap_or(0)];
+            let term_scores = terms.into_iter().map(|term| {
+                let (count, location) = text.measure_term(term);
+                let frequency = match count {
+                    ..4 => count as f64,
+                    4..6 => 4.5,
+                    6..10 => 7.0,
+                    10..18 => 13.0,
+                    18..36 => 24.0,
+                    _ => 60.0,
+                };
+                let bonus = match joint_terms.contains(term) {
+                    true => [0.0, 0.125, 0.25, 1.0][location] + joint_bonus,
+                    false => [0.0, 0.375, 0.75, 1.5][location],
+                };
+                get_idf(term) * (2.2 * frequency / (frequency + 1.2 * normalization) + bonus)
+            });
+            scores.insert(&**id, term_scores.sum());
+        }
+        scores
     }
 }
