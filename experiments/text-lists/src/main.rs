@@ -13,7 +13,9 @@ use clap::Parser;
 use sealdex_scheme::keys::{Keys, MasterKey};
 use sealdex_scheme::resident::{KeywordCounts, ResidentSet};
 use sealdex_scheme::search::InProcessSearcher;
-use sealdex_scheme::segment::{AttachmentSection, BuildOptions, PreparedSegment, Vocabulary};
+use sealdex_scheme::segment::{
+    AttachmentSection, BuildOptions, PreparedSegment, SpillOptions, Vocabulary,
+};
 
 use crate::corpus::Corpus;
 use crate::usage::{read_cpu_seconds, read_memory, reset_peak_memory};
@@ -33,6 +35,9 @@ struct Arguments {
     /// Builds without text lists. Their cost is the difference.
     #[arg(long)]
     no_text: bool,
+    /// Holds the long lists during the build.
+    #[arg(long)]
+    spill_directory: Option<PathBuf>,
     /// The queries of each form. With any, the file is kept in memory.
     #[arg(long, default_value_t = 0)]
     queries: usize,
@@ -62,7 +67,10 @@ fn main() {
         Corpus { has_text: !arguments.no_text, ..Corpus::read_lines(input, arguments.documents) };
     let token_count = corpus.count_tokens() as f64;
     let keys = &Keys::new(&MasterKey::from_bytes([arguments.key; 32]), [0; 16]);
-    let (vocabulary, options) = (Vocabulary::new(keys, &corpus), BuildOptions::default());
+    let spill =
+        arguments.spill_directory.map(|directory| SpillOptions { directory, max_memory_bytes: 0 });
+    let (vocabulary, options) =
+        (Vocabulary::new(keys, &corpus), BuildOptions { spill, ..BuildOptions::default() });
     let mut counts = KeywordCounts::default();
     vocabulary.add_counts(arguments.depth, &mut counts);
     let set = ResidentSet::default()

@@ -9,7 +9,9 @@ use sealdex_protocol::command::Upload;
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_scheme::segment::{PreparedSegment, SegmentSource, SourceText, Vocabulary};
+use sealdex_scheme::segment::{
+    BuildOptions, PreparedSegment, SegmentSource, SourceText, SpillOptions, Vocabulary,
+};
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::DocumentDate;
 
@@ -304,13 +306,20 @@ impl Indexer {
         let (servers, store) = (self.cluster.servers.clone(), self.snapshots.table_store.clone());
         let buffer_bytes = self.get_segment_buffer_bytes();
         let build = move || {
+            let (directory, max_memory_bytes) = (store.directory.clone(), buffer_bytes / 4);
+            let spill = Some(SpillOptions { directory, max_memory_bytes });
+            let options = BuildOptions { spill, ..options };
             let segment = PreparedSegment::new(&keys, id.0, &records, vocabulary, &set, &options);
             drop(records);
-            servers.create_segment_file(id, (&store.directory, buffer_bytes), |sink| {
-                segment.write_file(sink).expect("no write to the sink fails");
+            let mut outcome = Ok(());
+            let file = servers.create_segment_file(id, (&store.directory, buffer_bytes), |sink| {
+                outcome = segment.write_file(sink);
+            });
+            outcome.map(|()| file).map_err(|error| crate::Error::Unavailable {
+                reason: format!("cannot read the temporary file of a segment's build: {error}"),
             })
         };
-        let file = self.workers.run_build(weight, self.is_throttled(), build).await?;
+        let file = self.workers.run_build(weight, self.is_throttled(), build).await??;
         let _upload = self.workers.reserve_upload(weight).await?;
         Ok(self.cluster.servers.upload_segment(session, id, shard, file, replica_count).await?)
     }

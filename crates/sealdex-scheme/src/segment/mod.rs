@@ -20,7 +20,7 @@ mod text;
 pub use attachment::AttachmentSection;
 pub use build::{
     BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, PreparedSegment, SegmentSource, SourceText,
-    Vocabulary, build_segment,
+    SpillOptions, Vocabulary, build_segment,
 };
 pub use error::{FailedCheck, SchemeError};
 pub use reader::{

@@ -8,7 +8,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::segment::{
-    BlockRequest, BuildOptions, SegmentSource, SourceText, TextQuery, TextSearch, build_segment,
+    BlockRequest, BuildOptions, SegmentSource, SourceText, SpillOptions, TextQuery, TextSearch,
+    build_segment,
 };
 use sealdex_segment::IndexError::Corrupt;
 use sealdex_segment::Segment;
@@ -395,6 +396,22 @@ fn false_blocks_of_the_dictionary_the_offsets_and_the_postings_are_rejected() {
             assert!(searcher.text.read_blocks(request, &mut &lie[..]).is_err());
         }
     }
+}
+
+#[test]
+fn lists_in_a_temporary_file_give_the_same_matches() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let texts = Texts::generate(rng, 600);
+    let spill = Some(SpillOptions { directory: std::env::temp_dir(), max_memory_bytes: 0 });
+    let file = build_segment(
+        &create_keys(),
+        [1; 16],
+        &texts,
+        &BuildOptions { spill, ..BuildOptions::default() },
+    );
+    let searcher = &Searcher::open(&create_keys(), file).unwrap();
+    assert!(count_bytes(&count_matches(searcher, "the w/5 of").1) > 20_000);
+    assert!(check_random_queries(rng, &texts, searcher) > 100);
 }
 
 #[test]

@@ -25,6 +25,7 @@ use self::cross_tag_table::CrossTagTable;
 use self::heap::Heap;
 use self::inverted_index::{InvertedIndex, StoredLists};
 pub use self::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, SourceText};
+pub use self::text::SpillOptions;
 use self::text::TextStore;
 pub use self::vocabulary::Vocabulary;
 use super::attachment::{join_sections, write_parts};
@@ -45,6 +46,8 @@ pub struct BuildOptions {
     pub max_stored_list_documents: u64,
     /// A phrase with this many occurrences has text lists for the words that extend it.
     pub min_common_phrase_count: u32,
+    /// Without it, all text lists stay in memory.
+    pub spill: Option<SpillOptions>,
 }
 
 impl Default for BuildOptions {
@@ -53,6 +56,7 @@ impl Default for BuildOptions {
             resident_keyword_count: dimensions::DEFAULT_RESIDENT_COUNT,
             max_stored_list_documents: 1 << 15,
             min_common_phrase_count: 1 << 15,
+            spill: None,
         }
     }
 }
@@ -114,8 +118,13 @@ impl PreparedSegment {
         let text_ciphers = &TextCiphers::new(keys, &segment_id, FORMAT_VERSION);
         let ranking = ranking::encode_section(source, &vocabulary);
         let index = InvertedIndex::new(&vocabulary, resident_set);
-        let (text_directory, text_lists) =
-            text::build_text_lists(text_ciphers, source, &index, options.min_common_phrase_count);
+        let (text_directory, text_lists) = text::build_text_lists(
+            text_ciphers,
+            source,
+            &index,
+            options.min_common_phrase_count,
+            options.spill.clone(),
+        );
         let resident = Bytes::from(index.encode_resident_index());
         let table_shape = dimensions::choose_table_shape(&index);
         let (cross_tags, overflow_list) =
@@ -176,7 +185,7 @@ impl PreparedSegment {
     /// Returns the whole file.
     pub fn into_bytes(self) -> Vec<u8> {
         let mut file = Vec::with_capacity(self.get_file_length());
-        self.write_file(&mut file).expect("a write to a vector succeeds");
+        self.write_file(&mut file).expect("the temporary file, if any, is intact");
         file
     }
 

@@ -201,7 +201,7 @@ pub fn count_offset_bytes(partition_count: usize) -> usize {
     if partition_count > 1 { locate_offsets(&(0..partition_count)).end } else { 0 }
 }
 
-pub fn get_offset(table: &[u8], index: usize) -> usize {
+fn get_offset(table: &[u8], index: usize) -> usize {
     u32::from_le_bytes(table.as_chunks().0[index]) as usize
 }
 

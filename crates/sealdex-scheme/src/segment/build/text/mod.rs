@@ -8,12 +8,15 @@ mod inversion;
 mod phrases;
 mod placement;
 mod prefixes;
+mod spill;
 mod store;
 mod tokens;
 mod words;
 mod writer;
 
 use self::phrases::Phrases;
+use self::spill::Spill;
+pub use self::spill::SpillOptions;
 pub(super) use self::store::TextStore;
 use self::tokens::Tokens;
 use self::words::Words;
@@ -34,6 +37,7 @@ pub(super) fn build_text_lists(
     source: &impl SegmentSource,
     index: &InvertedIndex,
     min_common_phrase_count: u32,
+    spill_options: Option<SpillOptions>,
 ) -> (Vec<u8>, TextStore) {
     let (document_count, vocabulary) = (source.document_count(), index.vocabulary);
     let mut directory = TextDirectory { document_count, ..TextDirectory::default() };
@@ -45,7 +49,8 @@ pub(super) fn build_text_lists(
     let common_words = &distances::select_words(&directory, words, min_common_count);
 
     // The lists that need the most temporary memory come first, while few others exist.
-    let mut collector = ListCollector::new(directory.count_positions());
+    let mut collector =
+        ListCollector::new(directory.count_positions(), Spill::new(&ciphers.keys, spill_options));
     directory.resident_words = prefixes::encode_prefixes(&collector, source, index, words);
     distances::encode_distances(&collector, &directory, words, &tokens, common_words);
     Phrases {

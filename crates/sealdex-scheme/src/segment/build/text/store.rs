@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use sealdex_segment::format::text_blocks::{FILE_BLOCK_BYTES, TEXT_BLOCK_BYTES, write_checksum};
 
 use super::placement::{EntryGroup, GroupLayout, PlacedGroup};
+use super::spill::Spill;
 use super::writer::{HeapList, ListCollector};
 use crate::envelope::TAG_BYTES;
 use crate::segment::build::dimensions::pad_count;
@@ -13,9 +14,7 @@ use crate::segment::text::dictionary::{
     DictionaryShape, EntryValue, HEAP_BYTES_PER_BLOCK, Stash, StoredList, write_entries,
 };
 use crate::segment::text::extent::Extent;
-use crate::segment::text::list::get_offset;
 use crate::segment::text::names::TextCiphers;
-use crate::segment::text::partition::ListFormat;
 
 /// The number of blocks is a multiple of this.
 const MIN_BLOCK_STEP: usize = 32;
@@ -61,15 +60,13 @@ impl Heap {
 
     fn get_extent(&self, index: usize) -> Extent {
         let (list, (heap_offset, first_piece_offset)) = (&self.lists[index], self.offsets[index]);
-        let bytes = list.split_bytes().1;
-        let has_offsets = list.partition_bits < ListFormat::MAX_PARTITION_BITS;
         Extent {
             block_capacity: HEAP_BYTES_PER_BLOCK,
             heap_offset,
             first_piece_offset: first_piece_offset.into(),
-            length: bytes.len(),
+            length: list.length as usize,
             padded_length: list.padded_length as usize,
-            unpadded_prefix: if has_offsets { get_offset(bytes, 0) } else { 0 },
+            unpadded_prefix: list.offset_bytes as usize,
         }
     }
 
@@ -88,7 +85,7 @@ impl Heap {
                     padded_length,
                     partition_bits: list.partition_bits,
                     coding: list.coding,
-                    code: list.split_bytes().0,
+                    code: list.get_code(),
                 };
                 writer.add_entry(&list.key, &EntryValue::Stored(stored));
             },
@@ -96,20 +93,32 @@ impl Heap {
     }
 
     /// Copies the pieces of `blocks`, of which the first is at `first_index`.
-    fn write_pieces(&self, first_index: usize, blocks: &mut [[u8; FILE_BLOCK_BYTES]]) {
+    fn write_pieces(
+        &self,
+        spill: &Spill,
+        first_index: usize,
+        blocks: &mut [[u8; FILE_BLOCK_BYTES]],
+    ) -> io::Result<()> {
         let [start, end] = [first_index, first_index + blocks.len()];
         let [first_list, end_list] = [start, end].map(|index| {
             self.offsets.partition_point(|&(offset, _)| offset < index * HEAP_BYTES_PER_BLOCK)
         });
         for index in first_list.saturating_sub(1)..end_list {
-            let (extent, bytes) = (self.get_extent(index), self.lists[index].split_bytes().1);
+            let extent = self.get_extent(index);
             let indexes = extent.locate_blocks(0..extent.length);
-            for block_index in indexes.start.max(start as u32)..indexes.end.min(end as u32) {
+            let indexes = indexes.start.max(start as u32)..indexes.end.min(end as u32);
+            let Some(last_index) = indexes.clone().next_back() else { continue };
+            let range =
+                extent.locate_piece(indexes.start).0.start..extent.locate_piece(last_index).0.end;
+            let mut bytes = &*self.lists[index].read_range(spill, range)?;
+            for block_index in indexes {
                 let (piece, offset) = extent.locate_piece(block_index);
-                let block = &mut blocks[block_index as usize - start];
-                block[offset..][..piece.len()].copy_from_slice(&bytes[piece]);
+                let piece = bytes.split_off(..piece.len()).expect("the pieces are adjacent");
+                blocks[block_index as usize - start][offset..][..piece.len()]
+                    .copy_from_slice(piece);
             }
         }
+        Ok(())
     }
 }
 
@@ -118,20 +127,21 @@ pub(in crate::segment::build) struct TextStore {
     heap: Heap,
     layout: GroupLayout,
     groups: Vec<PlacedGroup>,
+    spill: Spill,
 }
 
 impl TextStore {
     pub(super) fn new(mut collector: ListCollector) -> Self {
         let heap = Heap::new(collector.take_heap_lists());
         heap.add_entries(&collector);
-        let groups = collector.into_groups();
+        let (groups, spill) = collector.into_parts();
         let (layout, first_group) = choose_layout(&groups, &heap.piece_bytes);
         let others = groups.into_par_iter().enumerate().skip(1);
         let others =
             others.map(|(index, group)| group.place_entries(layout, index, &heap.piece_bytes));
         let mut groups = vec![first_group];
         groups.par_extend(others);
-        Self { heap, layout, groups }
+        Self { heap, layout, groups, spill }
     }
 
     pub(super) fn get_shape(&self) -> DictionaryShape {
@@ -153,9 +163,9 @@ impl TextStore {
         let mut batch = Vec::new();
         for start in (0..self.count_blocks()).step_by(BATCH_BLOCKS) {
             batch.resize(BATCH_BLOCKS.min(self.count_blocks() - start), [0; FILE_BLOCK_BYTES]);
-            batch.par_chunks_mut(TASK_BLOCKS).enumerate().for_each(|(task, blocks)| {
-                self.encrypt_blocks(ciphers, start + task * TASK_BLOCKS, blocks);
-            });
+            batch.par_chunks_mut(TASK_BLOCKS).enumerate().try_for_each(|(task, blocks)| {
+                self.encrypt_blocks(ciphers, start + task * TASK_BLOCKS, blocks)
+            })?;
             output.write_all(batch.as_flattened())?;
         }
         Ok(())
@@ -166,9 +176,9 @@ impl TextStore {
         ciphers: &TextCiphers,
         first_index: usize,
         blocks: &mut [[u8; FILE_BLOCK_BYTES]],
-    ) {
+    ) -> io::Result<()> {
         blocks.as_flattened_mut().fill(0);
-        self.heap.write_pieces(first_index, blocks);
+        self.heap.write_pieces(&self.spill, first_index, blocks)?;
         for (index, block) in (first_index..).zip(&mut *blocks) {
             let (group_index, number) = self.layout.locate_block(index);
             let plaintext = &mut block[..TEXT_BLOCK_BYTES - TAG_BYTES];
@@ -178,6 +188,7 @@ impl TextStore {
             ciphers.block.encrypt_in_place(index as u64, &[], &mut block[..TEXT_BLOCK_BYTES]);
             write_checksum(block, index);
         }
+        Ok(())
     }
 }
 

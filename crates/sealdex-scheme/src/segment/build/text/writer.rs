@@ -1,14 +1,19 @@
 //! Collects the encoded lists of all tasks: short ones as entries of the dictionary, and the others
 //! until the heap is laid out.
 
+use std::borrow::Cow;
+use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use foldhash::HashSet;
 
 use super::encoder::{Basis, Occurrences, encode_list};
 use super::placement::EntryGroup;
+use super::spill::Spill;
 use crate::segment::ciphers::Keyword;
 use crate::segment::text::dictionary::{EntryKey, EntryValue, MAX_INLINE_BYTES, get_leading_bits};
+use crate::segment::text::list::count_offset_bytes;
 use crate::segment::text::partition::{Coding, ListFormat};
 
 /// The entries are divided into a group for about this many tokens, which one task then places.
@@ -23,17 +28,31 @@ pub(super) struct HeapList {
     pub key: EntryKey,
     pub partition_bits: u8,
     pub coding: Coding,
-    /// The size of the encoded code, with which `bytes` starts.
-    pub code_length: u8,
+    pub length: u32,
     pub padded_length: u32,
-    /// The copies of a word share these.
-    pub bytes: Arc<[u8]>,
+    /// The size of the offsets of its partitions.
+    pub offset_bytes: u32,
+    /// The size of the encoded code, with which `bytes` starts.
+    code_length: u8,
+    /// Then comes the list, or else its offset in the [`Spill`]. The copies of a word share these.
+    bytes: Arc<[u8]>,
 }
 
 impl HeapList {
-    /// Returns the encoded code, and the list.
-    pub fn split_bytes(&self) -> (&[u8], &[u8]) {
-        self.bytes.split_at(self.code_length.into())
+    pub fn get_code(&self) -> &[u8] {
+        &self.bytes[..self.code_length.into()]
+    }
+
+    /// Returns `range` of the list.
+    pub fn read_range(&self, spill: &Spill, range: Range<usize>) -> io::Result<Cow<'_, [u8]>> {
+        let bytes = &self.bytes[self.code_length.into()..];
+        match bytes.try_into() {
+            // A list of that size is inline.
+            Ok(offset) => spill
+                .read_range(u64::from_le_bytes(offset), self.length as usize, range)
+                .map(Cow::from),
+            Err(_) => Ok(bytes[range].into()),
+        }
     }
 }
 
@@ -43,15 +62,17 @@ pub(super) struct ListCollector {
     groups: Vec<Mutex<EntryGroup>>,
     heap_lists: Mutex<Vec<HeapList>>,
     common_phrases: Mutex<HashSet<Keyword>>,
+    spill: Spill,
 }
 
 impl ListCollector {
-    pub fn new(position_count: u32) -> Self {
+    pub fn new(position_count: u32, spill: Spill) -> Self {
         let group_count = (position_count / GROUP_TOKENS).next_power_of_two().min(MAX_GROUP_COUNT);
         Self {
             groups: (0..group_count).map(|_| Mutex::default()).collect(),
             heap_lists: Mutex::default(),
             common_phrases: Mutex::default(),
+            spill,
         }
     }
 
@@ -81,8 +102,9 @@ impl ListCollector {
         std::mem::take(self.heap_lists.get_mut().expect(NOT_POISONED))
     }
 
-    pub fn into_groups(self) -> Vec<EntryGroup> {
-        self.groups.into_iter().map(|group| group.into_inner().expect(NOT_POISONED)).collect()
+    pub fn into_parts(self) -> (Vec<EntryGroup>, Spill) {
+        let groups = self.groups.into_iter().map(|group| group.into_inner().expect(NOT_POISONED));
+        (groups.collect(), self.spill)
     }
 }
 
@@ -176,7 +198,8 @@ pub(super) struct EncodedList<'a, 'b> {
     format: ListFormat,
     coding: Coding,
     single_value: Option<u32>,
-    shared_bytes: Option<Arc<[u8]>>,
+    /// The length of the code, and the bytes, of its first [`HeapList`].
+    shared_bytes: Option<(u8, Arc<[u8]>)>,
 }
 
 impl EncodedList<'_, '_> {
@@ -194,18 +217,22 @@ impl EncodedList<'_, '_> {
         if padded_length <= MAX_INLINE_BYTES {
             self.writer.add_entry(&key, &EntryValue::Inline(&list));
         } else {
-            let bytes = self.shared_bytes.get_or_insert_with(|| {
-                let mut code = Vec::new();
-                self.format.code.inspect(|gap_code| gap_code.encode(&mut code));
-                code.extend_from_slice(&list);
-                code.into()
+            let (code_length, bytes) = self.shared_bytes.get_or_insert_with(|| {
+                let mut bytes = Vec::new();
+                self.format.code.inspect(|code| code.encode(&mut bytes));
+                let code_length = bytes.len() as u8;
+                let offset = self.writer.collector.spill.write_list(&list).map(u64::to_le_bytes);
+                bytes.extend_from_slice(offset.as_ref().map_or(&list[..], |offset| offset));
+                (code_length, bytes.into())
             });
             self.writer.heap_lists.push(HeapList {
                 key,
                 partition_bits: self.format.partition_bits,
                 coding: self.coding,
-                code_length: (bytes.len() - list.len()) as u8,
+                length: list.len() as u32,
                 padded_length: padded_length.try_into().expect("a text list is shorter than 4 GiB"),
+                offset_bytes: count_offset_bytes(self.format.count_partitions()) as u32,
+                code_length: *code_length,
                 bytes: bytes.clone(),
             });
         }
