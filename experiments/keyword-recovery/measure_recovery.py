@@ -22,8 +22,6 @@ from workload import (
 )
 
 DEFAULT_RESIDENT_KEYWORD_COUNT = 4096
-# From this many keywords in the mean document, format 9 makes twice as many keywords resident.
-MIN_LONG_DOCUMENT_KEYWORDS = 192
 
 
 def record_searches(
@@ -42,9 +40,6 @@ def record_searches(
             body = {"query": query, "explain": not arguments.no_explain}
             calls = cluster.check_search(body, np.flatnonzero(lists[search].all(axis=0)).tolist())
             transcript.append(list(dict.fromkeys(list_evaluations(calls))))
-    mean_length = np.mean([len(words) for words in workload.indexed_passages])
-    if arguments.segment_format >= 9 and mean_length >= MIN_LONG_DOCUMENT_KEYWORDS:
-        resident_count *= 2
     scheme = Scheme(
         arguments.segment_format, resident_count, arguments.segments, len(workload.indexed)
     )

@@ -38,7 +38,7 @@ pub struct IndexerConfig {
     pub min_segment_pairs: u64,
     /// Every client holds the lists of at least this many of the commonest keywords, and servers see no
     /// search of them. Fewer need less memory, and make searches move more bytes and reveal more.
-    /// Long documents have twice as many. With 0, servers hold every list.
+    /// A large collection of texts has twice as many. With 0, servers hold every list.
     pub resident_keyword_count: usize,
     /// Clients also hold the list of each keyword with this many documents. A list on the servers can
     /// grow to twice as many before it moves.

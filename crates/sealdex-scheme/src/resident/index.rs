@@ -121,19 +121,26 @@ impl ResidentIndex {
         self.samples.is_none() || self.has_list(keyword)
     }
 
-    /// Iterates over the [set key](get_set_key) and the estimated count of each keyword, except the
-    /// resident ones whose documents are all `deleted`.
-    pub(super) fn iter_counts(&self, deleted: &FixedBitSet) -> impl Iterator<Item = (u32, u32)> {
+    /// Iterates over the [set key](get_set_key) and the count of each resident keyword, except those
+    /// whose documents are all `deleted`.
+    pub(super) fn iter_live_counts(
+        &self,
+        deleted: &FixedBitSet,
+    ) -> impl Iterator<Item = (u32, u32)> {
         let deleted_count = deleted.count_ones(..);
-        let resident = self.lists.iter().filter_map(move |(&digest, &(length, _))| {
+        self.lists.iter().filter_map(move |(&digest, &(length, _))| {
             let keyword = KeywordDigest(digest.to_le_bytes());
             let has_live_document = length as usize > deleted_count || {
                 let members = self.get_list(keyword)?.decode_ordinals(self.document_count);
                 members.iter_from(0).any(|ordinal| !deleted.contains(ordinal as usize))
             };
             has_live_document.then_some((get_set_key(keyword), length))
-        });
-        resident.chain(self.samples.iter().flat_map(KeywordSamples::iter_counts))
+        })
+    }
+
+    /// Iterates over the set key and the estimated count of each keyword that is not resident.
+    pub(super) fn iter_stored_counts(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.samples.iter().flat_map(KeywordSamples::iter_counts)
     }
 
     /// Returns the number of documents in the resident list of `keyword`, or 0.

@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 
 use fixedbitset::FixedBitSet;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::index::ResidentIndex;
@@ -17,11 +17,14 @@ use crate::keys::KeywordDigest;
 
 /// The most keywords in a set. Its encoding then has 512 KiB.
 const MAX_CAPACITY: usize = 1 << 17;
-/// From this many keywords in the mean document, [`LONG_DOCUMENT_FACTOR`] applies.
+/// From this many keywords in the mean document, documents count as long.
 const MIN_LONG_DOCUMENT_KEYWORDS: u64 = 192;
-/// Long documents have this many times [`ResidentLimits::min_keyword_count`] resident keywords,
-/// because a document's columns grow with the square of its other keywords.
-const LONG_DOCUMENT_FACTOR: usize = 2;
+/// This many long documents have twice [`ResidentLimits::min_keyword_count`] resident keywords,
+/// because a document's columns grow with the square of its other keywords. With fewer documents,
+/// servers would then see under half of the searches.
+const MIN_DOUBLING_DOCUMENTS: u64 = 400_000;
+/// From this many keywords in the mean document, a collection of any size has twice as many.
+const MIN_DOUBLING_KEYWORDS: u64 = 512;
 /// A sample ignores a keyword that is in fewer than one of this many of its documents.
 const MAX_DOCUMENTS_PER_OCCURRENCE: u32 = 1 << 16;
 /// A keyword must pass a threshold by this many sampled documents, so that noise changes no set.
@@ -32,6 +35,10 @@ const REWRITE_DIVISOR: usize = 4;
 /// Whether `document_count` documents with `pair_count` keywords in all count as long ones.
 pub(crate) fn has_long_documents(pair_count: u64, document_count: u64) -> bool {
     pair_count >= MIN_LONG_DOCUMENT_KEYWORDS * document_count.max(1)
+}
+
+fn is_counted(count: u32, document_count: u32) -> bool {
+    count >= document_count / MAX_DOCUMENTS_PER_OCCURRENCE
 }
 
 /// Which keywords should be resident.
@@ -48,6 +55,8 @@ pub struct ResidentLimits {
 pub struct KeywordCounts {
     /// By [`get_set_key`].
     counts: HashMap<u32, u64>,
+    /// The keys of `counts` whose lists a sampled segment stores.
+    stored_keys: HashSet<u32>,
     document_count: u64,
     pair_count: u64,
     /// The most documents that a sampled one stands for.
@@ -58,7 +67,12 @@ impl KeywordCounts {
     /// Adds the keywords of `index`, as a sample of one document in `2^depth`. A resident keyword
     /// whose documents are all `deleted` is omitted.
     pub fn add_index(&mut self, index: &ResidentIndex, deleted: &FixedBitSet, depth: u8) {
-        self.add_sample(index.document_count(), depth, index.iter_counts(deleted));
+        let document_count = index.document_count();
+        let counts = index.iter_live_counts(deleted).chain(index.iter_stored_counts());
+        self.add_sample(document_count, depth, counts);
+        let stored =
+            index.iter_stored_counts().filter(|&(_, count)| is_counted(count, document_count));
+        self.stored_keys.extend(stored.map(|(key, _)| key));
     }
 
     pub(crate) fn add_keywords(
@@ -81,15 +95,18 @@ impl KeywordCounts {
         self.max_scale = self.max_scale.max(1 << depth);
         for (key, count) in counts {
             self.pair_count += u64::from(count) << depth;
-            if count >= document_count / MAX_DOCUMENTS_PER_OCCURRENCE {
+            if is_counted(count, document_count) {
                 *self.counts.entry(key).or_default() += u64::from(count) << depth;
             }
         }
     }
 
     fn select_target(&self, limits: ResidentLimits) -> Target {
-        let is_long = has_long_documents(self.pair_count, self.document_count);
-        let factor = if is_long { LONG_DOCUMENT_FACTOR } else { 1 };
+        let is_doubled = match self.document_count {
+            MIN_DOUBLING_DOCUMENTS.. => has_long_documents(self.pair_count, self.document_count),
+            count => self.pair_count >= MIN_DOUBLING_KEYWORDS * count.max(1),
+        };
+        let factor = if is_doubled { 2 } else { 1 };
         let min_length = limits.min_keyword_count.saturating_mul(factor).min(MAX_CAPACITY);
         let mut ranked = Vec::from_iter(self.counts.iter().map(|(&key, &count)| (count, key)));
         ranked.sort_unstable_by_key(|&entry| Reverse(entry));
@@ -176,9 +193,11 @@ impl ResidentSet {
             _ => (count_from(2 * threshold + margin), count_from(threshold + margin)),
         };
         // The keywords between the threshold and twice that are stored in the present segments.
-        let needs_rewrite = urgent_count > 0
-            && due_count.saturating_sub(free_count) > self.keys.len() / REWRITE_DIVISOR;
-        let added_count = free_count.max(if needs_rewrite { due_count } else { urgent_count });
+        let overdue_count = if urgent_count > 0 { due_count.saturating_sub(free_count) } else { 0 };
+        let moved = ranked[..free_count].iter().filter(|(_, key)| counts.stored_keys.contains(key));
+        let needs_rewrite = overdue_count + moved.count() > self.keys.len() / REWRITE_DIVISOR;
+        let added_count =
+            free_count.max(urgent_count).max(if needs_rewrite { due_count } else { 0 });
         let added = &ranked[..added_count.min(MAX_CAPACITY - self.keys.len())];
         if added.is_empty() {
             return None;
@@ -263,6 +282,33 @@ mod tests {
         let set = create_set(20_000).add_common_keywords(&counts, LIMITS).unwrap();
         assert_eq!(list_numbers(&set), Vec::from_iter((0..20).chain([999])));
         assert_eq!(set.get_generation(), 0);
+    }
+
+    #[test]
+    fn higher_keyword_count_causes_a_rewrite_only_if_segments_store_the_new_keywords() {
+        let limits = ResidentLimits { min_keyword_count: 16, ..LIMITS };
+        let mut counts = count_zipf(0, 2000);
+        for expected_generation in [0, 1] {
+            let set = create_set(2000).add_common_keywords(&counts, limits).unwrap();
+            assert_eq!(list_numbers(&set), Vec::from_iter(0..16));
+            assert_eq!(set.get_generation(), expected_generation);
+            counts.stored_keys.extend(8..200);
+        }
+    }
+
+    #[test]
+    fn long_documents_double_the_set_of_a_large_collection() {
+        for (depth, expected_count) in [(0, 8), (8, 16)] {
+            let mut counts = KeywordCounts::default();
+            counts.add_keywords(
+                2000,
+                depth,
+                (0..400).map(|number| (get_digest(number), 1500 - number)),
+            );
+            let limits = ResidentLimits { max_stored_list_documents: u64::MAX, ..LIMITS };
+            let set = ResidentSet::default().add_common_keywords(&counts, limits).unwrap();
+            assert_eq!(set.count_keywords(), expected_count);
+        }
     }
 
     #[test]
