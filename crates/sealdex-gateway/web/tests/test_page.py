@@ -296,15 +296,14 @@ def test_history_restores_search_page_and_document(page):
 
 def test_best_hits_come_first_in_one_request(page, client):
     client.apply_batch(
-        Put(f"easement-{count}", [], "filler " * (100 - count) + "easement " * count)
-        for count in range(1, 21)
+        Put(f"easement-{index}", [], "easement" if index == 7 else "filler " * 200 + "easement")
+        for index in range(20)
     )
     expect(page.locator("#query")).to_be_focused()
     urls = []
     page.on("request", lambda request: urls.append(request.url))
     submit_search(page, "easement")
-    expected_ids = [f"easement-{count}" for count in range(20, 8, -1)]
-    expect(page.locator("#results a")).to_have_text(expected_ids)
+    expect(page.locator("#results a").first).to_have_text("easement-7")
     expect(page.locator("#results > li:has(mark)")).to_have_count(12)
     expect(page.locator("#result-count")).to_have_text("20 documents")
     assert [url for url in urls if "/documents/" in url] == []

@@ -6,9 +6,9 @@
 
 use std::ops::Range;
 
-use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use foldhash::HashSet;
 use indexmap::IndexSet;
+use memchr::memmem;
 
 use super::highlight::{build_highlight_pattern, find_pattern_matches, split_spans};
 use super::pattern::Pattern;
@@ -29,8 +29,9 @@ const MAX_MARGIN_BYTES: usize = 16 << 10;
 const MAX_FALSE_PASSAGES: usize = 24;
 /// The whole text is tokenized in windows of this size, plus the margin.
 const WINDOW_BYTES: usize = 256 << 10;
-const MAX_OCCURRENCES: usize = 20_000;
-/// More words are not searched as substrings, because their automaton would take longer to build.
+/// Later occurrences of a word start no passage.
+const MAX_OCCURRENCES: usize = 2048;
+/// More words are not searched as substrings, because tokenizing the text would be as fast.
 const MAX_SEARCHED_WORDS: usize = 256;
 /// The most bytes between two words of a phrase that count as adjacent.
 const MAX_SEPARATOR_BYTES: usize = 3;
@@ -62,8 +63,6 @@ pub struct Excerpter {
     words: IndexSet<Word>,
     /// The indexes in `words` of neighbors in a phrase.
     phrase_pairs: HashSet<(usize, usize)>,
-    /// Finds `words`, unless there are too many.
-    searcher: Option<AhoCorasick>,
     margin_bytes: usize,
 }
 
@@ -73,18 +72,14 @@ impl Excerpter {
         let pattern = build_highlight_pattern(query);
         let (mut words, mut phrase_pairs) = Default::default();
         collect_words(&pattern, &mut words, &mut phrase_pairs);
-        let mut builder = AhoCorasick::builder();
-        builder.ascii_case_insensitive(true).kind(Some(AhoCorasickKind::DFA));
-        let terms = words.iter().map(|word| word.term.as_bytes());
-        let searcher = (words.len() <= MAX_SEARCHED_WORDS).then(|| builder.build(terms).ok());
         let margin_bytes = count_max_tokens(&pattern).saturating_mul(TOKEN_BYTES);
         let margin_bytes = margin_bytes.min(MAX_MARGIN_BYTES);
-        Self { pattern, words, phrase_pairs, searcher: searcher.flatten(), margin_bytes }
+        Self { pattern, words, phrase_pairs, margin_bytes }
     }
 
     /// Whether a text with `indexed_words` can have a match.
     pub fn may_match(&self, indexed_words: &[String]) -> bool {
-        self.searcher.is_none() || self.words.iter().any(|word| word.is_among(indexed_words))
+        self.words.len() > MAX_SEARCHED_WORDS || self.words.iter().any(|word| word.is_among(indexed_words))
     }
 
     /// Returns up to `max_count` disjoint passages of `text` that have a match, the best first. Each
@@ -107,22 +102,27 @@ impl Excerpter {
     /// Returns the occurrences by their start, or `None` if `text` may spell one of the words in
     /// another way, such as with an accent.
     fn search_words(&self, text: &str, indexed_words: &[String]) -> Option<Vec<Occurrence>> {
+        if self.words.len() > MAX_SEARCHED_WORDS {
+            return None;
+        }
         let is_spaced = |next| is_letter_or_digit(next) && !is_unspaced(next);
-        let found = self.searcher.as_ref()?.find_overlapping_iter(text).filter_map(|found| {
-            let word_index = found.pattern().as_usize();
-            let Word { term, is_prefix } = &self.words[word_index];
-            let is_inside_token = term.starts_with(is_spaced)
-                && (text[..found.start()].ends_with(is_spaced)
-                    || !is_prefix && text[found.end()..].starts_with(is_spaced));
-            (!is_inside_token).then(|| Occurrence { range: found.range(), word_index })
-        });
-        let mut occurrences = Vec::from_iter(found.take(MAX_OCCURRENCES));
+        let (lowercase, mut occurrences) = (text.to_ascii_lowercase(), Vec::new());
+        for (word_index, word) in self.words.iter().enumerate() {
+            let starts = memmem::find_iter(lowercase.as_bytes(), word.term.as_bytes());
+            let ranges = starts.map(|start| start..start + word.term.len()).filter(|range| {
+                !word.term.starts_with(is_spaced)
+                    || !text[..range.start].ends_with(is_spaced)
+                        && (word.is_prefix || !text[range.end..].starts_with(is_spaced))
+            });
+            let previous_count = occurrences.len();
+            let ranges = ranges.take(MAX_OCCURRENCES);
+            occurrences.extend(ranges.map(|range| Occurrence { range, word_index }));
+            if occurrences.len() == previous_count && word.is_among(indexed_words) {
+                return None;
+            }
+        }
         occurrences.sort_by_key(|occurrence| occurrence.range.start);
-        let counts = count_by_word(&occurrences);
-        let is_missed = |(index, word): (usize, &Word)| {
-            counts.get(index).is_none_or(|&count| count == 0) && word.is_among(indexed_words)
-        };
-        (!self.words.iter().enumerate().any(is_missed)).then_some(occurrences)
+        Some(occurrences)
     }
 
     /// Returns the exact matches in the first window of `text` that has any.
