@@ -117,7 +117,12 @@ def main() -> None:
                 manifest = json.loads((directory / "cluster/cluster.json").read_text())
                 os.environ["SEALDEX_URL"] = manifest["gateways"][0]["url"]
                 os.environ["SEALDEX_API_KEY"] = Path(manifest["api_key_file"]).read_text().strip()
-                kinds = {"short": QUERIES, "docx": QUERIES, "long": QUERIES, "scan": ["thirty days"]}
+                kinds = {
+                    "short": QUERIES,
+                    "docx": QUERIES,
+                    "long": QUERIES,
+                    "scan": ["thirty days"],
+                }
                 for options in [*(f"add {kind} -k kind:{kind}" for kind in kinds), "compact"]:
                     command = [binary, *options.split()]
                     subprocess.run(command, cwd=directory, check=True, capture_output=True)

@@ -38,7 +38,9 @@ pub struct SearchBody {
     /// With `false`, the total is not computed, so a page of a phrase reads fewer documents.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<bool>,
-    /// Without it, pages follow a fixed order that has no meaning.
+    /// `relevance` for the best match first, `date` for the newest, or a label field with its direction,
+    /// as in `amount:desc`. Without it, pages follow a fixed order that has no meaning.
+    #[schema(value_type = Option<String>, pattern = "^(relevance|date|.+:(asc|desc))$")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sort: Option<SortKey>,
     /// Adds `hits` to the reply, with these parts. A page then has at most 1,000 matches.
@@ -71,13 +73,44 @@ pub struct SearchBody {
 }
 
 /// What a search's results are ordered by.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub enum SortKey {
     /// Newest first, and documents without a date last.
     Date,
     /// The best match first, by BM25 with more weight for the file name, the subject and the opening words.
     Relevance,
+    /// By the values of a label field.
+    Field { name: String, is_descending: bool },
+}
+
+impl TryFrom<String> for SortKey {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match text.rsplit_once(':').unwrap_or((&text, "")) {
+            ("date", "desc") | ("date", "") => Ok(Self::Date),
+            ("relevance", "desc") | ("relevance", "") => Ok(Self::Relevance),
+            (name, direction @ ("asc" | "desc")) if name != "relevance" => {
+                Ok(Self::Field { name: name.into(), is_descending: direction == "desc" })
+            }
+            _ => Err(format!(
+                "unknown sort {text:?}, expected `relevance`, `date`, or a label field with its \
+                 direction, as in `amount:desc` or `amount:asc`"
+            )),
+        }
+    }
+}
+
+impl From<SortKey> for String {
+    fn from(key: SortKey) -> Self {
+        match key {
+            SortKey::Date => "date".into(),
+            SortKey::Relevance => "relevance".into(),
+            SortKey::Field { name, is_descending: true } => name + ":desc",
+            SortKey::Field { name, is_descending: false } => name + ":asc",
+        }
+    }
 }
 
 /// The result of a search.

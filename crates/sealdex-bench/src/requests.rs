@@ -130,9 +130,13 @@ impl<F: Fn(&str) -> Option<u32>> AnswerParser<F> {
 
     pub fn finish_answer(mut self) -> Result<Answer, RequestError> {
         let visit_id = Self::collect_into(&mut self.numbers, &self.find_number);
+        let summary = self.parser.finish_reply(visit_id)?;
         // A missing count fails every check that needs one.
-        let count = self.parser.finish_reply(visit_id)?.count.unwrap_or(u64::MAX);
-        Ok(Answer { count, numbers: self.numbers.into(), facets: Vec::new() })
+        let count = summary.count.unwrap_or(u64::MAX);
+        let facets = summary.facets.into_iter().flatten().flat_map(|(name, values)| {
+            values.into_iter().map(move |next| (format!("{name}:{}", next.value), next.count))
+        });
+        Ok(Answer { count, numbers: self.numbers.into(), facets: facets.collect() })
     }
 
     fn collect_into(numbers: &mut Vec<u32>, find_number: &F) -> impl FnMut(&str) {

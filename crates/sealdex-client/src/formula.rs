@@ -7,6 +7,7 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
 use sealdex_scheme::segment::DateKind;
+use sealdex_text::field_values::FieldTest;
 use sealdex_text::query::{self, Pattern, Query};
 
 /// A part of a query that no keyword decides.
@@ -15,8 +16,8 @@ pub(crate) enum Condition {
     Days(RangeInclusive<i32>),
     /// The leaf of the query, which tests these dates.
     FurtherDays(Box<Query>, DateKind, RangeInclusive<i32>),
-    /// The document has a label of this field.
-    Field(query::Term),
+    /// The document has a label that passes this test.
+    Field(Box<FieldTest>),
     /// A prefix or a pattern. A plan sets `query_index` and `is_positive`.
     Text {
         leaf: Box<Query>,
@@ -56,7 +57,7 @@ pub(crate) fn convert_query(keys: &LookupKeys, query: &Query) -> Formula<Conditi
                 Condition::FurtherDays(query.clone().into(), DateKind::File, days.clone())
             }
         }),
-        Query::Exists(Some(name)) => Formula::Condition(Condition::Field(name.clone())),
+        Query::Exists(Some(test)) => Formula::Condition(Condition::Field(test.clone())),
         Query::Exists(None) => Formula::All(Vec::new()),
         Query::Not(part) => Formula::Not(Box::new(convert_query(keys, part))),
         Query::All(parts) => {

@@ -16,6 +16,7 @@ mod byte_search;
 mod compound;
 mod date;
 mod extracted;
+pub mod field_values;
 pub mod fields;
 mod fold;
 mod folded_text;

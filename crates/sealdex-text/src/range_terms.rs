@@ -65,8 +65,7 @@ fn list_whole_numbers(value: &str) -> Option<Vec<String>> {
         Some("") => ("", format!("0.{number}")),
         _ => (prefix, number.to_owned()),
     };
-    let (whole, fraction) = split_decimal(&number, ',', '.')
-        .or_else(|| split_decimal(&number, '.', ',').filter(|(_, fraction)| fraction.len() < 3))?;
+    let (whole, fraction) = split_decimal(&number)?;
     if whole == number {
         return None;
     }
@@ -75,8 +74,13 @@ fn list_whole_numbers(value: &str) -> Option<Vec<String>> {
     Some(suffixes.map(|suffix| format!("{prefix}{whole}{suffix}")).collect())
 }
 
-/// Returns the digits of `number` before and after its `decimal_separator`.
-fn split_decimal(
+/// Returns the digits of `number` before and after its decimal point or comma.
+pub(crate) fn split_decimal(number: &str) -> Option<(String, &str)> {
+    split_at_separator(number, ',', '.')
+        .or_else(|| split_at_separator(number, '.', ',').filter(|(_, fraction)| fraction.len() < 3))
+}
+
+fn split_at_separator(
     number: &str,
     group_separator: char,
     decimal_separator: char,

@@ -276,7 +276,7 @@ class Client:
         limit: int | None = None,
         cursor: str | None = None,
         count: bool = True,
-        sort: Literal["relevance", "date"] | None = None,
+        sort: str | None = None,
         explain: bool = False,
         allow_outdated: bool = False,
         container_id: str | None = None,
@@ -289,10 +289,10 @@ class Client:
         """Find documents with all `keywords`, one of each `any_of` group, and none of `exclude`.
 
         `query` adds conditions in the query language. Without `limit`, every ID is returned.
-        `count=False` skips the total, `sort` puts the best or the newest first, and `explain` names
-        the terms that match nothing. With `allow_outdated`, whole words do not wait for files that
-        are being indexed again after an upgrade. `container_id` selects the members of a mailbox or
-        an archive.
+        `count=False` skips the total, and `explain` names the terms that match nothing. `sort` is
+        "relevance", "date", or a label field as in "amount:desc". With `allow_outdated`, whole
+        words do not wait for files that are being indexed again after an upgrade. `container_id`
+        selects the members of a mailbox or an archive.
 
         `include` fills `hits`, each with up to `excerpt_count` passages. `facets` names the label
         fields, or "date.year" and "date.month", whose `facet_limit` commonest values are counted

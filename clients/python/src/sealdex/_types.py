@@ -49,7 +49,7 @@ class Search:
     limit: int | None = None
     cursor: str | None = None
     count: bool = True
-    sort: Literal["relevance", "date"] | None = None
+    sort: str | None = None
     explain: bool = False
     allow_outdated: bool = False
     container_id: str | None = None
@@ -166,8 +166,8 @@ class SearchResult:
     """One page of IDs. `count` is the exact total, and `cursor` is None on the last page.
 
     `count` is None if the search skipped it. With `explain`, an empty result has `unmatched_terms`,
-    and `hints` names text in the query that may have been meant as an operator. `hits` follow `ids`.
-    `facets` and `fields`, the number of matches with each field, have the commonest first.
+    and `hints` names text in the query that may have been meant as an operator. `hits` follow
+    `ids`. `facets` and `fields`, the number of matches with each field, have the commonest first.
     """
 
     count: int | None

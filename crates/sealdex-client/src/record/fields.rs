@@ -1,5 +1,6 @@
 //! The label fields of a record.
 
+use sealdex_text::field_values::FieldTest;
 use sealdex_text::fields::{split_field_label, visit_field_labels};
 
 use super::layout::Record;
@@ -34,11 +35,14 @@ impl Record {
         byte_count
     }
 
-    /// Whether the document has a label of the field `name`.
-    pub fn has_field(&self, name: &str) -> bool {
+    /// Whether the document has a label that passes `test`.
+    pub fn passes_test(&self, test: &FieldTest) -> bool {
         let mut is_found = false;
         self.visit_field_labels(|label| {
-            is_found |= split_field_label(label).is_some_and(|(own_name, _)| own_name == name);
+            is_found |= split_field_label(label).is_some_and(|(name, value)| {
+                name == test.name
+                    && test.range.as_ref().is_none_or(|range| range.contains_value(value))
+            });
         });
         is_found
     }

@@ -108,7 +108,7 @@ impl Record {
                     },
                     extra_steps,
                 )?,
-                Query::Exists(field) => field.as_ref().is_none_or(|name| self.has_field(name)),
+                Query::Exists(test) => test.as_ref().is_none_or(|test| self.passes_test(test)),
                 Query::All(_) | Query::Any(_) | Query::Not(_) => unreachable!("it is not a leaf"),
             })
         };

@@ -1,11 +1,15 @@
 //! The order of pages, which no merge changes, and the cursors that name a position in it.
 
 use std::cmp::Reverse;
+use std::fmt::Display;
 
 use sealdex_protocol::codec;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys, Purpose};
 use sealdex_scheme::ranking::{RankedTerm, Score, Weights};
 use sealdex_text::DocumentDate;
+use sealdex_text::field_values::SortValue;
+use sealdex_text::fields::parse_field_name;
+use sealdex_text::query::is_file_field;
 
 use crate::{Error, Result};
 
@@ -19,6 +23,30 @@ pub enum SortOrder {
     Date,
     /// The highest [score](crate::SearchResults::scores) first.
     Relevance,
+    /// That of [`SearchRequest::field_order`](crate::SearchRequest::field_order).
+    Field,
+}
+
+/// An order by the values of a label field. Documents without one come last.
+#[derive(Clone, Debug, Default)]
+pub struct FieldOrder {
+    /// The field's name. `date` orders by the documents' dates.
+    pub field: String,
+    /// Whether the largest value comes first.
+    pub is_descending: bool,
+}
+
+impl FieldOrder {
+    /// Normalizes the name, or refuses it.
+    pub(super) fn validate(self) -> Result<Self> {
+        let refuse =
+            |cause: &dyn Display| Error::from_input("sort", format!("is invalid: {cause}"));
+        let field = parse_field_name(&self.field).map_err(|error| refuse(&error))?;
+        if is_file_field(&field) {
+            return Err(refuse(&format_args!("`{field}:` is a part of files, and no label field")));
+        }
+        Ok(Self { field: field.into(), ..self })
+    }
 }
 
 /// The sort key of the last document of a page.
@@ -49,6 +77,8 @@ const NO_DATE_BITS: i64 = i64::MIN;
 const CHECK_BYTES: usize = 8;
 /// Makes the checked bytes of a [`RankedPosition`] longer than those of a [`Position`].
 const RANKED_CURSOR_TAG: [u128; 4] = [u128::MAX; 4];
+/// The same for a [`FieldPosition`].
+const FIELD_CURSOR_TAG: [u128; 4] = [u128::MAX - 1; 4];
 /// The hash and the date precede the [`Progress`].
 const PROGRESS_OFFSET: usize = 24;
 
@@ -127,6 +157,33 @@ impl RankedPosition {
         position.filter(|position| position.format_cursor(keys, terms) == cursor).ok_or_else(|| {
             let problem = "was not issued by this cluster for this sort order and these words";
             Error::from_input("cursor", problem)
+        })
+    }
+}
+
+/// The last document of a page in [`SortOrder::Field`].
+pub(super) struct FieldPosition {
+    pub value: Option<SortValue>,
+    pub hash: DocumentHash,
+}
+
+impl FieldPosition {
+    /// Formats the position with a check value that also covers `order`.
+    pub fn format_cursor(&self, keys: &LookupKeys, order: &FieldOrder) -> String {
+        let mut bytes = codec::encode(&(&self.value, self.hash.0));
+        let checked = codec::encode(&(FIELD_CURSOR_TAG, &bytes, &order.field, order.is_descending));
+        let check = keys.derive_request_key(Purpose::Cursor, &checked);
+        bytes.extend(&check.as_bytes()[..CHECK_BYTES]);
+        hex::encode(bytes)
+    }
+
+    pub fn parse_cursor(keys: &LookupKeys, order: &FieldOrder, cursor: &str) -> Result<Self> {
+        let position = hex::decode(cursor).ok().and_then(|bytes| {
+            let (value, hash) = codec::decode(&bytes).ok()?;
+            Some(Self { value, hash: DocumentHash(hash) })
+        });
+        position.filter(|position| position.format_cursor(keys, order) == cursor).ok_or_else(|| {
+            Error::from_input("cursor", "was not issued by this cluster for this sort order")
         })
     }
 }

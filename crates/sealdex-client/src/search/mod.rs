@@ -40,7 +40,7 @@ use std::sync::Arc;
 
 pub(crate) use batch::SearchContext;
 pub use collector::{FacetCount, FacetRequest, Facets};
-pub use cursor::SortOrder;
+pub use cursor::{FieldOrder, SortOrder};
 pub use matched_version::MatchedVersion;
 use request::PreparedSearch;
 pub use request::SearchRequest;

@@ -135,11 +135,13 @@ fn retain_condition(
                 run.get_resident_records()[ordinal as usize].matches(leaf)
             }),
         },
-        Condition::Field(name) => {
+        Condition::Field(test) => {
             // A search fails without these indexes before it uses the matches.
-            if let Ok(index) = run.get_index().get_facet_index() {
-                index.retain_with_field(name, set);
-            }
+            let Ok(index) = run.get_index().get_facet_index() else { return };
+            let Some(range) = &test.range else { return index.retain_with_field(&test.name, set) };
+            let test_values =
+                index.convert_values(&test.name, set, |value| range.contains_value(value));
+            set.retain_ordinals(|ordinal| test_values(ordinal).contains(&true));
         }
         Condition::Text { query_index, is_positive, .. } => {
             let text = fetched.text.as_ref().expect("the text of the run was searched");

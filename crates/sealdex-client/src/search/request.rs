@@ -8,7 +8,7 @@ use sealdex_text::query::Query;
 use tokio::sync::Semaphore;
 
 use super::collector::{FacetCollector, FacetRequest};
-use super::cursor::{Position, RankedPosition, SortOrder};
+use super::cursor::{FieldOrder, FieldPosition, Position, RankedPosition, SortOrder};
 use super::ranking::RankedQuery;
 use crate::Restriction;
 use crate::containers::selects_hidden_documents;
@@ -39,6 +39,8 @@ pub struct SearchRequest {
     pub cursor: Option<String>,
     /// The order of the IDs.
     pub sort: SortOrder,
+    /// Only for [`SortOrder::Field`].
+    pub field_order: FieldOrder,
     /// Whether [`SearchResults::count`](crate::SearchResults::count) covers only the returned IDs.
     /// The search then stops when its page is full.
     pub skip_count: bool,
@@ -71,6 +73,8 @@ pub(super) struct PreparedSearch {
     pub ranked: Option<Arc<RankedQuery>>,
     /// Takes the place of [`Page::after`] in that order.
     pub ranked_after: Option<RankedPosition>,
+    /// Only for [`SortOrder::Field`], with what takes the place of [`Page::after`].
+    pub field_order: Option<Box<(FieldOrder, Option<FieldPosition>)>>,
     pub allows_outdated: bool,
     pub requires_current_runs: bool,
     /// Whether the shape of the search, which servers see anyway, lets it join a batch.
@@ -124,7 +128,15 @@ impl PreparedSearch {
         }
 
         let ranked = ranked.map(|ranked| Arc::new(ranked.locate_terms(keys, &query, &restriction)));
+        let mut field_order = None;
         let (after, ranked_after) = match (&request.cursor, &ranked) {
+            (cursor, _) if sort == SortOrder::Field => {
+                let order = request.field_order.validate()?;
+                let after =
+                    cursor.as_ref().map(|text| FieldPosition::parse_cursor(keys, &order, text));
+                field_order = Some(Box::new((order, after.transpose()?)));
+                (None, None)
+            }
             (None, _) => (None, None),
             (Some(cursor), None) => (Some(Position::parse_cursor(keys, sort, cursor)?), None),
             (Some(cursor), Some(ranked)) => {
@@ -145,6 +157,7 @@ impl PreparedSearch {
             facets: request.facets.map(FacetCollector::new).transpose()?,
             ranked,
             ranked_after,
+            field_order,
             allows_outdated: request.allow_outdated,
             requires_current_runs: request.requires_current_runs,
             is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS && !request.trace,
@@ -160,7 +173,8 @@ impl PreparedSearch {
     /// so that the refusal does not show where hidden documents match.
     pub fn check_facet_indexes(&self, catalog: &CatalogView) -> Result<()> {
         let tests_field = |leaf: &Query| matches!(leaf, Query::Exists(Some(_)));
-        if self.facets.is_none() && !self.query.has_leaf(tests_field) {
+        if self.facets.is_none() && self.field_order.is_none() && !self.query.has_leaf(tests_field)
+        {
             return Ok(());
         }
         catalog.runs.iter().try_for_each(|run| run.get_index().get_facet_index().map(drop))

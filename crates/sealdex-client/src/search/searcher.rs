@@ -11,7 +11,9 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::batch::{ExecutedSearch, SearchContext};
-use super::collector::{CountCollector, PageCollector, RelevanceCollector, collect_matches};
+use super::collector::{
+    CountCollector, FieldOrderCollector, PageCollector, RelevanceCollector, collect_matches,
+};
 use super::cursor::SortOrder;
 use super::dispatch::{BatchOutcomes, QueuedSearches, dispatch_batches};
 use super::mask::{Mask, WallCache, mask_matches};
@@ -222,6 +224,15 @@ impl Searcher {
                         .with_scores(scores)
                         .with_hits(search, keys, matches)
                 }
+                Some(page) if let Some((order, after)) = search.field_order.as_deref() => {
+                    let (limit, after) = (page.limit, after.as_ref());
+                    let collector =
+                        (FieldOrderCollector { keys, order, limit, after }, CountCollector);
+                    let ((ids, cursor), match_count) = collect_matches(&collector, &mut matches)?;
+                    let count = if page.skip_count { ids.len() } else { match_count };
+                    SearchResults::from_page(ids, count, cursor, take(&mut matches.trace))
+                        .with_hits(search, keys, matches)
+                }
                 Some(page) => {
                     let collector =
                         (PageCollector::new(keys, page, &executed.snapshot), CountCollector);
@@ -274,7 +285,7 @@ fn fits_foreground(search: &PreparedSearch, executed: &ExecutedSearch) -> bool {
     let sorted_count = search.page.map_or(0, |page| match page.order {
         SortOrder::Hash => page.limit as u64,
         SortOrder::Relevance if executed.plan.text.is_empty() => page.limit as u64,
-        SortOrder::Date | SortOrder::Relevance => u64::MAX,
+        SortOrder::Date | SortOrder::Relevance | SortOrder::Field => u64::MAX,
     });
     // Counting a match costs about as much as sorting it.
     let sorted_count = if search.facets.is_some() { u64::MAX } else { sorted_count };

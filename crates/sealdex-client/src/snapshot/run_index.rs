@@ -44,8 +44,8 @@ impl RunIndex {
     /// Fails until a merge has rewritten a segment of format 8.
     pub fn get_facet_index(&self) -> Result<&FacetIndex> {
         self.facets.as_ref().ok_or_else(|| Error::Unavailable {
-            reason: "facets and `field:*` need the segments that are being rewritten after an \
-                     upgrade; retry later, or search without them"
+            reason: "facets, `field:*`, wide ranges and sorting by a field need the segments that \
+                     are being rewritten after an upgrade; retry later, or search without them"
                 .into(),
         })
     }

@@ -1,7 +1,9 @@
 //! Turns the body of a search into the client's request.
 
 use sealdex_api::{SearchBody, SortKey};
-use sealdex_client::{Client, SearchRequest, SortOrder, build_member_query, build_source_query};
+use sealdex_client::{
+    Client, FieldOrder, SearchRequest, SortOrder, build_member_query, build_source_query,
+};
 use sealdex_text::query::Query;
 
 use crate::access::Caller;
@@ -44,6 +46,14 @@ pub(crate) fn build_search_request(
     let facets = build_facet_request(&body)?;
     let members = body.container_id.as_deref().map(build_member_query);
     let conditions = typed.into_iter().chain(source).chain(members);
+    let (sort, field_order) = match body.sort {
+        None => (SortOrder::Hash, FieldOrder::default()),
+        Some(SortKey::Date) => (SortOrder::Date, FieldOrder::default()),
+        Some(SortKey::Relevance) => (SortOrder::Relevance, FieldOrder::default()),
+        Some(SortKey::Field { name, is_descending }) => {
+            (SortOrder::Field, FieldOrder { field: name, is_descending })
+        }
+    };
     let search = SearchRequest {
         keywords: body.keywords.unwrap_or_default(),
         any_of: body.any_of.unwrap_or_default(),
@@ -52,11 +62,8 @@ pub(crate) fn build_search_request(
         restriction: caller.restriction.clone(),
         limit: body.limit,
         cursor: body.cursor,
-        sort: match body.sort {
-            None => SortOrder::Hash,
-            Some(SortKey::Date) => SortOrder::Date,
-            Some(SortKey::Relevance) => SortOrder::Relevance,
-        },
+        sort,
+        field_order,
         skip_count: body.count == Some(false),
         allow_outdated: body.allow_outdated.unwrap_or_default(),
         requires_current_runs: false,

@@ -103,3 +103,75 @@ async fn walled_documents_change_no_reply() {
     admin.request("POST /v1/delete-by-query").json(&deletion).expect_json().await;
     assert_eq!(search_all().await, expected);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wide_ranges_and_sorting_by_a_field_equal_the_model() {
+    use rand::{Rng, SeedableRng};
+    let (_system, api) = start_single_server().await;
+    let rng = &mut rand::rngs::StdRng::seed_from_u64(1);
+    let mut amounts = std::collections::BTreeMap::new();
+    for step in 0..3 {
+        let documents = (0..80).map(|_| {
+            let id = format!("d{}", rng.random_range(0..150));
+            let count = [1, 1, 0, 2][rng.random_range(0..4)];
+            let values = Vec::from_iter((0..count).map(|_| rng.random_range(-9..60) * 2500));
+            let labels =
+                values.iter().map(|value| format!("amount:{value}{}", ["", ".00"][step % 2]));
+            let labels = Vec::from_iter(labels.chain([format!("date:{}-01-01", 2000 + step)]));
+            amounts.insert(id.clone(), (values, step));
+            json!({ "id": id, "keywords": labels })
+        });
+        let mut documents = Vec::from_iter(documents);
+        if step < 2 {
+            api.import_lines(documents).expect_json().await;
+        } else {
+            documents.iter_mut().for_each(|document| document["op"] = json!("put"));
+            api.request("POST /v1/batch")
+                .json(&json!({ "operations": documents }))
+                .expect_json()
+                .await;
+        }
+    }
+    for (query, range) in [
+        ("amount:100000..", 100_000..=i32::MAX),
+        ("amount:..-2500", i32::MIN..=-2500),
+        ("amount:2500.5..90000", 2501..=90_000),
+    ] {
+        let matches =
+            amounts.iter().filter(|(_, (values, _))| values.iter().any(|v| range.contains(v)));
+        let expected = Vec::from_iter(matches.map(|(id, _)| id.clone()));
+        assert!(expected.len() > 5, "{query}");
+        assert_eq!(api.search_ids(query).await, expected, "{query}");
+    }
+    for sort in ["Amount:asc", "amount:desc", "date:asc"] {
+        let (mut ids, mut cursor) = (Vec::new(), Value::Null);
+        while ids.is_empty() || !cursor.is_null() {
+            let body = json!({ "query": "*", "sort": sort, "limit": 7, "cursor": cursor });
+            let reply = search_documents(&api, &body).await;
+            ids.extend(serde_json::from_value::<Vec<String>>(reply["ids"].clone()).unwrap());
+            cursor = reply["cursor"].clone();
+        }
+        let keys = ids.iter().map(|id| match (sort, &amounts[id]) {
+            ("date:asc", (_, step)) => *step as i32,
+            ("amount:desc", (values, _)) => {
+                values.iter().map(|value| -value).min().unwrap_or(i32::MAX)
+            }
+            (_, (values, _)) => values.iter().copied().min().unwrap_or(i32::MAX),
+        });
+        assert!(keys.is_sorted(), "{sort}");
+        ids.sort();
+        assert!(ids.iter().eq(amounts.keys()), "{sort}");
+    }
+    let first_page =
+        search_documents(&api, &json!({ "query": "*", "sort": "amount:asc", "limit": 1 })).await;
+    for (sort, fragment) in [
+        ("amount", "`amount:desc`"),
+        ("amount:up", "`amount:desc`"),
+        (":asc", "has a letter"),
+        ("from:asc", "no label field"),
+        ("amount:desc", "cursor was not issued"),
+    ] {
+        let body = json!({ "query": "*", "sort": sort, "cursor": first_page["cursor"] });
+        api.request("POST /v1/search").json(&body).expect_error(400, fragment).await;
+    }
+}

@@ -35,14 +35,16 @@ def download_directory(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def browser(cluster, client, download_directory):
-    client.apply_batch(
-        Put(case_id, [f"year:{2000 + index}"], "Litigation notes")
-        for index, case_id in enumerate(CASE_IDS)
-    )
-    # Servers see a search only once the collection has a million pairs, and commoner keywords.
+    # Servers see a search only once the collection has a million pairs, and other keywords
+    # have filled the resident set.
     filler_keywords = [f"filler{index}" for index in range(10_000)]
     client.apply_batch(
         Put(f"filler-{index}", filler_keywords[index % 10 :: 10]) for index in range(1000)
+    )
+    run_command(cluster, "compact")
+    client.apply_batch(
+        Put(case_id, [f"year:{2000 + index}"], "Litigation notes")
+        for index, case_id in enumerate(CASE_IDS)
     )
     run_command(cluster, "compact")
     name = os.environ.get("SEALDEX_BROWSER", "chromium")
@@ -313,7 +315,11 @@ def test_facets_histogram_and_labels_narrow_the_results(page, client):
     client.apply_batch(
         Put(
             f"deed-{index}",
-            [f"county:<b>{index % 8}", f"date:{1950 + index}-0{1 + index % 2}-01", f"folio:{index}"],
+            [
+                f"county:<b>{index % 8}",
+                f"date:{1950 + index}-0{1 + index % 2}-01",
+                f"folio:{index}",
+            ],
             "A deed",
         )
         for index in range(50)

@@ -81,6 +81,29 @@ impl FacetIndex {
         });
     }
 
+    /// Returns a function that lists the results of `convert` for the values of the field `name` that
+    /// one of `ordinals` has. If those outnumber the values, each value is converted only once.
+    pub fn convert_values<'a, T: Clone + 'a, F: Fn(&str) -> T + 'a>(
+        &'a self,
+        name: &str,
+        ordinals: &OrdinalSet,
+        convert: F,
+    ) -> impl Fn(u32) -> SmallVec<[T; 1]> + use<'a, T, F> {
+        let values = self.find_values(name);
+        let convert_index = move |index| convert(&String::from_utf8_lossy(&self.get_name(index)));
+        let converted: Option<Vec<T>> = (values.len() < ordinals.count_ordinals())
+            .then(|| values.clone().map(&convert_index).collect());
+        move |ordinal| {
+            let row = self.row_starts.get_range(ordinal).map(|next| self.rows.get_value(next));
+            let results =
+                row.filter(|index| values.contains(index)).map(|index| match &converted {
+                    Some(converted) => converted[(index - values.start) as usize].clone(),
+                    None => convert_index(index),
+                });
+            results.collect()
+        }
+    }
+
     /// Calls `visit` with an index of `field_names`, a value of that field, and the number of
     /// `ordinals` that have it, unless that is 0. The names must be distinct.
     pub fn count_values(

@@ -158,13 +158,13 @@ pub enum SyntaxProblem {
     #[error("more than {MAX_PROXIMITY_DEPTH} proximity operators are chained; join some with AND")]
     ProximityTooDeep,
     #[error(
-        "a range is ascending, has both ends and at most {MAX_QUERY_WORDS} values, as in \
-         `year:2018..2021`; otherwise put the text in quotes"
+        "a range ascends, as in `year:2018..2021`, and in a hold or a rule it has both ends and at \
+         most {MAX_QUERY_WORDS} values; otherwise put the text in quotes"
     )]
     InvalidRange,
     #[error(
-        "the ends of a range are whole numbers from 0, without separators; write `amt:1..10`, \
-         which includes `amt:1.5`, or put the text in quotes"
+        "the ends of this range must be whole numbers from 0, without separators; write \
+         `amt:1..10`, which includes `amt:1.5`, or put the text in quotes"
     )]
     InexactRange,
     #[error(

@@ -79,7 +79,8 @@ impl Excerpter {
 
     /// Whether a text with `indexed_words` can have a match.
     pub fn may_match(&self, indexed_words: &[String]) -> bool {
-        self.words.len() > MAX_SEARCHED_WORDS || self.words.iter().any(|word| word.is_among(indexed_words))
+        self.words.len() > MAX_SEARCHED_WORDS
+            || self.words.iter().any(|word| word.is_among(indexed_words))
     }
 
     /// Returns up to `max_count` disjoint passages of `text` that have a match, the best first. Each

@@ -40,6 +40,7 @@ pub use arguments::{check_query_argument, join_arguments, read_spaced_name};
 pub use check::{Check, Condition, DocumentText, PartMatches};
 pub use error::{AmbiguityKind, QueryError, SyntaxProblem};
 pub use excerpt::{Excerpter, format_opening};
+pub use existence::is_file_field;
 pub use grammar::Grammar;
 pub use highlight::{find_matches, split_spans};
 pub use hints::{QueryHint, list_hints};

@@ -3,6 +3,7 @@
 use std::ops::{Not, RangeInclusive};
 
 use super::check::Check;
+use crate::field_values::FieldTest;
 use crate::fields::is_date_field;
 use crate::fold::is_unspaced;
 use crate::term::{Term, is_extracted, is_range_term};
@@ -18,8 +19,8 @@ pub enum Query {
     Date(RangeInclusive<i32>),
     /// A condition on positions or dates. Where records decide it, the terms beside it select those.
     Check(Box<Check>),
-    /// It has a label of this field. Without a field, every document matches.
-    Exists(Option<Term>),
+    /// It has a label that passes this test. Without a test, every document matches.
+    Exists(Option<Box<FieldTest>>),
     /// Every part holds. Without parts, it is true.
     All(Vec<Query>),
     /// At least one part holds. Without parts, it is false.
@@ -111,7 +112,7 @@ impl Query {
     /// Whether this leaf, which is no term, can depend on the words or dates of a content.
     pub(crate) fn depends_on_text(&self) -> bool {
         match self {
-            Self::Exists(field) => field.as_deref().is_some_and(is_date_field),
+            Self::Exists(test) => test.as_ref().is_some_and(|test| is_date_field(&test.name)),
             _ => true,
         }
     }

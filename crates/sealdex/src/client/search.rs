@@ -9,7 +9,9 @@ use bytes::Bytes;
 use clap::Parser;
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use reqwest::{Method, RequestBuilder, Response};
-use sealdex_api::{Decompressor, HitPart, ReplyParser, ReplySummary, SearchBody, ZSTD_CODING};
+use sealdex_api::{
+    Decompressor, HitPart, ReplyParser, ReplySummary, SearchBody, SortKey, ZSTD_CODING,
+};
 use sealdex_text::query::{join_arguments, parse_query, read_spaced_name};
 
 use super::ConnectionArguments;
@@ -44,9 +46,9 @@ pub struct SearchArguments {
     /// Continue after the page that returned this cursor
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
-    /// Print the best matches or the newest documents first
-    #[arg(long, value_name = "KEY", value_parser = ["relevance", "date"])]
-    sort: Option<String>,
+    /// The order: relevance, date (newest first), or a label field such as amount:desc or amount:asc
+    #[arg(long, value_name = "KEY", value_parser = |key: &str| SortKey::try_from(key.to_owned()))]
+    sort: Option<SortKey>,
     /// Print each match with its labels and best passages [default: with --sort or --limit on a terminal]
     #[arg(long, alias = "excerpts")]
     hits: bool,
@@ -134,7 +136,7 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
         limit: arguments.limit.or(default_limit),
         cursor: arguments.cursor.map(|cursor| cursor.trim().to_owned()),
         count: arguments.no_count.then_some(false),
-        sort: arguments.sort.map(|key| serde_json::from_value(key.into())).transpose()?,
+        sort: arguments.sort,
         include: has_hits.then(|| vec![HitPart::Metadata, HitPart::Excerpts]),
         excerpt_count: arguments.excerpt_count,
         facets: Some(arguments.facets).filter(|fields| !fields.is_empty()),

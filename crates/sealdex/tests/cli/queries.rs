@@ -76,6 +76,7 @@ fn search_prints_hits_facets_and_fields() {
     let search =
         |arguments: &str| cluster.run_command(&format!("search {arguments}")).assert_success();
     assert_eq!(search("lease --sort relevance"), "best.txt\nother.txt\n");
+    assert_eq!(search("lease --sort client:desc"), "other.txt\nbest.txt\n");
     let hit = search("lease --sort relevance --hits --limit 1");
     assert!(hit.starts_with("best.txt\n  2020-01-02 · client:acme"), "{hit}");
     assert!(hit.contains("\n  [Lease] ") && !hit.contains(['\u{1b}', '\u{9b}']), "{hit:?}");

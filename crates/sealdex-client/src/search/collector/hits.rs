@@ -29,7 +29,7 @@ impl<K> Default for TopHits<K> {
     }
 }
 
-impl<K: Copy + Ord> TopHits<K> {
+impl<K: Clone + Ord> TopHits<K> {
     /// Selects the first `max_count` candidates of `sources`, each of which is in that order.
     pub fn from_sorted_sources(
         lookup_keys: &LookupKeys,
@@ -68,6 +68,6 @@ impl<K: Copy + Ord> TopHits<K> {
     }
 
     fn iter_hits(&self) -> impl Iterator<Item = (K, &str)> {
-        self.keys.iter().copied().zip(self.ids.iter())
+        self.keys.iter().cloned().zip(self.ids.iter())
     }
 }

@@ -4,6 +4,7 @@
 
 mod count;
 mod facets;
+mod field_order;
 mod hits;
 mod page;
 mod relevance;
@@ -13,6 +14,7 @@ use std::ops::Range;
 pub(super) use count::CountCollector;
 pub(super) use facets::FacetCollector;
 pub use facets::{FacetCount, FacetRequest, Facets};
+pub(super) use field_order::FieldOrderCollector;
 pub(super) use page::PageCollector;
 pub(super) use relevance::RelevanceCollector;
 
