@@ -53,10 +53,11 @@ fn range_after_a_quoted_name_lists_its_labels() {
 }
 
 #[test]
-fn invalid_range_after_a_quoted_name_is_refused() {
+fn invalid_range_after_a_quoted_name_is_refused_and_a_wide_one_in_a_rule() {
     for value in ["9..1", "1..", "1..999999", "1.5..10", "2002-08-01..2003"] {
         let range = format!("\"matter no\":{value}");
-        assert!(parse_query(&range).is_err(), "{range}");
+        let is_wide = ["1..", "1..999999", "1.5..10"].contains(&value);
+        assert_eq!(parse_query(&range).is_ok(), is_wide, "{range}");
         assert!(check_denied_keyword(&range).is_err(), "{range}");
         // A stored wall keeps hiding the literal label.
         let queries = parse_denied_keyword(&range, Grammar::V4).unwrap();
