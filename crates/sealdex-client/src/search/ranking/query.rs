@@ -6,6 +6,7 @@
 use foldhash::HashMap;
 use sealdex_scheme::keys::{KeywordDigest, LookupKeys};
 use sealdex_scheme::ranking::{MAX_RANKED_TERMS, RankedTerm};
+use sealdex_text::extract_words;
 use sealdex_text::query::{Pattern, Query};
 use sealdex_text::term::{can_be_word, is_internal, strip_title_tag};
 use smallvec::SmallVec;
@@ -98,6 +99,7 @@ impl RankedQuery {
                 iter_searched_parts(parts).for_each(|part| self.add_leaves(part, numbers));
             }
             Query::Any(parts) => parts.iter().for_each(|part| self.add_leaves(part, numbers)),
+            Query::Term(term) if is_spelling(term) => {}
             Query::Term(term) => terms.extend(create_term(term, false, false)),
             Query::Prefix(prefix) => terms.extend(create_term(prefix, true, false)),
             _ => get_pattern(query).into_iter().for_each(|pattern| {
@@ -139,10 +141,21 @@ impl RankedQuery {
     }
 }
 
+/// Whether `term` is the label or the compound that an operand spells, as `leas*`, `café` and
+/// `third-party` do. It has no frequency, and the operand's words stand beside it.
+fn is_spelling(term: &str) -> bool {
+    let word = strip_tag(term);
+    word.trim_start_matches('$').contains(|next: char| next.is_ascii_punctuation())
+        || !word.is_ascii() && !extract_words(word).iter().any(|extracted| extracted == word)
+}
+
+fn strip_tag(term: &str) -> &str {
+    &term[term.len() - strip_title_tag(term.as_bytes()).map_or(term.len(), <[u8]>::len)..]
+}
+
 /// A word of the file name or of a subject is ranked as that word of the text.
 fn create_term(term: &str, is_prefix: bool, is_alternative: bool) -> Option<RankedTerm> {
-    let word =
-        &term[term.len() - strip_title_tag(term.as_bytes()).map_or(term.len(), <[u8]>::len)..];
+    let word = strip_tag(term);
     (can_be_word(word) && !is_internal(word.as_bytes())).then(|| RankedTerm {
         words: [word.into()].into(),
         is_prefix: is_prefix && word.len() >= MIN_RANKED_PREFIX_BYTES,
