@@ -95,7 +95,8 @@ def record_queries(
 ) -> dict[tuple[str, str], list[Trace]]:
     """Returns the trace of each query, by form and mode."""
     traces = {}
-    with start_cluster(arguments.binary, {}) as cluster:
+    settings = {"resident_keyword_count": arguments.resident_keywords}
+    with start_cluster(arguments.binary, settings) as cluster:
         documents = [{"text": " ".join(words)} for words in passages]
         cluster.import_segments(documents, arguments.segments)
         for form, texts in queries.items():
@@ -211,6 +212,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("corpus", type=Path, help="a JSONL file with a `text` on each line")
     parser.add_argument("--segment-format", type=int, choices=[6, 7], default=7)
     parser.add_argument("--segments", type=int, default=16)
+    parser.add_argument("--resident-keywords", type=int, default=4096)
     parser.add_argument("--forms", nargs="+", choices=FORMS, default=list(FORMS))
     parser.add_argument("--modes", nargs="+", choices=MODES, default=list(MODES))
     parser.add_argument("--searches", type=int, default=30_000)

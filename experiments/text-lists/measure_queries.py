@@ -126,7 +126,9 @@ class Cluster:
 def count_text_bytes(segment: Path) -> float:
     """Return the size of the text blocks with their checksums, from the header."""
     with segment.open("rb") as file:
-        return int.from_bytes(file.read(56)[-4:], "little") * 256 * 64 / 60
+        header = file.read(52)
+    block_bytes = 256 * 64 / 60 if header[8] == 8 else 512
+    return int.from_bytes(header[-4:], "little") * block_bytes
 
 
 def load_documents(cluster: Cluster, directory: Path, arguments: argparse.Namespace) -> None:
