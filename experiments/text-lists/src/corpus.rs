@@ -52,8 +52,6 @@ impl Document {
 
 pub struct Corpus {
     pub documents: Vec<Document>,
-    /// Without it, the segment has only the keywords.
-    pub has_text: bool,
 }
 
 impl Corpus {
@@ -65,7 +63,7 @@ impl Corpus {
         {
             documents.par_extend(batch.par_iter().map(|line| Document::parse_line(line)));
         }
-        Self { documents, has_text: true }
+        Self { documents }
     }
 
     pub fn count_tokens(&self) -> usize {
@@ -84,6 +82,6 @@ impl SegmentSource for Corpus {
 
     fn get_text(&self, ordinal: u32) -> Option<SourceText<'_>> {
         let Document { word_count, ref stream, .. } = self.documents[ordinal as usize];
-        self.has_text.then(|| SourceText { word_count, stream, ..SourceText::default() })
+        Some(SourceText { word_count, stream, ..SourceText::default() })
     }
 }

@@ -32,13 +32,11 @@ struct Arguments {
     /// The resident set is that of a collection of 2 to this power of such segments.
     #[arg(long, default_value_t = 0)]
     depth: u8,
-    /// Builds without text lists. Their cost is the difference.
-    #[arg(long)]
-    no_text: bool,
     /// Holds the long lists during the build.
     #[arg(long)]
     spill_directory: Option<PathBuf>,
-    /// The queries of each form. With any, the file is kept in memory.
+    /// The queries of each form. They come from as many documents that are not indexed.
+    /// With any, the file is kept in memory.
     #[arg(long, default_value_t = 0)]
     queries: usize,
     /// Selects the master key, and so the padding.
@@ -63,8 +61,10 @@ impl Write for FileStart {
 fn main() {
     let arguments = Arguments::parse();
     let input = BufReader::new(File::open(&arguments.corpus).expect("the corpus exists"));
-    let corpus =
-        Corpus { has_text: !arguments.no_text, ..Corpus::read_lines(input, arguments.documents) };
+    let mut corpus = Corpus::read_lines(input, arguments.documents);
+    // Queries come from other documents than the segment's, as they do for all segments but one.
+    let indexed_count = corpus.documents.len() - arguments.queries;
+    let held_out = corpus.documents.split_off(indexed_count);
     let token_count = corpus.count_tokens() as f64;
     let keys = &Keys::new(&MasterKey::from_bytes([arguments.key; 32]), [0; 16]);
     let spill =
@@ -107,6 +107,6 @@ fn main() {
             "directory: {} bytes a document",
             directory.unwrap().len() / corpus.documents.len()
         );
-        queries::print_costs(&searcher, &corpus, arguments.queries);
+        queries::print_costs(&searcher, &held_out);
     }
 }

@@ -7,7 +7,7 @@ use sealdex_scheme::search::InProcessSearcher;
 use sealdex_scheme::segment::{TextQuery, TextSearch};
 use sealdex_text::query::{Condition, Query, parse_query};
 
-use crate::corpus::Corpus;
+use crate::corpus::Document;
 use crate::usage::read_cpu_seconds;
 
 const COLLECTION_DOCUMENTS: f64 = 1e8;
@@ -78,8 +78,8 @@ fn draw_query(rng: &mut StdRng, form: &str, texts: [Vec<&str>; 2]) -> Option<Str
     })
 }
 
-pub fn print_costs(searcher: &Searcher, corpus: &Corpus, query_count: usize) {
-    let segment_count = COLLECTION_DOCUMENTS / corpus.documents.len() as f64;
+pub fn print_costs(searcher: &Searcher, documents: &[Document]) {
+    let segment_count = COLLECTION_DOCUMENTS / f64::from(searcher.index.document_count());
     println!(
         "form: count in this segment, mean and p99 | calculated page in {segment_count:.0} segments"
     );
@@ -96,20 +96,17 @@ pub fn print_costs(searcher: &Searcher, corpus: &Corpus, query_count: usize) {
     for form in forms {
         let rng = &mut StdRng::seed_from_u64(1);
         let costs = std::iter::repeat_with(|| {
-            let texts = [(); 2].map(|()| corpus.documents.choose(rng).unwrap().list_tokens());
+            let texts = [(); 2].map(|()| documents.choose(rng).unwrap().list_tokens());
             count_matches(searcher, &draw_query(rng, form, texts)?)
         });
-        let costs = Vec::from_iter(costs.flatten().take(query_count));
+        let costs = Vec::from_iter(costs.flatten().take(documents.len()));
         let summarize = |get_value: &dyn Fn(&Cost) -> f64| {
             let mut values = Vec::from_iter(costs.iter().map(get_value));
             values.sort_by(f64::total_cmp);
             let mean = values.iter().sum::<f64>() / values.len() as f64;
             format!("{mean:.2} {:.1}", values[values.len() * 99 / 100])
         };
-        // The query was drawn from one document, which other segments lack.
-        let own_count = f64::from(!form.starts_with("unrelated"));
-        let get_share =
-            |cost: &Cost| (PAGE_MATCHES / (cost.match_count - own_count)).min(segment_count);
+        let get_share = |cost: &Cost| (PAGE_MATCHES / cost.match_count).min(segment_count);
         println!(
             "{form}: KB {}, ms {}, rounds {}, matches {} | KB {}, ms {}",
             summarize(&|cost| (cost.lookup_bytes + cost.list_bytes) / 1e3),

@@ -415,6 +415,18 @@ fn lists_in_a_temporary_file_give_the_same_matches() {
 }
 
 #[test]
+fn prefix_of_resident_words_reads_no_list_and_has_the_estimate_of_an_absent_one() {
+    let searcher = &Texts::new(vec!["court courts".to_owned(); 8000]).open_searcher(1, 1000);
+    for (prefix, expected_count) in [("cou", 8000), ("cow", 0)] {
+        let (search, queries) =
+            (&mut TextSearch::new(1, 8000), [TextQuery::from_prefix(&prefix.into())]);
+        assert_eq!(run_rounds(searcher, search, &queries, 0..8000, usize::MAX).len(), 1);
+        assert_eq!(search.get_matches(0).count_ordinals(), expected_count);
+        assert_eq!(search.estimate_bytes(), 1000);
+    }
+}
+
+#[test]
 fn damaged_or_misplaced_block_is_reported_by_the_server() {
     let file = Texts::new(["a short text".into()]).open_searcher(1, 1).segment.get_ref().clone();
     let region = Layout::new(Segment::open(&file).unwrap().header()).text_blocks;

@@ -22,7 +22,7 @@ use super::names::{
     ListKind, MAX_PHRASE_WORDS, STEM_LENGTHS, TextCiphers, WELL_FORMED, get_prefix,
 };
 use super::partition::{Coding, ListFormat};
-use super::resident_lists::ResidentLists;
+use super::resident_lists::{MIN_RESIDENT_PREFIX_CHARACTERS, ResidentLists};
 use crate::keys::{Keys, KeywordDigest};
 use crate::ordinals::OrdinalSet;
 use crate::resident::ResidentIndex;
@@ -208,13 +208,16 @@ impl TextIndex {
     }
 
     /// Returns the documents of the resident words that the stored lists of `prefix` omit.
+    ///
+    /// Their union takes time, so it counts as the read of a bitmap, whatever the words are. A count
+    /// in many segments then leaves the interactive lane, and servers learn nothing from its steps.
     pub(super) fn find_resident_documents(&self, prefix: &str) -> Option<List> {
-        let words = self.directory.resident_words.iter_omitted_words(prefix);
-        let words: Arc<[_]> =
-            words.map(|word| self.ciphers.keys.digest_keyword(word.as_bytes())).collect();
-        (!words.is_empty()).then(|| List {
+        get_prefix(prefix, MIN_RESIDENT_PREFIX_CHARACTERS)?;
+        let words = self.directory.resident_words.iter_words(prefix);
+        let words = words.map(|word| self.ciphers.keys.digest_keyword(word.as_bytes())).collect();
+        Some(List {
             format: ListFormat::new(self.directory.document_count, 0),
-            padded_bytes: 0,
+            padded_bytes: (self.directory.document_count / u8::BITS) as usize,
             source: ListSource::Resident(self.resident_lists.clone(), words),
             coding: ListCoding::Gaps,
         })

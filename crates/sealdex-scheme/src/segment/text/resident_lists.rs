@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::names::WELL_FORMED;
 use crate::keys::KeywordDigest;
-use crate::ordinals::{OrdinalSet, OrdinalUnion};
+use crate::ordinals::OrdinalUnion;
 use crate::resident::ResidentIndex;
 
 /// The list of a prefix with at least this many characters omits the [`ResidentWords`]. A shorter
@@ -28,18 +28,13 @@ impl ResidentWords {
         self.ends.push(self.texts.len() as u32);
     }
 
-    /// Iterates over the words that the stored lists of `prefix` omit.
-    pub(super) fn iter_omitted_words<'a>(
-        &'a self,
-        prefix: &'a str,
-    ) -> impl Iterator<Item = &'a str> {
+    /// Iterates over the words that start with `prefix`.
+    pub(super) fn iter_words<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a str> {
         let get_word = |index: usize| {
             let start = index.checked_sub(1).map_or(0, |previous| self.ends[previous]);
             &self.texts[start as usize..self.ends[index] as usize]
         };
-        let is_omitted = prefix.chars().count() >= MIN_RESIDENT_PREFIX_CHARACTERS;
-        let mut indexes = 0..usize::from(is_omitted) * self.ends.len();
-        let end = indexes.end;
+        let mut indexes = 0..self.ends.len();
         while !indexes.is_empty() {
             let middle = indexes.start.midpoint(indexes.end);
             indexes = if get_word(middle) < prefix {
@@ -48,7 +43,9 @@ impl ResidentWords {
                 indexes.start..middle
             };
         }
-        (indexes.start..end).map(get_word).take_while(move |word| word.starts_with(prefix))
+        (indexes.start..self.ends.len())
+            .map(get_word)
+            .take_while(move |word| word.starts_with(prefix))
     }
 }
 
@@ -73,7 +70,7 @@ impl ResidentLists {
                 &self.index.get_list(word).expect(WELL_FORMED).decode_ordinals(document_count),
             );
         }
-        let union: OrdinalSet = union.into_set();
+        let union = union.into_set();
         for range in ranges {
             output.extend(union.iter_from(range.start).take_while(|&ordinal| ordinal < range.end));
         }
