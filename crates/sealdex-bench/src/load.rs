@@ -227,12 +227,11 @@ impl LoadReport {
         let (usage, document_count) = (&self.usage, self.imported_documents as f64);
         println!(
             "load: {document_count} documents in {:.1} s ({:.0}/s), then {:.1} s of merges; \
-             {:.0} documents per gateway CPU-second, {:.0} with the servers' time",
+             {:.0} documents per gateway CPU-second",
             self.import_seconds,
             document_count / self.import_seconds,
             self.merge_wait_seconds,
             document_count / usage.sum_gateway_cpu_seconds(),
-            document_count / (usage.sum_gateway_cpu_seconds() + usage.sum_server_cpu_seconds()),
         );
         print_usage(usage, self.import_seconds + self.merge_wait_seconds);
         println!(
@@ -240,12 +239,15 @@ impl LoadReport {
             usage.size.index_bytes as f64 / usage.size.pair_count as f64,
             usage.disk_bytes as f64 / usage.size.pair_count as f64,
         );
-        let total_count = f64::from(self.corpus.document_count);
-        println!(
-            "  bytes a document: {:.0} in one copy of the index, {:.0} on all disks",
-            usage.size.index_bytes as f64 / total_count,
-            usage.disk_bytes as f64 / total_count,
-        );
+        // The servers' time and disks are shared with the other partitions.
+        if self.imported_documents == self.corpus.document_count as usize {
+            println!(
+                "  each document: {:.0} µs of CPU time in all processes, {:.0} bytes on all disks",
+                1e6 * (usage.sum_gateway_cpu_seconds() + usage.sum_server_cpu_seconds())
+                    / document_count,
+                usage.disk_bytes as f64 / document_count,
+            );
+        }
     }
 }
 

@@ -54,10 +54,12 @@ fn text_mix_checks_and_reports_every_class() {
 fn archive_mix_checks_and_reports_every_class() {
     let cluster = Cluster::start(1);
     cluster.run_command("bench load --archive --documents 4000").assert_success();
-    let options = "--mix archive --positional-fraction 0.4 --rate 100 --update-rate 20";
+    let options = "--mix archive --positional-fraction 0.4 --ranked-fraction 0.25 --rate 100 --update-rate 20";
     let step = run_step(&cluster, options);
     assert!(step["search_cost"]["percent_on_servers"].is_number(), "{}", step["search_cost"]);
-    for class in ["matter", "client", "unlabeled", "phrase", "prefix", "proximity", "update"] {
+    for class in
+        ["matter", "client", "unlabeled", "ranked", "phrase", "prefix", "proximity", "update"]
+    {
         assert!(step["measurements"]["latencies"][class].is_object(), "{class}");
     }
 }
