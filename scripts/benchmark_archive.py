@@ -50,7 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option(
         "--attach",
         action="store_true",
-        help=f"search the loaded cluster of SEALDEX_URL. --report-directory has {IMPORT_REPORT_NAME}",
+        help=f"search the cluster of SEALDEX_URL. --report-directory has its {IMPORT_REPORT_NAME}",
     )
     return parser.parse_args()
 

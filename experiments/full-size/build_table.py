@@ -89,12 +89,16 @@ def build_rows(plan: dict[str, Any], samples: dict[str, list[Sample]]) -> list[l
         ends = dict.fromkeys(names, end)
         times, cutoff, description = [""] * 3, end, ""
         if counter := phase.get("counter"):
-            ends = {name: find_finish_time(samples[name], counter, starts[name], end) for name in names}
+            ends = {
+                name: find_finish_time(samples[name], counter, starts[name], end) for name in names
+            }
             ordered = sorted(ends.values())
             # Of 8 machines, 7 count as 90%: otherwise the long tail would always be empty.
             quantiles = [ordered[max(0, math.floor(len(names) * q) - 1)] for q in (0.5, 0.9, 1)]
             times, cutoff = [f"{time - origin:.0f}" for time in quantiles], quantiles[1]
-            spans = {name: Span.from_samples(samples[name], starts[name], ends[name]) for name in names}
+            spans = {
+                name: Span.from_samples(samples[name], starts[name], ends[name]) for name in names
+            }
             description = describe_last_machine(spans, counter)
         finish_times[phase["name"]] = ends
         active = [Span.from_samples(samples[n], starts[n], min(ends[n], cutoff)) for n in names]

@@ -24,7 +24,9 @@ METRICS_INTERVAL_SECONDS = 5
 def read_machine_counters(interface: str, data_directory: Path) -> dict[str, float]:
     """Return the CPU, pressure, disk and network counters of the whole machine."""
     ticks = Path("/proc/stat").read_text().split()[1:]
-    counters = {f"cpu_{state}": int(ticks[i]) / TICKS_PER_SECOND for i, state in enumerate(CPU_STATES)}
+    counters = {
+        f"cpu_{state}": int(ticks[i]) / TICKS_PER_SECOND for i, state in enumerate(CPU_STATES)
+    }
     for path in Path("/proc/pressure").glob("*"):
         microseconds = re.findall(r"total=(\d+)", path.read_text())[0]
         counters[f"pressure_{path.name}"] = round(int(microseconds) / 1e6, 3)
@@ -66,7 +68,7 @@ class ProcessCounters:
         return seconds | {"memory_bytes": memory_bytes}
 
     def add_ticks(self, path: Path, counter: str | None) -> None:
-        """Add the new ticks in the stat file `path` to `counter`, or to that of its thread's name."""
+        """Add the new ticks in the stat file `path` to `counter`, or to its thread name's."""
         name, _, rest = path.read_text().partition("(")[2].rpartition(")")
         ticks = sum(map(int, rest.split()[11:13]))
         if increase := ticks - self.previous_ticks.get(path, 0):
@@ -97,7 +99,9 @@ def main() -> None:
     parser.add_argument("--interface", required=True, help="network interface of the cluster")
     parser.add_argument("--data-directory", type=Path, required=True)
     parser.add_argument("--process-name", default="sealdex")
-    parser.add_argument("--gateway-url", help="needs SEALDEX_API_KEY, and SEALDEX_CA_FILE for HTTPS")
+    parser.add_argument(
+        "--gateway-url", help="needs SEALDEX_API_KEY, and SEALDEX_CA_FILE for HTTPS"
+    )
     arguments = parser.parse_args()
     metrics: dict[str, float] = {}
     if url := arguments.gateway_url:
