@@ -103,7 +103,7 @@ pub use search::{
     SearchResults, SortOrder, TraceMessage,
 };
 pub use settings::{Setting, SettingsSnapshot};
-pub use status::{ClusterStatus, PendingRepairs, ServerSummary};
+pub use status::{ClusterStatus, ContentStatus, PendingRepairs, ServerSummary};
 pub use tombstones::Tombstone;
 pub use update::{Condition, LabelChange, MatchChange, QueryUpdate, Relabeled, VersionSet};
 pub use verify::VerifyReport;

@@ -9,7 +9,7 @@ use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response, ServerStatus};
-use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::state::{ClusterState, PackTable};
 use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{ObjectId, ServerId};
 use sealdex_storage::repair_plan;
@@ -54,6 +54,8 @@ pub struct ClusterStatus {
     pub object_count: usize,
     /// Their bytes before erasure coding.
     pub object_bytes: u64,
+    /// The packs among those objects.
+    pub contents: ContentStatus,
     /// How many of the servers without a `fault` can still be destroyed without loss of data or majority.
     pub tolerated_server_losses: usize,
     /// Whether searches would continue without any one zone. `None` if no server has a zone.
@@ -88,6 +90,35 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerSummary>,
     /// The gateway certificates that have been used or revoked.
     pub gateways: Vec<GatewaySummary>,
+}
+
+/// The compressed contents, before erasure coding.
+#[derive(Clone, Debug, Serialize)]
+pub struct ContentStatus {
+    /// Objects that hold them.
+    pub pack_count: usize,
+    /// Bytes of live and dead contents.
+    pub stored_bytes: u64,
+    /// Bytes of deleted contents that the last collection has left.
+    pub dead_bytes: u64,
+    /// Bytes that were ever uploaded.
+    pub uploaded_bytes: u64,
+    /// How often such a byte has been written, on average. It is 1 before any is copied.
+    pub write_amplification: f64,
+}
+
+impl ContentStatus {
+    fn new(packs: &PackTable, dead_bytes: u64) -> Self {
+        let stored_bytes = packs.iter_packs().map(|pack| pack.content_bytes).sum();
+        Self {
+            pack_count: packs.iter_packs().count(),
+            stored_bytes,
+            dead_bytes: dead_bytes.min(stored_bytes),
+            uploaded_bytes: packs.uploaded_bytes,
+            write_amplification: 1.0
+                + packs.copied_bytes as f64 / packs.uploaded_bytes.max(1) as f64,
+        }
+    }
 }
 
 /// Files that have too few copies or are on the wrong servers.
@@ -161,6 +192,8 @@ impl Client {
                 // During an outage the snapshot can be busy for long.
                 Err(_) => (None, cluster.read_state(|state| state.tail.len())),
             };
+        let packs = cluster.read_state(|state| state.added.packs.clone());
+        let contents = ContentStatus::new(&packs, self.0.indexer.count_dead_bytes());
         let membership = cluster.get_membership();
         let members = membership.members.iter();
         let statuses = join_all(members.clone().map(|member| self.fetch_status(member)));
@@ -226,6 +259,7 @@ impl Client {
                 index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
                 object_count: state.objects.count_objects(),
                 object_bytes: state.objects.count_bytes(),
+                contents,
                 tolerated_server_losses: losses.count_tolerated_losses(None).unwrap_or(0),
                 tolerates_zone_loss: losses.check_zone_losses(),
                 membership_change_pending: membership.is_changing()

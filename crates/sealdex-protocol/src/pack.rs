@@ -94,8 +94,18 @@ impl ContentUploads {
 pub struct PackReplacement {
     /// The command closes it.
     pub session: SessionId,
-    /// The object of the new pack, which gets the claimed interval.
-    pub output: Upload,
+    /// The object of the new pack, which gets the claimed interval. `None` if no address is live.
+    pub output: Option<Upload>,
     /// See [`Pack::has_directory`].
     pub has_directory: bool,
+    /// `None` if the new pack has every address of the old ones.
+    pub collection: Option<Collection>,
+}
+
+/// A gateway's statement that it has omitted only addresses that were dead at `mark_index`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Collection {
+    pub mark_index: u64,
+    /// The [`Pack::content_bytes`] of the new pack.
+    pub live_bytes: u64,
 }

@@ -27,8 +27,8 @@ pub use log::{
     WaitingServer, read_member_file,
 };
 pub use proposal::{
-    FencedProposal, Maintenance, PURGE_TIME_SETTING, REFUSALS_SETTING, RESIDENT_SET_SETTING,
-    Reorganization,
+    COLLECTION_SETTING, FencedProposal, Maintenance, PURGE_TIME_SETTING, REFUSALS_SETTING,
+    RESIDENT_SET_SETTING, Reorganization,
 };
 pub use servers::{
     Assignment, Extent, Extents, Fanout, Layouts, ObjectWriter, Payload, SegmentIndexes,

@@ -24,6 +24,8 @@ pub const REFUSALS_SETTING: &str = "refused-updates";
 pub const PURGE_TIME_SETTING: &str = "purge-time";
 /// The setting that lists the keywords whose lists new segments leave to the clients.
 pub const RESIDENT_SET_SETTING: &str = "resident-set";
+/// Holds when the last periodic collection of packs began, and the dead bytes that remain.
+pub const COLLECTION_SETTING: &str = "collection";
 
 /// A command that is harmless however late it applies. See the [`Command`] of the same name.
 pub enum Maintenance {
@@ -48,6 +50,11 @@ pub enum Maintenance {
     },
     /// Writes [`REFUSALS_SETTING`].
     RecordRefusals {
+        expected_version: u64,
+        value: Envelope,
+    },
+    /// Writes [`COLLECTION_SETTING`].
+    RecordCollection {
         expected_version: u64,
         value: Envelope,
     },
@@ -135,6 +142,9 @@ impl FencedProposal {
             }
             Maintenance::RecordRefusals { expected_version, value } => {
                 Command::PutSetting { name: REFUSALS_SETTING.into(), expected_version, value }
+            }
+            Maintenance::RecordCollection { expected_version, value } => {
+                Command::PutSetting { name: COLLECTION_SETTING.into(), expected_version, value }
             }
             Maintenance::RecordPurgeTime { expected_version, value } => {
                 Command::PutSetting { name: PURGE_TIME_SETTING.into(), expected_version, value }

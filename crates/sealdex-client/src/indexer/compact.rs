@@ -6,12 +6,15 @@ use foldhash::HashSet;
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::Task;
+use sealdex_protocol::pack::Address;
+use sealdex_protocol::state::{ClusterState, Session};
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_replica::Maintenance;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Indexer, MergePlan};
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_concurrently};
+use crate::packs::CollectionScope;
 use crate::snapshot::CatalogView;
 use crate::{Client, Result};
 
@@ -31,12 +34,14 @@ impl Client {
         let indexer = &self.0.indexer;
         self.seal().await?;
         self.synchronize().await?;
-        let version = self.0.cluster.read_state(|state| state.catalog.version);
+        let (index, version) =
+            self.0.cluster.read_state(|state| (state.index, state.catalog.version));
         let uploads = indexer.list_sessions(|task| *task == Task::Upload);
         let upload_deadline = Instant::now() + UPLOAD_SESSION_TIMEOUT;
         let (objects, ()) =
             tokio::try_join!(indexer.list_objects_after_merges(), indexer.merge_shards(version))?;
         self.remove_objects(objects, version).await?;
+        indexer.end_pack_sessions(index).await?;
         // A retry that was deduplicated leaves its copy of a content in a shared session. A session
         // that outlasts the deadline belongs to a single upload that is still running.
         for session in uploads {
@@ -44,6 +49,8 @@ impl Client {
                 .await
                 .unwrap_or(Ok(()))?;
         }
+        indexer.end_pack_sessions(index).await?;
+        indexer.collect_contents(CollectionScope::All, None).await?;
         // A server keeps what a repair has copied until its session ends, even if it was replaced.
         for session in indexer.list_sessions(|task| *task == Task::Repair) {
             indexer.wait_for_session_end(session).await?;
@@ -175,16 +182,34 @@ impl Indexer {
         });
     }
 
-    /// Ends the current sessions that keep replaced objects in the catalog. Writers retry under a
-    /// new session, but a scan cannot, so it is waited for.
+    /// Ends the current sessions that keep replaced objects in the catalog.
     async fn release_pinned_objects(&self) -> Result<()> {
+        self.end_sessions(|_, _, session| !session.pinned_objects.is_empty()).await
+    }
+
+    /// Ends the sessions up to `index` that have added a pack, because it is not collected before.
+    async fn end_pack_sessions(&self, index: u64) -> Result<()> {
+        self.end_sessions(|state, id, session| {
+            let addresses = Address::from_session(id)..Address::from_session(SessionId(id.0 + 1));
+            id.0 <= index
+                && session.task.can_upload_contents()
+                && state.added.packs.iter_overlapping(addresses).next().is_some()
+        })
+        .await
+    }
+
+    /// Writers retry under a new session, but a scan or an import cannot, so it is waited for.
+    async fn end_sessions(
+        &self,
+        is_selected: impl Fn(&ClusterState, SessionId, &Session) -> bool,
+    ) -> Result<()> {
         let cluster = &self.cluster;
-        let pinning = cluster.read_state(|state| {
+        let selected = cluster.read_state(|state| {
             let sessions =
-                state.sessions.iter().filter(|(_, open)| !open.pinned_objects.is_empty());
+                state.sessions.iter().filter(|(id, open)| is_selected(state, **id, open));
             Vec::from_iter(sessions.map(|(&id, open)| (id, open.task == Task::Upload)))
         });
-        for (session, is_upload) in pinning {
+        for (session, is_upload) in selected {
             if is_upload {
                 _ = cluster.propose_command(Maintenance::CloseSession(session)).await?;
             }

@@ -4,10 +4,12 @@
 //! compare-and-swap in [`publish`].
 
 mod build;
+mod collection;
 mod compact;
 mod footprint;
 mod import;
 mod last_seal;
+mod marking;
 mod merge_passes;
 mod packing;
 mod policy;
@@ -87,6 +89,7 @@ impl Indexer {
             let context = &indexer.cluster.context;
             context.spawn_task_on(get_bulk_runtime(), indexer.clone().run_reencryption());
             context.spawn_task_on(get_bulk_runtime(), indexer.clone().run_packing());
+            context.spawn_task_on(get_bulk_runtime(), indexer.clone().run_periodic_collection());
         }
         Ok(indexer)
     }

@@ -13,7 +13,7 @@ use crate::Result;
 use crate::packs::{plan_packing, rewrite_packs};
 
 const PACKING_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_REWRITES: usize = 2;
+pub(super) const MAX_CONCURRENT_REWRITES: usize = 2;
 
 impl Indexer {
     pub(super) async fn run_packing(self: Arc<Self>) {
@@ -26,10 +26,10 @@ impl Indexer {
     }
 
     pub async fn pack_small_uploads(&self) -> Result<()> {
-        let (packs, sessions) = self.cluster.read_state(|state| {
-            (state.added.packs.clone(), Vec::from_iter(state.iter_content_sessions()))
-        });
-        self.rewrite_intervals(plan_packing(packs.iter_packs(), &sessions)).await
+        let (packs, boundaries) = self
+            .cluster
+            .read_state(|state| (state.added.packs.clone(), state.list_pack_boundaries()));
+        self.rewrite_intervals(plan_packing(packs.iter_packs(), &boundaries)).await
     }
 
     /// Replaces the packs of each of `intervals` with one, unless another client is first. One
@@ -41,7 +41,7 @@ impl Indexer {
             if self.cluster.read_state(|state| state.check_repack_claim(&interval)).is_err() {
                 return Ok(());
             }
-            self.watch_task("repack", rewrite_packs(&self.cluster, interval)).await.map(drop)
+            self.watch_task("repack", rewrite_packs(&self.cluster, interval, None)).await.map(drop)
         }));
         let results = stream::iter(rewrites).buffer_unordered(MAX_CONCURRENT_REWRITES);
         results.collect::<Vec<_>>().await.into_iter().collect()

@@ -23,7 +23,7 @@ use crate::cluster::{
 };
 use crate::containers::ContainerVersions;
 use crate::holds::ImportHoldCheck;
-use crate::packs::check_uploads;
+use crate::packs::check_addresses;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{DateStamp, encode_run_identity, find_ordinals};
 
@@ -82,7 +82,11 @@ impl Indexer {
         let (mut superseded, mut failure_count) = (HashMap::default(), 0);
         let mut hold_check = ImportHoldCheck::default();
         let imported_records = &pending.list_imported_records();
-        check_uploads(imported_records.iter().map(|new| &new.record), &pending.contents)?;
+        check_addresses(
+            imported_records.iter().map(|new| &new.record),
+            &pending.contents,
+            &Default::default(),
+        )?;
         loop {
             let catalog = self.load_latest_catalog().await?;
             let holds = pending.import.as_ref().map(|(job, _)| job.load_holds()).transpose()?;

@@ -45,12 +45,14 @@ impl Client {
 
     /// Returns `false` once no record has a released content, so that no later one can have any.
     async fn vacate_replaced_objects(&self) -> Result<bool> {
+        // While a scan keeps a replaced object, a client with an earlier catalog can refer to it.
+        let has_scan = self.0.cluster.read_state(|state| state.has_task(&Task::Scan));
         let snapshot = self.0.snapshots.lock_snapshot().await?;
         let extents = snapshot.tail.iter_records().flat_map(|next| next.get_content_extents().0);
         let mut objects = HashSet::from_iter(extents.map(|extent| extent.object));
         let runs = &snapshot.catalog.runs;
         if objects.is_empty() {
-            return Ok(runs.iter().any(RunView::may_have_unpacked_contents));
+            return Ok(has_scan || runs.iter().any(RunView::may_have_unpacked_contents));
         }
         // The merge of such a run is due, and usually suffices.
         let kept = runs.iter().flat_map(|view| &view.run.descriptor.objects);

@@ -3,6 +3,7 @@
 mod directory;
 mod encoding;
 mod inline_contents;
+mod live_set;
 mod migration;
 mod policy;
 mod reader;
@@ -13,9 +14,10 @@ mod writer;
 
 pub(crate) use encoding::{FRAME_BYTES, PackedContent};
 pub(crate) use inline_contents::InlineContents;
-pub(crate) use policy::plan_packing;
+pub(crate) use live_set::{LiveSet, LiveSetBuilder};
+pub(crate) use policy::{CollectionScope, plan_collection, plan_packing};
 pub(crate) use reader::PackReader;
-pub(crate) use record_uploads::{check_uploads, select_uploads};
+pub(crate) use record_uploads::{check_addresses, select_uploads};
 pub(crate) use repacking::rewrite_packs;
 pub(crate) use uploaded::Uploaded;
 pub(crate) use writer::PackWriter;

@@ -1,10 +1,12 @@
 //! A run as a client sees it: its descriptor, its records, its table and its index.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use sealdex_protocol::catalog::Run;
+use sealdex_protocol::pack::Address;
 use sealdex_protocol::{RunId, Shard, codec};
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
@@ -17,6 +19,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::content_table::decode_live_addresses;
 use super::date_stamps::DateStamp;
 use super::keystream::Keystream;
 use super::row_table::RowTable;
@@ -265,7 +268,21 @@ impl RunView {
     /// Whether a merge has yet to move the run's contents into packs. Until then its objects may
     /// hold deleted contents.
     pub fn may_have_unpacked_contents(&self) -> bool {
-        self.descriptor.has_unpacked_contents || self.descriptor.content_table.is_none()
+        self.descriptor.has_unpacked_contents || !self.has_content_table()
+    }
+
+    pub fn has_content_table(&self) -> bool {
+        self.descriptor.content_table.is_some()
+    }
+
+    /// Returns the addresses of the documents that no seal or import has deleted.
+    pub async fn read_live_addresses(&self, cluster: &Cluster) -> Result<Vec<Range<Address>>> {
+        let extents = self.descriptor.content_table.as_ref().ok_or_else(|| Error::Unavailable {
+            reason: format!("run {} has a released format, which a merge rewrites", self.run.id),
+        })?;
+        let table = cluster.servers.read_extents_with(extents, &self.layouts, Lane::Bulk).await?;
+        let deleted = self.deleted.clone();
+        run_blocking(16 * table.len(), move || decode_live_addresses(&table, &deleted)).await?
     }
 
     /// Returns `None` until the index is loaded, and for an outdated run.

@@ -8,8 +8,10 @@ use sealdex_protocol::command::{Command, Task, Update};
 use sealdex_protocol::limits::OBJECT_BYTES;
 use sealdex_scheme::keys::Purpose;
 
+use super::collection::{check_all_contents, find_stored_keys, get_content_keys, run_until_crash};
 use super::contents::{create_bytes, create_file};
-use super::packs::get_pack_object;
+use super::key_rotation::{connect_with_keys, finish_rotation};
+use super::packs::{add_label, create_content, create_unique_file, get_pack_object};
 use super::*;
 use crate::cluster::{ObjectWriter, Payload};
 use crate::record::{ContentLocation, Record};
@@ -207,7 +209,10 @@ async fn migration_keeps_versions_and_reads_in_progress() {
     for (before, expected) in earlier.iter().zip([large, small]) {
         let after = client.get_document(&before.id).await.unwrap().unwrap();
         assert_eq!(after.get_version(), before.get_version());
-        assert_eq!(after.compute_version_hash(), before.compute_version_hash());
+        // The merge upgrades the other record.
+        assert!(
+            after.id != "large" || after.compute_version_hash() == before.compute_version_hash()
+        );
         assert!(read_bytes(&client, &after).await == expected);
         assert!(read_bytes(&client, before).await == expected);
     }
@@ -237,4 +242,61 @@ async fn matched_versions_outlive_their_deletion_and_a_merge() {
         assert!(read_bytes(&client, &document).await == expected.as_bytes());
     }
     wait_until(async || !has_object(&client, object)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn migration_and_rotation_survive_crashes_during_label_changes_and_a_backup() {
+    let servers = InProcessCluster::start(1).await;
+    let connect = async || connect_with_keys(&servers, &[1, 2]).await.unwrap();
+    let client = connect().await;
+    for ids in [["a", "b"], ["c", "d"]] {
+        let records = ids.map(|id| Record::encode(&create_unique_file(id, 3000)).unwrap());
+        store_unpacked(&client, records.into()).await;
+    }
+    let version = client.get_document("c").await.unwrap().unwrap().get_version();
+    let backup: Vec<_> = client.scan_documents().try_collect().await.unwrap();
+    let check_documents = async |label_count: usize| {
+        add_label(&client, "a", &format!("review:{label_count}")).await;
+        client.0.indexer.purge_servers().await.unwrap();
+        assert_eq!(check_all_contents(&client).await, "a b c d");
+        assert_eq!(client.get_document("c").await.unwrap().unwrap().get_version(), version);
+        let relabeled = client.get_document("a").await.unwrap().unwrap();
+        assert_eq!(relabeled.keywords.len(), 1 + label_count);
+    };
+    let migrate = async |worker: &Client| {
+        worker.seal().await.unwrap();
+        worker.0.indexer.merge_runs(&plan_full_merge(worker, 0).await).await.unwrap();
+    };
+    let mut label_count = 0;
+    for write_count in 1.. {
+        let clients = (connect().await, &client);
+        let is_finished = run_until_crash(&servers, clients, write_count, migrate).await;
+        label_count += 1;
+        check_documents(label_count).await;
+        for document in &backup {
+            assert!(read_bytes(&client, document).await == create_content(&document.id, 3000));
+        }
+        if is_finished {
+            break;
+        }
+    }
+    drop(backup);
+
+    wait_until(async || get_pack_object(&client, "b").await.is_some()).await;
+    let keys = get_content_keys(&client, "b c d").await;
+    client.start_key_rotation().await.unwrap();
+    for write_count in 1.. {
+        let clients = (connect().await, &client);
+        let is_finished = run_until_crash(&servers, clients, write_count, finish_rotation).await;
+        label_count += 1;
+        check_documents(label_count).await;
+        if is_finished {
+            break;
+        }
+    }
+    let client = connect_with_keys(&servers, &[2]).await.unwrap();
+    assert_eq!(check_all_contents(&client).await, "a b c d");
+    client.delete_document("b").await.unwrap();
+    client.compact().await.unwrap();
+    assert_eq!(find_stored_keys((&servers, &client), &keys).await.unwrap(), "c d");
 }

@@ -23,7 +23,10 @@ use super::*;
 use crate::settings::encrypt_setting;
 
 /// Connects with the key of the first of `numbers`, and the second as the next one.
-async fn connect_with_keys(servers: &InProcessCluster, numbers: &[u8]) -> Result<Client> {
+pub(super) async fn connect_with_keys(
+    servers: &InProcessCluster,
+    numbers: &[u8],
+) -> Result<Client> {
     let keys = numbers.iter().map(|&number| MasterKey::from_bytes([number; 32]));
     let master_key = keys.reduce(MasterKey::with_next).unwrap();
     Client::connect(ClientConfig { master_key, ..create_config(servers) }).await
@@ -69,7 +72,6 @@ fn assert_wrong_key<T>(result: Result<T>) {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_kind_of_data_survives_two_rotations_and_needs_only_the_last_key() {
     let (servers, mut client) = start_with_both_keys(3).await;
-    // A merge keeps a full object, unless it is under the previous key.
     let large_texts = (0..5).map(|number| create_text(&format!("large{number}"), OBJECT_BYTES / 4));
     import_documents(&client, create_corpus(600).into_iter().chain(large_texts).collect()).await;
     client.delete_document("d0").await.unwrap();

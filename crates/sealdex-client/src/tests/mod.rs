@@ -1,6 +1,7 @@
 //! Tests of the client against in-process servers with real sockets and disks.
 
 mod bulk_transfers;
+mod collection;
 mod commits;
 mod conditional;
 mod containers;

@@ -83,9 +83,9 @@ async fn small_uploads_are_concatenated_but_not_across_an_open_session() {
     let sizes = Vec::from_iter(packs.iter().map(|pack| pack.content_bytes));
     assert_eq!(sizes[..4], [1280, 1280, 1280, 3 * 1280]);
     let interval = packs[0].interval.start..packs[3].interval.end;
-    assert!(!rewrite_packs(cluster, interval.clone()).await.unwrap());
+    assert!(!rewrite_packs(cluster, interval.clone(), None).await.unwrap());
     drop(session);
-    wait_until(async || rewrite_packs(cluster, interval.clone()).await.unwrap()).await;
+    wait_until(async || rewrite_packs(cluster, interval.clone(), None).await.unwrap()).await;
     assert_eq!(get_packs(&client).await.iter_packs().count(), 2);
 
     client.0.indexer.purge_servers().await.unwrap();

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Rejection, Update};
 use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
-use sealdex_protocol::pack::ContentUploads;
+use sealdex_protocol::pack::{Address, ContentUploads};
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 
@@ -16,7 +17,7 @@ use crate::attempt::{Guard, RequestDigest};
 use crate::cluster::{Payload, retry_operation, run_blocking};
 use crate::error::check_limit;
 use crate::holds::HoldTable;
-use crate::packs::{InlineContents, Uploaded, check_uploads, select_uploads};
+use crate::packs::{InlineContents, Uploaded, check_addresses, select_uploads};
 use crate::record::Record;
 use crate::snapshot::{LoggedOperation, LoggedRule, LoggedUpdate, Resolution};
 use crate::{Attempt, Client, Result};
@@ -30,6 +31,14 @@ const COMPRESSION_COST: usize = 8;
 /// After this long the writer leaves the lookup of earlier versions to the readers.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// What a conditional update has read.
+pub(super) struct ReadVersions {
+    pub index: u64,
+    pub resolution: Resolution,
+    /// The first address of each content.
+    pub addresses: HashSet<Address>,
+}
+
 pub(super) struct Commit<'a> {
     pub operations: Vec<LoggedOperation>,
     /// The contents that were uploaded for the operations.
@@ -38,8 +47,8 @@ pub(super) struct Commit<'a> {
     pub digest: RequestDigest,
     /// The holds that allow the operations, unless no hold could forbid them.
     pub holds: Option<&'a HoldTable>,
-    /// For a conditional update, the index at which its documents were read, and where they were.
-    pub read: Option<(u64, Resolution)>,
+    /// Present for a conditional update.
+    pub read: Option<ReadVersions>,
     /// Whether the limit of a batch applies. An import can store a record above it, which
     /// reindexing and label changes must replace.
     pub is_input: bool,
@@ -78,7 +87,9 @@ impl Client {
         let Commit { mut operations, streamed, attempt, digest, holds, read, is_input } = commit;
         let cluster = &self.0.cluster;
         let hashes: Vec<_> = operations.iter().map(LoggedOperation::get_hash).collect();
-        let (read_index, known_resolution) = read.unzip();
+        let read_index = read.as_ref().map(|read| read.index);
+        let (known_resolution, read_addresses) =
+            read.map(|read| (Some(read.resolution), read.addresses)).unwrap_or_default();
         let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.log.count_scaling_servers() as usize;
         let resolve_documents = async {
             match known_resolution {
@@ -101,9 +112,7 @@ impl Client {
         let packs = streamed.iter().chain(&uploaded).flat_map(|uploaded| &uploaded.packs);
         let contents =
             ContentUploads { packs: select_uploads(records.clone(), packs), sessions: Vec::new() };
-        if read_index.is_none() {
-            check_uploads(records.clone(), &contents)?;
-        }
+        check_addresses(records.clone(), &contents, &read_addresses)?;
         let contents = (!contents.packs.is_empty()).then(|| Arc::new(contents));
         // A relabeled record keeps a released content where it is.
         let extents = records.flat_map(|record| record.get_content_extents().0);

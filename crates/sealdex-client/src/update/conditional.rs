@@ -16,7 +16,7 @@ use sealdex_protocol::limits::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::commit::Commit;
+use super::commit::{Commit, ReadVersions};
 use super::request::{Dependency, Records, UpdateRequest};
 use super::versions::Versions;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
@@ -209,6 +209,8 @@ impl Client {
         let Versions { index, mut records, mut resolution, holds } =
             self.0.snapshots.retry_read(read_versions).await?;
         let byte_count: usize = records.values().map(|record| record.0.len()).sum();
+        let addresses = records.values().flat_map(Record::iter_addresses);
+        let addresses = addresses.map(|range| range.start).collect();
         let is_input = match dependency {
             Dependency::Request(_) => true,
             Dependency::Records | Dependency::Rows(_) => {
@@ -266,7 +268,8 @@ impl Client {
             return Ok(Round { guarded_index: None, output: Some(output) });
         }
         self.check_stalled_update(update, round).await?;
-        let guarded_index = commit(operations, holds, Some((index, resolution)), is_input).await?;
+        let read = ReadVersions { index, resolution, addresses };
+        let guarded_index = commit(operations, holds, Some(read), is_input).await?;
         // With a key, that may be the index of another attempt's command.
         let is_output_valid = round.is_step()
             || !round.has_key()

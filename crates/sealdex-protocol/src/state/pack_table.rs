@@ -37,6 +37,13 @@ impl PackTable {
             .take_while(move |pack| pack.interval.start < end)
     }
 
+    /// Whether `interval` begins with a pack and ends with one.
+    pub fn has_bounds(&self, interval: &Range<Address>) -> bool {
+        let mut packs = self.iter_overlapping(interval.clone()).peekable();
+        packs.peek().is_some_and(|first| first.interval.start == interval.start)
+            && packs.last().is_some_and(|last| last.interval.end == interval.end)
+    }
+
     /// `pack` must overlap no other.
     pub(super) fn insert_pack(&mut self, pack: Pack) {
         let page = Arc::make_mut(self.pages.entry(get_page_number(pack.interval.end)).or_default());

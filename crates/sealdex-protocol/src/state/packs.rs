@@ -14,6 +14,25 @@ impl ClusterState {
         self.sessions.iter().filter(|(_, open)| open.task.can_upload_contents()).map(|(&id, _)| id)
     }
 
+    /// Returns the ascending indexes that a new pack should not span: the sessions that can upload
+    /// contents, and the ends of what scans keep.
+    pub fn list_pack_boundaries(&self) -> Vec<SessionId> {
+        let scans = self.added.fixed_scans.values().copied().map(SessionId);
+        let mut boundaries = Vec::from_iter(self.iter_content_sessions().chain(scans));
+        boundaries.sort_unstable();
+        boundaries
+    }
+
+    /// Whether an open scan may read an address of `interval` that was dead at `mark_index`.
+    pub fn is_interval_scanned(&self, interval: &Range<Address>, mark_index: u64) -> bool {
+        self.sessions.range(..SessionId(mark_index)).any(|(id, session)| {
+            // The snapshot of a scan lies between the indexes of its session and of its fixing.
+            let max_index = self.added.fixed_scans.get(id).copied().unwrap_or(u64::MAX);
+            matches!(session.task, Task::Scan | Task::LegacyScan)
+                && interval.start.session.0 < max_index
+        })
+    }
+
     fn is_interval_claimed(&self, interval: &Range<Address>) -> bool {
         self.sessions.values().any(|session| {
             matches!(&session.task, Task::Repack(claimed)
@@ -62,11 +81,8 @@ impl ClusterState {
 
     /// Fails unless `interval` begins and ends with a pack, and no other command can change it.
     pub fn check_repack_claim(&self, interval: &Range<Address>) -> Result<(), Rejection> {
-        let mut packs = self.added.packs.iter_overlapping(interval.clone()).peekable();
-        let start = packs.peek().map(|first| first.interval.start);
-        let bounds = start.zip(packs.last()).map(|(start, last)| start..last.interval.end);
         let sessions = interval.start.session..=interval.end.session;
-        if bounds.as_ref() != Some(interval)
+        if !self.added.packs.has_bounds(interval)
             || self.iter_content_sessions().any(|session| sessions.contains(&session))
         {
             return Err(Rejection::Conflict);
@@ -79,19 +95,30 @@ impl ClusterState {
         replacement: &PackReplacement,
         removed: &mut Vec<FileId>,
     ) -> Result<(), Rejection> {
-        let &PackReplacement { session, ref output, has_directory } = replacement;
+        let &PackReplacement { session, ref output, has_directory, collection } = replacement;
         let Task::Repack(interval) = self.check_session(session)?.task.clone() else {
             return Err(Rejection::Conflict);
         };
-        self.check_session(output.session)?;
-        self.check_durability(output)?;
+        let inputs = self.added.packs.iter_overlapping(interval.clone());
+        let input_bytes = inputs.map(|pack| pack.content_bytes).sum();
+        let content_bytes = collection.map_or(input_bytes, |collection| collection.live_bytes);
+        if content_bytes > input_bytes || output.is_some() != (content_bytes > 0) {
+            let reason = format!("the output cannot have {content_bytes} of {input_bytes} bytes");
+            return Err(Rejection::Invalid { reason });
+        }
+        if collection.is_some_and(|next| self.is_interval_scanned(&interval, next.mark_index)) {
+            return Err(Rejection::Conflict);
+        }
+        if let Some(output) = output {
+            self.check_session(output.session)?;
+            self.check_durability(output)?;
+        }
         let inputs = self.added.packs.remove_packs(&interval);
-        let content_bytes = inputs.iter().map(|pack| pack.content_bytes).sum();
-        self.added.packs.copied_bytes += content_bytes;
-        self.insert_pack(
-            Pack { object: output.object, interval, content_bytes, has_directory },
-            output,
-        );
+        if let Some(output) = output {
+            self.added.packs.copied_bytes += content_bytes;
+            let pack = Pack { object: output.object, interval, content_bytes, has_directory };
+            self.insert_pack(pack, output);
+        }
         self.objects.release_references(inputs.iter().map(|pack| &pack.object), removed);
         self.close_session(session, removed)
     }

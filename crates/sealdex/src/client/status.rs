@@ -83,6 +83,20 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
             [count(&status["object_count"], "object"), format_bytes(&status["object_bytes"])],
         ),
         (
+            "Contents",
+            [
+                format!(
+                    "{} with {} dead",
+                    format_bytes(&status["contents"]["stored_bytes"]),
+                    format_bytes(&status["contents"]["dead_bytes"])
+                ),
+                format!(
+                    "written {:.2} times",
+                    status["contents"]["write_amplification"].as_f64().unwrap_or(1.0)
+                ),
+            ],
+        ),
+        (
             "Pending",
             [
                 count(&status["tail_operations"], "unsealed update"),

@@ -1,0 +1,179 @@
+//! Removes dead contents from the packs.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use sealdex_protocol::codec;
+use sealdex_protocol::pack::Address;
+use sealdex_replica::{COLLECTION_SETTING, Maintenance};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::marking::Mark;
+use super::packing::MAX_CONCURRENT_REWRITES;
+use super::{Indexer, get_unix_seconds};
+use crate::Result;
+use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking, run_concurrently};
+use crate::packs::{CollectionScope, plan_collection, rewrite_packs};
+use crate::settings::{decode_setting, encrypt_setting, get_setting};
+
+/// The periodic collection runs eight times within the purge deadline, and at least this often.
+const MAX_COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// One range of a mark takes 48 bytes.
+const BUDGET_BYTES_PER_RANGE: usize = 48 * 64;
+/// Half of this exceeds the number of ranges in one pack, so that every window has a whole pack.
+const MIN_RANGE_COUNT: usize = 1 << 19;
+
+/// The value of [`COLLECTION_SETTING`].
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct LastCollection {
+    start_unix_seconds: u64,
+    /// What it left in the packs.
+    dead_bytes: u64,
+}
+
+impl Indexer {
+    pub(super) async fn run_periodic_collection(self: Arc<Self>) {
+        let deadline = Duration::from_secs(self.config.purge_deadline_seconds);
+        let interval = MAX_COLLECTION_INTERVAL.min(deadline / 8);
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if let Err(error) = self.collect_if_due(interval).await {
+                tracing::warn!(task = "collection", %error, "failed");
+            }
+        }
+    }
+
+    async fn collect_if_due(&self, interval: Duration) -> Result<()> {
+        let ((version, last), now) = (self.get_last_collection()?, get_unix_seconds());
+        if now.abs_diff(last.start_unix_seconds) <= interval.as_secs()
+            || self.cluster.read_state(|state| state.added.packs.iter_packs().next().is_none())
+            || self.snapshots.get_cached_catalog().runs.iter().any(|run| !run.has_content_table())
+        {
+            return Ok(());
+        }
+        // Only the client that writes the time starts. Two collections at once would be safe.
+        if self
+            .store_collection(version, LastCollection { start_unix_seconds: now, ..last })
+            .await?
+        {
+            self.collect_contents(CollectionScope::Sparse, Some(Instant::now() + interval)).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes of deleted contents that the last collection left in the packs.
+    pub fn count_dead_bytes(&self) -> u64 {
+        self.get_last_collection().map_or(0, |(_, last)| last.dead_bytes)
+    }
+
+    fn get_last_collection(&self) -> Result<(u64, LastCollection)> {
+        decode_setting(get_setting(&self.cluster, COLLECTION_SETTING)?)
+    }
+
+    /// Returns `false` if the setting no longer has `expected_version`.
+    async fn store_collection(&self, expected_version: u64, last: LastCollection) -> Result<bool> {
+        let (cluster, bytes) = (&self.cluster, codec::encode(&last));
+        let value = encrypt_setting(cluster, COLLECTION_SETTING, expected_version + 1, &bytes);
+        let command = Maintenance::RecordCollection { expected_version, value };
+        Ok(cluster.propose_command(command).await?.is_ok())
+    }
+
+    /// Rewrites the packs in `scope` without the contents that are dead now. It waits for the scans
+    /// and the other tasks that keep a pack, but not beyond `deadline`.
+    pub async fn collect_contents(
+        &self,
+        scope: CollectionScope,
+        deadline: Option<Instant>,
+    ) -> Result<()> {
+        let max_range_count =
+            MIN_RANGE_COUNT.max(self.cluster.memory.get_total_bytes() / BUDGET_BYTES_PER_RANGE);
+        let (mut start, mut dead_bytes) = (Address::MIN, 0);
+        while start < Address::MAX {
+            let mark =
+                Arc::new(retry_operation(|| self.mark_contents(start, max_range_count)).await?);
+            // The next window begins with the pack in which this one ends.
+            let end = mark.live.window_end;
+            let next_pack = mark.packs.iter_overlapping(end..Address::MAX).next();
+            start = next_pack.map_or(Address::MAX, |pack| pack.interval.start);
+            dead_bytes += self.sweep_packs(mark, scope, deadline).await?;
+        }
+        self.cluster.run_barrier().await?;
+        let (version, last) = self.get_last_collection()?;
+        if last.dead_bytes != dead_bytes {
+            self.store_collection(version, LastCollection { dead_bytes, ..last }).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::collect_contents`] for one `mark`. Returns the dead bytes that it has left.
+    pub async fn sweep_packs(
+        &self,
+        mark: Arc<Mark>,
+        scope: CollectionScope,
+        deadline: Option<Instant>,
+    ) -> Result<u64> {
+        let planned = mark.clone();
+        let (mut pending, mut dead_bytes) = run_blocking(usize::MAX, move || {
+            let Mark { live, packs, boundaries } = &*planned;
+            let packs = packs.iter_packs().map(|pack| (pack, live.measure_pack(pack)));
+            plan_collection(packs, boundaries, scope)
+        })
+        .await?;
+        loop {
+            pending.shuffle(&mut rand::rng());
+            let sweeps = pending.into_iter().map(|(interval, interval_dead_bytes)| {
+                let mark = &mark;
+                async move {
+                    let remaining = self.sweep_interval(interval, mark, scope).await?;
+                    let share = interval_dead_bytes / remaining.len().max(1) as u64;
+                    Ok(Vec::from_iter(remaining.into_iter().map(|interval| (interval, share))))
+                }
+            });
+            pending = run_concurrently(MAX_CONCURRENT_REWRITES, sweeps.collect()).await?.concat();
+            if pending.is_empty() || deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+                dead_bytes += pending.iter().map(|(_, bytes)| bytes).sum::<u64>();
+                return Ok(dead_bytes);
+            }
+            sleep(POLL_INTERVAL).await;
+            retry_operation(|| self.cluster.run_barrier()).await?;
+        }
+    }
+
+    /// Tries to rewrite the packs of `interval`, and returns the intervals that are still to do.
+    async fn sweep_interval(
+        &self,
+        interval: Range<Address>,
+        mark: &Mark,
+        scope: CollectionScope,
+    ) -> Result<Vec<Range<Address>>> {
+        let rewrite = || async {
+            let is_free = self.cluster.read_state(|state| {
+                state.check_repack_claim(&interval).is_ok()
+                    && !state.is_interval_scanned(&interval, mark.live.index)
+            });
+            let rewrite = rewrite_packs(&self.cluster, interval.clone(), Some(&mark.live));
+            Ok(is_free && self.watch_task("collection", rewrite).await?)
+        };
+        // The first attempt may outlast the whole retry period.
+        let is_done = match rewrite().await {
+            Err(_) => retry_operation(rewrite).await?,
+            Ok(is_done) => is_done,
+        };
+        Ok(self.cluster.read_state(|state| {
+            let has_changed = !state.added.packs.has_bounds(&interval);
+            match (is_done, has_changed, scope) {
+                (true, ..) | (false, true, CollectionScope::Sparse) => Vec::new(),
+                (false, false, _) => vec![interval.clone()],
+                // Packing has copied the dead bytes into other packs.
+                (false, true, CollectionScope::All) => {
+                    let packs = state.added.packs.iter_overlapping(interval.clone());
+                    packs.map(|pack| pack.interval.clone()).collect()
+                }
+            }
+        }))
+    }
+}
