@@ -69,8 +69,17 @@ impl Client {
         self.read_frames(document.get_body_source(), u64::MAX, Lane::Bulk)
     }
 
+    /// Like [`Self::read_content`], for the text that was extracted from a file, if one is stored.
+    pub fn read_extracted_text(
+        &self,
+        document: &StoredDocument,
+    ) -> Option<BoxStream<'static, Result<Bytes>>> {
+        let source = document.create_source(document.record.get_contents().text?, None);
+        Some(self.read_frames(source, u64::MAX, Lane::Bulk))
+    }
+
     /// Returns up to `max_bytes` of the document's text, or of the text that was extracted from its
-    /// file. A file has none if it was stored with an earlier analysis instead of being parsed.
+    /// file. A file has none if it was imported with its analysis instead of being parsed.
     /// Servers see which document is read, but the read depends on no query.
     pub async fn read_text(
         &self,

@@ -83,6 +83,13 @@ impl Body {
         }
     }
 
+    /// Gives the [`Body::Analyzed`] copy of a file the extracted `text` of its original, for display.
+    pub fn set_readable_text(&mut self, text: Bytes) {
+        if let Self::Analyzed { kind: BodyKind::File { .. }, content, .. } = self {
+            content.readable_text = Some(text);
+        }
+    }
+
     /// Returns a [`Body::File`] without further words and without a source.
     pub fn from_extracted_file(
         name: String,
@@ -176,6 +183,8 @@ pub struct Content {
     pub(crate) is_text_edited: bool,
     /// Set by [`Body::set_relation`].
     pub(crate) relation: Option<Box<Relation>>,
+    /// Set by [`Body::set_readable_text`].
+    pub(crate) readable_text: Option<Bytes>,
 }
 
 #[derive(Clone)]
@@ -216,7 +225,13 @@ impl From<Bytes> for Content {
 
 impl From<ContentSource> for Content {
     fn from(source: ContentSource) -> Self {
-        Self { source, request_fields: None, is_text_edited: false, relation: None }
+        Self {
+            source,
+            request_fields: None,
+            is_text_edited: false,
+            relation: None,
+            readable_text: None,
+        }
     }
 }
 

@@ -101,6 +101,7 @@ impl Record {
                     analysis.validate()?;
                 }
                 parts.set_content_details(content, source)?;
+                parts.contents.text = content.readable_text.clone().map(ContentLocation::Inline);
                 return parts.encode_with_stored_analysis(analysis, content, origin);
             }
         };

@@ -82,6 +82,8 @@ pub(crate) enum Entry {
     Drive(sealdex_api::Drive),
     /// Some file entries. Every backup has all of them.
     Files(Vec<sealdex_client::RecordedFile>),
+    /// The next bytes of the text that was extracted from the next `Document`. It may be empty.
+    ReadableText(Bytes),
 }
 
 /// The relation of a backup to its bases.

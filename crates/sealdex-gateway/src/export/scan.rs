@@ -19,19 +19,19 @@ pub(crate) type ContentStream = BoxStream<'static, Result<Bytes, Error>>;
 
 /// A scan that runs in its own task. A slow HTTP client therefore pauses it only between two
 /// reads, never within one, where it would run into a timeout.
-pub(crate) struct DocumentScan {
+pub(crate) struct DocumentScan<T> {
     /// Those of the same snapshot.
     pub entries: EntrySource,
-    documents: mpsc::Receiver<(StoredDocument, Option<ContentStream>)>,
+    documents: mpsc::Receiver<(StoredDocument, Option<T>)>,
     task: AbortOnDropHandle<Result<(), Error>>,
 }
 
-impl DocumentScan {
-    /// Scans all documents, and the contents of the selected ones. The memory is charged to `permit`.
-    /// Also returns the settings of the same snapshot.
+impl<T: Send + 'static> DocumentScan<T> {
+    /// Scans all documents, and calls `start_reads` for each ahead of the caller. The memory is
+    /// charged to `permit`. Also returns the settings of the same snapshot.
     pub async fn start(
         client: Client,
-        mut is_selected: impl FnMut(&StoredDocument) -> bool + Send + 'static,
+        mut start_reads: impl FnMut(&Client, &StoredDocument) -> Option<T> + Send + 'static,
         permit: &mut RequestPermit,
     ) -> Result<(Self, SettingsSnapshot), ApiError> {
         let max_bytes = permit.get_memory_account().get_max_bytes();
@@ -47,9 +47,8 @@ impl DocumentScan {
         let (settings, entries, mut scan) = client.open_scan().await?;
         let task = tokio::spawn(async move {
             while let Some(document) = scan.try_next().await? {
-                let content =
-                    is_selected(&document).then(|| start_content_read(&client, &document));
-                let _ = sender.send((document, content)).await;
+                let reads = start_reads(&client, &document);
+                let _ = sender.send((document, reads)).await;
             }
             Ok(())
         });
@@ -57,9 +56,7 @@ impl DocumentScan {
     }
 
     /// Returns `None` only if the whole snapshot was read. Do not call it again after that.
-    pub async fn next_document(
-        &mut self,
-    ) -> Result<Option<(StoredDocument, Option<ContentStream>)>, Error> {
+    pub async fn next_document(&mut self) -> Result<Option<(StoredDocument, Option<T>)>, Error> {
         let next = self.documents.recv().await;
         if next.is_none() {
             (&mut self.task).await??;
@@ -69,13 +66,20 @@ impl DocumentScan {
 }
 
 pub(crate) fn start_content_read(client: &Client, document: &StoredDocument) -> ContentStream {
-    match document.content_length {
-        0 => stream::empty().boxed(),
-        1..=MAX_PREFETCHED_CONTENT_BYTES => {
-            let read = tokio::spawn(client.read_content(document).try_collect::<Vec<_>>());
-            let read = AbortOnDropHandle::new(read);
-            async { Ok(stream::iter(read.await??).map(Ok)) }.try_flatten_stream().boxed()
-        }
-        _ => client.read_content(document),
+    prefetch_stream(client.read_content(document), document.content_length)
+}
+
+/// Like [`start_content_read`], for the text that was extracted from a file.
+pub(crate) fn start_text_read(client: &Client, document: &StoredDocument) -> Option<ContentStream> {
+    let text = client.read_extracted_text(document)?;
+    Some(prefetch_stream(text, document.content_length + document.get_text_length()?))
+}
+
+/// `document_bytes` includes the bytes of `content`.
+fn prefetch_stream(content: ContentStream, document_bytes: u64) -> ContentStream {
+    if !(1..=MAX_PREFETCHED_CONTENT_BYTES).contains(&document_bytes) {
+        return content;
     }
+    let read = AbortOnDropHandle::new(tokio::spawn(content.try_collect::<Vec<_>>()));
+    async { Ok(stream::iter(read.await??).map(Ok)) }.try_flatten_stream().boxed()
 }

@@ -1,8 +1,9 @@
 //! `GET /v1/backup` and `POST /v1/backup`: full and incremental backups.
 
 use axum::extract::Request;
+use bytes::Bytes;
 use futures::TryStreamExt;
-use sealdex_client::{BodyKind, StoredDocument};
+use sealdex_client::{BodyKind, Client, StoredDocument};
 use sealdex_scheme::keys::MasterKey;
 
 use crate::access::{DirectoryEntry, DirectoryStore, list_snapshot_entries};
@@ -15,7 +16,8 @@ use crate::backup::format::{
 use crate::backup::version_set::VersionSet;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
-use crate::export::scan::DocumentScan;
+use crate::error::ApiError;
+use crate::export::scan::{ContentStream, DocumentScan, start_content_read, start_text_read};
 use crate::response::{BodyWriter, respond_with_body, stream_body};
 
 const VERSIONS_PER_ENTRY: usize = 128;
@@ -63,11 +65,12 @@ async fn stream_backup(
 ) -> HandlerResult {
     let state = context.state.clone();
     let mut manifest = VersionSet::new(context.get_permit().get_memory_account())?;
-    let is_changed = move |document: &StoredDocument| {
-        generation == 0 || !base_versions.remove_version(document.compute_version_hash())
+    let read_if_changed = move |client: &Client, document: &StoredDocument| {
+        (generation == 0 || !base_versions.remove_version(document.compute_version_hash()))
+            .then(|| (start_content_read(client, document), start_text_read(client, document)))
     };
     let (mut scan, settings) =
-        DocumentScan::start(state.client.clone(), is_changed, context.get_permit()).await?;
+        DocumentScan::start(state.client.clone(), read_if_changed, context.get_permit()).await?;
     // The key is read after the snapshot, so that a replaced key encrypts no later document.
     let master_key = state.client.list_master_keys().swap_remove(0);
     if base_key.is_some_and(|base_key| base_key.as_bytes() != master_key.as_bytes()) {
@@ -100,16 +103,15 @@ async fn stream_backup(
         write_drives((&state.client, &user), (&settings, &entries), &mut backup, &mut writer)
             .await?;
         drop(entries);
-        while let Some((document, content)) = scan.next_document().await? {
+        while let Some((document, reads)) = scan.next_document().await? {
             let version = document.compute_version_hash();
             manifest.add_versions(&[version]).await?;
-            let Some(mut content) = content else { continue };
+            let Some((content, text)) = reads else { continue };
             backup.write_entry(&Entry::Version(version), &mut writer.buffer);
-            while let Some(chunk) = content.try_next().await? {
-                for part in chunk.chunks(FRAME_BYTES) {
-                    backup.write_entry(&Entry::Content(chunk.slice_ref(part)), &mut writer.buffer);
-                    writer.flush_if_full().await?;
-                }
+            write_content(content, Entry::Content, &mut backup, &mut writer).await?;
+            if let Some(text) = text {
+                backup.write_entry(&Entry::ReadableText(Bytes::new()), &mut writer.buffer);
+                write_content(text, Entry::ReadableText, &mut backup, &mut writer).await?;
             }
             backup.write_entry(&build_document_entry(document), &mut writer.buffer);
             writer.flush_if_full().await?;
@@ -129,6 +131,21 @@ async fn stream_backup(
     };
     let body = stream_body(context.permit.take(), produce).await?;
     Ok(respond_with_body("application/octet-stream", body))
+}
+
+async fn write_content(
+    mut content: ContentStream,
+    create_entry: fn(Bytes) -> Entry,
+    backup: &mut BackupWriter,
+    writer: &mut BodyWriter,
+) -> Result<(), ApiError> {
+    while let Some(chunk) = content.try_next().await? {
+        for part in chunk.chunks(FRAME_BYTES) {
+            backup.write_entry(&create_entry(chunk.slice_ref(part)), &mut writer.buffer);
+            writer.flush_if_full().await?;
+        }
+    }
+    Ok(())
 }
 
 fn build_document_entry(document: StoredDocument) -> Entry {

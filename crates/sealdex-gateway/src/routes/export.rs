@@ -7,13 +7,13 @@ use base64::prelude::BASE64_STANDARD;
 use base64::write::EncoderWriter;
 use futures::TryStreamExt;
 use sealdex_api::DocumentLine;
-use sealdex_client::{BodyKind, ContentAccess, DocumentRole, StoredDocument};
+use sealdex_client::{BodyKind, Client, ContentAccess, DocumentRole, StoredDocument};
 
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
 use crate::export::analysis::encode_analysis;
-use crate::export::scan::{ContentStream, DocumentScan};
+use crate::export::scan::{ContentStream, DocumentScan, start_content_read};
 use crate::request::read_boolean_parameter;
 use crate::response::{BodyWriter, append_json, respond_with_body, stream_body};
 
@@ -34,8 +34,11 @@ pub(crate) async fn export_documents(
             && document.get_role() != DocumentRole::Deleted
     };
     let client = context.state.client.clone();
+    let start_read = move |client: &Client, document: &StoredDocument| {
+        is_allowed(document).then(|| start_content_read(client, document))
+    };
     let (mut scan, _) =
-        DocumentScan::start(client.clone(), is_allowed, context.get_permit()).await?;
+        DocumentScan::start(client.clone(), start_read, context.get_permit()).await?;
     let produce = async move |mut writer: BodyWriter| {
         while let Some((document, content)) = scan.next_document().await? {
             if let Some(content) = content {

@@ -52,6 +52,8 @@ struct Restore {
     quarantine: Quarantine,
     /// The content of the next document, which can span many frames.
     content: SpooledTempFile,
+    /// Likewise the text that was extracted from it.
+    readable_text: Option<SpooledTempFile>,
     /// The documents that end in the current frame.
     documents: Vec<Document>,
     /// Covers `documents`.
@@ -95,10 +97,8 @@ pub(crate) async fn restore_backup(
         user: context.get_user_share(),
         reader,
         importer,
-        content: SpooledTempFile::new_in(
-            MAX_BUFFERED_CONTENT_BYTES,
-            state.prepare_spool_directory(),
-        ),
+        content: create_spool(&state),
+        readable_text: None,
         documents: Vec::new(),
         encodings: VecDeque::new(),
         version_bytes: 0,
@@ -228,8 +228,16 @@ impl Restore {
             Entry::Content(part) => {
                 self.content.write_all(&part).map_err(ApiError::from_spool_error)?
             }
+            Entry::ReadableText(part) => {
+                let spool = self.readable_text.get_or_insert_with(|| create_spool(&self.state));
+                spool.write_all(&part).map_err(ApiError::from_spool_error)?
+            }
             Entry::Document { id, keywords, kind } => {
-                let body = self.build_body(kind).await?;
+                let mut body = self.build_body(kind).await?;
+                if let Some(spool) = self.readable_text.take() {
+                    self.content = spool;
+                    body.set_readable_text(self.load_content(MEMORY_PER_FILE_BYTE).await?.into());
+                }
                 self.documents.push(Document { id, keywords, body });
             }
             _ => {}
@@ -299,11 +307,7 @@ impl Restore {
     /// Reserves `memory_bytes` more, and returns the rewound content.
     async fn take_content(&mut self, memory_bytes: usize) -> Result<SpooledTempFile, ApiError> {
         self.reserve_memory(memory_bytes).await?;
-        let empty = SpooledTempFile::new_in(
-            MAX_BUFFERED_CONTENT_BYTES,
-            self.state.prepare_spool_directory(),
-        );
-        let mut spool = std::mem::replace(&mut self.content, empty);
+        let mut spool = std::mem::replace(&mut self.content, create_spool(&self.state));
         spool.rewind().map_err(ApiError::from_spool_error)?;
         Ok(spool)
     }
@@ -360,4 +364,8 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+fn create_spool(state: &GatewayState) -> SpooledTempFile {
+    SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, state.prepare_spool_directory())
 }

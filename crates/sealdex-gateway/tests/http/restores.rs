@@ -154,3 +154,20 @@ async fn restore_keeps_the_walled_and_held_labels_that_were_added_after_the_back
         assert_eq!(documents["walled"]["text"], "lease");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_file_has_the_text_that_was_extracted_from_it() {
+    let (_source_system, source) = start_single_server().await;
+    let text = String::from_iter((0..60_000).map(|number| format!("Lease {number}. ")));
+    source.upload_file("a.html", format!("<p>{text}</p>").as_bytes(), "memo").expect_json().await;
+    let (_target_system, target) = start_single_server().await;
+    restore_backup(&target, &source.request("GET /v1/backup").expect_bytes().await).await;
+    let mut sizes = Vec::new();
+    for api in [source, target] {
+        let reply = api.request("POST /v1/documents/a.html/text").json(&json!({}));
+        assert!(reply.expect_json().await["text"][0].as_str().unwrap().trim() == text.trim());
+        let status = api.request("GET /v1/status").expect_json().await;
+        sizes.push(status["contents"]["stored_bytes"].as_u64().unwrap());
+    }
+    assert_eq!(sizes[0], sizes[1]);
+}
