@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import subprocess
 import time
 
@@ -41,9 +42,11 @@ def open_export(cluster):
 
 def test_compact_purges_the_copy_of_a_deduplicated_retry(start_cluster):
     cluster = start_cluster(3, 2)
+    # Contents are compressed, and punctuation adds no terms to the record.
+    text = "word " + "".join(random.Random(1).choices("!#&()*+,;<=>?[]^{|}~", k=3_000_000))
     for index in range(2):
         headers = {"Idempotency-Key": "retried"}
-        cluster.put_document("memo", "word " * 600_000, headers=headers, gateway_index=index)
+        cluster.put_document("memo", text, headers=headers, gateway_index=index)
     assert cluster.list_files("fragment", 800_000)
     cluster.request_json("DELETE", "/v1/documents/memo")
     cluster.run_cli("compact")

@@ -93,7 +93,9 @@ impl Client {
             let mut bytes = frames.concat();
             bytes.truncate(max_bytes);
             // The limit may divide a character.
-            Some(bytes.utf8_chunks().map(|chunk| chunk.valid()).collect())
+            Some(String::from_utf8(bytes).unwrap_or_else(|error| {
+                error.as_bytes().utf8_chunks().map(|chunk| chunk.valid()).collect()
+            }))
         })
         .await
     }
