@@ -19,7 +19,9 @@ use sealdex_bench::workload::create_rng;
 use sealdex_scheme::keys::{Keys, MasterKey, generate_random_bytes};
 use sealdex_scheme::resident::{KeywordCounts, ResidentSet};
 use sealdex_scheme::search::InProcessSearcher;
-use sealdex_scheme::segment::{BuildOptions, PreparedSegment, SegmentSource, Vocabulary};
+use sealdex_scheme::segment::{
+    AttachmentSection, BuildOptions, PreparedSegment, SegmentSource, SpillOptions, Vocabulary,
+};
 use sealdex_segment::format::layout::Layout;
 
 use crate::shard::{SEED, Shard};
@@ -53,7 +55,7 @@ struct Arguments {
     /// Repeats this many searches with a cold page cache, on Linux. `directory` must be on a disk.
     #[arg(long, default_value_t = 0)]
     cold_searches: usize,
-    /// Where the segment is written. With 0 searches it is discarded instead.
+    /// Where long text lists and the segment are written. With 0 searches, the segment is discarded.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,
 }
@@ -75,6 +77,10 @@ fn main() -> Result<()> {
             let options = &BuildOptions {
                 resident_keyword_count,
                 max_stored_list_documents,
+                spill: Some(SpillOptions {
+                    directory: arguments.directory.clone(),
+                    max_memory_bytes: 128 << 20,
+                }),
                 ..BuildOptions::default()
             };
             if queries.is_empty() {
@@ -144,12 +150,17 @@ fn measure_build(
 
 fn print_sizes(searcher: &InProcessSearcher<Mmap>, document_count: f64) {
     let layout = Layout::new(searcher.segment.header());
+    let attachment = vec![0; searcher.reader.count_resident_bytes()];
+    let count_bytes =
+        |section| searcher.reader.get_section(&attachment, section).map_or(0, <[u8]>::len);
     let sizes = [
         ("dictionary", layout.heap.start),
         ("heap", layout.heap.len()),
         ("cross-tags", layout.cross_tags.len()),
         ("attachment", layout.attachment.len()),
-        ("unpadded", searcher.reader.count_resident_bytes()),
+        ("of it resident index", count_bytes(AttachmentSection::ResidentIndex)),
+        ("text directory", count_bytes(AttachmentSection::TextDirectory)),
+        ("ranking", count_bytes(AttachmentSection::Ranking)),
         ("text lists", layout.text_blocks.len()),
         ("file", layout.get_file_length()),
     ];
