@@ -30,7 +30,7 @@ use crate::error::{Error, Result};
 pub(super) const RECORD_FORMAT: u8 = 4;
 pub(super) const FIRST_FORMAT_WITH_DETAILS: u8 = 2;
 /// This many bytes of a token stream need as much memory in a build as one label, and so do this many words.
-const STREAM_BYTES_PER_PAIR: u64 = 8;
+const STREAM_BYTES_PER_PAIR: u64 = 10;
 const WORDS_PER_PAIR: u64 = 6;
 const WELL_FORMED: &str = "a record is well-formed: it was encoded here or authenticated";
 

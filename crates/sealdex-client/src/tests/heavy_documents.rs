@@ -94,7 +94,7 @@ async fn document_whose_build_exceeds_the_memory_is_refused_but_restored() {
         assert!(error.to_string().contains("memory_budget_bytes"), "{error}");
     };
     check_refusal(client.put_document(create_table("large", 90_000)).await);
-    let pairs = (0..1 << 21).map(|index| format!("a{} b{} ", index >> 10, index % 1024));
+    let pairs = (0..3 << 20).map(|index| format!("a{} b{} ", index >> 10, index % 1024));
     check_refusal(client.put_document(create_text_document("pairs", pairs.collect())).await);
     let mut documents = EncodedDocuments::default();
     documents.push(create_table("large", 90_000)).unwrap();

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use sealdex_protocol::{RunId, Shard};
 
-/// The largest mean weight of a leaf, which bounds the memory of a segment build. With 420,000 texts
+/// The largest mean weight of a leaf, which bounds the memory of a segment build. With 460,000 texts
 /// of 1,000 words that is about 8 GiB (`journal/decisions/index/large-segments.md`).
 const MAX_LEAF_WEIGHT: u64 = 108_000_000;
 /// Data is spread over more leaves only while each keeps this weight.
