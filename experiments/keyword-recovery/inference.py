@@ -37,7 +37,7 @@ class Weights:
 WEIGHTS = {
     6: Weights(pair=0.35, class_size=100, overlap=0.6, lift=1),
     7: Weights(pair=0.35, class_size=0.2, overlap=4, lift=0.2),
-    9: Weights(pair=0.35, class_size=0.2, overlap=4, lift=0.2),
+    9: Weights(pair=0.1, class_size=0.2, overlap=4, lift=0.2),
 }
 
 

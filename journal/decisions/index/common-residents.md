@@ -26,3 +26,5 @@ A keyword that a segment lacks is not carried on, so a purge leaves no digest be
 
 Gateways that import into an empty cluster at the same moment have no segment to follow, and each chooses for its first builds. The experiment has one gateway, and does not measure that.
 The goal of 15% is missed. List lengths and the frequencies of searches alone give 13 to 15%.
+
+[One resident set](resident-set.md) has since replaced this.

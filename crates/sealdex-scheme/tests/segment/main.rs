@@ -4,6 +4,7 @@ mod corpus;
 mod corruption;
 mod formulas;
 mod lying_server;
+mod memory_tiers;
 mod model;
 mod privacy_at_rest;
 mod privacy_of_requests;
