@@ -118,7 +118,10 @@ impl Snapshot {
         for (updates, applied_version) in [(kept, known_version), (&*new_updates, 0)] {
             for (_, update) in updates {
                 superseded.extend(update.operations.iter().map(LoggedOperation::get_superseded));
-                let resolved_version = update.resolved_version.max(applied_version);
+                // A writer with a later catalog has not looked at the runs that only this one has.
+                let is_usable = update.resolved_version <= catalog.source.version;
+                let resolved_version =
+                    applied_version.max(if is_usable { update.resolved_version } else { 0 });
                 if resolved_version < newest_version {
                     oldest_version = oldest_version.min(resolved_version);
                     unresolved.extend(update.operations.iter().map(LoggedOperation::get_hash));

@@ -79,6 +79,8 @@ pub(crate) struct Snapshots {
     loaded_catalog: Mutex<Arc<CatalogView>>,
     /// The catalog of `current`.
     cached_catalog: parking_lot::Mutex<Arc<CatalogView>>,
+    /// The catalog whose runs the last transition has loaded, until a snapshot takes it.
+    prepared_catalog: parking_lot::Mutex<Option<Arc<CatalogView>>>,
     /// The lowest catalog version that a snapshot may keep.
     required_version: AtomicU64,
     migration: MigrationTracker,
@@ -102,6 +104,7 @@ impl Snapshots {
             prefetch: Arc::default(),
             loaded_catalog: Mutex::default(),
             cached_catalog: parking_lot::Mutex::default(),
+            prepared_catalog: parking_lot::Mutex::default(),
             required_version: AtomicU64::new(0),
             migration: MigrationTracker::default(),
             advancing: Mutex::default(),
@@ -231,8 +234,12 @@ impl Snapshots {
         start_index: u64,
         mut catalog: Arc<CatalogView>,
     ) -> Result<()> {
-        let start_version = catalog.source.version;
         let required_version = self.required_version.load(Ordering::Relaxed);
+        let prepared = self.prepared_catalog.lock().take();
+        if let Some(prepared) = prepared.filter(|new| new.source.version > catalog.source.version) {
+            catalog = prepared;
+        }
+        let start_version = catalog.source.version;
         let read_changes = |catalog: &CatalogView, may_be_previous: bool| {
             self.cluster.read_state(|state| {
                 if state.catalog.version > start_version.max(required_version) {
@@ -258,14 +265,6 @@ impl Snapshots {
             Lane::Large,
         )
         .await?;
-        // Such an update names its superseded versions in runs that `catalog` lacks.
-        let version = catalog.source.version;
-        if updates.iter().any(|(_, update)| update.resolved_version > version)
-            && self.get_latest_version() > version
-        {
-            self.require_latest_catalog();
-            return Ok(());
-        }
         let superseded = self.current.read().await.prepare_updates(&catalog, &mut updates);
         let superseded = superseded.resolve_ordinals(&self.cluster, &catalog).await?;
         let mut snapshot = self.current.write().await;

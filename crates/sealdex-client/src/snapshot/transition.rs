@@ -13,12 +13,11 @@ use futures::TryFutureExt;
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::Snapshots;
+use super::{CatalogView, Snapshots};
 use crate::Result;
 use crate::cluster::{POLL_INTERVAL, retry_operation};
 
-/// A transition lasts this long, and at least twice as long as its loads. Updates that a client
-/// resolves against the new catalog end the transitions of all others, which may load more slowly.
+/// A transition lasts at least this long, so that other clients have probably ended theirs too.
 const MIN_TRANSITION_TIME: Duration = Duration::from_millis(100);
 /// After this long, reads wait for whatever is still missing.
 const MAX_TRANSITION_TIME: Duration = Duration::from_secs(5);
@@ -64,28 +63,33 @@ impl Snapshots {
         let snapshots = self.clone();
         self.cluster.context.spawn_task_on(get_large_runtime(), async move {
             let result = timeout(MAX_TRANSITION_TIME, snapshots.prepare_catalog()).await;
-            tracing::debug!(?result, "prepared the catalog");
             // In this order, a concurrent publication is required or starts its own transition.
             drop(guard);
-            snapshots.require_latest_catalog();
+            match result {
+                Ok(Ok(catalog)) => snapshots.require_prepared_catalog(catalog),
+                _ => snapshots.require_latest_catalog(),
+            }
             // Switching now, between batches, saves the next one a scan of the previous runs.
             let switching = snapshots.clone();
             snapshots.cluster.spawn_task(async move { _ = switching.lock_snapshot().await });
         });
     }
 
-    /// Loads the deletion deltas and the new runs, again if another publication comes in between.
-    async fn prepare_catalog(self: &Arc<Self>) -> Result<()> {
+    /// Makes later snapshots use `catalog` or a newer one. Under many updates a further publication
+    /// has usually followed it, and waiting for a pause among those would let each transition time out.
+    pub fn require_prepared_catalog(&self, catalog: Arc<CatalogView>) {
+        let version = catalog.source.version;
+        *self.prepared_catalog.lock() = Some(catalog);
+        self.required_version.fetch_max(version, Ordering::Relaxed);
+    }
+
+    /// Loads the deletion deltas and the new runs.
+    async fn prepare_catalog(self: &Arc<Self>) -> Result<Arc<CatalogView>> {
         let earliest_end = Instant::now() + MIN_TRANSITION_TIME;
-        loop {
-            let started = Instant::now();
-            let catalog = self.load_catalog().await?;
-            catalog.load_runs(&self.cluster).await?;
-            sleep_until(earliest_end.max(started + 2 * started.elapsed())).await;
-            if catalog.source.version == self.get_latest_version() {
-                return Ok(());
-            }
-        }
+        let catalog = self.load_catalog().await?;
+        catalog.load_runs(&self.cluster).await?;
+        sleep_until(earliest_end).await;
+        Ok(catalog)
     }
 
     pub(super) fn get_latest_version(&self) -> u64 {

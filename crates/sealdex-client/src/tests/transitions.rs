@@ -71,18 +71,25 @@ async fn updates_during_a_transition_hold_before_and_after_its_end() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn delete_that_names_a_merged_run_ends_the_transition() {
+async fn deletes_that_name_later_runs_hold_in_each_catalog_of_the_reader() {
     let fixture = Fixture::start().await;
+    let Fixture { writer, reader, .. } = &fixture;
     fixture.merge_runs().await;
-    fixture.writer.0.snapshots.wait_for_transition().await.unwrap();
+    reader.synchronize().await.unwrap();
+    let second_catalog = reader.0.snapshots.load_catalog().await.unwrap();
+    fixture.merge_runs().await;
+    writer.0.snapshots.wait_for_transition().await.unwrap();
+    // With its tables loaded, the writer's lookup does not time out.
+    assert!(writer.get_document("d1").await.unwrap().is_some());
     fixture.assert_documents("d0 d1 d2 d3", 1).await;
-    // A delete whose lookup times out names no run, and the transition then continues.
-    wait_until(async || {
-        fixture.writer.delete_document("d1").await.unwrap();
-        assert_eq!(search_ids(&fixture.reader, "all").await, ["d0", "d2", "d3"]);
-        get_catalog_version(&fixture.reader) == 2
-    })
-    .await;
+    writer.delete_document("d1").await.unwrap();
+    fixture.assert_documents("d0 d2 d3", 1).await;
+    reader.0.snapshots.require_prepared_catalog(second_catalog);
+    fixture.assert_documents("d0 d2 d3", 2).await;
+    writer.delete_document("d2").await.unwrap();
+    fixture.assert_documents("d0 d3", 2).await;
+    reader.0.snapshots.require_latest_catalog();
+    fixture.assert_documents("d0 d3", 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
