@@ -27,6 +27,7 @@ mod tasks;
 mod vocabulary;
 mod watchdog;
 mod workers;
+mod write_load;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +60,7 @@ pub(crate) struct Indexer {
     workers: workers::BuildWorkers,
     resident_set: resident_setting::ResidentSetting,
     last_seal: last_seal::LastSeal,
+    write_load: write_load::WriteLoad,
     pub watchdog: watchdog::Watchdog,
     /// Bound the concurrent merges and rebuilds: the small ones, and the large ones.
     merge_permits: [Arc<Semaphore>; 2],
@@ -79,6 +81,7 @@ impl Indexer {
             snapshots,
             resident_set: resident_setting::ResidentSetting::default(),
             last_seal: last_seal::LastSeal::default(),
+            write_load: write_load::WriteLoad::default(),
             hold_coverage: CoverageCache::default(),
             watchdog: watchdog::Watchdog::default(),
             merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),
@@ -104,7 +107,12 @@ impl Indexer {
             return rewrites;
         }
         let max_weight = self.workers.get_max_build_weight();
-        let mut plans = policy::plan_merges(&summaries, self.count_servers(), max_weight);
+        let mut plans = policy::plan_merges(
+            &summaries,
+            self.count_servers(),
+            max_weight,
+            self.write_load.get_merge_ratios(),
+        );
         let runs = summaries.iter().zip(&catalog.runs);
         let outdated = runs.filter(|(_, run)| self.has_outdated_residents(run));
         policy::add_routine_rewrites(&mut plans, outdated.map(|(run, _)| run));

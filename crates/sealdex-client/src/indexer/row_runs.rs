@@ -30,7 +30,7 @@ pub(super) fn summarize_row_run(view: &RunView) -> RunSummary {
 /// No server searches rows, so the number of servers does not spread them.
 pub(super) fn plan_row_merges(catalog: &CatalogView) -> Vec<MergePlan> {
     let summaries = Vec::from_iter(catalog.row_runs.iter().map(summarize_row_run));
-    policy::plan_merges(&summaries, 1, u64::MAX)
+    policy::plan_merges(&summaries, 1, u64::MAX, policy::MergeRatios::EAGER)
 }
 
 impl Indexer {

@@ -16,8 +16,10 @@ use super::{FAILURE_BACKOFF, Indexer, policy};
 use crate::cluster::POLL_INTERVAL;
 use crate::{Error, Result};
 
-/// The tail is sealed at this size, which is several thousand typical records.
-const SEAL_BYTES: u64 = 4 << 20;
+/// The tail is sealed at this size, which is about 2,000 texts or 20,000 documents of labels.
+const SEAL_BYTES: usize = 16 << 20;
+/// With a small memory budget, it is sealed at a quarter of the size that the client admits.
+const BUDGET_BYTES_PER_SEAL_BYTE: usize = 32;
 /// The tail is sealed when its oldest update has this age.
 const SEAL_AGE: Duration = Duration::from_secs(10);
 /// During an import or an outage, a large merge waits until it has this many inputs.
@@ -48,6 +50,8 @@ impl Indexer {
         let purge_interval = Duration::from_secs(self.config.purge_deadline_seconds) / 8;
         let mut next_purge = Instant::now() + purge_interval.min(FIRST_PURGE_DELAY);
         let mut has_purged = false;
+        let budget_bytes = self.cluster.memory.get_total_bytes();
+        let seal_bytes = SEAL_BYTES.min(budget_bytes / BUDGET_BYTES_PER_SEAL_BYTE) as u64;
         // The index of the oldest update in the tail, and when it was first seen there.
         let mut oldest = (None, Instant::now());
         loop {
@@ -69,8 +73,11 @@ impl Indexer {
             self.watchdog.set_unsealed_time(unsealed_time.unwrap_or_default());
             // The timers of a client that keeps restarting never expire.
             let is_purge_overdue = !has_purged && self.is_purge_overdue(purge_interval);
+            if tail_bytes >= SEAL_BYTES as u64 {
+                self.write_load.record_large_tail();
+            }
             let is_due = is_purge_overdue
-                || tail_bytes >= SEAL_BYTES
+                || tail_bytes >= seal_bytes
                 || oldest.1.elapsed() >= SEAL_AGE.min(purge_interval);
             if first_index.is_some() && is_due && !is_sealing {
                 self.start_task("seal", &seal_permit, |indexer| async move {

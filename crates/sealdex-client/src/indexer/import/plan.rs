@@ -115,6 +115,6 @@ mod tests {
             }
         }
         assert_eq!(runs.len(), 64);
-        assert!(policy::plan_merges(&runs, 40, u64::MAX).is_empty());
+        assert!(policy::plan_merges(&runs, 40, u64::MAX, policy::MergeRatios::EAGER).is_empty());
     }
 }

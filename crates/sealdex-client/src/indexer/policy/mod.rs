@@ -21,11 +21,36 @@ const MAX_BALANCING_LEAVES: u64 = 16;
 const MAX_MERGE_WEIGHT: u64 = 128_000_000;
 /// A split makes at most `2^SPLIT_BITS` runs.
 const SPLIT_BITS: u8 = 3;
-/// A run merges with the smaller runs of its shard once it is at most this many times their sum.
-const INNER_MERGE_RATIO: u64 = 3;
-const LEAF_MERGE_RATIO: u64 = 16;
 /// From this weight a merge delays searches, so routine ones run one at a time in the cluster.
 const MIN_PACED_WEIGHT: u64 = 16_000_000;
+
+/// A run merges with the smaller runs of its shard once it is at most this many times their sum.
+#[derive(Clone, Copy)]
+pub(crate) struct MergeRatios {
+    root: f64,
+    inner: f64,
+    /// For a run that a leaf has received from a split or a seal.
+    small_leaf: f64,
+    leaf: f64,
+}
+
+impl MergeRatios {
+    /// Leaves the fewest runs.
+    pub const EAGER: Self = Self { root: 3.0, inner: 3.0, small_leaf: 16.0, leaf: 16.0 };
+    /// Writes each update half as often, and leaves half as many runs again
+    /// (`journal/decisions/storage/merges-under-updates.md`).
+    pub const LAZY: Self = Self { root: 0.4, inner: 1.2, small_leaf: 0.6, leaf: 4.0 };
+
+    fn select_ratio(self, trie: &Trie, shard: Shard, weight: u64) -> f64 {
+        let is_leaf = shard.depth >= trie.leaf_depth;
+        match (is_leaf, shard.depth) {
+            (true, _) if weight > trie.split_weight => self.leaf,
+            (true, _) => self.small_leaf,
+            (false, 0) => self.root,
+            (false, _) => self.inner,
+        }
+    }
+}
 
 /// What the policy knows about a run.
 #[derive(Clone, Copy, Debug)]
@@ -119,6 +144,7 @@ pub(crate) fn plan_merges(
     runs: &[RunSummary],
     server_count: usize,
     max_build_weight: u64,
+    ratios: MergeRatios,
 ) -> Vec<MergePlan> {
     let trie = Trie::new(sum_weights(runs), server_count);
     let mut shards = BTreeMap::<Shard, Vec<RunSummary>>::new();
@@ -167,10 +193,10 @@ pub(crate) fn plan_merges(
                 }
             }
         } else {
-            let is_leaf = shard.depth >= trie.leaf_depth;
-            let ratio = if is_leaf { LEAF_MERGE_RATIO } else { INNER_MERGE_RATIO };
             let last_due = (0..inputs.len()).rfind(|&index| {
-                let is_outweighed = inputs[index].weight <= ratio * sum_weights(&inputs[..index]);
+                let (weight, smaller) = (inputs[index].weight, sum_weights(&inputs[..index]));
+                let ratio = ratios.select_ratio(&trie, shard, weight);
+                let is_outweighed = weight as f64 <= ratio * smaller as f64;
                 inputs[index].needs_rewrite || (index > 0 && (is_compaction || is_outweighed))
             });
             inputs.truncate(last_due.map_or(0, |index| index + 1));

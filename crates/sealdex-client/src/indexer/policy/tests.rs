@@ -12,6 +12,7 @@ struct Simulation {
     stored_weights: BTreeMap<RunId, u64>,
     server_count: usize,
     written_weight: u64,
+    ratios: MergeRatios,
 }
 
 impl Simulation {
@@ -21,6 +22,7 @@ impl Simulation {
             stored_weights: BTreeMap::new(),
             server_count,
             written_weight: 0,
+            ratios: MergeRatios::EAGER,
         };
         let chunk_weight = document_count * DOCUMENT_WEIGHT / chunk_count;
         simulation.add_documents(chunk_weight);
@@ -67,7 +69,7 @@ impl Simulation {
 
     fn run_merges(&mut self) {
         for _ in 0..10 {
-            let plans = plan_merges(&self.runs, self.server_count, MAX_MERGE_WEIGHT);
+            let plans = plan_merges(&self.runs, self.server_count, MAX_MERGE_WEIGHT, self.ratios);
             if plans.is_empty() {
                 return;
             }
@@ -116,6 +118,22 @@ fn a_day_of_churn_keeps_segments_and_write_amplification_bounded() {
 }
 
 #[test]
+fn lazy_ratios_save_a_third_of_the_writes_and_the_eager_ones_catch_up() {
+    for (document_count, server_count) in [(2_000_000, 1), (50_000_000, 40)] {
+        let [mut eager, mut lazy] = [MergeRatios::EAGER, MergeRatios::LAZY].map(|ratios| {
+            Simulation { ratios, ..Simulation::new(document_count, 1, server_count) }
+        });
+        let results = [eager.run_churn(8640), lazy.run_churn(8640)];
+        let [(eager_segments, eager_writes), (lazy_segments, lazy_writes)] = results;
+        println!("{document_count} documents: segments and amplification {results:.1?}");
+        assert!(lazy_writes < eager_writes * 2.0 / 3.0 && lazy_segments < eager_segments * 2.2);
+        lazy.ratios = MergeRatios::EAGER;
+        lazy.run_merges();
+        assert!((lazy.runs.len() as f64) < eager_segments * 1.5);
+    }
+}
+
+#[test]
 fn chunked_import_ends_with_one_run_for_each_leaf() {
     let simulation = Simulation::new(50_000_000, 40, 40);
     assert_eq!(simulation.runs.len(), 64);
@@ -144,7 +162,7 @@ fn largest_merges_keep_up_one_by_one() {
             .iter_mut()
             .for_each(|run| run.weight -= run.weight * SEAL_WEIGHT / total_weight);
         simulation.add_documents(SEAL_WEIGHT);
-        let mut plans = plan_merges(&simulation.runs, 40, MAX_MERGE_WEIGHT);
+        let mut plans = plan_merges(&simulation.runs, 40, MAX_MERGE_WEIGHT, MergeRatios::EAGER);
         max_waiting_count =
             max_waiting_count.max(plans.iter().filter(|plan| plan.is_paced).count());
         // A merge of a whole leaf takes four seal intervals.
@@ -175,7 +193,7 @@ fn compaction_rewrites_an_old_run_whatever_newer_runs_are_due() {
         let old_run = runs[0].id;
         runs.push(new_root);
         assert!(
-            plan_merges(&runs, 9, MAX_MERGE_WEIGHT)
+            plan_merges(&runs, 9, MAX_MERGE_WEIGHT, MergeRatios::EAGER)
                 .iter()
                 .any(|plan| plan.inputs.contains(&old_run))
         );
@@ -187,7 +205,11 @@ fn runs_move_up_only_while_their_merge_fits_the_memory() {
     let runs = (0..8).map(|prefix| create_run(Shard { depth: 3, prefix }, 5_000_000, false));
     let runs = Vec::from_iter(runs);
     let list_depths = |max_build_weight| {
-        Vec::from_iter(plan_merges(&runs, 3, max_build_weight).iter().map(|plan| plan.depth))
+        Vec::from_iter(
+            plan_merges(&runs, 3, max_build_weight, MergeRatios::EAGER)
+                .iter()
+                .map(|plan| plan.depth),
+        )
     };
     assert_eq!(list_depths(MAX_MERGE_WEIGHT), [0]);
     assert_eq!(list_depths(32_000_000), [1, 1]);
@@ -202,7 +224,7 @@ fn overdue_run_does_not_wait_for_a_split_above_it() {
     let mut runs = Vec::from_iter((0..1 << depth).map(create_leaf));
     runs[0].needs_rewrite = true;
     runs.push(create_run(Shard::ROOT, MAX_MERGE_WEIGHT / 2, false));
-    let plans = plan_merges(&runs, 9, MAX_MERGE_WEIGHT);
+    let plans = plan_merges(&runs, 9, MAX_MERGE_WEIGHT, MergeRatios::EAGER);
     let plans = Vec::from_iter(plans.into_iter().map(|plan| (plan.inputs, plan.is_purge)));
     let split = (vec![runs.last().unwrap().id], false);
     assert_eq!(plans, [split, (vec![runs[0].id], true)]);
