@@ -16,7 +16,7 @@ use crate::Result;
 use crate::cluster::run_blocking;
 use crate::packs::{LiveSet, LiveSetBuilder};
 use crate::record::Record;
-use crate::snapshot::{CatalogView, OwnUpdates, load_updates};
+use crate::snapshot::{CatalogView, load_updates};
 
 const MAX_CONCURRENT_READS: usize = 8;
 /// How often seals and merges may remove what a mark is reading.
@@ -83,9 +83,8 @@ impl Indexer {
     /// yet may derive from one that is superseded.
     async fn read_tail_addresses(&self, tail: &[Arc<TailEntry>]) -> Result<Vec<Range<Address>>> {
         let objects = tail.iter().flat_map(|entry| &entry.records.objects).copied();
-        let (layouts, own_updates) =
-            (self.cluster.servers.get_layouts(objects), OwnUpdates::default());
-        let updates = load_updates(&self.cluster, tail, &own_updates, &layouts, Lane::Bulk).await?;
+        let layouts = self.cluster.servers.get_layouts(objects);
+        let updates = load_updates(&self.cluster, tail, |_| None, &layouts, Lane::Bulk).await?;
         run_blocking(usize::MAX, move || {
             let operations = updates.iter().flat_map(|(_, update)| &update.operations);
             operations.flat_map(|next| &next.record).flat_map(Record::iter_addresses).collect()

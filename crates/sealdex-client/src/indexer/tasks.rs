@@ -22,7 +22,7 @@ use crate::cluster::{
 };
 use crate::jobs::record_sealed_writes;
 use crate::packs::PackWriter;
-use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, PurgePoint, RunView};
+use crate::snapshot::{HashedRecord, LatestVersions, PurgePoint, RunView};
 use crate::snapshot::{
     UpdatedDates, clear_refused_updates, list_rows, load_updates, record_refusals,
 };
@@ -37,14 +37,16 @@ impl Indexer {
                 state.tail.iter().take_while(|entry| entry.index < session.id.0).cloned(),
             )
         });
+        let mut known = self.snapshots.lock_cached_snapshot().await.tail.copy_updates(session.id.0);
         let mut updates = load_updates(
             &self.cluster,
             &entries,
-            &OwnUpdates::default(),
+            |entry| known.remove(&entry.index),
             &Default::default(),
             Lane::Bulk,
         )
         .await?;
+        drop(known);
         clear_refused_updates(&LatestVersions::default(), &mut updates);
         record_refusals(&self.cluster, &updates).await?;
         record_sealed_writes(&self.cluster, session.id, &updates).await?;

@@ -19,7 +19,7 @@ use crate::attempt::spawn_periodically;
 use crate::cluster::POLL_INTERVAL;
 use crate::holds::{HoldCache, HoldTable};
 use crate::record::{Record, VersionId};
-use crate::snapshot::{OwnUpdates, Snapshots, load_updates};
+use crate::snapshot::{Snapshots, load_updates};
 use crate::{Error, Result};
 
 /// The versions in the input of those records to which the import has added labels.
@@ -97,8 +97,7 @@ impl ConcurrentWrites {
         entries.retain(|(entry, _)| entry.index > self.start_index);
         let (entries, hold_settings): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
         let cluster = &self.snapshots.cluster;
-        let updates =
-            load_updates(cluster, &entries, &OwnUpdates::default(), &layouts, Lane::Bulk).await?;
+        let updates = load_updates(cluster, &entries, |_| None, &layouts, Lane::Bulk).await?;
         for ((index, mut update), hold_setting) in updates.into_iter().zip(hold_settings) {
             // A batch that puts a document after its delete has only replaced it.
             let mut hashes = HashSet::default();

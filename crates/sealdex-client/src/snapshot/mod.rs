@@ -23,6 +23,7 @@ mod tail;
 mod tail_index;
 mod tail_texts;
 mod transition;
+mod update_loader;
 mod updates;
 
 use std::path::PathBuf;
@@ -40,7 +41,7 @@ pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals, find_replaced_versions};
 use migration::MigrationTracker;
 pub(crate) use migration::{MigrationEpoch, MigrationState};
-pub(crate) use own_updates::{OwnUpdates, load_updates};
+use own_updates::OwnUpdates;
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use row_table::{Row, RowTable, RowTerm, RowVersion, hash_row_key, retain_latest_rows};
 pub(crate) use rows::{RowView, TailRows};
@@ -54,6 +55,7 @@ use sealdex_transport::Lane;
 use table_store::TableStore;
 pub(crate) use tail_texts::{TailText, TailTexts};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
+pub(crate) use update_loader::load_updates;
 pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedRule, LoggedUpdate, list_rows};
 
 use crate::Result;
@@ -260,7 +262,7 @@ impl Snapshots {
         let mut updates = load_updates(
             &self.cluster,
             &entries,
-            &self.own_updates,
+            |entry| self.own_updates.take_update(&entry.records),
             &Default::default(),
             Lane::Large,
         )

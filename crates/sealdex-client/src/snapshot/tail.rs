@@ -106,6 +106,12 @@ impl Tail {
         operations.flat_map(|operation| &operation.record)
     }
 
+    /// Returns the updates before `end_index` that were not refused, by their index.
+    pub fn copy_updates(&self, end_index: u64) -> foldhash::HashMap<u64, LoggedUpdate> {
+        let updates = self.updates.iter().take_while(|(index, _)| *index < end_index);
+        updates.filter(|(_, update)| !update.operations.is_empty()).cloned().collect()
+    }
+
     pub fn list_updated_dates(&self) -> UpdatedDates {
         UpdatedDates::new(&self.updates)
     }

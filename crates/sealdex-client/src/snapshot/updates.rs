@@ -9,7 +9,7 @@ use super::row_table::{Row, RowVersion, hash_row_key};
 use crate::record::{Record, VersionId};
 
 /// The operations of one batch.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LoggedUpdate {
     /// Empty once a reader has refused the update.
     pub operations: Vec<LoggedOperation>,
@@ -20,7 +20,7 @@ pub(crate) struct LoggedUpdate {
 }
 
 /// The rule of the API key that logged an update. Only 0.1.0 wrote one that is not empty.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct LoggedRule {
     pub require: Vec<String>,
     pub deny: Vec<String>,

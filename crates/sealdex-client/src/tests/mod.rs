@@ -59,6 +59,7 @@ mod slow_rounds;
 mod snapshot_lock;
 mod spellings;
 mod stored_holds;
+mod stored_updates;
 mod transitions;
 mod walls;
 mod witnesses;
