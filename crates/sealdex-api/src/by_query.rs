@@ -63,6 +63,9 @@ pub struct DeleteByQueryResponse {
 #[serde(deny_unknown_fields)]
 pub struct ExportByQueryBody {
     pub query: String,
+    /// Exports only these matches. If one of them is no match, nothing is exported.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ids: Option<Vec<String>>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

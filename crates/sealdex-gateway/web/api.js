@@ -1,6 +1,6 @@
 // Requests to the gateway, and their errors in words for a reader who does not operate it.
 
-import { generateId, sleep } from "./dom.js";
+import { createElement, generateId, sleep } from "./dom.js";
 import { expireCredential, getCredential } from "./session.js";
 import { startWatchdog } from "./watchdog.js";
 
@@ -127,6 +127,16 @@ export async function sendRequest(path, options = {}, hasRefreshedIndex = false)
 export async function requestJson(path, signal, body) {
   const options = body ? { method: "POST", body: JSON.stringify(body), signal } : { signal };
   return (await sendRequest(path, options)).json();
+}
+
+/** Downloads the body of `response`. @param {Response} response @param {string} fileName */
+export async function saveResponse(response, fileName) {
+  const content = await response.blob().catch(() => Promise.reject(new RequestError(0)));
+  // With its own media type, an HTML document could run in this page's origin.
+  const blob = new Blob([content], { type: "application/octet-stream" });
+  const href = URL.createObjectURL(blob);
+  createElement("a", { href, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
 /** Returns the metadata of `id`, and whether the caller may replace or delete it.

@@ -22,6 +22,7 @@ import {
 import { showNotice } from "./notices.js";
 import { getLoadedId, showDocument } from "./reader.js";
 import { listHitIds, refreshCount, refreshResults, searchDocuments } from "./results.js";
+import { setSelectionPermissions } from "./selection.js";
 import {
   clearSession,
   clearUnconfirmedSignOut,
@@ -125,6 +126,7 @@ function applyIdentity(identity) {
   for (const element of document.querySelectorAll("[data-signed-in]"))
     element.toggleAttribute("hidden", !identity);
   setUploadPermission(canWrite ?? false);
+  setSelectionPermissions(identity?.permissions ?? []);
   getElement("sidebar").hidden = identity?.restricted ?? true;
   if (shownSearch) {
     // What the page shows may now be behind a wall.

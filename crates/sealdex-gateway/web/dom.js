@@ -76,6 +76,20 @@ export function createListItems(values, createItem) {
 export const createChips = (labels) =>
   createListItems(labels, (label) => createElement("li", {}, label));
 
+/** Splits at commas outside quotation marks: `client:"Acme, Inc.", year:2024`. It knows the
+ * quotation marks of queries, and the commas of Chinese, Japanese and Arabic keyboards.
+ * @param {string} inputId */
+export function readLabels(inputId) {
+  const items =
+    getInput(inputId)
+      .value.replace(/[“”„＂]/g, '"')
+      .match(/(?:"[^"]*"?|[^,，、､،"])+/g) ?? [];
+  return items.map((item) => item.trim()).filter((item) => removeQuotes(item));
+}
+
+/** @param {string} label */
+export const removeQuotes = (label) => label.replaceAll('"', "").trim();
+
 /** @param {string[]} spans Unmatched and matched text in turn. */
 export function createMarkedText(spans) {
   const fragment = new DocumentFragment();

@@ -5,9 +5,9 @@ import {
   buildDocumentPath,
   fetchDocument,
   hasStatus,
-  RequestError,
   requestJson,
   retryUpdate,
+  saveResponse,
   sendRequest,
   UnknownOutcomeError,
 } from "./api.js";
@@ -195,12 +195,7 @@ async function downloadDocument(id, etag, fileName) {
       );
     },
   );
-  const content = await response.blob().catch(() => Promise.reject(new RequestError(0)));
-  // With its own media type, an HTML document could run in this page's origin.
-  const blob = new Blob([content], { type: "application/octet-stream" });
-  const href = URL.createObjectURL(blob);
-  createElement("a", { href, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+  await saveResponse(response, fileName);
 }
 
 function renderDeleteButton() {

@@ -23,6 +23,7 @@ import {
   renderFilters,
 } from "./facets.js";
 import { showNotice } from "./notices.js";
+import { createCheckboxes, LABELS_CHANGED_EVENT, renderSelection } from "./selection.js";
 
 /**
  * @typedef {object} Hit
@@ -94,6 +95,7 @@ export function refreshResults() {
     view.query ? "" : "Type words or labels to search the encrypted documents.",
   );
   renderFilters(view);
+  renderSelection();
   renderTrace(null);
   setSearchProblem("");
   if (hadFocus) getElement("result-count").focus();
@@ -128,6 +130,7 @@ async function runSearch(view, signal) {
     showCount(reply, view, signal);
     hitIds = reply.ids;
     getElement("results").append(...(reply.hits ?? []).map((hit) => createHit(hit, view)));
+    renderSelection();
   } catch (error) {
     if (signal.aborted) return;
     if (!view.sort && error instanceof RequestError && error.awaitsMigration) {
@@ -276,7 +279,13 @@ function createHit(hit, { sort }) {
   const link = createElement("a", { className: "grow" }, title);
   setLinkTarget(link, { documentId: hit.id });
   const date = createElement("time", { className: "muted" }, formatDate(hit.date));
-  const heading = createElement("div", { className: "row" }, link, date);
+  const heading = createElement(
+    "div",
+    { className: "row" },
+    ...createCheckboxes(hit.id, title),
+    link,
+    date,
+  );
   // The order is by instant, so days in the writers' time zones can seem out of order.
   if (hit.utc_date && sort === "date")
     heading.append(
@@ -295,3 +304,5 @@ function createHit(hit, { sort }) {
   details.normalize();
   return createElement("li", {}, heading, details, ...excerpts, labels);
 }
+
+window.addEventListener(LABELS_CHANGED_EVENT, refreshResults);

@@ -20,6 +20,8 @@ import {
   getElement,
   getInput,
   handleSubmit,
+  readLabels,
+  removeQuotes,
   hideSignedInElements,
   runAction,
   setText,
@@ -73,19 +75,6 @@ export function confirmSignOut() {
   for (const name of items) localStorage.removeItem(name);
   return true;
 }
-
-/** Splits at commas outside quotation marks: `client:"Acme, Inc.", year:2024`. It knows the
- * quotation marks of queries, and the commas of Chinese, Japanese and Arabic keyboards. */
-function readLabels() {
-  const items =
-    getInput("upload-keywords")
-      .value.replace(/[“”„＂]/g, '"')
-      .match(/(?:"[^"]*"?|[^,，、､،"])+/g) ?? [];
-  return items.map((item) => item.trim()).filter((item) => removeQuotes(item));
-}
-
-/** @param {string} label */
-const removeQuotes = (label) => label.replaceAll('"', "").trim();
 
 /** Only the gateway knows which labels are ambiguous, and which spellings are one label.
  * @param {string[]} typed @param {string[]} stored
@@ -153,7 +142,7 @@ function showDialog() {
 }
 
 async function uploadFiles() {
-  const typedLabels = readLabels();
+  const typedLabels = readLabels("upload-keywords");
   const prefix = getInput("upload-prefix").value.trim();
   const files = Array.from(getInput("upload-files").files ?? []);
   const lastFiles = new Map(files.map((file) => [file.name, file]));
@@ -319,7 +308,9 @@ async function uploadFile(upload, labels, row) {
 
 handleSubmit("upload-form", () => runAction("upload-error", uploadFiles));
 getElement("upload-keywords").oninput = () =>
-  getElement("upload-labels").replaceChildren(...createChips(readLabels().map(removeQuotes)));
+  getElement("upload-labels").replaceChildren(
+    ...createChips(readLabels("upload-keywords").map(removeQuotes)),
+  );
 getElement("show-upload").onclick = () => {
   if (!isUploading) resetForm();
   getDialog("upload").showModal();

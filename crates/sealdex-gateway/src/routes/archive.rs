@@ -1,5 +1,6 @@
 //! `POST /v1/export-by-query`: the matches as files in a ZIP archive, with a CSV manifest.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -19,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::export::manifest::Manifest;
 use crate::export::scan::{ContentStream, start_content_read};
 use crate::limits::MEMORY_PER_QUERY_REQUEST;
@@ -105,21 +106,29 @@ fn compute_modification_time(date: Option<DocumentDate>) -> UtcDateTime {
     })
 }
 
-/// Returns the matches of `query_text` in one snapshot, in the order of their IDs.
+/// Returns the matches that `body` selects in one snapshot, in the order of their IDs.
 async fn list_versions(
     context: &mut RequestContext,
-    query_text: &str,
+    body: &ExportByQueryBody,
 ) -> Result<Vec<(String, MatchedVersion)>, ApiError> {
-    let search = prepare_search(context, query_text).await?;
+    let search = prepare_search(context, &body.query).await?;
     let query = search.query.as_ref().expect("a search without keywords has a query");
     context.state.client.check_expanded(query, &search.restriction).await?;
     let (mut versions, mut memory_bytes) = (Vec::new(), MEMORY_PER_QUERY_REQUEST);
+    let mut missing_ids = body.ids.as_ref().map(BTreeSet::from_iter);
     for version in context.state.client.search_versions(search).await? {
+        tokio::task::consume_budget().await;
         let id = version.get_id()?;
+        if missing_ids.as_mut().is_some_and(|ids| !ids.remove(&id)) {
+            continue;
+        }
         memory_bytes += MEMORY_PER_DOCUMENT + 3 * id.len();
         context.get_permit().reserve_memory(memory_bytes)?;
         versions.push((id, version));
-        tokio::task::consume_budget().await;
+    }
+    if let Some(id) = missing_ids.into_iter().flatten().next() {
+        let message = format!("no match of the query has the ID {id:?}");
+        return Err(ApiError::new(ErrorCode::NotFound, message));
     }
     versions.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
     Ok(versions)
@@ -134,7 +143,7 @@ pub(crate) async fn export_by_query(
 ) -> HandlerResult {
     let body: ExportByQueryBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&body);
-    let versions = list_versions(context, &body.query).await?;
+    let versions = list_versions(context, &body).await?;
     let selection = Arc::new((context.state.clone(), context.caller.clone()));
     let reads = futures::stream::iter(versions).map(move |(id, version)| {
         let selection = selection.clone();

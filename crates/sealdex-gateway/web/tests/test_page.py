@@ -7,6 +7,7 @@ import signal
 import ssl
 import subprocess
 import time
+import zipfile
 from pathlib import Path
 from urllib.request import Request, urlopen
 
@@ -345,6 +346,40 @@ def test_facets_histogram_and_labels_narrow_the_results(page, client):
     expect(count).to_have_text("50 documents")
     page.goto(page.url + link)
     expect(count).to_have_text("6 documents")
+
+
+def test_selected_hits_are_exported_and_labeled(page, client, download_directory):
+    client.apply_batch(Put(f"lien-{index}", [], "A lien") for index in range(14))
+    submit_search(page, "lien")
+    page.check("#results input >> nth=3")
+    ids = [page.inner_text("#results a >> nth=3")]
+    page.click("#next-page")
+    expect(page.locator("#results a")).to_have_count(2)
+    page.check("#select-page")
+    ids += page.locator("#results a").all_text_contents()
+    expect(page.locator("#selection-count")).to_have_text("3 selected")
+    page.click("#export-selection")
+    deadline = time.monotonic() + 30
+    while not (paths := [*filter(zipfile.is_zipfile, list_finished_downloads(download_directory))]):
+        assert time.monotonic() < deadline, "the archive was not downloaded"
+        page.wait_for_timeout(100)
+    with zipfile.ZipFile(paths[0]) as archive:
+        rows = archive.read("manifest.csv").decode().splitlines()[1:]
+    assert [row.split(",")[0] for row in rows] == sorted(ids)
+
+    client.delete_document(ids[0])
+    page.click("#export-selection")
+    expect(page.locator("#notices")).to_contain_text("no longer matches")
+    page.fill("#selection-labels", "tag: hot")
+    page.click("#label-selection")
+    expect(page.locator("#notices")).to_contain_text("tag:hot")
+    page.fill("#selection-labels", "tag:hot")
+    page.click("#label-selection")
+    expect(page.locator("#notices")).to_contain_text("to 2 of 3 documents")
+    assert sorted(client.search_documents(["tag:hot"]).ids) == sorted(ids[1:])
+    expect(page.locator("#selection-count")).to_have_text("1 selected")
+    submit_search(page, "tag:hot")
+    expect(page.locator("#selection-count")).to_have_text("Select this page")
 
 
 def test_wall_removes_a_value_from_the_facets(page, cluster, client):

@@ -24,7 +24,7 @@ pub(super) async fn export_matches(
     query: String,
     destination: &Path,
 ) -> Result<()> {
-    let body = Some(RequestBody::Json(json!(ExportByQueryBody { query })));
+    let body = Some(RequestBody::Json(json!(ExportByQueryBody { query, ids: None })));
     let download =
         Download { gateway, path: "/v1/export-by-query", body, end_marker: EndMarker::ZipEnd };
     if destination == "-"
