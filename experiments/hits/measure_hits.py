@@ -5,6 +5,7 @@ CONTRACTS is a directory of text files, such as those of CUAD. Every hit must ha
 """
 
 import argparse
+import contextlib
 import http.client
 import json
 import os
@@ -14,6 +15,7 @@ import sys
 import tempfile
 import time
 import zipfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 from xml.sax.saxutils import escape
@@ -72,19 +74,47 @@ def read_cpu_seconds(process_ids: list[int]) -> float:
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
-def measure_kind(manifest: dict[str, Any], kind: str, queries: list[str]) -> str:
-    """Return the latencies and the CPU time of `queries` among the files of `kind`."""
-    connection = http.client.HTTPConnection(os.environ["SEALDEX_URL"].removeprefix("http://"))
+@contextlib.contextmanager
+def run_cluster(binary: str, directory: Path, server_count: int) -> Iterator[list[int]]:
+    """Start a cluster in `directory`, select it in the environment, and yield its process IDs."""
+    command = [binary, "local", "--data-dir=cluster", "--port=0", f"--servers={server_count}"]
+    with subprocess.Popen(command, cwd=directory, stdout=subprocess.DEVNULL) as process:
+        try:
+            while not (directory / "cluster/cluster.json").exists() and process.poll() is None:
+                time.sleep(0.1)
+            manifest = json.loads((directory / "cluster/cluster.json").read_text())
+            os.environ["SEALDEX_URL"] = manifest["gateways"][0]["url"]
+            os.environ["SEALDEX_API_KEY"] = Path(manifest["api_key_file"]).read_text().strip()
+            yield [member["pid"] for member in manifest["gateways"] + manifest["servers"]]
+        finally:
+            process.terminate()
+
+
+def open_connection() -> http.client.HTTPConnection:
+    """Connect to the gateway of the environment."""
+    return http.client.HTTPConnection(os.environ["SEALDEX_URL"].removeprefix("http://"))
+
+
+def send_search(connection: http.client.HTTPConnection, body: dict[str, Any]) -> bytes:
+    """Return the reply to the search `body`, or exit if it fails."""
     headers = {"Authorization": f"Bearer {os.environ['SEALDEX_API_KEY']}"}
-    process_ids = [process["pid"] for process in manifest["gateways"] + manifest["servers"]]
+    connection.request("POST", "/v1/search", json.dumps(body), headers)
+    response = connection.getresponse()
+    if response.status != http.HTTPStatus.OK:
+        sys.exit(f"{body}: {response.read()!r}")
+    return response.read()
+
+
+def measure_kind(process_ids: list[int], kind: str, queries: list[str]) -> str:
+    """Return the latencies and the CPU time of `queries` among the files of `kind`."""
+    connection = open_connection()
     start_cpu_seconds = read_cpu_seconds(process_ids)
     latencies: dict[str, list[float]] = {query: [] for query in queries}
     for query in queries * REPEAT_COUNT:
         body = {"query": f"kind:{kind} ({query})", "sort": "relevance", "limit": HIT_COUNT}
         body["include"] = ["metadata", "excerpts"]
         start_time = time.perf_counter()
-        connection.request("POST", "/v1/search", json.dumps(body), headers)
-        reply = connection.getresponse().read()
+        reply = send_search(connection, body)
         latencies[query].append(1000 * (time.perf_counter() - start_time))
         hits = json.loads(reply)["hits"]
         if len(hits) < HIT_COUNT or any(len(hit["excerpts"][0]) < 3 for hit in hits):
@@ -108,28 +138,13 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         write_files(arguments.contracts, directory)
-        command = [binary, "local", "--data-dir=cluster", "--port=0"]
-        command.append(f"--servers={arguments.servers}")
-        with subprocess.Popen(command, cwd=directory, stdout=subprocess.DEVNULL) as process:
-            try:
-                while not (directory / "cluster/cluster.json").exists() and process.poll() is None:
-                    time.sleep(0.1)
-                manifest = json.loads((directory / "cluster/cluster.json").read_text())
-                os.environ["SEALDEX_URL"] = manifest["gateways"][0]["url"]
-                os.environ["SEALDEX_API_KEY"] = Path(manifest["api_key_file"]).read_text().strip()
-                kinds = {
-                    "short": QUERIES,
-                    "docx": QUERIES,
-                    "long": QUERIES,
-                    "scan": ["thirty days"],
-                }
-                for options in [*(f"add {kind} -k kind:{kind}" for kind in kinds), "compact"]:
-                    command = [binary, *options.split()]
-                    subprocess.run(command, cwd=directory, check=True, capture_output=True)
-                for kind, queries in kinds.items():
-                    print(measure_kind(manifest, kind, queries), flush=True)
-            finally:
-                process.terminate()
+        kinds = {"short": QUERIES, "docx": QUERIES, "long": QUERIES, "scan": ["thirty days"]}
+        with run_cluster(binary, directory, arguments.servers) as process_ids:
+            for options in [*(f"add {kind} -k kind:{kind}" for kind in kinds), "compact"]:
+                command = [binary, *options.split()]
+                subprocess.run(command, cwd=directory, check=True, capture_output=True)
+            for kind, queries in kinds.items():
+                print(measure_kind(process_ids, kind, queries), flush=True)
 
 
 if __name__ == "__main__":

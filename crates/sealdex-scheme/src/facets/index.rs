@@ -3,19 +3,18 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use bytes::Bytes;
-use fixedbitset::FixedBitSet;
+use bytes::{Buf, Bytes};
+use fixedbitset::{Block, FixedBitSet};
 use foldhash::HashSet;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::expand::{COLUMN_SHIFT, HAS_ROW_ENTRIES};
 use super::packed::PackedArray;
 use crate::ordinals::OrdinalSet;
 
 /// Up to this many counters for each document, clearing all costs less than sorting the documents' entries.
 const MAX_COUNTERS_PER_DOCUMENT: usize = 32;
-/// The rows of this many documents are located before any is read, so that their cache misses overlap.
-const CHUNK_DOCUMENTS: usize = 32;
 
 /// Encrypts or decrypts the bytes at an offset of the names' text.
 pub type NameCipher = Box<dyn Fn(usize, &mut [u8]) + Send + Sync>;
@@ -27,19 +26,43 @@ pub struct FacetIndex {
     rows: PackedArray,
     /// The index of each field's name, and then the number of names.
     field_starts: PackedArray,
+    /// Says for each field which column it has, and whether rows have some of its values.
+    field_layouts: PackedArray,
+    /// For each ordinal, the index of a value minus that of the field's name, or 0 without one.
+    columns: Vec<PackedArray>,
     /// The start in `text` of each name, and then the end of the last.
     name_offsets: PackedArray,
     text: Bytes,
     cipher: Option<NameCipher>,
 }
 
+/// One field of an index. The default has no values.
+#[derive(Clone, Default)]
+struct Field<'a> {
+    /// The indexes of the names of its values.
+    values: Range<u32>,
+    column: Option<&'a PackedArray>,
+    has_row_entries: bool,
+}
+
 impl FacetIndex {
     /// Opens the output of [`super::expand_facet_section`], or with `cipher` that of
     /// [`Self::encrypt_names`].
     pub fn open(mut bytes: Bytes, cipher: Option<NameCipher>) -> Self {
-        let [row_starts, rows, field_starts, name_offsets] =
+        let column_count = bytes.get_u32_le();
+        let [row_starts, rows, field_starts, field_layouts, name_offsets] =
             [(); _].map(|()| PackedArray::split_from(&mut bytes));
-        Self { row_starts, rows, field_starts, name_offsets, text: bytes, cipher }
+        let columns = (0..column_count).map(|_| PackedArray::split_from(&mut bytes)).collect();
+        Self {
+            row_starts,
+            rows,
+            field_starts,
+            field_layouts,
+            columns,
+            name_offsets,
+            text: bytes,
+            cipher,
+        }
     }
 
     /// Returns a copy of the encoded index `bytes` that has no name in plaintext.
@@ -52,14 +75,15 @@ impl FacetIndex {
 
     /// Keeps the `ordinals` whose documents have a label of the field `name`.
     pub fn retain_with_field(&self, name: &str, ordinals: &mut OrdinalSet) {
-        let values = self.find_values(name);
-        if values.is_empty() {
-            *ordinals = OrdinalSet::default();
+        match self.find_field(name) {
+            Field { column: Some(column), .. } => {
+                ordinals.retain_ordinals(|ordinal| column.get_value(ordinal) > 0);
+            }
+            Field { has_row_entries: false, .. } => *ordinals = OrdinalSet::default(),
+            field => {
+                ordinals.retain_ordinals(|next| self.iter_values(&field, next).next().is_some())
+            }
         }
-        ordinals.retain_ordinals(|ordinal| {
-            let mut row = self.row_starts.get_range(ordinal);
-            row.any(|position| values.contains(&self.rows.get_value(position)))
-        });
     }
 
     /// Keeps the `ordinals` whose documents have any of `labels`, each a field's name and a value.
@@ -69,15 +93,18 @@ impl FacetIndex {
         ordinals: &mut OrdinalSet,
     ) {
         let mut indexes = FixedBitSet::with_capacity(self.name_offsets.len() as usize);
-        for (name, values) in labels.into_group_map() {
+        let fields = Vec::from_iter(labels.into_group_map().into_iter().map(|(name, values)| {
             let values = HashSet::from_iter(values.into_iter().map(str::as_bytes));
+            let field = self.find_field(name);
             let found =
-                self.find_values(name).filter(|&index| values.contains(&*self.get_name(index)));
+                field.values.clone().filter(|&index| values.contains(&*self.get_name(index)));
             indexes.extend(found.map(|index| index as usize));
-        }
+            field
+        }));
         ordinals.retain_ordinals(|ordinal| {
-            let mut row = self.row_starts.get_range(ordinal);
-            row.any(|position| indexes.contains(self.rows.get_value(position) as usize))
+            fields.iter().any(|field| {
+                self.iter_values(field, ordinal).any(|index| indexes.contains(index as usize))
+            })
         });
     }
 
@@ -89,111 +116,97 @@ impl FacetIndex {
         ordinals: &OrdinalSet,
         convert: F,
     ) -> impl Fn(u32) -> SmallVec<[T; 1]> + use<'a, T, F> {
-        let values = self.find_values(name);
+        let field = self.find_field(name);
         let convert_index = move |index| convert(&String::from_utf8_lossy(&self.get_name(index)));
-        let converted: Option<Vec<T>> = (values.len() < ordinals.count_ordinals())
-            .then(|| values.clone().map(&convert_index).collect());
+        let converted: Option<Vec<T>> = (field.values.len() < ordinals.count_ordinals())
+            .then(|| field.values.clone().map(&convert_index).collect());
         move |ordinal| {
-            let row = self.row_starts.get_range(ordinal).map(|next| self.rows.get_value(next));
-            let results =
-                row.filter(|index| values.contains(index)).map(|index| match &converted {
-                    Some(converted) => converted[(index - values.start) as usize].clone(),
-                    None => convert_index(index),
-                });
+            let results = self.iter_values(&field, ordinal).map(|index| match &converted {
+                Some(converted) => converted[(index - field.values.start) as usize].clone(),
+                None => convert_index(index),
+            });
             results.collect()
         }
     }
 
-    /// Calls `visit` with an index of `field_names`, a value of that field, and the number of
-    /// `ordinals` that have it, unless that is 0. The names must be distinct.
-    pub fn count_values(
-        &self,
-        field_names: &[impl AsRef<str>],
-        ordinals: &OrdinalSet,
-        mut visit: impl FnMut(usize, &[u8], u32),
-    ) {
-        let fields = field_names.iter().map(|name| self.find_values(name.as_ref())).enumerate();
-        let fields = SmallVec::<[_; 8]>::from_iter(fields.filter(|(_, values)| !values.is_empty()));
-        if fields.is_empty() {
-            return;
+    /// Returns the index of each value of the field `name` that some of `ordinals` have, and their
+    /// number. [`Self::get_name`] gives the value.
+    pub fn count_values(&self, name: &str, ordinals: &OrdinalSet) -> Vec<(u32, u32)> {
+        let field = self.find_field(name);
+        if field.values.is_empty() {
+            return Vec::new();
         }
-        let name_count = self.name_offsets.len() as usize;
-        if name_count <= MAX_COUNTERS_PER_DOCUMENT * ordinals.count_ordinals() {
-            let mut counts = vec![0; name_count];
-            self.visit_rows(ordinals, |row| {
-                row.for_each(|position| counts[self.rows.get_value(position) as usize] += 1);
+        let first_index = field.values.start;
+        if field.values.len() > MAX_COUNTERS_PER_DOCUMENT * ordinals.count_ordinals() {
+            let indexes = ordinals.iter_from(0).flat_map(|next| self.iter_values(&field, next));
+            let counted = indexes.sorted_unstable().dedup_with_count();
+            return counted.map(|(count, index)| (index, count as u32)).collect();
+        }
+        // The first counter is that of the documents without a value in the column.
+        let mut counts = vec![0; 1 + field.values.len()];
+        if let Some(column) = field.column {
+            visit_ordinals(ordinals, |next| counts[column.get_value(next) as usize] += 1);
+        }
+        if field.has_row_entries {
+            visit_ordinals(ordinals, |next| {
+                let indexes = self.iter_row(next).filter(|index| field.values.contains(index));
+                indexes.for_each(|index| counts[(1 + index - first_index) as usize] += 1);
             });
-            for (field_index, values) in fields {
-                for index in values.filter(|&index| counts[index as usize] > 0) {
-                    visit(field_index, &self.get_name(index), counts[index as usize]);
-                }
-            }
-            return;
         }
-        let mut entries = SmallVec::<[(u32, u32); 64]>::new();
-        self.visit_rows(ordinals, |row| {
-            for index in row.map(|position| self.rows.get_value(position)) {
-                let field = fields.iter().find(|(_, values)| values.contains(&index));
-                entries.extend(field.map(|&(field_index, _)| (index, field_index as u32)));
-            }
-        });
-        entries.sort_unstable_by_key(|&(index, _)| index);
-        for equal in entries.chunk_by(|left, right| left.0 == right.0) {
-            let (index, field_index) = equal[0];
-            visit(field_index as usize, &self.get_name(index), equal.len() as u32);
-        }
+        field.values.zip(counts.drain(1..)).filter(|&(_, count)| count > 0).collect()
     }
 
-    /// Calls `visit` with the name of each field that some of `ordinals` have, and their number.
-    pub fn count_fields(&self, ordinals: &OrdinalSet, mut visit: impl FnMut(&[u8], u32)) {
-        let mut counts = vec![0; self.field_starts.len() as usize - 1];
-        self.visit_rows(ordinals, |row| {
-            let (mut next_field, mut next_start) = (0, 0);
-            for index in row.map(|position| self.rows.get_value(position)) {
-                if index < next_start {
-                    continue;
-                }
-                // Most documents have the same fields, so the next one is the likeliest.
-                let mut field = next_field;
-                if self.field_starts.get_value(field + 1) <= index {
-                    field = self.count_fields_while(|start| start <= index) - 1;
-                }
-                counts[field as usize] += 1;
-                (next_field, next_start) = (field + 1, self.field_starts.get_value(field + 1));
-            }
-        });
-        for (field, count) in (0..).zip(counts).filter(|&(_, count)| count > 0) {
-            visit(&self.get_name(self.field_starts.get_value(field)), count);
+    /// Like [`Self::count_values`], for the names of the fields.
+    pub fn count_fields(&self, ordinals: &OrdinalSet) -> Vec<(u32, u32)> {
+        let mut counts = vec![0; self.field_layouts.len() as usize];
+        if self.rows.len() > 0 {
+            visit_ordinals(ordinals, |ordinal| {
+                let find_field = |index| self.count_fields_while(|start| start <= index) - 1;
+                let fields = self.iter_row(ordinal).map(find_field).dedup();
+                fields.for_each(|field| counts[field as usize] += 1);
+            });
         }
+        let counted = (0..).zip(counts).map(|(number, mut count)| {
+            // A document with such a field in its row has it in the column too.
+            if let Some(column) = self.get_field(number).column {
+                count = 0;
+                visit_ordinals(ordinals, |next| count += u32::from(column.get_value(next) > 0));
+            }
+            (self.field_starts.get_value(number), count)
+        });
+        counted.filter(|&(_, count)| count > 0).collect()
     }
 
-    /// Calls `visit` with the range in `rows` of each of `ordinals`.
+    /// Iterates over the indexes of the values of `field` that the document at `ordinal` has.
     #[inline(always)]
-    fn visit_rows(&self, ordinals: &OrdinalSet, mut visit: impl FnMut(Range<u32>)) {
-        let OrdinalSet::Sparse(ordinals) = ordinals else {
-            let rows = ordinals.iter_from(0).map(|ordinal| self.row_starts.get_range(ordinal));
-            return rows.for_each(visit);
-        };
-        for chunk in ordinals.chunks(CHUNK_DOCUMENTS) {
-            let rows = chunk.iter().map(|&ordinal| self.row_starts.get_range(ordinal));
-            let rows = SmallVec::<[_; CHUNK_DOCUMENTS]>::from_iter(rows);
-            let first_entries = rows.iter().map(|row| self.rows.get_value(row.start));
-            std::hint::black_box(first_entries.fold(0, u32::wrapping_add));
-            rows.into_iter().for_each(&mut visit);
-        }
+    fn iter_values(&self, field: &Field, ordinal: u32) -> impl Iterator<Item = u32> {
+        let entry = field.column.and_then(|column| column.get_value(ordinal).checked_sub(1));
+        let row = field.has_row_entries.then(|| self.iter_row(ordinal)).into_iter().flatten();
+        let first = entry.map(|entry| field.values.start + entry);
+        first.into_iter().chain(row.filter(|index| field.values.contains(index)))
     }
 
-    /// Returns the indexes of the values of the field `name`.
-    fn find_values(&self, name: &str) -> Range<u32> {
-        let field = self.count_fields_while(|start| *self.get_name(start) < *name.as_bytes());
-        if field + 1 == self.field_starts.len() {
-            return 0..0;
-        }
-        let names = self.field_starts.get_range(field);
-        if self.get_name(names.start) == name.as_bytes() {
-            names.start + 1..names.end
-        } else {
-            0..0
+    #[inline(always)]
+    fn iter_row(&self, ordinal: u32) -> impl Iterator<Item = u32> {
+        self.row_starts.get_range(ordinal).map(|position| self.rows.get_value(position))
+    }
+
+    fn find_field(&self, name: &str) -> Field<'_> {
+        let number = self.count_fields_while(|start| *self.get_name(start) < *name.as_bytes());
+        let is_found = number < self.field_layouts.len()
+            && self.get_name(self.field_starts.get_value(number)) == name.as_bytes();
+        if is_found { self.get_field(number) } else { Field::default() }
+    }
+
+    fn get_field(&self, number: u32) -> Field<'_> {
+        let (names, layout) =
+            (self.field_starts.get_range(number), self.field_layouts.get_value(number));
+        Field {
+            values: names.start + 1..names.end,
+            column: (layout >> COLUMN_SHIFT)
+                .checked_sub(1)
+                .map(|index| &self.columns[index as usize]),
+            has_row_entries: layout & HAS_ROW_ENTRIES != 0,
         }
     }
 
@@ -210,13 +223,30 @@ impl FacetIndex {
         low
     }
 
+    /// Returns the value or the field at `index`.
     #[inline]
-    fn get_name(&self, index: u32) -> Cow<'_, [u8]> {
+    pub fn get_name(&self, index: u32) -> Cow<'_, [u8]> {
         let range = self.name_offsets.get_range(index);
         let mut name = Cow::from(&self.text[range.start as usize..range.end as usize]);
         if let Some(cipher) = &self.cipher {
             cipher(range.start as usize, name.to_mut());
         }
         name
+    }
+}
+
+/// Has a loop of its own for each kind of set, so that `visit` is inlined into both.
+#[inline(always)]
+fn visit_ordinals(ordinals: &OrdinalSet, mut visit: impl FnMut(u32)) {
+    match ordinals {
+        OrdinalSet::Sparse(ordinals) => ordinals.iter().copied().for_each(visit),
+        OrdinalSet::Dense(bits) => {
+            for (index, mut block) in (0..).zip(bits.as_slice().iter().copied()) {
+                while block != 0 {
+                    visit(index * Block::BITS + block.trailing_zeros());
+                    block &= block - 1;
+                }
+            }
+        }
     }
 }

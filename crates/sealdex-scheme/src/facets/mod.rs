@@ -1,8 +1,8 @@
 //! The labels of the form `name:value` of each document of a run, with their names.
 //!
-//! A table of *names* has each field, in ascending order, followed by its values. A document's
-//! *row* has the ascending indexes of its values in that table. So every field is counted alike,
-//! however many values it or a document has (`journal/decisions/search/facets.md`).
+//! A table of *names* has each field, in ascending order, followed by its values. A field that
+//! many documents have gets a *column* with one value of each. A document's *row* has the ascending
+//! indexes of all its other values, however many (`journal/decisions/search/facets.md`).
 //!
 //! A client expands the attachment's [`section`] into an [`index`], which can be a mapped file.
 

@@ -57,10 +57,14 @@ fn counts_equal_the_model_with_and_without_encrypted_names() {
                 }
             }
             let (mut values, mut fields) = (BTreeMap::new(), BTreeMap::new());
-            index.count_values(&FIELDS, &ordinals, |field_index, value, count| {
-                assert!(values.insert((FIELDS[field_index], value.to_vec()), count).is_none());
-            });
-            index.count_fields(&ordinals, |name, count| _ = fields.insert(name.to_vec(), count));
+            for name in FIELDS {
+                for (value, count) in index.count_values(name, &ordinals) {
+                    assert!(values.insert((name, index.get_name(value).to_vec()), count).is_none());
+                }
+            }
+            for (name, count) in index.count_fields(&ordinals) {
+                fields.insert(index.get_name(name).to_vec(), count);
+            }
             assert_eq!(values, expected_values);
             assert_eq!(fields, expected_fields);
             for name in FIELDS {

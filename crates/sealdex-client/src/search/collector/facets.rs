@@ -103,8 +103,8 @@ impl FacetCollector {
 
     /// Refuses more values than a search may hold. Only visible matches have been counted, so no
     /// hidden document causes this.
-    fn check_value_count(&self, counts: &[Counts]) -> Result<()> {
-        if counts.iter().map(HashMap::len).sum::<usize>() <= MAX_COUNTED_VALUES {
+    fn check_value_count(&self, value_count: usize) -> Result<()> {
+        if value_count <= MAX_COUNTED_VALUES {
             return Ok(());
         }
         Err(Error::from_input(
@@ -130,14 +130,16 @@ impl Collector for FacetCollector {
             };
             let index = run.get_index().get_facet_index()?;
             let ordinals = &matches.runs[source].ordinals;
-            index.count_values(&self.field_names, ordinals, |field_index, value, count| {
-                add_count(&mut counts[field_index], value, count);
-            });
-            if self.lists_fields {
-                let field_counts = &mut counts[self.field_names.len()];
-                index.count_fields(ordinals, |name, count| add_count(field_counts, name, count));
+            let values = self.field_names.iter().map(|name| index.count_values(name, ordinals));
+            let fields = self.lists_fields.then(|| index.count_fields(ordinals));
+            for (sums, added) in counts.iter_mut().zip(values.chain(fields)) {
+                sums.reserve(added.len().saturating_sub(sums.len()).min(MAX_COUNTED_VALUES));
+                for (name_index, count) in added {
+                    add_count(sums, &index.get_name(name_index), count);
+                    self.check_value_count(sums.len())?;
+                }
             }
-            self.check_value_count(&counts)?;
+            self.check_value_count(counts.iter().map(HashMap::len).sum())?;
         }
         Ok(PartialFacets { counts })
     }
@@ -150,7 +152,7 @@ impl Collector for FacetCollector {
     }
 
     fn build_output(&self, PartialFacets { counts }: PartialFacets) -> Result<Facets> {
-        self.check_value_count(&counts)?;
+        self.check_value_count(counts.iter().map(HashMap::len).sum())?;
         let values = self.field_indexes.iter();
         Ok(Facets {
             values: values.map(|&index| select_commonest(&counts[index], self.limit)).collect(),
