@@ -26,6 +26,7 @@ STEPS = {
     "updates": ("--update-rate {update_rate}", 1.0),
 }
 IMPORT_REPORT_NAME = "import.json"
+MEMORY_FIELD = "largest_gateway_memory_bytes"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -168,10 +169,14 @@ def measure_cluster(arguments: argparse.Namespace, directory: Path, reports: Pat
     with run_cluster(arguments, directory) as process_ids:
         started_bytes = read_memory_bytes(process_ids, "VmRSS")
         yield from run_steps(arguments, reports)
+        # The buffers of the start are returned to the system only after some requests.
+        steps = [json.loads((reports / f"{name}.json").read_bytes()) for name in arguments.steps]
+        usages = filter(None, (report["steps"][0]["usage"] for report in steps))
+        least_bytes = min([started_bytes, *(usage[MEMORY_FIELD] for usage in usages)])
         yield (
-            f"gateway memory: {(started_bytes - empty_bytes) / arguments.documents:.0f} bytes a "
-            f"text; MiB: {empty_bytes >> 20} empty, {started_bytes >> 20} after a restart, at most "
-            f"{read_memory_bytes(process_ids, 'VmHWM') >> 20} in the steps and "
+            f"gateway memory: {(least_bytes - empty_bytes) / arguments.documents:.0f} bytes a "
+            f"text; MiB: {empty_bytes >> 20} empty, {least_bytes >> 20} to "
+            f"{read_memory_bytes(process_ids, 'VmHWM') >> 20} after a restart, at most "
             f"{import_bytes >> 20} in the import"
         )
 

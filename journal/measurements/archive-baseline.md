@@ -2,32 +2,37 @@
 
 ## One million texts, one server, no replica
 
-An idle 32-core AMD EPYC virtual machine, shared with the generator. **One run of each**, with steps of 15 s at 3,000 searches a second. Every answer was checked, and none was wrong.
+Idle 32-core AMD EPYC virtual machines, shared with the generator, with steps of 15 s at 3,000 searches a second. On the first, `d5e956bc` and OpenSearch ran **once each**.
+On the second, OpenSearch ran again, and so did the work in progress on segment format 9, as it was just after the commit "Accept open and wide ranges, and sort by a label field".
+Every answer was checked, and none was wrong.
 
 ```sh
 scripts/benchmark_archive.py --documents 1000000 --binary D5E956BC --generator target/release/sealdex --duration 15 --steps searches positional updates
 experiments/opensearch/archive.sh --duration 15 --steps searches ranked faceted updates
 ```
 
-| | `d5e956bc` | OpenSearch 3.5 | So the target is |
-|---|--:|--:|--:|
-| T8: CPU ms a search, with 1,000 updates a second | 1.11 | 3.32 | 0.55 |
-| its p50 and p99, ms | 2.8, 7.6 | 5.2, 119 | p99 5 |
-| Without updates: CPU ms; p99 | 0.76; 5.1 | 1.54; 10.8 | |
-| T9: imported texts per CPU-second | 749 | 1,229 | 2,458 |
-| seconds, with merges | 254 | 59 | |
-| T10: stored KB a text | 43.5, of which the index has 33.2 | 6.1 | 17 |
-| T11: CPU ms of a ranked search | no ranking | 1.60 | 0.80 |
-| with three facets | | 3.1, overloaded | |
-| Bytes between the gateway and the server, a search | 10,112 | | |
-| Searches that the server intersects | 79% | | 50% or more |
-| Gateway memory a text after a restart; its peak in the import | 1,100 bytes; 10.2 GiB | | |
-| A page of a phrase, prefix or proximity at 300 a second: CPU ms, KB, p99 ms | 3.6, 193, 30 | | |
+| | `d5e956bc` | OpenSearch 3.5, both machines | Format 9 in progress | Target |
+|---|--:|--:|--:|--:|
+| T8: CPU ms a search, with 1,000 updates a second | 1.11 | 3.32; 3.51 | 0.98 | 0.57 |
+| its p99, ms | 7.6 | 119; 193 | 5.6 | 5 |
+| Without updates: CPU ms | 0.76 | 1.54; 1.81 | 0.65 | |
+| its p99, ms | 5.1 | 10.8; 25.3 | 4.4 | |
+| T9: imported texts per CPU-second | 749 | 1,229; 1,035 | 1,469 | 2,070 to 2,458 |
+| seconds, with merges | 254 | 59; 73 | 121 | |
+| T10: stored KB a text | 43.5 | 6.1; 6.0 | 19.1 | 17 |
+| of which the index has | 33.2 | | 13.4 | |
+| T11: CPU ms of a ranked search | no ranking | 1.60; 1.85 | 0.82 | 0.80 to 0.93 |
+| with three facets | | 3.1, overloaded; not run | 0.81 | |
+| Bytes between the gateway and the server, a search | 10,112 | | 4,442 | |
+| Searches that the server intersects | 79% | | 61% | 50% or more |
+| Gateway memory a text: just after a start, and after some steps | 1,100 and 950 bytes | | 1,770 and 880 | |
+| its peak in the import, GiB | 10.2 | | 13.7 | |
+| A page of a phrase, prefix or proximity at 300 a second: CPU ms, KB, p99 ms | 3.6, 193, 30 | | 3.5, 157, 32 | |
 
 - With facets OpenSearch completed 1,722 searches a second on 5.4 cores and refused the rest. I did not find out what it waited for, so 3.1 ms is not a fair figure.
 - Its searches ran on 19 to 37 segments, with no forced merge. A step of 15 s includes few of either system's merges.
-- The counter of searches on servers counts each step of a page without a count, so it reads 179% for phrases.
-- An independent generator gave 33.5 KB a text for this commit. I did not break down the difference.
+- The counter of searches on servers counts each step of a page without a count, so `d5e956bc` reads 179% for phrases.
+- An independent generator gave 33.5 KB a text for `d5e956bc`. I did not break down the difference.
 
 ## The roofline
 
