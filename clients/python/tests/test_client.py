@@ -58,6 +58,7 @@ def test_ranked_hits_and_facets(client: Client, tmp_path: Path) -> None:
     assert result.fields == {"deal": 2, "date": 1, "date.month": 1, "date.year": 1}
     [counted] = client.search_many([Search(query="deal:*", facets=["deal"], facet_limit=1)])
     assert counted.facets == {"deal": [FacetValue("x", 2)]}
+    assert client.search_documents(["easements"], stemming=True, language="english").count == 2
 
 
 def test_phrases_sorting_and_explanations(client: Client) -> None:

@@ -23,6 +23,12 @@ pub struct SearchBody {
     /// The query language: `client:acme (lease OR rent) -draft "force majeure" indemn* a w/5 b`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub query: Option<String>,
+    /// Lets every word match its other forms, as `lease~` does in `query`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stemming: Option<bool>,
+    /// The language of those forms: `english`, the default, `french`, `german` or `spanish`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub language: Option<String>,
     /// A document must be a file whose source is under this directory, such as `host:/cases/`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,

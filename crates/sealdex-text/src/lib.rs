@@ -35,6 +35,7 @@ pub mod stream;
 pub mod term;
 mod time_zone;
 mod tokenizer;
+pub mod word_forms;
 mod word_set;
 
 pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};

@@ -106,7 +106,7 @@ fn refusals_give_the_position_and_the_problem() {
         ("a *tion", 3, UnsupportedWildcard),
         ("wom*n", 1, UnsupportedWildcard),
         ("from:*", 1, UnsupportedWildcard),
-        ("lease~", 1, UnsupportedFuzziness),
+        ("lease~2", 1, UnsupportedFuzziness),
         ("\"a b\"~5", 1, UnsupportedFuzziness),
         ("a^2", 1, UnsupportedBoost),
         ("client:ac*", 1, InexactLabel),
@@ -269,7 +269,7 @@ fn exclusions_alone_are_unbounded() {
     {
         assert_eq!(parse_query(query).unwrap().is_bounded(), expected, "{query}");
     }
-    let operands = list_required_operands("a (b OR c) -d e w/2 f").unwrap();
+    let operands = list_required_operands("a (b OR c) -d e w/2 f", Default::default()).unwrap();
     assert_eq!(
         Vec::from_iter(operands.iter().map(|(text, _)| *text)),
         ["a", "(b OR c)", "e w/2 f"]
@@ -285,6 +285,7 @@ fn an_argument_with_spaces_and_no_operator_is_one_term() {
         (&["terms and conditions", "whether or not"], r#""terms and conditions" "whether or not""#),
         (&["tag:responsive and not draft"], "tag:responsive and not draft"),
         (&["client:Yahoo! Inc", "-401k:big deal"], r#"client:"Yahoo! Inc" -401k:"big deal""#),
+        (&["trade secret~", "lease~"], r#""trade secret~" lease~"#),
         (&["trade secret*", "-forc! majeure"], r#""trade secret*" -"forc! majeure""#),
         (&["client:acme indemn*"], "client:acme indemn*"),
         (&["a", "OR", "b"], "a OR b"),

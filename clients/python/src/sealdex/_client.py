@@ -285,6 +285,8 @@ class Client:
         facets: Iterable[str] = (),
         facet_limit: int | None = None,
         list_fields: bool = False,
+        stemming: bool = False,
+        language: str | None = None,
     ) -> SearchResult:
         """Find documents with all `keywords`, one of each `any_of` group, and none of `exclude`.
 
@@ -297,6 +299,9 @@ class Client:
         `include` fills `hits`, each with up to `excerpt_count` passages. `facets` names the label
         fields, or "date.year" and "date.month", whose `facet_limit` commonest values are counted
         among all matches. `list_fields` fills `fields`. The query "*" matches every document.
+
+        With `stemming`, every word matches its other forms, as "lease~" does in `query`. Their
+        `language` is "english", the default, "french", "german" or "spanish".
         """
         search = Search(
             keywords=keywords,
@@ -315,6 +320,8 @@ class Client:
             facets=facets,
             facet_limit=facet_limit,
             list_fields=list_fields,
+            stemming=stemming,
+            language=language,
         )
         reply = self._transport.send_request("POST", "/v1/search", json=encode_search(search))
         return decode_search_result(reply)
@@ -379,6 +386,8 @@ def encode_search(search: Search) -> dict[str, object]:
         "facets": list_keywords(search.facets) or None,
         "facet_limit": search.facet_limit,
         "list_fields": search.list_fields or None,
+        "stemming": search.stemming or None,
+        "language": search.language,
     }
     return {
         "keywords": list_keywords(search.keywords),

@@ -58,6 +58,8 @@ class Search:
     facets: Iterable[str] = ()
     facet_limit: int | None = None
     list_fields: bool = False
+    stemming: bool = False
+    language: str | None = None
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
 use sealdex_scheme::keys::LookupKeys;
-use sealdex_text::query::Query;
+use sealdex_text::query::{Query, Stemming};
 use tokio::sync::Semaphore;
 
 use super::collector::{FacetCollector, FacetRequest};
@@ -18,6 +18,8 @@ use crate::snapshot::CatalogView;
 
 /// A query with more terms does not join a batch.
 const MAX_BATCHED_TERMS: usize = 64;
+/// A word has up to about this many forms.
+const FORMS_PER_KEYWORD: usize = 32;
 
 /// A search. A match satisfies all of its fields, of which one must select documents.
 #[derive(Clone, Debug, Default)]
@@ -28,6 +30,8 @@ pub struct SearchRequest {
     pub any_of: Vec<Vec<String>>,
     /// A match has none of these.
     pub exclude: Vec<String>,
+    /// Whether the words in those three fields match their other forms.
+    pub stemming: Stemming,
     /// A match satisfies this query.
     pub query: Option<Query>,
     /// The documents that the caller may access. Unlike `exclude`, its denied keywords cost almost
@@ -102,17 +106,19 @@ impl PreparedSearch {
         check_limit(
             "keywords",
             keywords.len() + alternative_count + exclude.len(),
-            MAX_SEARCH_KEYWORDS,
+            MAX_SEARCH_KEYWORDS / if request.stemming.is_implicit { FORMS_PER_KEYWORD } else { 1 },
         )?;
         check_limit("limit", limit.unwrap_or(0), MAX_PAGE_IDS)?;
-        let mut parts = convert_keywords("keywords", &keywords)?;
+        let mut parts = convert_keywords("keywords", &keywords, request.stemming)?;
         for group in &any_of {
             if group.is_empty() {
                 return Err(Error::from_input("any_of", "must not contain an empty group"));
             }
-            parts.push(Query::any(convert_keywords("any_of", group)?));
+            parts.push(Query::any(convert_keywords("any_of", group, request.stemming)?));
         }
-        parts.extend(convert_keywords("exclude", &exclude)?.into_iter().map(|part| !part));
+        parts.extend(
+            convert_keywords("exclude", &exclude, request.stemming)?.into_iter().map(|part| !part),
+        );
         parts.extend(request.query);
         let mut query = Query::all(parts);
         if !query.is_bounded() {
@@ -187,12 +193,12 @@ impl PreparedSearch {
     }
 }
 
-fn convert_keywords(field: &str, keywords: &[String]) -> Result<Vec<Query>> {
+fn convert_keywords(field: &str, keywords: &[String], stemming: Stemming) -> Result<Vec<Query>> {
     keywords
         .iter()
         .map(|keyword| {
             // Normalization would turn `Acme™` into `acmetm`.
-            validate_keyword(field, keyword).map(|_| Query::from_keyword_or_phrase(keyword))
+            validate_keyword(field, keyword).map(|_| stemming.lower_keyword(keyword))
         })
         .collect()
 }

@@ -18,13 +18,17 @@ use crate::readable_text::{
 use crate::request::read_json;
 use crate::reservation::resize_reservation;
 use crate::response::respond_with_json;
-use crate::search::query_parsing::{QueryParser, parse_query_field};
+use crate::search::query_parsing::{QueryParser, parse_query_field, parse_stemming};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct TextRequest {
     /// The search whose matches are marked.
     query: Option<String>,
+    /// As in the search.
+    stemming: Option<bool>,
+    /// As in the search.
+    language: Option<String>,
     /// Leaves `text` empty. This is quick, because it runs no OCR and parses no large file.
     #[serde(default)]
     excerpt_only: bool,
@@ -48,9 +52,11 @@ struct TextResponse {
     responses((status = 200, description = "The text", body = TextResponse)))]
 pub(crate) async fn get_text(context: &mut RequestContext, mut request: Request) -> HandlerResult {
     let body = std::mem::take(request.body_mut());
-    let TextRequest { query, excerpt_only } = read_json(context, body).await?;
+    let TextRequest { query, stemming, language, excerpt_only } = read_json(context, body).await?;
+    let stemming = parse_stemming(stemming, language.as_deref())?;
     let text_bytes = query.as_ref().map_or(0, String::len);
-    let parse = move || Ok(parse_query_field(query.as_deref())?.unwrap_or(Query::any([])));
+    let parse =
+        move || Ok(parse_query_field(query.as_deref(), stemming)?.unwrap_or(Query::any([])));
     let query = QueryParser::new(context)
         .parse_and_charge(context, text_bytes, parse, |query| Some(query))
         .await?;

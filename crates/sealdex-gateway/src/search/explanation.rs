@@ -8,22 +8,25 @@ use sealdex_text::query::{Query, list_required_operands};
 
 use crate::error::ApiError;
 use crate::limits::MAX_EXPLAINED_TERMS;
+use crate::search::query_parsing::parse_stemming;
 
 /// The parts of one search that every match must satisfy, as they were written.
 pub(crate) struct RequiredTerms(Vec<(String, Query)>);
 
 impl RequiredTerms {
-    pub fn new(body: &SearchBody) -> Self {
+    pub fn new(body: &SearchBody) -> Result<Self, ApiError> {
+        let stemming = parse_stemming(body.stemming, body.language.as_deref())?;
         let keywords = body.keywords.iter().flatten().map(std::slice::from_ref);
         let groups = keywords.chain(body.any_of.iter().flatten().map(Vec::as_slice)).map(|group| {
             (
                 group.join("|"),
-                Query::any(group.iter().map(|keyword| Query::from_keyword_or_phrase(keyword))),
+                Query::any(group.iter().map(|keyword| stemming.lower_keyword(keyword))),
             )
         });
-        let typed = body.query.iter().flat_map(|query| list_required_operands(query)).flatten();
+        let typed =
+            body.query.iter().flat_map(|query| list_required_operands(query, stemming)).flatten();
         let typed = typed.map(|(text, query)| (text.to_owned(), query));
-        Self(groups.chain(typed).take(MAX_EXPLAINED_TERMS).collect())
+        Ok(Self(groups.chain(typed).take(MAX_EXPLAINED_TERMS).collect()))
     }
 
     /// Returns the terms that match nothing by themselves, given that `search` has no match. They

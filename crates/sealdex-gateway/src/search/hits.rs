@@ -84,7 +84,7 @@ impl HitReader {
         search.keeps_hits = true;
         search.limit.get_or_insert(MAX_HITS_PER_SEARCH);
         let keywords = search.keywords.iter().chain(search.any_of.iter().flatten());
-        let parts = keywords.map(|keyword| Query::from_keyword_or_phrase(keyword));
+        let parts = keywords.map(|keyword| search.stemming.lower_keyword(keyword));
         Self {
             state: context.state.clone(),
             caller: context.caller.clone(),

@@ -1,7 +1,7 @@
 //! Parses the queries of one request. A range makes a query thousands of times larger than its text,
 //! so each result is charged before the next is parsed, and much work leaves the request's thread.
 
-use sealdex_text::query::{Condition, Pattern, Query, parse_query};
+use sealdex_text::query::{Condition, Pattern, Query, Stemming, parse_stemmed_query};
 
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -46,10 +46,24 @@ impl QueryParser {
     }
 }
 
+/// Parses the fields `stemming` and `language` of a request.
+pub(crate) fn parse_stemming(
+    stemming: Option<bool>,
+    language: Option<&str>,
+) -> Result<Stemming, ApiError> {
+    let language = language.map(str::parse).transpose();
+    let language =
+        language.map_err(|error| ApiError::invalid_input(format!("language {error}")))?;
+    Ok(Stemming { language: language.unwrap_or_default(), is_implicit: stemming == Some(true) })
+}
+
 /// Parses the field `query` of a request. Returns `None` if it is absent or blank.
-pub(crate) fn parse_query_field(text: Option<&str>) -> Result<Option<Query>, ApiError> {
+pub(crate) fn parse_query_field(
+    text: Option<&str>,
+    stemming: Stemming,
+) -> Result<Option<Query>, ApiError> {
     let Some(text) = text.filter(|text| !text.trim().is_empty()) else { return Ok(None) };
-    let query = parse_query(text);
+    let query = parse_stemmed_query(text, stemming);
     let query = query.map_err(|error| ApiError::invalid_input(error).with_location("query"))?;
     query.check_repetitions().map_err(|error| ApiError::invalid_input(format!("query {error}")))?;
     Ok(Some(query))

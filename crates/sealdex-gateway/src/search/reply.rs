@@ -60,7 +60,8 @@ fn parse_search(
     source: Option<Query>,
     caller: &Caller,
 ) -> Result<(SearchRequest, ReplyOptions), ApiError> {
-    let required_terms = (body.explain == Some(true)).then(|| RequiredTerms::new(&body));
+    let required_terms =
+        (body.explain == Some(true)).then(|| RequiredTerms::new(&body)).transpose()?;
     let explained_query = body.query.as_deref().filter(|_| required_terms.is_some());
     let hints = explained_query.map(list_hints).unwrap_or_default();
     let facet_names = FacetNames::new(&body);

@@ -9,7 +9,7 @@ use sealdex_text::query::Query;
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::search::facets::build_facet_request;
-use crate::search::query_parsing::parse_query_field;
+use crate::search::query_parsing::{parse_query_field, parse_stemming};
 
 /// Returns `directory` with one final `/`.
 pub(crate) fn complete_directory(directory: &str) -> String {
@@ -42,7 +42,8 @@ pub(crate) fn build_search_request(
     source: Option<Query>,
     caller: &Caller,
 ) -> Result<SearchRequest, ApiError> {
-    let typed = parse_query_field(body.query.as_deref())?;
+    let stemming = parse_stemming(body.stemming, body.language.as_deref())?;
+    let typed = parse_query_field(body.query.as_deref(), stemming)?;
     let facets = build_facet_request(&body)?;
     let members = body.container_id.as_deref().map(build_member_query);
     let conditions = typed.into_iter().chain(source).chain(members);
@@ -58,6 +59,7 @@ pub(crate) fn build_search_request(
         keywords: body.keywords.unwrap_or_default(),
         any_of: body.any_of.unwrap_or_default(),
         exclude: body.exclude.unwrap_or_default(),
+        stemming,
         query: conditions.reduce(|first, second| Query::all([first, second])),
         restriction: caller.restriction.clone(),
         limit: body.limit,

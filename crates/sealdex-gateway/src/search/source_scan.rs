@@ -25,6 +25,8 @@ pub(crate) fn get_listed_directory(body: &SearchBody) -> Option<String> {
             any_of: None,
             exclude: None,
             query: None,
+            stemming: _,
+            language: None,
             limit: _,
             cursor: None,
             count: _,

@@ -33,6 +33,7 @@ mod operation;
 mod provider;
 mod queries;
 mod query_model;
+mod relevance;
 mod removed_directories;
 mod restore_deletes;
 mod restore_limits;

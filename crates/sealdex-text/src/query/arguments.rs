@@ -153,8 +153,9 @@ fn is_single_term(term: &str) -> bool {
         let source = &term[lexeme.span.clone()];
         match lexeme.kind {
             LexemeKind::Operand => {
-                // A phrase can have prefixes, but a label cannot.
-                let source = strip_wildcard(source).filter(|_| !is_label).unwrap_or(source);
+                // A phrase can have prefixes and word forms, but a label cannot.
+                let word = strip_wildcard(source).or(source.strip_suffix('~'));
+                let source = word.filter(|_| !is_label).unwrap_or(source);
                 source.contains(QUOTES)
                     || source.trim_end_matches('?').contains(['*', '?', '~', '^'])
                         && source.contains(char::is_alphanumeric)

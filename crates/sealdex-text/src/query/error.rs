@@ -120,7 +120,10 @@ pub enum SyntaxProblem {
     UnsupportedWildcard,
     #[error("the prefix is too long; shorten it to 200 bytes, or write the whole word")]
     LongPrefix,
-    #[error("`~` is not supported; write `leas*` or `a w/5 b`, or put the text in quotes")]
+    #[error(
+        "`~` can only end a word of Latin letters or a phrase, and no hold or rule takes it; write \
+         `lease~`, `leas*` or `a w/5 b`, or put the text in quotes"
+    )]
     UnsupportedFuzziness,
     #[error("results are not ranked; remove the `^` and its weight, or put the text in quotes")]
     UnsupportedBoost,

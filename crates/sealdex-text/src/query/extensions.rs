@@ -12,7 +12,7 @@ use crate::term::{Field, HAS_OCR};
 type Lowered = Result<Operand, SyntaxProblem>;
 
 /// Gets an operand as it was typed and its meaning so far, and returns its meaning.
-pub(super) type Extension = fn(&str, Lowered) -> Lowered;
+pub(super) type Extension<'a> = &'a dyn Fn(&str, Lowered) -> Lowered;
 
 /// Returns the name and value of `source`, without a leading `+` and final punctuation.
 fn split_operand(source: &str) -> Option<(&str, &str)> {

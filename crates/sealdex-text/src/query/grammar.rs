@@ -24,10 +24,10 @@ pub enum Grammar {
 }
 
 impl Grammar {
-    pub(super) fn list_extensions(self) -> &'static [Extension] {
+    pub(super) fn list_extensions(self) -> &'static [Extension<'static>] {
         match self {
             Self::V2 | Self::V3 | Self::V4 => &[],
-            Self::V5 => &[add_finer_labels, add_mail_fields],
+            Self::V5 => &[&add_finer_labels, &add_mail_fields],
         }
     }
 

@@ -29,6 +29,7 @@ mod repetition;
 mod rule;
 mod spaced_terms;
 mod spellings;
+mod stemming;
 mod steps;
 mod symbols;
 mod text;
@@ -47,11 +48,13 @@ pub use hints::{QueryHint, list_hints};
 pub use migration::parse_stored_query;
 pub use parser::{
     check_foreign_operators, list_required_operands, parse_label_meaning, parse_query,
+    parse_stemmed_query,
 };
 pub use pattern::Pattern;
 pub use proximity::{PART_DISTANCE, Span};
 pub use repetition::{NestedProximityError, RepetitionError};
 pub use rule::{RuleError, check_denied_keyword, parse_denied_keyword, parse_required_keyword};
+pub use stemming::Stemming;
 pub use steps::{ExtraSteps, StepBudget};
 pub use tree::Query;
 

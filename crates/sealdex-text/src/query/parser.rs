@@ -23,6 +23,7 @@ use super::operand::{Operand, is_punctuation, lower_operand};
 use super::pattern::Pattern;
 use super::range::expand_range;
 use super::spaced_terms::{check_currency_sides, join_spaced_terms};
+use super::stemming::Stemming;
 use super::symbols::resolve_symbols;
 use super::text::lower_pattern;
 use super::tree::Query;
@@ -32,13 +33,21 @@ use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
 
 /// Parses and lowers `query`. The result may be only exclusions: see [`Query::is_bounded`].
 pub fn parse_query(query: &str) -> Result<Query, QueryError> {
-    let parsed = parse_with_extensions(query, Syntax::Current, &list_search_extensions())?;
-    check_foreign_operators(query).map(|()| parsed)
+    parse_stemmed_query(query, Stemming::default())
 }
 
-/// Returns the extensions of a query that is not stored.
-fn list_search_extensions() -> Vec<Extension> {
-    [Grammar::default().list_extensions(), &[add_existence]].concat()
+/// Like [`parse_query`], with another `stemming`.
+pub fn parse_stemmed_query(query: &str, stemming: Stemming) -> Result<Query, QueryError> {
+    let clauses = parse_search_clauses(query, stemming)?;
+    check_foreign_operators(query)?;
+    Ok(Query::all(clauses.into_iter().map(|clause| clause.operand.query)))
+}
+
+/// Parses a query that is not stored, and so has further extensions.
+fn parse_search_clauses(query: &str, stemming: Stemming) -> Result<Vec<Clause>, QueryError> {
+    let add_word_forms = |source: &str, lowered| stemming.add_word_forms(source, lowered);
+    let extensions = [Grammar::default().list_extensions(), &[&add_existence, &add_word_forms]];
+    Parser::parse_clauses(query, Syntax::Current, &extensions.concat())
 }
 
 /// Refuses a new `query` that has an operator of another search tool.
@@ -49,7 +58,14 @@ pub fn check_foreign_operators(query: &str) -> Result<(), QueryError> {
 /// Returns the meaning of `query` in which `subject:`, `cc:`, `bcc:` and `has:ocr` are only labels,
 /// as they were in earlier releases, if it has one.
 pub fn parse_label_meaning(query: &str) -> Option<Query> {
-    parse_with_extensions(query, Syntax::Current, &[add_finer_labels, add_existence]).ok()
+    let add_word_forms =
+        |source: &str, lowered| Stemming::default().add_word_forms(source, lowered);
+    parse_with_extensions(
+        query,
+        Syntax::Current,
+        &[&add_finer_labels, &add_existence, &add_word_forms],
+    )
+    .ok()
 }
 
 /// Parses `query` in [`Grammar::V4`] or a later `grammar`.
@@ -79,9 +95,11 @@ pub(super) fn read_lexemes(query: &str, syntax: Syntax) -> Result<Vec<Lexeme>, Q
 
 /// Returns the text and the query of each part of `query` that every match must satisfy, without
 /// the exclusions.
-pub fn list_required_operands(query: &str) -> Result<Vec<(&str, Query)>, QueryError> {
-    let extensions = &list_search_extensions();
-    let clauses = Parser::parse_clauses(query, Syntax::Current, extensions)?.into_iter();
+pub fn list_required_operands(
+    query: &str,
+    stemming: Stemming,
+) -> Result<Vec<(&str, Query)>, QueryError> {
+    let clauses = parse_search_clauses(query, stemming)?.into_iter();
     let operands = clauses.map(|clause| (&query[clause.span], clause.operand.query));
     Ok(operands.filter(|(_, query)| query.is_bounded()).collect())
 }
@@ -98,7 +116,7 @@ struct Clause {
 struct Parser<'a> {
     query: &'a str,
     syntax: Syntax,
-    extensions: &'a [Extension],
+    extensions: &'a [Extension<'a>],
     lexemes: Vec<Lexeme>,
     next_index: usize,
     depth: usize,
@@ -109,7 +127,7 @@ impl<'a> Parser<'a> {
     fn parse_clauses(
         query: &'a str,
         syntax: Syntax,
-        extensions: &'a [Extension],
+        extensions: &'a [Extension<'a>],
     ) -> Result<Vec<Clause>, QueryError> {
         let mut lexemes = if syntax == Syntax::Legacy {
             let mut lexemes = split_lexemes(query, syntax)?;

@@ -34,6 +34,12 @@ pub struct SearchArguments {
     /// The whole query as one argument, read as `label`, `delete` and `export` read it
     #[arg(long, conflicts_with = "terms", allow_hyphen_values = true)]
     query: Option<String>,
+    /// Let every word match its other forms, as lease~ matches leases and leasing
+    #[arg(long)]
+    stemming: bool,
+    /// The language of those forms [default: english]
+    #[arg(long, value_parser = ["english", "french", "german", "spanish"], ignore_case = true)]
+    language: Option<String>,
     /// Search only the members of this mailbox or archive, or without terms list them
     #[arg(long, value_name = "ID")]
     container: Option<String>,
@@ -132,6 +138,8 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
     };
     let body = SearchBody {
         query,
+        stemming: arguments.stemming.then_some(true),
+        language: arguments.language,
         container_id: arguments.container,
         limit: arguments.limit.or(default_limit),
         cursor: arguments.cursor.map(|cursor| cursor.trim().to_owned()),

@@ -4,11 +4,13 @@
 //! Exclusions, dates, labels of fields and addresses only select documents.
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use sealdex_scheme::keys::{KeywordDigest, LookupKeys};
 use sealdex_scheme::ranking::{MAX_RANKED_TERMS, RankedTerm};
 use sealdex_text::extract_words;
 use sealdex_text::query::{Pattern, Query};
-use sealdex_text::term::{can_be_word, is_internal, strip_title_tag};
+use sealdex_text::term::{Term, can_be_word, is_internal, strip_title_tag};
+use sealdex_text::word_forms::count_leading_forms;
 use smallvec::SmallVec;
 
 use super::requirement::Requirement;
@@ -98,14 +100,36 @@ impl RankedQuery {
             Query::All(parts) => {
                 iter_searched_parts(parts).for_each(|part| self.add_leaves(part, numbers));
             }
-            Query::Any(parts) => parts.iter().for_each(|part| self.add_leaves(part, numbers)),
+            Query::Any(parts) => {
+                let mut parts = &parts[..];
+                while let Some(group) = parts.split_off(..count_leading_forms(iter_words(parts))) {
+                    match group {
+                        [part] => self.add_leaves(part, numbers),
+                        _ => self.add_terms(
+                            group,
+                            create_term(iter_words(group), false, false),
+                            numbers,
+                        ),
+                    }
+                }
+            }
             Query::Term(term) if is_spelling(term) => {}
-            Query::Term(term) => terms.extend(create_term(term, false, false)),
-            Query::Prefix(prefix) => terms.extend(create_term(prefix, true, false)),
+            Query::Term(term) => terms.extend(create_term([&**term], false, false)),
+            Query::Prefix(prefix) => terms.extend(create_term([&**prefix], true, false)),
             _ => get_pattern(query).into_iter().for_each(|pattern| {
                 collect_pattern_terms(pattern, false, &mut terms);
             }),
         }
+        self.add_terms(std::slice::from_ref(query), terms, numbers);
+    }
+
+    /// Makes `terms` those of each of `leaves` that has none yet.
+    fn add_terms(
+        &mut self,
+        leaves: &[Query],
+        terms: impl IntoIterator<Item = RankedTerm>,
+        numbers: &mut HashMap<RankedTerm, usize>,
+    ) {
         let indexes = TermIndexes::from_iter(terms.into_iter().filter_map(|term| {
             if self.terms.len() < MAX_RANKED_TERMS && !numbers.contains_key(&term) {
                 numbers.insert(term.clone(), self.terms.len());
@@ -113,8 +137,8 @@ impl RankedQuery {
             }
             numbers.get(&term).copied()
         }));
-        if !indexes.is_empty() {
-            self.leaves.insert(query.clone(), indexes);
+        for leaf in leaves.iter().filter(|_| !indexes.is_empty()) {
+            self.leaves.entry(leaf.clone()).or_insert_with(|| indexes.clone());
         }
     }
 
@@ -122,6 +146,14 @@ impl RankedQuery {
         match query {
             Query::All(parts) => {
                 iter_searched_parts(parts).for_each(|part| self.extend_clause(clause, part));
+            }
+            // The forms of one word are one term.
+            Query::Any(parts)
+                if let Ok(Some(indexes)) =
+                    parts.iter().map(|part| self.leaves.get(part)).all_equal_value()
+                    && self.terms[indexes[0]].words.len() > 1 =>
+            {
+                clause.term_indexes.extend(indexes);
             }
             Query::Any(parts) => {
                 let earlier_count = clause.alternatives.len();
@@ -154,20 +186,30 @@ fn strip_tag(term: &str) -> &str {
 }
 
 /// A word of the file name or of a subject is ranked as that word of the text.
-fn create_term(term: &str, is_prefix: bool, is_alternative: bool) -> Option<RankedTerm> {
-    let word = strip_tag(term);
-    (can_be_word(word) && !is_internal(word.as_bytes())).then(|| RankedTerm {
-        words: [word.into()].into(),
-        is_prefix: is_prefix && word.len() >= MIN_RANKED_PREFIX_BYTES,
-        is_alternative,
-        is_joint: false,
-    })
+fn create_term<'a>(
+    forms: impl IntoIterator<Item = &'a str>,
+    is_prefix: bool,
+    is_alternative: bool,
+) -> Option<RankedTerm> {
+    let words =
+        SmallVec::<[Term; 1]>::from_iter(forms.into_iter().map(|form| strip_tag(form).into()));
+    let first = words.first().filter(|word| can_be_word(word) && !is_internal(word.as_bytes()))?;
+    let is_prefix = is_prefix && first.len() >= MIN_RANKED_PREFIX_BYTES;
+    Some(RankedTerm { words, is_prefix, is_alternative, is_joint: false })
+}
+
+/// Iterates over the leading `parts` that are terms.
+fn iter_words(parts: &[Query]) -> impl Iterator<Item = &str> + Clone {
+    parts.iter().map_while(|part| if let Query::Term(term) = part { Some(&**term) } else { None })
 }
 
 fn collect_pattern_terms(pattern: &Pattern, is_alternative: bool, terms: &mut Vec<RankedTerm>) {
     let is_prefix = matches!(pattern, Pattern::Prefix(_));
-    terms.extend(pattern.get_term().and_then(|term| create_term(term, is_prefix, is_alternative)));
-    for part in pattern.get_parts() {
-        collect_pattern_terms(part, is_alternative || matches!(pattern, Pattern::Any(_)), terms);
+    terms.extend(create_term(pattern.get_term().map(Term::as_str), is_prefix, is_alternative));
+    let (parts, is_any) = (pattern.get_parts(), matches!(pattern, Pattern::Any(_)));
+    let words = parts.iter().map_while(|part| part.get_term()).map(Term::as_str);
+    if is_any && parts.len() > 1 && count_leading_forms(words.clone()) == parts.len() {
+        return terms.extend(create_term(words, false, is_alternative));
     }
+    parts.iter().for_each(|part| collect_pattern_terms(part, is_alternative || is_any, terms));
 }
