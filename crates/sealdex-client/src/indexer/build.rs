@@ -298,7 +298,7 @@ impl Indexer {
         let id = SegmentId::generate();
         let keys = self.cluster.keys.derive_run_keys(run, key_epoch)?;
         let options = self.config.get_build_options();
-        let _memory = self.workers.reserve_memory(weight).await?;
+        let mut memory = self.workers.reserve_memory(weight).await?;
         let read_vocabulary = move || (Vocabulary::new(&keys, &records), keys, records);
         let (vocabulary, keys, records) =
             self.workers.run_build(weight, self.is_throttled(), read_vocabulary).await?;
@@ -320,6 +320,7 @@ impl Indexer {
             })
         };
         let file = self.workers.run_build(weight, self.is_throttled(), build).await??;
+        super::workers::release_build_memory(&mut memory, buffer_bytes.min(file.get_length()));
         let _upload = self.workers.reserve_upload(weight).await?;
         Ok(self.cluster.servers.upload_segment(session, id, shard, file, replica_count).await?)
     }

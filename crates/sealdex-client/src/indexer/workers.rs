@@ -12,7 +12,7 @@ use crate::{Error, MemoryBudget, MemoryShare, Result};
 
 /// Work up to this weight has its own threads and queue, so that it never waits for a large merge.
 pub(super) const MAX_SMALL_WEIGHT: u64 = 2_000_000;
-/// The total weight of the large segments that are in memory at once.
+/// The most weight of one build.
 const MAX_WEIGHT_IN_MEMORY: u64 = 128_000_000;
 
 // A heavier run is split before it is built, so the merge policy's estimates cannot exceed a segment.
@@ -36,8 +36,20 @@ pub(super) struct BuildWorkers {
 
 /// Returns the weight above which a run is split before it is built within `budget`.
 pub(super) fn compute_max_build_weight(budget: &MemoryBudget) -> u64 {
-    let memory_bytes = budget.get_share_bytes(MemoryShare::Background) as u64;
-    (memory_bytes / BUILD_BYTES_PER_WEIGHT).clamp(1, MAX_WEIGHT_IN_MEMORY)
+    compute_total_build_weight(budget).min(MAX_WEIGHT_IN_MEMORY)
+}
+
+fn compute_total_build_weight(budget: &MemoryBudget) -> u64 {
+    (budget.get_share_bytes(MemoryShare::Background) as u64 / BUILD_BYTES_PER_WEIGHT).max(1)
+}
+
+/// Reduces the `permit` of a finished build to the `buffer_bytes` that its upload holds, so that
+/// another build can start.
+pub(super) fn release_build_memory(permit: &mut Option<SemaphorePermit>, buffer_bytes: u64) {
+    if let Some(permit) = permit {
+        let kept_count = buffer_bytes.div_ceil(BUILD_BYTES_PER_WEIGHT) as usize;
+        drop(permit.split(permit.num_permits().saturating_sub(kept_count)));
+    }
 }
 
 /// Returns the weight up to which work reserves no memory. At most four such builds run at once.
@@ -66,7 +78,7 @@ impl BuildWorkers {
             throttled_pool: create_pool((core_count / 4).max(4).min((core_count * 3 / 4).max(1)))?,
             build_token: Arc::default(),
             uploads: Semaphore::new(MAX_LARGE_UPLOADS),
-            memory: Semaphore::new(max_weight as usize),
+            memory: Semaphore::new(compute_total_build_weight(budget) as usize),
             max_weight,
         })
     }
