@@ -9,6 +9,7 @@ mod resizing;
 mod rotation;
 mod scenario_name;
 mod scenarios;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use rand::{Rng, SeedableRng};
 
 use self::rotation::KeyRotator;
 pub use self::scenario_name::Scenario;
+use self::upgrade::Upgrade;
 use crate::checker::ViolationKind;
 use crate::cluster::{Cluster, ClusterOptions, NodeId, Setting};
 use crate::faults::{Fault, FaultKind};
@@ -77,22 +79,33 @@ pub async fn run_heavy_campaign(
     cluster_options
         .gateway_settings
         .insert(0, Setting::new("indexer.import_chunk_bytes", chunk_bytes));
+    let deadline = heavy_options.purge_deadline_seconds;
+    let deadline = deadline.map(|seconds| Setting::new("indexer.purge_deadline_seconds", seconds));
+    cluster_options.gateway_settings.extend(deadline);
     cluster_options.tmpfs_gib = 3;
     run_workloads(cluster_options, options, Some(heavy_options)).await
 }
 
 async fn run_workloads(
-    cluster_options: ClusterOptions,
+    mut cluster_options: ClusterOptions,
     options: &CampaignOptions,
     heavy_options: Option<&HeavyOptions>,
 ) -> Result<Report> {
     let founder_count = cluster_options.server_count.into();
+    let previous_binary = heavy_options.and_then(|heavy| heavy.previous_binary.as_deref());
+    let upgrade =
+        previous_binary.map(|path| Upgrade::prepare(&mut cluster_options, path)).transpose()?;
     let mut cluster =
         Cluster::start(ClusterOptions { has_host_faults: true, ..cluster_options }).await?;
     let mut heavy = None;
     if let Some(heavy_options) = heavy_options {
-        let started = HeavyWorkload::start(&cluster, heavy_options, options.workload.seed).await;
-        heavy = Some(started.inspect_err(|_| cluster.keep_files())?);
+        let seed = options.workload.seed;
+        let prepared = HeavyWorkload::prepare(&mut cluster, heavy_options, seed).await;
+        let heavy = heavy.insert(prepared.inspect_err(|_| cluster.keep_files())?);
+        match &upgrade {
+            Some(upgrade) => upgrade.upgrade_under_load(&mut cluster, heavy, seed).await?,
+            None => heavy.start_clients(),
+        }
     }
     let mut rotator = None;
     if options.rotates_key {
@@ -160,9 +173,7 @@ struct Campaign<'a> {
 impl Campaign<'_> {
     async fn run_rounds(&mut self) -> Result<()> {
         let mut group_count = 0;
-        while self.count_faults() < self.options.fault_count
-            && !self.heavy.is_some_and(HeavyWorkload::has_failed)
-        {
+        while self.needs_another_round() && !self.heavy.is_some_and(HeavyWorkload::has_failed) {
             if self.count_faults() / SCENARIO_GROUP_INTERVAL > group_count
                 && self.heavy.is_none()
                 && self.options.selected_kinds.is_empty()
@@ -214,7 +225,17 @@ impl Campaign<'_> {
         if let Some(rotator) = &mut self.rotator {
             rotator.finish_rotation(self.cluster).await?;
         }
+        if self.heavy.is_some() {
+            self.destroy_largest_minority().await?;
+        }
         Ok(())
+    }
+
+    fn needs_another_round(&self) -> bool {
+        match self.heavy.and_then(|heavy| heavy.options.duration_seconds) {
+            Some(seconds) => self.workload.get_start_time().elapsed().as_secs() < seconds,
+            None => self.count_faults() < self.options.fault_count,
+        }
     }
 
     /// Takes the rotation's next step. `may_start` is set just before faults, so that they hit it.

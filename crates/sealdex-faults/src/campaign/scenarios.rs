@@ -1,4 +1,4 @@
-//! Faults that involve the whole cluster. None damages more than one disk.
+//! Faults that involve the whole cluster. None damages more than a minority of the disks.
 
 use std::time::{Duration, Instant};
 
@@ -38,6 +38,19 @@ impl Campaign<'_> {
             self.cluster.network.unblock_links(&links);
         }
         Ok(())
+    }
+
+    /// Destroys the leader and as many other servers as the cluster must tolerate, for good.
+    pub(super) async fn destroy_largest_minority(&mut self) -> Result<()> {
+        let mut servers = self.list_servers_from_leader().await?;
+        servers.truncate((servers.len() - 1) / 2);
+        self.count_fault("DestroyMinority", &format!("{servers:?}"));
+        for number in servers {
+            let node = self.cluster.get_node(NodeId::Server(number));
+            node.kill_running_process()?;
+            node.disk.erase_files()?;
+        }
+        self.workload.wait_for_progress(1).await
     }
 
     /// Pauses a gateway until its sessions have expired, while `minority` has short faults.

@@ -190,10 +190,10 @@ impl Cluster {
     fn start_server(&mut self, number: u16, listener: TcpListener) -> Result<()> {
         let port = ReservedPort::reserve_any()?;
         let upstream = port.address;
-        let acceptor =
-            self.start_node(NodeId::Server(number), port)?.identity.build_server_config()?.into();
+        let config =
+            self.start_node(NodeId::Server(number), port)?.identity.build_server_config()?;
         self.members.push(ServerAddress { number, address: listener.local_addr()?.to_string() });
-        self.relays.spawn(self.network.clone().run_relay(listener, acceptor, number, upstream));
+        self.relays.spawn(self.network.clone().run_relay(listener, config, number, upstream));
         Ok(())
     }
 

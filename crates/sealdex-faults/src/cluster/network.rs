@@ -15,7 +15,9 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::rustls::server::Acceptor;
+use tokio_rustls::rustls::{ClientConfig, ServerConfig};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use super::NodeId;
 use super::secrets::SecretScanner;
@@ -27,7 +29,7 @@ pub type Link = (NodeId, NodeId);
 
 /// The links between the processes of one cluster.
 pub struct Network {
-    callers: Mutex<Vec<(CertificateDer<'static>, NodeId, TlsConnector)>>,
+    callers: Mutex<Vec<(CertificateDer<'static>, NodeId, Arc<ClientConfig>)>>,
     /// A link occurs once for each fault that blocks it.
     blocked_links: watch::Sender<Vec<Link>>,
     delays: Mutex<BTreeMap<NodeId, Duration>>,
@@ -85,7 +87,7 @@ impl Network {
 
     pub(super) fn register_caller(&self, node: NodeId, identity: &TlsIdentity) -> Result<()> {
         let certificate = CertificateDer::from_pem_slice(identity.certificate_pem.as_bytes())?;
-        self.callers.lock().push((certificate, node, identity.build_client_config()?.into()));
+        self.callers.lock().push((certificate, node, identity.build_client_config()?));
         Ok(())
     }
 
@@ -93,7 +95,7 @@ impl Network {
     pub(super) async fn run_relay(
         self: Arc<Self>,
         listener: TcpListener,
-        acceptor: TlsAcceptor,
+        config: Arc<ServerConfig>,
         number: u16,
         upstream: SocketAddr,
     ) {
@@ -104,9 +106,9 @@ impl Network {
                 continue;
             };
             while connections.try_join_next().is_some() {}
-            let (network, acceptor) = (self.clone(), acceptor.clone());
+            let (network, config) = (self.clone(), config.clone());
             connections.spawn(async move {
-                network.relay_connection(socket, acceptor, number, upstream).await
+                network.relay_connection(socket, config, number, upstream).await
             });
         }
     }
@@ -114,7 +116,7 @@ impl Network {
     async fn relay_connection(
         &self,
         caller_socket: TcpStream,
-        acceptor: TlsAcceptor,
+        mut server_config: Arc<ServerConfig>,
         number: u16,
         upstream: SocketAddr,
     ) -> Result<()> {
@@ -123,12 +125,19 @@ impl Network {
         server_socket.set_nodelay(true)?;
         caller_socket.set_nodelay(true)?;
         let addresses = [caller_socket.peer_addr()?, upstream];
-        let caller_stream = acceptor.accept(caller_socket).await?;
+        let handshake = LazyConfigAcceptor::new(Acceptor::default(), caller_socket).await?;
+        // Both sides use the caller's latest protocol version, which may be that of an earlier release.
+        let hello = handshake.client_hello();
+        let protocols = Vec::from_iter(hello.alpn().into_iter().flatten().take(1).map(Vec::from));
+        Arc::make_mut(&mut server_config).alpn_protocols = protocols.clone();
+        let caller_stream = handshake.into_stream(server_config).await?;
         let certificate =
             &caller_stream.get_ref().1.peer_certificates().context("no certificate")?[0];
         let known_caller =
             self.callers.lock().iter().find(|(known, ..)| known == certificate).cloned();
-        let (_, caller, connector) = known_caller.context("unknown certificate")?;
+        let (_, caller, mut client_config) = known_caller.context("unknown certificate")?;
+        Arc::make_mut(&mut client_config).alpn_protocols = protocols;
+        let connector = TlsConnector::from(client_config);
         let server_stream = connector.connect(get_server_name(number), server_socket).await?;
 
         let server = NodeId::Server(number);

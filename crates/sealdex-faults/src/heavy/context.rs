@@ -1,7 +1,9 @@
 //! What the clients of the heavy workload share.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -28,6 +30,9 @@ pub(super) struct Context {
     pub corpus: Corpus,
     pub gateways: Vec<GatewayClient>,
     pub master_keys: Arc<MasterKeys>,
+    /// The data directories of the founding servers.
+    pub server_directories: Vec<PathBuf>,
+    pub last_export_bytes: AtomicU64,
     pub registers: Mutex<Registers>,
     /// Successful, refused and unknown attempts of each kind.
     pub request_counts: Mutex<BTreeMap<&'static str, [usize; 3]>>,

@@ -1,7 +1,6 @@
 //! The heavy workload's documents, each a pure function of its number and version.
 
 use std::ops::Range;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -10,13 +9,15 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore, SeedableRng};
 use serde_json::json;
 
+use super::options::HeavyOptions;
 use crate::cluster::list_files;
 use crate::model::{PLAINTEXT_MARKER, iterate_bits};
 
 /// The version of a document that was deleted or never written.
 pub(super) const ABSENT: u32 = 0;
 pub(super) const LARGE_FILE_COUNT: usize = 6;
-const SMALL_FILE_COUNT: usize = 200;
+/// A label that changes independently of the versions, so that its changes race with their writers.
+pub(super) const TRANSIENT_LABEL: &str = "heavy:transient";
 
 /// The IDs of three writers: imported documents, then restored ones, then files.
 pub(super) struct Corpus {
@@ -24,15 +25,14 @@ pub(super) struct Corpus {
     pub restored: Range<usize>,
     pub files: Range<usize>,
     max_content_bytes: usize,
+    max_small_file_bytes: usize,
     real_files: Vec<(String, Bytes)>,
 }
 
 impl Corpus {
-    pub fn new(
-        document_count: usize,
-        max_content_bytes: usize,
-        directory: Option<&Path>,
-    ) -> Result<Self> {
+    pub fn new(options: &HeavyOptions) -> Result<Self> {
+        let document_count = options.document_count as usize;
+        let directory = options.file_directory.as_deref();
         let mut real_files = Vec::new();
         for (path, _) in directory.into_iter().flat_map(list_files) {
             let bytes =
@@ -45,8 +45,9 @@ impl Corpus {
         Ok(Self {
             imported: 0..document_count,
             restored: document_count..first_file,
-            files: first_file..first_file + LARGE_FILE_COUNT + SMALL_FILE_COUNT,
-            max_content_bytes,
+            files: first_file..first_file + LARGE_FILE_COUNT + options.small_file_count,
+            max_content_bytes: options.max_content_bytes,
+            max_small_file_bytes: options.max_small_file_bytes,
             real_files,
         })
     }
@@ -64,7 +65,8 @@ impl Corpus {
                 if let Some(file) = self.real_files.choose(&mut generator).filter(|_| !is_large) {
                     return file.clone();
                 }
-                let max_bytes = if is_large { self.max_content_bytes } else { 100_000 };
+                let max_bytes =
+                    if is_large { self.max_content_bytes } else { self.max_small_file_bytes };
                 let start = content.len();
                 content.resize(start.max(max_bytes / generator.random_range(1..=4)), 0);
                 generator.fill_bytes(&mut content[start..]);
@@ -115,8 +117,9 @@ pub(super) fn list_keywords(number: usize, version: u32) -> Vec<String> {
     keywords
 }
 
-/// Returns the version whose keywords are exactly `keywords`.
+/// Returns the version whose keywords are exactly `keywords`, apart from [`TRANSIENT_LABEL`].
 pub(super) fn identify_version(number: usize, mut keywords: Vec<String>) -> Option<u32> {
+    keywords.retain(|keyword| keyword != TRANSIENT_LABEL);
     keywords.sort();
     let version =
         keywords.iter().find_map(|keyword| keyword.strip_prefix("revision:")?.parse().ok())?;

@@ -2,50 +2,43 @@
 
 mod context;
 mod corpus;
+mod options;
 mod readers;
 mod registers;
+mod space;
 mod writers;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 
 use self::context::{Context, TRANSFER_TIMEOUT};
-use self::corpus::{Corpus, LARGE_FILE_COUNT};
+use self::corpus::Corpus;
+pub use self::options::HeavyOptions;
 use self::registers::Registers;
 use crate::checker::{Violation, ViolationKind};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, NodeId};
 use crate::report::Report;
 
 const READ_INTERVAL: Duration = Duration::from_millis(300);
 const SCAN_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_BACKUP_CHAIN_LENGTH: usize = 3;
-
-/// The size of the large data.
-#[derive(Clone, Debug, clap::Args)]
-pub struct HeavyOptions {
-    /// Imported documents. A tenth as many more are restored from backups
-    #[arg(long = "documents", default_value_t = 300_000, value_parser = clap::value_parser!(u32).range(100..))]
-    pub document_count: u32,
-    /// Size of the largest files
-    #[arg(long, default_value_t = 40_000_000)]
-    pub max_content_bytes: usize,
-    /// A directory of real files, which are uploaded instead of small generated ones
-    #[arg(long = "files")]
-    pub file_directory: Option<PathBuf>,
-}
+const MAX_INITIAL_UPLOADS: usize = 4;
+const INITIAL_LABEL_CHANGE_COUNT: usize = 50;
 
 #[derive(Clone, Copy, Debug)]
 enum Role {
     Importer,
     Restorer,
-    Uploader,
+    Uploader { index: usize, uploader_count: usize },
+    Relabeler,
+    SpaceMonitor,
     Searcher,
     Downloader,
     Scanner,
@@ -55,40 +48,56 @@ enum Role {
 pub(crate) struct HeavyWorkload {
     context: Arc<Context>,
     clients: JoinSet<Result<()>>,
+    pub options: HeavyOptions,
+    generator: SmallRng,
 }
 
 impl HeavyWorkload {
-    /// Stores the documents and the large files, then starts the clients.
-    pub async fn start(cluster: &Cluster, options: &HeavyOptions, seed: u64) -> Result<Self> {
-        let directory = options.file_directory.as_deref();
-        let corpus =
-            Corpus::new(options.document_count as usize, options.max_content_bytes, directory)?;
+    /// Stores the documents and the files, and changes some of their labels.
+    pub async fn prepare(cluster: &mut Cluster, options: &HeavyOptions, seed: u64) -> Result<Self> {
+        let corpus = Corpus::new(options)?;
+        let servers = cluster.list_nodes().into_iter().filter(|node| node.is_server());
+        let get_directory = |node: NodeId| cluster.get_node(node).disk.get_directory().to_owned();
+        let server_directories = servers.map(get_directory).collect();
         let context = Arc::new(Context {
             registers: Registers::new(corpus.files.end).into(),
             corpus,
             gateways: cluster.gateways.clone(),
             master_keys: cluster.master_keys.clone(),
+            server_directories,
+            last_export_bytes: Default::default(),
             request_counts: Default::default(),
             errors: Default::default(),
             stop: Default::default(),
         });
         let mut generator = SmallRng::seed_from_u64(seed);
         context.import_documents(context.corpus.imported.clone(), &mut generator).await?;
-        for number in context.corpus.files.clone().take(LARGE_FILE_COUNT) {
-            context.upload_file(number, &mut generator).await?;
+        let uploads = context.corpus.files.clone().map(|number| {
+            let (context, mut generator) = (&context, SmallRng::from_rng(&mut generator));
+            async move { context.upload_file(number, &mut generator).await }
+        });
+        stream::iter(uploads).buffer_unordered(MAX_INITIAL_UPLOADS).try_collect::<()>().await?;
+        for _ in 0..INITIAL_LABEL_CHANGE_COUNT {
+            context.change_label(&mut generator).await?;
         }
-        let mut clients = JoinSet::new();
-        for role in [
+        Ok(Self { context, clients: JoinSet::new(), options: options.clone(), generator })
+    }
+
+    pub fn start_clients(&mut self) {
+        let uploader_count = self.options.uploader_count.into();
+        let uploaders = (0..uploader_count).map(|index| Role::Uploader { index, uploader_count });
+        for role in uploaders.chain([
             Role::Importer,
             Role::Restorer,
-            Role::Uploader,
+            Role::Relabeler,
+            Role::SpaceMonitor,
             Role::Searcher,
             Role::Downloader,
             Role::Scanner,
-        ] {
-            clients.spawn(run_client(context.clone(), role, SmallRng::from_rng(&mut generator)));
+        ]) {
+            let generator = SmallRng::from_rng(&mut self.generator);
+            self.clients.spawn(run_client(self.context.clone(), role, generator));
         }
-        Ok(Self { context, clients })
     }
 
     /// Whether a client has found a violation.
@@ -133,6 +142,10 @@ impl HeavyWorkload {
         }
         let gateway = &context.gateways[0];
         ensure!(context.check_export(gateway).await?, describe_failure());
+        if self.options.purge_deadline_seconds.is_some() {
+            context.wait_for_collection(gateway).await?;
+            ensure!(context.check_export(gateway).await?, describe_failure());
+        }
         ensure!(context.check_backup(gateway, &mut Vec::new()).await?, describe_failure());
         Ok(())
     }
@@ -144,7 +157,11 @@ async fn run_client(context: Arc<Context>, role: Role, mut generator: SmallRng) 
     let result = match role {
         Role::Importer => context.run_importer(&mut generator).await,
         Role::Restorer => context.run_restorer(&mut generator).await,
-        Role::Uploader => context.run_uploader(&mut generator).await,
+        Role::Uploader { index, uploader_count } => {
+            context.run_uploader((index, uploader_count), &mut generator).await
+        }
+        Role::Relabeler => context.run_relabeler(&mut generator).await,
+        Role::SpaceMonitor => context.run_space_monitor().await,
         _ => run_reader(&context, role, &mut generator).await,
     };
     result.with_context(|| format!("{role:?}"))

@@ -1,5 +1,7 @@
 //! Streamed searches, downloads, exports and backups. Each returns whether it got a reply to check.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use anyhow::{Context as _, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
@@ -66,6 +68,7 @@ impl Context {
         let request = gateway.build_request(Method::GET, "/v1/export");
         let Some(lines) = self.send_read("Export", request).await? else { return Ok(false) };
         block_in_place(|| self.check_lines(start_time, &lines)).context("in an export")?;
+        self.last_export_bytes.store(lines.len() as u64, Relaxed);
         Ok(true)
     }
 

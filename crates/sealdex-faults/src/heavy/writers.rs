@@ -1,4 +1,5 @@
-//! Imports, restores and uploads. Each is followed by deletes, which a late attempt would undo.
+//! Imports, restores and uploads, each followed by deletes that a late attempt would undo, and
+//! label changes.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -6,18 +7,19 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use reqwest::Method;
 use reqwest::multipart::{Form, Part};
 use serde_json::json;
 use tokio::task::block_in_place;
 
 use super::context::{Context, send_transfer};
-use super::corpus::{LARGE_FILE_COUNT, format_id, list_keywords};
+use super::corpus::{LARGE_FILE_COUNT, TRANSIENT_LABEL, format_id, list_keywords};
 use crate::cluster::Cluster;
 
 const BULK_INTERVAL: Duration = Duration::from_secs(5);
 const UPLOAD_INTERVAL: Duration = Duration::from_millis(200);
+const RELABEL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Context {
     pub(super) async fn run_importer(&self, generator: &mut SmallRng) -> Result<()> {
@@ -68,15 +70,49 @@ impl Context {
         }
     }
 
-    pub(super) async fn run_uploader(&self, generator: &mut SmallRng) -> Result<()> {
+    /// Writes the files whose number is `index` modulo `uploader_count`.
+    pub(super) async fn run_uploader(
+        &self,
+        (index, uploader_count): (usize, usize),
+        generator: &mut SmallRng,
+    ) -> Result<()> {
         while self.wait_for_next_step(UPLOAD_INTERVAL).await {
-            let number = self.choose_file(generator);
+            let mut numbers = std::iter::repeat_with(|| self.choose_file(generator));
+            let number = numbers.find(|number| number % uploader_count == index);
+            let number = number.expect("the iterator is endless");
             self.upload_file(number, generator).await?;
             if generator.random_bool(0.2) {
                 self.delete_documents(number..number + 1, generator).await?;
             }
         }
         Ok(())
+    }
+
+    pub(super) async fn run_relabeler(&self, generator: &mut SmallRng) -> Result<()> {
+        while self.wait_for_next_step(RELABEL_INTERVAL).await {
+            self.change_label(generator).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds or removes [`TRANSIENT_LABEL`], on one file or by a query. That copies the address of a
+    /// content which its writer may be replacing. Neither outcome changes a version.
+    pub(super) async fn change_label(&self, generator: &mut SmallRng) -> Result<()> {
+        let gateway = self.gateways.choose(generator).expect("a cluster has a gateway");
+        let field = if generator.random() { "add_keywords" } else { "remove_keywords" };
+        let mut body = json!({field: [TRANSIENT_LABEL]});
+        let (kind, request) = if generator.random_bool(0.05) {
+            body["query"] = format!("m101:{}", generator.random_range(0..101)).into();
+            ("RelabelByQuery", gateway.build_request(Method::POST, "/v1/update-by-query"))
+        } else {
+            let path = format!("/v1/documents/{}", format_id(self.choose_file(generator)));
+            ("Relabel", gateway.build_request(Method::PATCH, &path))
+        };
+        match send_transfer(kind, request.json(&body)).await? {
+            // The file is deleted, or the gateway was paused and cannot tell what followed the request.
+            Err(error) if matches!(error.status, Some(404 | 409)) => Ok(()),
+            result => self.record_result(kind, result).map(drop),
+        }
     }
 
     /// Chooses a large file one time in five.

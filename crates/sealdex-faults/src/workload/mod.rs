@@ -45,6 +45,9 @@ pub struct WorkloadOptions {
     /// Upper bound on operations per second, of all clients together
     #[arg(long = "rate", default_value_t = 1000)]
     pub max_rate: u32,
+    /// Request no compactions, which hide what the periodic purge and collection leave
+    #[arg(long = "no-compaction", action = clap::ArgAction::SetFalse)]
+    pub requests_compactions: bool,
 }
 
 /// What all clients share.
@@ -113,7 +116,7 @@ impl Context {
                     let read = self.send_random_read(gateway, &mut generator);
                     tokio::time::timeout(READER_TIMEOUT, read).await.unwrap_or(Ok(()))
                 }
-                0 => self.compact_index(gateway).await,
+                0 if self.options.requests_compactions => self.compact_index(gateway).await,
                 1..8 => self.import_random_documents(gateway, &mut generator).await,
                 8..3500 => {
                     self.send_random_update(gateway, &mut generator, &mut replay_candidate).await
@@ -247,7 +250,7 @@ impl Workload {
     pub fn start_import_or_compaction(&self, gateway: usize, mut generator: SmallRng) {
         let context = self.context.clone();
         self.clients.lock().spawn(async move {
-            let _recorded = match generator.random() {
+            let _recorded = match generator.random() || !context.options.requests_compactions {
                 true => context.import_random_documents(gateway, &mut generator).await,
                 false => context.compact_index(gateway).await,
             };

@@ -10,6 +10,7 @@ use sealdex_faults::cluster::{Cluster, ClusterOptions, NodeId};
 use sealdex_faults::faults::{Fault, FaultKind};
 use sealdex_faults::heavy::HeavyOptions;
 use sealdex_faults::retry::{RECOVERY_TIMEOUT, retry_until_success};
+use sealdex_faults::workload::WorkloadOptions;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_storage::repair_plan::plan_replica;
 use serde_json::json;
@@ -243,6 +244,18 @@ async fn short_campaign_with_key_rotations_needs_only_the_last_key() -> Result<(
     Ok(())
 }
 
+const HEAVY_OPTIONS: HeavyOptions = HeavyOptions {
+    document_count: 3000,
+    max_content_bytes: 6 << 20,
+    file_directory: None,
+    small_file_count: 40,
+    max_small_file_bytes: 100_000,
+    uploader_count: 1,
+    purge_deadline_seconds: None,
+    duration_seconds: None,
+    previous_binary: None,
+};
+
 #[tokio::test(flavor = "multi_thread")]
 async fn one_round_of_a_small_heavy_campaign_keeps_every_promise() -> Result<()> {
     let selected_kinds = vec![sealdex_faults::faults::FaultKind::Kill];
@@ -254,8 +267,31 @@ async fn one_round_of_a_small_heavy_campaign_keeps_every_promise() -> Result<()>
         rotates_key: false,
         workload: WORKLOAD_OPTIONS,
     };
-    let heavy =
-        HeavyOptions { document_count: 3000, max_content_bytes: 6 << 20, file_directory: None };
+    let report = run_heavy_campaign(build_options(3), &options, &HEAVY_OPTIONS).await?;
+    assert!(report.violations.is_empty(), "{report}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_soak_frees_dead_contents_and_loses_no_live_one() -> Result<()> {
+    let options = CampaignOptions {
+        fault_count: 1,
+        selected_kinds: vec![FaultKind::Kill, FaultKind::Pause],
+        selected_scenarios: Vec::new(),
+        matter_count: 0,
+        rotates_key: false,
+        workload: WorkloadOptions { max_rate: 50, requests_compactions: false, ..WORKLOAD_OPTIONS },
+    };
+    let heavy = HeavyOptions {
+        document_count: 500,
+        max_content_bytes: 600_000,
+        small_file_count: 20,
+        max_small_file_bytes: 600_000,
+        uploader_count: 2,
+        purge_deadline_seconds: Some(8),
+        duration_seconds: Some(20),
+        ..HEAVY_OPTIONS
+    };
     let report = run_heavy_campaign(build_options(3), &options, &heavy).await?;
     assert!(report.violations.is_empty(), "{report}");
     Ok(())

@@ -15,8 +15,13 @@ use sealdex_protocol::state::ClusterState;
 use sealdex_transport::{Connections, Lane};
 use serde_json::{Value, json};
 
-pub const WORKLOAD_OPTIONS: WorkloadOptions =
-    WorkloadOptions { seed: 1, client_count: 8, group_count: 64, max_rate: 300 };
+pub const WORKLOAD_OPTIONS: WorkloadOptions = WorkloadOptions {
+    seed: 1,
+    client_count: 8,
+    group_count: 64,
+    max_rate: 300,
+    requests_compactions: true,
+};
 
 pub fn build_options(server_count: u16) -> ClusterOptions {
     ClusterOptions::new(env!("CARGO_BIN_EXE_sealdex"), server_count)
