@@ -1,4 +1,4 @@
-"""The collection of packs frees dead contents, and keeps every one that a request can still reach."""
+"""The collection of packs frees dead contents, and keeps all that a request can still reach."""
 
 import base64
 import io
