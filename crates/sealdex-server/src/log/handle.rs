@@ -148,9 +148,11 @@ impl LogHandle {
                 return Ok(self.create_sync_reply(term, leader, &applied, changes));
             }
             let base = applied.get_base();
-            let changes = applied.get_backlog(base.index).expect("the base's commands are kept");
+            let changes =
+                applied.get_backlog(base.head.index).expect("the base's commands are kept");
             (self.create_sync_reply(term, leader, &applied, changes), base)
         };
+        let base = base.load_state().await?;
         let state_bytes = self.0.encoded_states.encode_state(&base).await?.len();
         reply.changes = match reply.changes {
             Changes::Commands { proposals, .. } if state_bytes <= CHUNK_BYTES => Changes::State(
@@ -171,8 +173,8 @@ impl LogHandle {
             Some(encoded) => encoded?,
             None => {
                 let base = Some(self.0.machine.applied.read().get_base());
-                let base = base.filter(|base| base.get_head() == head);
-                self.0.encoded_states.encode_state(&base.ok_or(ServerError::NotFound)?).await?
+                let base = base.filter(|base| base.head == head).ok_or(ServerError::NotFound)?;
+                self.0.encoded_states.encode_state(&base.load_state().await?).await?
             }
         };
         Ok(slice_chunk(&encoded, offset))

@@ -15,6 +15,7 @@ use sealdex_protocol::state::Format5State;
 use sealdex_protocol::{ServerId, SessionId};
 use serde::{Deserialize, Serialize};
 
+use super::base::Base;
 use super::history::History;
 use crate::log::types::{
     Configuration, Entry, LogId, SnapshotMeta, WriteCounts, measure_bytes, to_server_id,
@@ -79,9 +80,11 @@ impl Applied {
         Ok(Self { meta, state, voter_sets, history, ..Self::default() })
     }
 
-    pub(super) fn to_image(&self, write_counts: WriteCounts) -> Image {
-        let log = self.history.export_log(&self.state);
-        Image { meta: self.meta.clone(), log, has_base: self.history.has_base(), write_counts }
+    /// The returned function blocks, so the caller should first release its lock.
+    pub(super) fn export_image(&self, write_counts: WriteCounts) -> impl FnOnce() -> Image + use<> {
+        let (meta, has_base) = (self.meta.clone(), self.history.has_base());
+        let build_log = self.history.export_log(&self.state);
+        move || Image { meta, log: build_log(), has_base, write_counts }
     }
 
     /// Returns the result of each proposal in `entry`.
@@ -130,7 +133,7 @@ impl Applied {
     }
 
     /// Returns the state from which a gateway starts.
-    pub fn get_base(&self) -> Arc<LogState> {
+    pub fn get_base(&self) -> Arc<Base> {
         self.history.get_base(&self.state)
     }
 

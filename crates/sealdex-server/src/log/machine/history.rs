@@ -8,6 +8,8 @@ use sealdex_protocol::command::{Checkpoint, Command, Rejection};
 use sealdex_protocol::limits::CHUNK_BYTES;
 use sealdex_protocol::message::Changes;
 
+use super::base::Base;
+
 /// A gateway that is further behind than this, and than the checkpoint, receives the whole state.
 const MAX_RECENT_BYTES: usize = 32 << 20;
 /// A larger state takes longer to download, and its reader then needs the commands of that time.
@@ -17,7 +19,7 @@ const RECENT_BYTES_PER_OBJECT: usize = 256;
 #[derive(Default)]
 pub(super) struct History {
     /// The state at the last checkpoint, or the one that a gateway is about to adopt.
-    base: Option<Arc<LogState>>,
+    base: Option<Arc<Base>>,
     /// At least the commands after `base`, each with the digest that precedes it.
     commands: VecDeque<(Digest, HashedProposal)>,
     byte_count: usize,
@@ -27,7 +29,7 @@ impl History {
     /// Returns the history of `log` and the state that it leads to.
     pub fn replay_log(log: CheckpointedLog) -> Result<(Self, LogState), Rejection> {
         let mut state = log.base.clone();
-        let mut history = Self { base: Some(log.base.into()), ..Self::default() };
+        let mut history = Self { base: Some(Base::from_state(log.base)), ..Self::default() };
         for hashed in log.proposals {
             let previous = state.get_head().digest;
             state.append_proposal(&hashed)?;
@@ -40,15 +42,17 @@ impl History {
         self.base.is_some()
     }
 
-    pub fn export_log(&self, state: &LogState) -> CheckpointedLog {
-        let base = self.base.as_deref().unwrap_or(state).clone();
-        let offset = self.find_offset(state, base.index).expect("commands after the base are kept");
-        CheckpointedLog { base, proposals: self.list_proposals(offset) }
+    /// The returned function waits for the state of the base.
+    pub fn export_log(&self, state: &LogState) -> impl FnOnce() -> CheckpointedLog + use<> {
+        let base = self.get_base(state);
+        let offset = self.find_offset(state, base.head.index);
+        let proposals = self.list_proposals(offset.expect("commands after the base are kept"));
+        move || CheckpointedLog { base: LogState::clone(&base.wait_for_state()), proposals }
     }
 
     /// Returns the state from which a gateway starts.
-    pub fn get_base(&self, state: &LogState) -> Arc<LogState> {
-        self.base.clone().unwrap_or_else(|| state.clone().into())
+    pub fn get_base(&self, state: &LogState) -> Arc<Base> {
+        self.base.clone().unwrap_or_else(|| Base::from_state(state.clone()))
     }
 
     /// Returns the head at `index`, if the commands after it are kept.
@@ -92,11 +96,14 @@ impl History {
         checkpoint: &Checkpoint,
     ) -> Result<(), Rejection> {
         let is_first = state.get_checkpoint().is_none();
-        self.base.take_if(|base| is_first && !state.contains_head(base.get_head()));
-        let base = self.base.get_or_insert_with(|| state.clone().into());
+        self.base.take_if(|base| is_first && !state.contains_head(base.head));
+        let base = self.base.get_or_insert_with(|| Base::from_state(state.clone()));
         let is_admitted = match is_first {
-            true => checkpoint.index == base.index && checkpoint.state_hash == base.compute_hash(),
-            false => (base.index..=state.index).contains(&checkpoint.index),
+            true => {
+                checkpoint.index == base.head.index
+                    && checkpoint.state_hash == base.wait_for_state().compute_hash()
+            }
+            false => (base.head.index..=state.index).contains(&checkpoint.index),
         };
         if is_admitted { Ok(()) } else { Err(Rejection::Conflict) }
     }
@@ -106,15 +113,17 @@ impl History {
         let command = hashed.get_proposal().command.clone();
         self.byte_count += measure_memory(&hashed);
         self.commands.push_back((previous, hashed));
-        if let (Command::Checkpoint(checkpoint), Some(base)) = (&*command, &mut self.base) {
-            let base = Arc::make_mut(base);
-            let offset = self.commands.len() - (state.index - base.index) as usize;
-            let count = checkpoint.index.saturating_sub(base.index) as usize;
-            for (_, hashed) in self.commands.range(offset..).take(count) {
-                base.append_proposal(hashed).expect("the same state has accepted the command");
-            }
+        if let Command::Checkpoint(checkpoint) = &*command
+            && let Some(base) = self.base.take()
+        {
+            let index = checkpoint.index.clamp(base.head.index, state.index);
+            let [start, end] = [base.head.index, index]
+                .map(|index| self.commands.len() - (state.index - index) as usize);
+            let proposals = self.commands.range(start..end).map(|(_, hashed)| hashed.clone());
+            let head = self.find_head(state, index).expect("commands after the base are kept");
+            self.base = Some(base.advance_to(head, proposals.collect()));
         }
-        let required_count = self.base.as_ref().map_or(0, |base| state.index - base.index);
+        let required_count = self.base.as_ref().map_or(0, |base| state.index - base.head.index);
         let max_bytes = MAX_RECENT_BYTES + RECENT_BYTES_PER_OBJECT * state.objects.count_objects();
         while self.byte_count > max_bytes
             && self.commands.len() as u64 > required_count

@@ -1,6 +1,7 @@
 //! Raft's state machine: the [`Applied`] state in memory, and its snapshot file.
 
 mod applied;
+mod base;
 mod history;
 
 use std::collections::BTreeMap;
@@ -149,7 +150,8 @@ impl RaftSnapshotBuilder<Types> for Arc<StateMachine> {
         let machine = self.clone();
         spawn_blocking(move || {
             machine.applied.write().bytes_since_snapshot = 0;
-            let image = machine.applied.read().to_image(machine.evidence.get_counts());
+            let build_image = machine.applied.read().export_image(machine.evidence.get_counts());
+            let image = build_image();
             let snapshot =
                 RaftSnapshot { snapshot: codec::encode(&image).into(), meta: image.meta };
             machine.save_snapshot(&snapshot)?;
