@@ -184,7 +184,7 @@ def run_steps(cluster: Cluster, options: argparse.Namespace) -> None:
     def fill_state() -> dict[str, Any]:
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(cluster.upload_file, range(options.objects // OBJECTS_PER_FILE)))
-            list(pool.map(cluster.put_text, [40_000] * (options.tail_bytes // 40_000 + 1)))
+            list(pool.map(cluster.put_text, [12_000] * (options.tail_bytes // 12_000 + 1)))
         return cluster.describe_state()
 
     cluster.measure_step("fill", fill_state)
