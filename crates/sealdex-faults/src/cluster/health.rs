@@ -79,7 +79,7 @@ impl Cluster {
 
     async fn check_health(&self) -> Result<()> {
         for gateway in &self.gateways {
-            let status = gateway.get_status().await?;
+            let status = gateway.get_status().await.context("status")?;
             let servers = status["servers"].as_array().context("the status has no `servers`")?;
             let is_serving =
                 |server: &Value| server["reachable"] == true && server["state"] == "active";
@@ -93,7 +93,8 @@ impl Cluster {
                     && status["tolerated_server_losses"] == (servers.len() - 1) / 2;
             ensure!(is_healthy, "the status is {status}");
         }
-        let report = self.gateways[0].post_json("/v1/verify", &json!({})).await?;
+        let report =
+            self.gateways[0].post_json("/v1/verify", &json!({})).await.context("verify")?;
         ensure!(report["problems"] == json!([]), "verify reports {report}");
         Ok(())
     }

@@ -189,6 +189,11 @@ impl Workload {
         let first_index = self.context.history.lock().len();
         let start_micros = self.context.start_time.elapsed().as_micros() as u64;
         retry_until_success("updates and searches on every gateway", || async {
+            ensure!(
+                self.context.update_permits.iter().any(|permits| permits.available_permits() > 0),
+                "every group has {MAX_UNRESOLVED_UPDATES} unresolved updates, so the clients send \
+                 no more; a longer campaign needs more --groups"
+            );
             let history = self.context.history.lock();
             for gateway in 0..self.context.gateways.len() {
                 for kind in [RequestKind::Put, RequestKind::Search] {
