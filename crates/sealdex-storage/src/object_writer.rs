@@ -22,6 +22,11 @@ const STRAGGLER_GRACE: Duration = Duration::from_millis(10);
 /// The least time without a response after which an attempt gives up on a minority of servers.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// The file of a fragment of this size fits in a disk block of 4 KiB.
+const BLOCK_FRAGMENT_BYTES: u64 = 4032;
+/// One data fragment would mean a full copy for every server.
+const MIN_LIMITED_DATA_COUNT: u64 = 2;
+
 /// Stores `data` so that it survives the loss of any minority of the servers in `membership`.
 ///
 /// Every attempt uses a new random generation, so the call may be repeated for the same `object`.
@@ -61,6 +66,12 @@ pub fn get_data_fragment_count(membership: &Membership, servers: &[&Member]) -> 
     (surplus > 0).then_some((surplus * 2 / 3).max(1))
 }
 
+/// Returns the number of data fragments of an object of `length` bytes, if a large one has
+/// `data_count`. Smaller fragments would save no disk block, and each costs a read one call.
+pub(crate) fn limit_data_count(data_count: usize, length: u64) -> usize {
+    data_count.min(length.div_ceil(BLOCK_FRAGMENT_BYTES).max(MIN_LIMITED_DATA_COUNT) as usize)
+}
+
 struct ObjectWriter<'a> {
     connections: &'a Connections,
     membership: &'a Membership,
@@ -90,7 +101,7 @@ impl ObjectWriter<'_> {
         let mut cause = Failures::default();
         loop {
             let (data_count, is_last) = match get_data_fragment_count(self.membership, &servers) {
-                Some(data_count) => (data_count, false),
+                Some(data_count) => (limit_data_count(data_count, self.data.len() as u64), false),
                 None => (1, true),
             };
             if data_count < min_data_count {

@@ -8,7 +8,7 @@ use sealdex_protocol::membership::{Member, MemberState, Membership};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{ObjectId, ServerId, placement};
 
-use super::get_data_fragment_count;
+use super::object_writer::{get_data_fragment_count, limit_data_count};
 
 /// Counts the segments that lack a preferred replica, and the objects that are not durable or
 /// not verified. Visits every object.
@@ -117,7 +117,7 @@ impl<'a> ObjectPlanner<'a> {
 
     /// Returns the defect of `layout` that the servers that are up can remove.
     pub fn find_defect(&self, layout: &ObjectLayout) -> Option<ObjectDefect> {
-        let data_count = self.data_count?;
+        let data_count = limit_data_count(self.data_count?, layout.length);
         if !self.membership.is_durable(layout) {
             return Some(ObjectDefect::NotDurable);
         }

@@ -124,3 +124,12 @@ async fn errors_name_their_cause() {
     let result = read_range(&cluster, &layout, 0..1000).await;
     assert!(matches!(result, Err(StorageError::ObjectUnreadable { .. })));
 }
+
+#[tokio::test]
+async fn a_small_object_has_a_data_fragment_for_each_disk_block() {
+    let cluster = MockCluster::start(40).await;
+    for (length, max_count) in [(300, 2), (12_000, 3), (300_000, 14)] {
+        let layout = write_data(&cluster, &generate_bytes(length)).await.unwrap();
+        assert!(layout.data_fragments <= max_count, "{length} bytes: {layout:?}");
+    }
+}

@@ -137,7 +137,9 @@ fn replica_actions_converge_to_the_preferred_replicas() {
 fn replaced_holders_cause_object_repair_and_down_holders_do_not() {
     let mut membership = create_membership(1..=40);
     let holders = membership.members.iter().map(|member| Some(member.id)).collect();
-    let layout = ObjectLayout { length: 1, generation: 0, data_fragments: 14, holders };
+    let layout = ObjectLayout { length: 1 << 20, generation: 0, data_fragments: 14, holders };
+    let small = ObjectLayout { length: 8000, data_fragments: 2, ..layout.clone() };
+    assert_eq!(ObjectPlanner::new(&membership).find_defect(&small), None);
     let degraded = ObjectLayout { data_fragments: 7, ..layout.clone() };
     assert_eq!(
         ObjectPlanner::new(&membership).find_defect(&degraded),
