@@ -8,7 +8,7 @@ use itertools::{Either, Itertools};
 use sealdex_protocol::command::{Task, Upload};
 use sealdex_protocol::pack::Address;
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::cluster::{Cluster, Extents, ObjectWriter, SessionGuard};
 use crate::packs::{PackWriter, Uploaded};
@@ -18,6 +18,9 @@ const MAX_QUEUED_UPLOADS: usize = 2048;
 const MAX_CONCURRENT_GROUPS: usize = 2;
 /// Uploads are grouped up to this size, and larger ones go by themselves.
 pub(super) const MAX_GROUP_BYTES: usize = 4 << 20;
+/// Every server creates and fsyncs a file for each object. So under load, groups start this far apart
+/// for each server. See `journal/decisions/storage/small-objects.md`.
+const GROUP_INTERVAL_PER_SERVER: Duration = Duration::from_micros(500);
 /// A session keeps its objects in the catalog, so it is replaced after this long.
 const SESSION_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -85,6 +88,7 @@ impl Uploader {
 async fn group_uploads(cluster: Arc<Cluster>, mut queue: mpsc::Receiver<QueuedUpload>) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_GROUPS));
     let mut current: Option<(Arc<SessionGuard>, Instant)> = None;
+    let (mut next_start_time, mut was_shared) = (Instant::now(), false);
     loop {
         let first = match &current {
             Some((_, expiry)) => timeout_at(*expiry, queue.recv()).await,
@@ -104,6 +108,11 @@ async fn group_uploads(cluster: Arc<Cluster>, mut queue: mpsc::Receiver<QueuedUp
                 current.insert((Arc::new(session), Instant::now() + SESSION_LIFETIME)).0.clone()
             }),
         };
+        // The uploads of a single writer never overlap, and so never wait.
+        let is_busy = was_shared || permits.available_permits() + 1 < MAX_CONCURRENT_GROUPS;
+        if is_busy && Instant::now() < next_start_time {
+            sleep_until(next_start_time).await;
+        }
         let mut byte_count = first.count_bytes();
         let mut group = vec![first];
         while (byte_count < MAX_GROUP_BYTES || session.is_err())
@@ -111,6 +120,11 @@ async fn group_uploads(cluster: Arc<Cluster>, mut queue: mpsc::Receiver<QueuedUp
         {
             byte_count += next.count_bytes();
             group.push(next);
+        }
+        was_shared = group.len() > 1;
+        next_start_time = Instant::now();
+        if byte_count < MAX_GROUP_BYTES {
+            next_start_time += GROUP_INTERVAL_PER_SERVER * cluster.log.count_scaling_servers();
         }
         let writer = cluster.clone();
         cluster.spawn_task(async move {
