@@ -91,6 +91,16 @@ impl Indexer {
     ) -> Result<()> {
         let max_range_count =
             MIN_RANGE_COUNT.max(self.cluster.memory.get_total_bytes() / BUDGET_BYTES_PER_RANGE);
+        self.collect_in_windows(scope, deadline, max_range_count).await
+    }
+
+    /// Like [`Self::collect_contents`]. No pack may have half of `max_range_count` ranges.
+    pub async fn collect_in_windows(
+        &self,
+        scope: CollectionScope,
+        deadline: Option<Instant>,
+        max_range_count: usize,
+    ) -> Result<()> {
         let (mut start, mut dead_bytes) = (Address::MIN, 0);
         while start < Address::MAX {
             let mark =

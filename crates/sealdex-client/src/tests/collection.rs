@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use itertools::Itertools;
 use sealdex_protocol::command::{Command, Rejection, Task};
 use sealdex_protocol::message::Request;
 use sealdex_protocol::pack::{Address, Collection, ContentUploads, PackReplacement};
@@ -168,6 +169,24 @@ async fn only_sparse_packs_are_rewritten_until_a_compaction() {
     let status = get_content_status(&client).await;
     assert_eq!((status.stored_bytes, status.dead_bytes), (4 * STORED_BYTES, 0));
     assert_eq!(check_all_contents(&client).await, "a1 a3 a4 b1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mark_that_exceeds_its_memory_collects_in_several_windows() {
+    let (_servers, client) = start_cluster(1).await;
+    let groups = Vec::from_iter(('a'..='l').map(|name| [1, 2, 3].map(|n| format!("{name}{n}"))));
+    for ids in &groups {
+        import_files(&client, &ids.join(" ")).await;
+    }
+    merge_runs(&client, 2).await;
+    delete_documents(&client, &groups.iter().map(|ids| &ids[1]).join(" ")).await;
+    let indexer = &client.0.indexer;
+    let first_window = indexer.mark_contents(Address::MIN, 8).await.unwrap().live;
+    assert!(first_window.window_end < Address::MAX);
+    indexer.collect_in_windows(CollectionScope::All, None, 8).await.unwrap();
+    assert_eq!(get_content_status(&client).await.stored_bytes, 24 * STORED_BYTES);
+    let expected = groups.iter().flat_map(|ids| [&ids[0], &ids[2]]).join(" ");
+    assert_eq!(check_all_contents(&client).await, expected);
 }
 
 #[tokio::test(flavor = "multi_thread")]
