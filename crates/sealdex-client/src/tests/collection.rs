@@ -72,7 +72,7 @@ pub(super) async fn check_all_contents(client: &Client) -> String {
     check_contents(client, client.scan_documents().try_collect().await.unwrap()).await
 }
 
-/// Runs `work` until the servers have received `write_count` of its commands and fragments, and then
+/// Runs `work` until the servers have applied `write_count` of its commands and fragments, and then
 /// ends its client without any cleanup. Returns whether `work` has finished before.
 pub(super) async fn run_until_crash(
     servers: &InProcessCluster,
@@ -88,10 +88,13 @@ pub(super) async fn run_until_crash(
             Request::Storage(request) => matches!(request, StorageRequest::WriteFragment { .. }),
             _ => false,
         };
-        if is_write && remaining_count.fetch_sub(1, Relaxed) == 1 {
-            notify.notify_one();
-        }
-        Box::new(|_| {})
+        let is_last = is_write && remaining_count.fetch_sub(1, Relaxed) == 1;
+        let notify = notify.clone();
+        Box::new(move |_| {
+            if is_last {
+                notify.notify_one();
+            }
+        })
     });
     let indexes = 0..servers.seeds().len();
     indexes.clone().for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));

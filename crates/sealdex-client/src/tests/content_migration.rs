@@ -265,7 +265,9 @@ async fn migration_and_rotation_survive_crashes_during_label_changes_and_a_backu
     };
     let migrate = async |worker: &Client| {
         worker.seal().await.unwrap();
-        worker.0.indexer.merge_runs(&plan_full_merge(worker, 0).await).await.unwrap();
+        // A delayed command of the previous worker may have claimed the runs.
+        let plan = plan_full_merge(worker, 0).await;
+        wait_until(async || worker.0.indexer.merge_runs(&plan).await.unwrap()).await;
     };
     let mut label_count = 0;
     for write_count in 1.. {
