@@ -1,7 +1,7 @@
 # Replacing files under faults for 35 minutes
 
 ```sh
-SEALDEX_BIN=target/release/sealdex PYTHONPATH=tests/known_bugs python experiments/content-soak/soak.py DIRECTORY 2100
+SEALDEX_BIN=target/release/sealdex python tests/known_bugs/soak_contents.py DIRECTORY 2100
 ```
 
 One run, on 5 servers and 2 gateways as processes on a loaded machine, with their data in memory. 1,500 incompressible files of 300 KB (492 MB with padding) were replaced uniformly, about 9 a second,

@@ -1,6 +1,6 @@
 """Replaces files of 300 KB under faults and backups, and reports what the cluster stores.
 
-SEALDEX_BIN=target/release/sealdex PYTHONPATH=tests/known_bugs soak.py DIRECTORY [SECONDS]
+SEALDEX_BIN=target/release/sealdex python soak_contents.py DIRECTORY [SECONDS]
 """
 
 import contextlib
