@@ -79,7 +79,7 @@ pub enum SortValue {
 impl SortValue {
     /// Reads the normalized `value` of a label.
     pub fn new(value: &str) -> Self {
-        match split_number(value) {
+        match split_number(value.trim_end_matches(is_currency_symbol).trim_end()) {
             Some((prefix, number)) if prefix.chars().all(is_currency_symbol) => {
                 Self::Number(number)
             }
@@ -155,8 +155,7 @@ mod tests {
 
     #[test]
     fn numbers_sort_by_their_size_and_before_text() {
-        let values =
-            ["-$7", "-1.5", "2", "$9.99", "10", "1,200", "2002-08-31", "2003-01", "a10", "a9"];
-        assert!(values.map(SortValue::new).is_sorted_by(|left, right| left < right));
+        let values = "-$7|-1.5|2|$9.99|10|20€|100,50 €|1,200|2002-08-31|2003-01|a10|a9";
+        assert!(values.split('|').map(SortValue::new).is_sorted_by(|left, right| left < right));
     }
 }

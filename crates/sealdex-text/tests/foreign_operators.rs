@@ -82,6 +82,23 @@ fn a_stored_query_with_such_an_operator_stays_valid() {
     }
 }
 
+/// Each would otherwise be a label that no document has.
+#[test]
+fn facet_of_dates_and_wildcard_after_has_are_refused() {
+    for (query, expected) in [
+        ("date.year:2020", "write `date:2002`"),
+        ("Date.Month:2020-08", "write `date:2002`"),
+        ("date.year:2018..2021", "write `date:2002`"),
+        ("has:*", "field is not supported"),
+    ] {
+        let error = parse_query(query).expect_err(query).to_string();
+        assert!(error.contains(expected), "{query}: {error}");
+        assert!(check_denied_keyword(query).is_err(), "{query}");
+    }
+    assert!(parse_stored_query("date.year:2020", Grammar::V5).is_ok());
+    assert!(parse_query("\"date.year\":2020 \"has\":* date.filed:2020").is_ok());
+}
+
 #[test]
 fn ordinary_text_and_labels_are_accepted() {
     for query in [

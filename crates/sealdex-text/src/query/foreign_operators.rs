@@ -8,6 +8,7 @@ use super::grammar::Grammar;
 use super::lexer::{Lexeme, LexemeKind, Syntax};
 use super::operand::mask_quoted;
 use super::typed_label::split_typed_label;
+use crate::fields::is_date_field;
 use crate::fold::{is_digit, is_letter, is_letter_or_digit};
 use crate::label::QUOTES;
 
@@ -136,7 +137,9 @@ fn find_field(name: &str, value: &str) -> Option<SyntaxProblem> {
         "larger" | "smaller" => value.starts_with(is_digit),
         "body" | "participants" | "recipients" | "deliveredto" | "rfc822msgid" | "_exists_"
         | "hasattachment" | "hasattachments" | "attachmentnames" | "isread" => true,
-        "has" => value.starts_with("attachment"),
+        "has" => value.starts_with("attachment") || masked == "*",
+        // Facets print these like labels, but no document has such a label.
+        name if is_date_field(name) => return Some(SyntaxProblem::InvalidDate),
         "is" => ["read", "unread", "starred", "important"].contains(&&*value),
         "in" => ["anywhere", "inbox", "sent", "spam", "trash"].contains(&&*value),
         "c" => ["c", "s"].contains(&&*value),

@@ -19,6 +19,7 @@ use super::repetition::NestedProximityError;
 use super::spellings::{list_meanings, list_spellings};
 use super::tree::Query;
 use super::typed_label::QuotedNameLabel;
+use crate::fields::is_date_field;
 use crate::fold::{is_mark, is_unspaced};
 use crate::label::{
     QUOTES, iter_apostrophe_spellings, list_implied_labels, list_label_readings, remove_enclosures,
@@ -212,7 +213,8 @@ pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
         return Err(RuleError::NestedProximity { keyword: keyword.to_owned(), error });
     }
     // A rule is more often on a label than on a search, so only text and fields are checked.
-    if (split_any_label(normalized).is_none() || has_field(normalized, grammar))
+    if (split_any_label(normalized).is_none_or(|(name, _)| is_date_field(name))
+        || has_field(normalized, grammar))
         && let Err(error) = check_foreign_operators(keyword)
     {
         return Err(RuleError::InvalidSearch { keyword: keyword.to_owned(), error: error.into() });
