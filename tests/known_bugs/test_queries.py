@@ -1,5 +1,8 @@
 """Searches with missing or extra matches."""
 
+import pytest
+from harness import check_behavior, known_bug
+
 
 def test_amount_in_a_csv_field_is_found(cluster):
     cluster.upload_file("loans.csv", b"loan,months,rate,fee,units\nAcme,36,5%,$40,250\n")
@@ -31,3 +34,19 @@ def test_phrase_finds_a_compound_with_a_soft_hyphen(cluster):
     cluster.put_document("memo", "all third\u00adparty claims")
     for query in ["third-party", '"third-party claims"', "third-party w/3 claims", "third-par*"]:
         assert cluster.search_ids(query) == {"memo"}
+
+
+@known_bug("range-misses-month-label")
+@pytest.mark.parametrize(
+    ("label", "query"),
+    [
+        ("signed:2003-05", "signed:2000..2005"),
+        ("date:2003-05", "date:2003"),
+        ("date:2003", "date:2000.."),
+    ],
+)
+def test_range_finds_a_label_that_names_a_month_or_a_year(cluster, label, query):
+    cluster.put_document("memo", "lease", [label])
+    name = label.partition(":")[0]
+    assert cluster.search_ids(f'"{name}":2000..') == {"memo"}
+    check_behavior(cluster.search_ids(query) == {"memo"}, "the document is missed")
