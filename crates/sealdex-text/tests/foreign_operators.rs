@@ -20,7 +20,7 @@ const OPERATORS: [(&str, &str); 44] = [
     ("from:%smith", "fuzzy"),
     // Lucene
     ("/[mb]oat/", "regular expressions"),
-    ("client:acme^2", "not ranked"),
+    ("client:acme^2", "takes no weight"),
     ("_exists_:title", "field is not supported"),
     // Westlaw and Lexis
     ("#damage /5 award", "phonic"),

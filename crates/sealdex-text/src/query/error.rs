@@ -125,7 +125,7 @@ pub enum SyntaxProblem {
          `lease~`, `leas*` or `a w/5 b`, or put the text in quotes"
     )]
     UnsupportedFuzziness,
-    #[error("results are not ranked; remove the `^` and its weight, or put the text in quotes")]
+    #[error("a term takes no weight; remove the `^` and its weight, or put the text in quotes")]
     UnsupportedBoost,
     #[error(
         "fuzzy, phonic and synonym searches and regular expressions are not supported; write \
