@@ -344,7 +344,7 @@ def test_facets_histogram_and_labels_narrow_the_results(page, client):
     link = page.get_attribute("#search-link", "href")
     page.click("#facets [aria-pressed=true]")
     expect(count).to_have_text("50 documents")
-    page.goto(page.url + link)
+    page.evaluate("(link) => void (location.hash = link)", link)
     expect(count).to_have_text("6 documents")
 
 
@@ -397,14 +397,16 @@ def test_wall_removes_a_value_from_the_facets(page, cluster, client):
 
 
 def test_search_works_without_relevance_and_facets_during_an_upgrade(page):
-    def refuse_new_features(route):
-        body = route.request.post_data_json
-        if body.get("sort") != "relevance" and "facets" not in body:
-            return route.continue_()
-        error = {"code": "unavailable", "message": "", "cause": "migration"}
-        return route.fulfill(status=503, json={"error": error})
-
-    page.route("**/v1/search", refuse_new_features)
+    page.evaluate(
+        """() => {
+            const send = window.fetch;
+            const error = { code: "unavailable", message: "", cause: "migration" };
+            window.fetch = async (url, options) =>
+                /"relevance"|"facets"/.test(options.body ?? "")
+                    ? Response.json({ error }, { status: 503 })
+                    : send(url, options);
+        }"""
+    )
     submit_search(page, "litigation")
     expect(page.locator("#result-count")).to_have_text("30 documents")
     expect(page.locator("#sort")).to_have_value("date")
@@ -975,7 +977,7 @@ def test_trace_covers_the_count(page):
 
 def test_explanation_is_traced(cluster, browser):
     def count_messages(explain):
-        body = {"query": "year:2003 year:1800", "trace": True, "explain": explain}
+        body = {"query": '"litigation notes" filler1', "trace": True, "explain": explain}
         headers = {
             "Authorization": f"Bearer {cluster['api_key']}",
             "Content-Type": "application/json",
