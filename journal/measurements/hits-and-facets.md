@@ -17,3 +17,7 @@ All figures are from a shared machine of 32 cores at a load of 100 to 230, with 
 
 `scripts/benchmark_archive.py --documents 100000 --rate 1000 --steps ranked faceted`, before the index had columns: the gateway took 0.58 ms of CPU for a ranked search, and 0.69 ms with three facets of 10 values.
 All 11,972 faceted answers equalled the model. That is one run. With 4,000 matches and more, facets then at least doubled the time, which [columns address](../decisions/search/facets.md#the-form-in-memory).
+
+## Not measured yet
+
+Neither script has run on an idle machine, or since the columns and `memmem`. `experiments/hits/measure_facets.py` compares searches by their number of matches.
