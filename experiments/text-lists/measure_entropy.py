@@ -60,9 +60,9 @@ def main() -> None:
         words = WORD.findall(json.loads(line)["text"].lower())
         token_array.extend(map(numbers.__getitem__, words))
         document_count += 1
-        lengths = range(1, MAX_PREFIX_CHARACTERS + 1)
+        sizes = range(1, MAX_PREFIX_CHARACTERS + 1)
         distinct = set(words)
-        for prefix in distinct.union(word[:length] for word in distinct for length in lengths):
+        for prefix in distinct.union(word[:size] for word in distinct for size in sizes):
             prefix_counts[prefix] += 1
     tokens = np.frombuffer(token_array, np.int32)
     token_count = len(tokens)

@@ -6,8 +6,7 @@ use crate::segment::text::dictionary::{
 
 const CHUNK_BYTES: usize = 64 << 10;
 const HASH_BYTES: usize = size_of::<u32>();
-/// The times that each entry chooses its block. `journal/decisions/index/text-lists-in-padding.md`
-/// has the stash for each count.
+/// The times that each entry chooses its block. An early choice does not know the later entries.
 const PASS_COUNT: usize = 6;
 
 /// The entries of some adjacent stripes, each after its hash.
