@@ -36,6 +36,17 @@ def test_phrase_finds_a_compound_with_a_soft_hyphen(cluster):
         assert cluster.search_ids(query) == {"memo"}
 
 
+@pytest.mark.parametrize("query", ['"trade secret~"', "*:*", "amount:-5..5"])
+def test_hold_and_wall_with_a_form_of_searches_are_refused(cluster, query):
+    cluster.put_document("memo", "trade secrets", ["amount:3"])
+    assert cluster.search_ids(query) == {"memo"}
+    for method, path, body in [
+        ("POST", "/v1/holds", {"name": "secrets", "query": query}),
+        ("PUT", "/v1/walls/secrets", {"deny": [query], "everyone": True}),
+    ]:
+        assert cluster.send_request(method, path, body).status_code == 400
+
+
 @known_bug("range-misses-month-label")
 @pytest.mark.parametrize(
     ("label", "query"),

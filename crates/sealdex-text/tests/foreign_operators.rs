@@ -1,8 +1,8 @@
 //! The operators of other search tools.
 
 use sealdex_text::query::{
-    Grammar, check_denied_keyword, check_query_argument, join_arguments, parse_denied_keyword,
-    parse_query, parse_stored_query,
+    Grammar, check_denied_keyword, check_query_argument, check_storable_forms, join_arguments,
+    parse_denied_keyword, parse_query, parse_stored_query,
 };
 
 /// Each was read as text or as a label until the fifth grammar, and has a part of its refusal.
@@ -97,6 +97,38 @@ fn facet_of_dates_and_wildcard_after_has_are_refused() {
     }
     assert!(parse_stored_query("date.year:2020", Grammar::V5).is_ok());
     assert!(parse_query("\"date.year\":2020 \"has\":* date.filed:2020").is_ok());
+}
+
+#[test]
+fn new_hold_or_rule_with_a_form_of_searches_is_refused() {
+    for query in [
+        "lease~",
+        "trade secret~",
+        "\"trade secret~\"",
+        "\"a lease\"~",
+        "subject:lease~",
+        "(rent|lease~)",
+        "*:*",
+        "+*",
+        "amt:-5..5",
+        "amt:1.5..10|tag:a",
+        "+amt:1..",
+    ] {
+        assert!(check_storable_forms(query).is_err(), "{query}");
+        assert!(check_denied_keyword(query).is_err(), "{query}");
+    }
+    assert!(parse_stored_query("\"trade secret~\"", Grammar::V5).is_ok());
+    for query in [
+        "lease",
+        "amt:1..9",
+        "date:2002..2003",
+        "\"progra~1\"",
+        "\"about ~5 days\"",
+        "client:\"old lease~\"",
+    ] {
+        assert!(check_storable_forms(query).and(parse_query(query)).is_ok(), "{query}");
+        assert_eq!(check_denied_keyword(query), Ok(()), "{query}");
+    }
 }
 
 #[test]

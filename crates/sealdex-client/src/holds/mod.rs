@@ -19,7 +19,7 @@ pub use hold::{Format1Hold, Format3Hold, Hold, RESTORED_SUFFIX};
 pub(crate) use import_check::ImportHoldCheck;
 pub use restore::RestoredHolds;
 use sealdex_protocol::limits::{MAX_HOLD_NAME_BYTES, MAX_HOLD_TABLE_BYTES};
-use sealdex_text::query::{Query, check_foreign_operators};
+use sealdex_text::query::{Query, check_foreign_operators, check_storable_forms};
 use table::HOLDS_SETTING;
 pub(crate) use table::{HoldCache, HoldTable};
 
@@ -131,7 +131,8 @@ impl Client {
 /// Refuses `text`, whose meaning is `query`, in forms that only a stored hold may have.
 fn check_new_query(text: &str, query: &Query) -> Result<()> {
     let refuse = |reason| Error::from_input("query", reason);
-    check_foreign_operators(text).map_err(|error| refuse(format!("is invalid: {error}")))?;
+    let checked = check_foreign_operators(text).and_then(|()| check_storable_forms(text));
+    checked.map_err(|error| refuse(format!("is invalid: {error}")))?;
     query.check_proximity_depth().map_err(|error| refuse(error.to_string()))
 }
 

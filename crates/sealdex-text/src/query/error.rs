@@ -125,6 +125,11 @@ pub enum SyntaxProblem {
          `lease~`, `leas*` or `a w/5 b`, or put the text in quotes"
     )]
     UnsupportedFuzziness,
+    #[error(
+        "a hold or a rule takes no `~`, no `*` without a word and no wide range; list the words or \
+         labels, as in `lease|leases`"
+    )]
+    SearchOnlyForm,
     #[error("a term takes no weight; remove the `^` and its weight, or put the text in quotes")]
     UnsupportedBoost,
     #[error(

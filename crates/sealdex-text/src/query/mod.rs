@@ -47,8 +47,8 @@ pub use highlight::{find_matches, split_spans};
 pub use hints::{QueryHint, list_hints};
 pub use migration::parse_stored_query;
 pub use parser::{
-    check_foreign_operators, list_required_operands, parse_label_meaning, parse_query,
-    parse_stemmed_query,
+    check_foreign_operators, check_storable_forms, list_required_operands, parse_label_meaning,
+    parse_query, parse_stemmed_query,
 };
 pub use pattern::Pattern;
 pub use proximity::{PART_DISTANCE, Span};

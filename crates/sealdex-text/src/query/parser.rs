@@ -55,6 +55,22 @@ pub fn check_foreign_operators(query: &str) -> Result<(), QueryError> {
     check_lexemes(query, &read_lexemes(query, Syntax::Current).unwrap_or_default())
 }
 
+/// Refuses the `query` of a new hold or rule if an operand has a meaning that only a search gives it,
+/// as `"lease~"`, `*:*` and `amt:-5..5` do. The stored query would cover less than the search finds.
+pub fn check_storable_forms(query: &str) -> Result<(), QueryError> {
+    let lexemes = read_lexemes(query, Syntax::Current).unwrap_or_default();
+    for Lexeme { span, .. } in lexemes.into_iter().filter(|next| next.kind == LexemeKind::Operand) {
+        let operand = &query[span.clone()];
+        let Ok(clauses) = parse_search_clauses(operand, Stemming::default()) else { continue };
+        let searched = Query::all(clauses.into_iter().map(|clause| clause.operand.query));
+        let extensions = Grammar::default().list_extensions();
+        if parse_with_extensions(operand, Syntax::Current, extensions) != Ok(searched) {
+            return Err(SyntaxProblem::SearchOnlyForm.locate_in(query, span));
+        }
+    }
+    Ok(())
+}
+
 /// Returns the meaning of `query` in which `subject:`, `cc:`, `bcc:` and `has:ocr` are only labels,
 /// as they were in earlier releases, if it has one.
 pub fn parse_label_meaning(query: &str) -> Option<Query> {

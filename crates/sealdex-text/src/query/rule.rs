@@ -13,7 +13,7 @@ use super::denied_terms::{DeniedTerms, split_name};
 use super::error::{QueryError, SyntaxProblem};
 use super::grammar::Grammar;
 use super::lexer::{LexemeKind, Syntax, quote_text, split_lexemes};
-use super::parser::{check_foreign_operators, parse_query};
+use super::parser::{check_foreign_operators, check_storable_forms, parse_query};
 use super::range::{expand_range, lower_dates};
 use super::repetition::NestedProximityError;
 use super::spellings::{list_meanings, list_spellings};
@@ -211,6 +211,9 @@ pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
     let mut hidden = IndexSet::<_>::from_iter(parse_denied_keyword(keyword, grammar)?);
     if let Some(error) = hidden.iter().find_map(|query| query.check_proximity_depth().err()) {
         return Err(RuleError::NestedProximity { keyword: keyword.to_owned(), error });
+    }
+    if check_storable_forms(normalized).is_err() {
+        return Err(RuleError::UnsupportedOperator { keyword: keyword.to_owned() });
     }
     // A rule is more often on a label than on a search, so only text and fields are checked.
     if (split_any_label(normalized).is_none_or(|(name, _)| is_date_field(name))
