@@ -1,7 +1,7 @@
 """Computes the information in each kind of text list, for one segment of a JSONL corpus.
 
 A list of n out of N values needs log2(N choose n) bits if they are independent. Words are not: the
-`clustered` figure is the entropy of the bit lengths of each list's differences, plus their other bits.
+`clustered` figure is the entropy of the bit lengths of a list's gaps, plus their other bits.
 """
 
 import argparse
