@@ -314,6 +314,7 @@ impl Breakpoint {
             Command::OpenSession(_)
             | Command::Noop
             | Command::CloseSession(_)
+            | Command::FixScan(_)
             | Command::BeginImportPublication(_) => false,
             _ => true,
         };
