@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::{Rejection, Upload};
 use sealdex_protocol::job::JobCommand;
@@ -19,7 +20,7 @@ pub(crate) async fn reencrypt_jobs(
     cluster: &Arc<Cluster>,
     is_outdated: impl Fn(&Envelope) -> bool,
 ) -> Result<()> {
-    let (inline, stored): (Vec<_>, Vec<_>) = cluster.read_state(|state| {
+    let (inline, mut stored): (Vec<_>, Vec<_>) = cluster.read_state(|state| {
         let outdated = state.added.jobs.iter_envelopes().filter(|envelope| is_outdated(envelope));
         outdated.cloned().partition(|envelope| envelope.objects.is_empty())
     });
@@ -34,8 +35,18 @@ pub(crate) async fn reencrypt_jobs(
         )
         .await?;
     }
+    // Every gateway runs this, and in the same order each would repeat the work of the first.
+    stored.shuffle(&mut rand::rng());
     for old in stored {
-        let bytes = cluster.servers.read_payload(Purpose::Job, &[], &old, Lane::Bulk).await?;
+        let is_replaced = || {
+            cluster.read_state(|state| {
+                !old.objects.iter().all(|&id| state.objects.contains_object(id))
+            })
+        };
+        let bytes = match cluster.servers.read_payload(Purpose::Job, &[], &old, Lane::Bulk).await {
+            Err(_) if is_replaced() => continue,
+            result => result?,
+        };
         let (payload, uploads, _session) = cluster.servers.store_payload(&bytes).await?;
         let objects = uploads.iter().map(|upload| upload.object);
         let new = cluster.servers.encrypt_envelope(Purpose::Job, &[], &payload, objects);

@@ -432,3 +432,34 @@ async fn recorded_writes_do_not_show_that_a_document_was_written_again() {
     let counts = Vec::from_iter(seals.unwrap().iter().map(|sealed| sealed.document_count));
     assert!(matches!(counts[..], [repeated, distinct] if repeated == distinct), "{counts:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reencryption_of_sealed_writes_continues_after_another_client_has_overtaken_it() {
+    let (_servers, client) = start_cluster(1).await;
+    let cluster = &client.0.cluster;
+    let attempt = begin_retry(&client, "key", client.get_log_index());
+    let _import = RunningImport::begin(&client, attempt, true).await.unwrap();
+    for _ in 0..3 {
+        let documents = create_corpus(50).into_iter().map(|document| client.put_document(document));
+        futures::future::try_join_all(documents).await.unwrap();
+        client.seal().await.unwrap();
+    }
+    let old_objects = cluster.read_state(|state| {
+        Vec::from_iter(state.added.jobs.iter_envelopes().flat_map(|next| next.objects.clone()))
+    });
+    assert_eq!(old_objects.len(), 3);
+    let reencrypt = || {
+        crate::jobs::reencrypt_jobs(cluster, |envelope| {
+            envelope.objects.iter().any(|object| old_objects.contains(object))
+        })
+    };
+
+    let mut overtaken = Box::pin(reencrypt());
+    assert!(futures::poll!(&mut overtaken).is_pending());
+    reencrypt().await.unwrap();
+    wait_until(async || {
+        cluster.read_state(|state| !old_objects.iter().any(|&id| state.objects.contains_object(id)))
+    })
+    .await;
+    overtaken.await.unwrap();
+}
