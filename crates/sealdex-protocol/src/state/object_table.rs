@@ -19,7 +19,7 @@ const PAGE_BITS: u32 = 12;
 
 /// The objects that a run, a deletion delta, a tail entry, a setting or a session references.
 ///
-/// It serializes as version 9 does. Later versions use [`CompactTable`].
+/// It serializes as version 9 does. Later versions use `CompactTable`.
 #[derive(Clone, Debug, Default)]
 pub struct ObjectTable {
     /// No page is empty, and each ascends by ID.
