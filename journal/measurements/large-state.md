@@ -2,3 +2,33 @@
 
 `experiments/large-state/measure.py` on 3 servers and 2 gateways, with the data in a tmpfs and about 35 puts a second.
 The machine had 32 cores and **a load average of 120 to 250 from other work**, so times are upper bounds, and an election can have another cause. Each column is one run.
+The 3 million objects of 100 TB were **not** measured: their files need 45 GB.
+
+| | `d5e956bc` | Chunked state | With the fix below |
+|---|--:|--:|--:|
+| Objects | 1,003,854 | 999,617 | 498,633 |
+| Texts in the tail | 50 MB | sealed | 50 MB |
+| Last snapshot after the fill | 87 MB | 36 MB, later 70 MB | 61 MB |
+| Elections during the fill | 8 | 6 | 0 |
+| An empty gateway serves after | not in 60 s, twice | 4.2, 3.2, 4.4 s | 2.9, 2.5, 0.9 s |
+| Elections during those starts | 18, 17 | 0, 0, 1 | 0, 0, 0 |
+| Slowest put during them | 5.1 s, and 6 failed | 1.07 s | 0.09 s |
+| A gateway serves after a pause of 30 s | not run | 0.1 s | 0.1 s |
+| A restarted follower votes after | not run | 9.7 s | 10.0 s |
+| An emptied follower votes after | not run | 2.8 s | 4.1 s |
+| Memory of a server | 0.7 to 0.9 GB | 1.3 to 1.5 GB | 1.0 to 1.2 GB |
+
+The chunked state has an entry in the pack table for each object too. `d5e956bc` has none.
+
+## An election at each checkpoint
+
+The second column had an election every 63 to 69 s, whether or not a gateway was starting. The first guess was the machine's load, but the period was that of the checkpoints.
+Every server applied all commands since the previous checkpoint to its copy of that state, under the lock of the applied state. At 400,000 objects, `perf` showed one burst of 0.5 CPU-s in 75 s, against an election timeout of 0.25 s.
+A background thread now does that (`log/machine/base.rs`). A run with 410,000 objects had 6 elections during its fill before the fix. The load was lower during the run with the fix, about 120 against 200 or more.
+
+## Not explained
+
+- A server needs over 1 KB of memory for each object. It keeps recent commands, the names of its files and encoded states besides two tables, and no profile was taken. 3 million objects would need about 4 GB (calculated).
+- The restarted follower took 11 CPU-s with a million files in the second column.
+- After a follower was emptied, a fifth of the objects waited for repair, which did 700 a second. Those had been acknowledged with two of three fragments, presumably because of the load.
+- The run with the fix had one election in its six minutes, during that repair.
