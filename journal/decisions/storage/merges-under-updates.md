@@ -43,3 +43,18 @@ wait for the newest runs. And the first gateway to finish one ended those of all
 in its own tables. A run that takes over 5 s to load still makes searches wait.
 
 Building the tail's index took under 1% of the CPU time in a profile at 1,000 updates a second, so it stayed as it is.
+
+## Result
+
+100,000 texts on 5 servers and 2 gateways of one idle machine, at 3,000 searches and 2,000 updates a second for 10 s, alternating. No request failed and no answer was wrong. The second column also has the
+faster analyzer, and the changes were not measured one by one.
+
+| | Before | After |
+|---|---|---|
+| CPU for each search, with updates and merges, ms | 2.80; 2.85; 3.00 | 2.04; 2.39; 2.16 |
+| Search p99 with updates, ms | 10.4; 11.4; 13.8 | 8.1; 76.3; 9.1 |
+| Search p99 without updates, ms | 2.7; 2.9; 35.6 | 2.5; 3.0; 52.5 |
+| Update p99, ms | 25.0; 28.2; 30.5 | 19.6; 121.3; 20.7 |
+
+In the run with 76 ms the virtual CPUs waited 14 s for the host. The cause of the two slow runs without updates is not known. **Updates still triple the p99**, against a target of 1.5 times.
+Ten seconds do not show that merges keep up, and with 5 servers few updates are in objects.

@@ -49,3 +49,16 @@ CPU-seconds of the gateway to receive 30,000 `archive` texts, with an invalid la
 
 A profile of the second row has 125 µs in user space: 3 for JSON, 10 for the two hashes, 16 for copies and allocation, and 95 for the analyzer and the record. So the budget of 90 µs is not
 met on that machine. Two tests of each word for a colon, and packing the words, take about 12 of those.
+
+One commit with and without the analyzer, the pipeline, the servers' cores and [the changes for updates](../storage/merges-under-updates.md), alternating on an idle machine of 32 cores, with LTO.
+Their gains in wall time were not measured one by one.
+
+| | Without | With |
+|---|---|---|
+| 100,000 texts, 5 servers, 2 gateways: import and merges, s | 26.7; 22.7; 22.8 | 22.4; 19.6; 19.7 |
+| Gateway CPU, µs a text | 1,921; 1,598; 1,610 | 1,604; 1,574; 1,329 |
+| 1,000,000 documents of labels, 5 servers, 12 cores: documents a second | over 35 s; 29,187; 30,762 | 34,482; 30,169; 34,560 |
+| Busy cores | 3.6; 4.0 | 4.5; 4.1; 4.6 |
+
+`bench load` does not divide its input by hash, so merges built each text of the first row again. **The aim of using every core is missed.** I expected the serial steps and the fixed limits to explain the idle
+cores of a label import, but it gained about 15%, and is slower than the 45,000 a second that an earlier format reached on another machine. The cause is not known. A timeline of the threads and of the disk is the next step.
