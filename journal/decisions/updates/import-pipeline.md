@@ -17,6 +17,9 @@ built at most three parts and 128 million of weight at once, and held that memor
 A server that no search uses [must not disturb its neighbors](../resources/background-cores.md). `/proc/stat` cannot tell searches from the client of an import, and a hint from each gateway
 needs a new message. So a process with frequent reads holds a shared lock on a file of the local cluster. Processes that share a machine in another way see only their own reads.
 
+**A cost.** If two of five disks are replaced before the state lists a pack, it is no longer durable, and the import fails with 503. The spool used to hold the contents until the build.
+Listing the uploaded packs every few seconds, also while the input stalls, would shorten that window. It is not built.
+
 **Rejected.** Building while receiving: a shard is complete only when the input ends, so each early build is a run that a merge writes again. Compressing the spool: it would
 halve the disk, but compress each record twice. Streaming a segment to the servers without a file: a substitute for a failed replica needs the earlier chunks.
 
