@@ -105,7 +105,9 @@ impl Nodes {
             query["must_not"] = json!({"terms": {"keywords": walls}});
         }
         let fields = iter_array(&search["facets"]).filter_map(Value::as_str);
-        let aggregations = fields.map(|field| (field.into(), json!({"terms": {"field": field, "size": search["facet_limit"]}})));
+        let aggregations = fields.map(|field| {
+            (field.into(), json!({"terms": {"field": field, "size": search["facet_limit"]}}))
+        });
         let mut body = json!({
             "query": {"bool": query},
             "size": search["limit"].as_u64().unwrap_or(10_000),

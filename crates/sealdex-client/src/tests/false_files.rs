@@ -31,6 +31,18 @@ fn falsify_segment(servers: &InProcessCluster, index: usize, is_forged: bool) {
     std::io::Write::write_all(&mut file, &bytes).unwrap();
 }
 
+/// An upload leaves out a slow replica, which then copies the segment.
+async fn import_replicated_corpus(client: &Client) {
+    import_documents(client, create_corpus(DOCUMENT_COUNT)).await;
+    wait_until(async || {
+        client.synchronize().await.unwrap();
+        client.0.cluster.read_state(|state| {
+            state.catalog.iter_segment_runs().all(|run| run.segment.replicas.len() == 3)
+        })
+    })
+    .await;
+}
+
 async fn connect_indexer(servers: &InProcessCluster) -> Client {
     let mut config = create_config(servers);
     config.indexer.enabled = true;
@@ -46,7 +58,7 @@ async fn try_search(client: &Client) -> bool {
 async fn verify_reports_three_false_replicas_and_the_segment_is_rebuilt() {
     for is_forged in [false, true] {
         let (servers, client) = start_cluster(3).await;
-        import_documents(&client, create_corpus(DOCUMENT_COUNT)).await;
+        import_replicated_corpus(&client).await;
         (0..3).for_each(|index| falsify_segment(&servers, index, is_forged));
         assert_ne!(client.verify().await.unwrap().problems, [""; 0], "is_forged = {is_forged}");
         wait_until(async || {
@@ -65,7 +77,7 @@ async fn verify_reports_three_false_replicas_and_the_segment_is_rebuilt() {
 async fn replica_that_fails_a_search_is_replaced_by_a_true_copy() {
     for is_forged in [false, true] {
         let (servers, client) = start_cluster(3).await;
-        import_documents(&client, create_corpus(DOCUMENT_COUNT)).await;
+        import_replicated_corpus(&client).await;
         let read_segment = || std::fs::read(list_segment_paths(&servers, 0).first()?).ok();
         let expected = read_segment().unwrap();
         falsify_segment(&servers, 0, is_forged);

@@ -4,7 +4,7 @@
 //! many documents have gets a *column* with one value of each. A document's *row* has the ascending
 //! indexes of all its other values, however many (`journal/decisions/search/facets.md`).
 //!
-//! A client expands the attachment's [`section`] into an [`index`], which can be a mapped file.
+//! A client expands the attachment's section (`section.rs`) into an index (`index.rs`), which can be a mapped file.
 
 mod expand;
 mod index;
