@@ -103,8 +103,12 @@ blocks suit the new format better, and that the old figure was too low. I did no
 The estimator was not tuned to the new format, and tests neither of these:
 
 - A query that is asked before and after the upgrade shows two sizes of one list. With one padding factor their ratio would be exact, and show how dense
-  the anchor is. So format 9 has new factors, and servers get a second padded size instead, once.
-- A resident word that some document has only as a label stays in the prefix lists of that segment. Comparing segments then shows its share of the prefix.
+  the anchor is. So format 9 has new factors, and servers get a second padded size instead, once. This is open (`journal/bugs/open/text-list-has-two-sizes.md`).
+- A resident word that some document has only as a label stayed in the prefix lists of that segment. Comparing segments then showed its share of the prefix.
+  **This is fixed.** The lists omit every resident word, and the directory has its label-only documents, which the gateway subtracts from the resident list.
+  In `reads_of_a_prefix_do_not_depend_on_a_label_that_spells_a_resident_word`, the label had added a round and a list of about 2 KB; now it adds neither.
+  Each such document takes up to 3 bytes of the attachment, whose padded total servers see, and 4 of a gateway's memory (calculated). A label on all documents
+  costs that for each. A list of them on the servers would show by its read that the prefix has such a word.
 
 ## Rejected, by calculation
 

@@ -427,6 +427,30 @@ fn prefix_of_resident_words_reads_no_list_and_has_the_estimate_of_an_absent_one(
 }
 
 #[test]
+fn reads_of_a_prefix_do_not_depend_on_a_label_that_spells_a_resident_word() {
+    const DOCUMENT_COUNT: u32 = 40_000;
+    // A text with `court` has the label `indemn300` if its ordinal is a multiple of 5.
+    let [unlabeled, labeled] = ["other", "court"].map(|first_word| {
+        let texts = Texts::new((0..DOCUMENT_COUNT).map(|ordinal| {
+            format!("{first_word} {}", ["indemn300", "indemn301", "of"][ordinal as usize % 3])
+        }));
+        let searcher = texts.open_searcher(1, u32::MAX);
+        assert!(searcher.index.is_resident(create_keys().digest_keyword(b"indemn300")));
+        ["ind*", "indemn*", "indemn3*", "indemn300*", "indemn301*"].map(|query| {
+            let (leaf, text_query) = list_text_leaves(query).pop().unwrap();
+            let search = &mut TextSearch::new(1, DOCUMENT_COUNT);
+            let requests =
+                run_rounds(&searcher, search, &[text_query], 0..DOCUMENT_COUNT, usize::MAX);
+            let expected =
+                (0..DOCUMENT_COUNT).filter(|&ordinal| texts.matches_leaf(ordinal, &leaf));
+            assert!(search.get_matches(0).iter_from(0).eq(expected), "{query}");
+            (query, requests.len(), search.estimate_bytes())
+        })
+    });
+    assert_eq!(labeled, unlabeled);
+}
+
+#[test]
 fn damaged_or_misplaced_block_is_reported_by_the_server() {
     let file = Texts::new(["a short text".into()]).open_searcher(1, 1).segment.get_ref().clone();
     let region = Layout::new(Segment::open(&file).unwrap().header()).text_blocks;

@@ -31,6 +31,7 @@ pub(in crate::segment) struct TextDirectory {
     pub part_ordinals: Vec<u32>,
     /// For each [`DateKind`], ascending days with their documents.
     pub dates: [Vec<(i32, u32)>; 2],
+    /// Opening a segment moves these to its resident lists.
     pub resident_words: ResidentWords,
 }
 

@@ -60,7 +60,7 @@ impl TextIndex {
         section: &[u8],
         resident: Arc<ResidentIndex>,
     ) -> Self {
-        let (directory, dictionary, block_bytes) = if version == MIN_FORMAT_VERSION {
+        let (mut directory, dictionary, block_bytes) = if version == MIN_FORMAT_VERSION {
             let (directory, dictionary) = SortedDictionary::decode_section(section);
             (directory, AnyDictionary::Format8(dictionary), FORMAT_8_BLOCK_BYTES)
         } else {
@@ -68,12 +68,13 @@ impl TextIndex {
             (directory, AnyDictionary::Hashed(dictionary), TEXT_BLOCK_BYTES)
         };
         let document_starts = directory.list_document_starts();
+        let words = std::mem::take(&mut directory.resident_words);
         Self {
             ciphers: TextCiphers::new(keys, segment_id, version),
             directory,
             block_bytes,
             dictionary,
-            resident_lists: Arc::new(ResidentLists { index: resident, document_starts }),
+            resident_lists: Arc::new(ResidentLists { index: resident, words, document_starts }),
         }
     }
 
@@ -213,8 +214,10 @@ impl TextIndex {
     /// in many segments then leaves the interactive lane, and servers learn nothing from its steps.
     pub(super) fn find_resident_documents(&self, prefix: &str) -> Option<List> {
         get_prefix(prefix, MIN_RESIDENT_PREFIX_CHARACTERS)?;
-        let words = self.directory.resident_words.iter_words(prefix);
-        let words = words.map(|word| self.ciphers.keys.digest_keyword(word.as_bytes())).collect();
+        let words = self.resident_lists.words.iter_words(prefix);
+        let words = words
+            .map(|(index, word)| (index, self.ciphers.keys.digest_keyword(word.as_bytes())))
+            .collect();
         Some(List {
             format: ListFormat::new(self.directory.document_count, 0),
             padded_bytes: (self.directory.document_count / u8::BITS) as usize,

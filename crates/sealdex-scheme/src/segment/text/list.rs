@@ -44,7 +44,7 @@ pub(super) enum ListSource {
     Remote(Extent),
     Merged(Arc<MergedPostings>),
     /// The documents of some resident words.
-    Resident(Arc<ResidentLists>, Arc<[KeywordDigest]>),
+    Resident(Arc<ResidentLists>, Arc<[(usize, KeywordDigest)]>),
 }
 
 /// The postings of several lists, of which some may be equal.

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use sealdex_text::term::can_match_prefix;
 
 use super::encoder::Basis;
-use super::inversion::{pack_record, select_records};
+use super::inversion::{pack_record, select_records, unpack_record};
 use super::words::Words;
 use super::writer::{ListCollector, ListWriter};
 use crate::segment::build::inverted_index::InvertedIndex;
@@ -26,8 +26,8 @@ struct Word<'a> {
     rank: u32,
     /// The documents with the word, without those that only have a label of its text.
     ordinals: Cow<'a, [u32]>,
-    /// Whether those are its resident list.
-    is_resident: bool,
+    /// The ascending documents that only have such a label.
+    label_ordinals: Vec<u32>,
 }
 
 /// Returns the words of all documents, in the order of their texts.
@@ -63,14 +63,13 @@ fn list_words<'a>(
     let mut sorted =
         Vec::from_iter((0..is_word.len()).filter(|&rank| check_word(rank as u32)).map(|rank| {
             let labels = select_records(&label_records, rank..rank + 1);
+            let label_ordinals =
+                Vec::from_iter(labels.iter().map(|&record| unpack_record(record).1));
             let mut ordinals = Cow::from(index.get_documents(rank));
-            if !labels.is_empty() {
-                let is_label =
-                    |ordinal| labels.binary_search(&pack_record(rank as u32, ordinal)).is_ok();
-                ordinals.to_mut().retain(|&ordinal| !is_label(ordinal));
+            if !label_ordinals.is_empty() {
+                ordinals.to_mut().retain(|ordinal| label_ordinals.binary_search(ordinal).is_err());
             }
-            let is_resident = index.is_resident(rank) && labels.is_empty();
-            Word { text: words.get_text(rank as u32), rank: rank as u32, ordinals, is_resident }
+            Word { text: words.get_text(rank as u32), rank: rank as u32, ordinals, label_ordinals }
         }));
     sorted.par_sort_unstable_by_key(|word| word.text);
     sorted
@@ -108,8 +107,8 @@ pub(super) fn encode_prefixes(
     encode_documents(&sorted, &Vec::from_iter(1..MIN_RESIDENT_PREFIX_CHARACTERS));
     let mut resident_words = ResidentWords::default();
     sorted
-        .extract_if(.., |word| word.is_resident)
-        .for_each(|word| resident_words.add_word(word.text));
+        .extract_if(.., |word| index.is_resident(word.rank as usize))
+        .for_each(|word| resident_words.add_word(word.text, word.label_ordinals));
     encode_documents(
         &sorted,
         &Vec::from_iter(MIN_RESIDENT_PREFIX_CHARACTERS..=MAX_PREFIX_CHARACTERS),
