@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use sealdex_protocol::codec;
+use sealdex_protocol::command::Task;
 use sealdex_protocol::pack::Address;
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::{SessionId, codec};
 use sealdex_replica::{COLLECTION_SETTING, Maintenance};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -21,6 +23,8 @@ use crate::settings::{decode_setting, encrypt_setting, get_setting};
 
 /// The periodic collection runs eight times within the purge deadline, and at least this often.
 const MAX_COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
+/// A collection also runs once uploads have added this much, and a quarter of the stored bytes.
+const MIN_UPLOADED_BYTES: u64 = 4 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// One range of a mark takes 48 bytes.
 const BUDGET_BYTES_PER_RANGE: usize = 48 * 64;
@@ -33,33 +37,77 @@ struct LastCollection {
     start_unix_seconds: u64,
     /// What it left in the packs.
     dead_bytes: u64,
+    /// The [`UploadSample::uploaded_bytes`] that it could decide.
+    uploaded_bytes: u64,
+}
+
+/// The bytes of all contents that were uploaded up to `index`.
+#[derive(Clone, Copy, Default)]
+struct UploadSample {
+    index: u64,
+    uploaded_bytes: u64,
+}
+
+impl UploadSample {
+    fn from_state(state: &ClusterState) -> Self {
+        Self { index: state.index, uploaded_bytes: state.added.packs.uploaded_bytes }
+    }
+
+    /// Whether a mark of `state` finds what the updates up to `index` have replaced. It keeps the
+    /// contents of the tail and of open sessions.
+    fn is_decidable(self, state: &ClusterState) -> bool {
+        let mut sessions = state.sessions.range(..=SessionId(self.index));
+        state.tail.front().is_none_or(|entry| entry.index > self.index)
+            && sessions.all(|(_, session)| session.task != Task::Upload)
+    }
 }
 
 impl Indexer {
     pub(super) async fn run_periodic_collection(self: Arc<Self>) {
         let deadline = Duration::from_secs(self.config.purge_deadline_seconds);
         let interval = MAX_COLLECTION_INTERVAL.min(deadline / 8);
+        let (mut sample, mut uploaded_bytes) = (UploadSample::default(), 0);
         loop {
             sleep(CHECK_INTERVAL).await;
-            if let Err(error) = self.collect_if_due(interval).await {
+            let previous_bytes = uploaded_bytes;
+            self.cluster.read_state(|state| {
+                if sample.is_decidable(state) {
+                    uploaded_bytes = sample.uploaded_bytes;
+                    sample = UploadSample::from_state(state);
+                }
+            });
+            let has_uploads = uploaded_bytes != previous_bytes;
+            if let Err(error) = self.collect_if_due(interval, uploaded_bytes, has_uploads).await {
                 tracing::warn!(task = "collection", %error, "failed");
             }
         }
     }
 
-    async fn collect_if_due(&self, interval: Duration) -> Result<()> {
+    /// `has_uploads` says that `uploaded_bytes` has grown since the last call.
+    async fn collect_if_due(
+        &self,
+        interval: Duration,
+        uploaded_bytes: u64,
+        has_uploads: bool,
+    ) -> Result<()> {
         let ((version, last), now) = (self.get_last_collection()?, get_unix_seconds());
-        if now.abs_diff(last.start_unix_seconds) <= interval.as_secs()
+        let added_bytes = uploaded_bytes.saturating_sub(last.uploaded_bytes);
+        let count_stored_bytes = |state: &ClusterState| {
+            state.added.packs.iter_packs().map(|pack| pack.content_bytes).sum::<u64>()
+        };
+        let has_grown = has_uploads
+            && added_bytes >= MIN_UPLOADED_BYTES
+            && added_bytes >= self.cluster.read_state(count_stored_bytes) / 4;
+        if (!has_grown && now.abs_diff(last.start_unix_seconds) <= interval.as_secs())
             || self.cluster.read_state(|state| state.added.packs.iter_packs().next().is_none())
             || self.snapshots.get_cached_catalog().runs.iter().any(|run| !run.has_content_table())
         {
             return Ok(());
         }
         // Only the client that writes the time starts. Two collections at once would be safe.
-        if self
-            .store_collection(version, LastCollection { start_unix_seconds: now, ..last })
-            .await?
-        {
+        let uploaded_bytes = last.uploaded_bytes + added_bytes;
+        let started = LastCollection { start_unix_seconds: now, uploaded_bytes, ..last };
+        if self.store_collection(version, started).await? {
             self.collect_contents(CollectionScope::Sparse, Some(Instant::now() + interval)).await?;
         }
         Ok(())
