@@ -1,11 +1,13 @@
 """Imports of unusual input, and imports that overlap with other requests or with faults."""
 
+import base64
 import json
+import random
 import re
 import time
 
 import pytest
-from harness import check_behavior, encode_lines, wait_until, write_file
+from harness import MIB, check_behavior, encode_lines, known_bug, wait_until, write_file
 from proxies import ServerRelays, start_http_proxy
 
 
@@ -123,6 +125,58 @@ def test_import_stores_nothing_after_its_gateway_was_cut_off_for_14_seconds(clus
     with ServerRelays(cluster) as relays:
         status = cluster.get_status_code("POST", "/v1/import", generate_content())
     check_behavior(status != 200, status)
+
+
+@known_bug("disk-replacements-fail-import")
+def test_import_continues_while_disks_are_replaced_one_at_a_time(cluster):
+    def wait_for_tolerated_losses(count):
+        assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == count)
+
+    def generate_content():
+        generator = random.Random(1)
+        file = {"name": "scan.bin", "media_type": "application/octet-stream", "words": ["scan"]}
+        # The parser reads ahead, so the input before the first pack has no fixed size.
+        while not cluster.list_files("fragment", MIB):
+            assert len(ids) < 8000, "no pack was uploaded"
+            ids.append(f"scan-{len(ids)}")
+            content = base64.b64encode(generator.randbytes(MIB // 16)).decode()
+            yield encode_lines([{"id": ids[-1], "file": file | {"content_base64": content}}])
+        assert wait_until(lambda: len(cluster.list_files("fragment", MIB)) >= 2, 25)
+        for server in cluster.servers[:2]:
+            cluster.erase_disk(server)
+            wait_for_tolerated_losses(0)
+            cluster.restart_process(server)
+            yield b"\n"
+            wait_for_tolerated_losses(1)
+            yield b"\n"
+
+    ids = []
+    response = cluster.send_request("POST", "/v1/import", generate_content())
+    assert response.status_code in (200, 503), response.text
+    assert cluster.search_ids("scan") == set(ids if response.status_code == 200 else [])
+    check_behavior(response.status_code == 200, response.text)
+
+
+@pytest.mark.parametrize(
+    "writer", ["walled", pytest.param("other", marks=known_bug("import-retry-omits-walled-line"))]
+)
+def test_retry_stores_a_line_that_a_concurrent_put_could_not_replace(cluster, walled_key, writer):
+    api_key = walled_key if writer == "walled" else cluster.create_api_key(writer, "--scope=write")
+    line = encode_lines([{"id": "memo", "keywords": ["client:acme"], "text": "final"}])
+    headers = {"Idempotency-Key": "import-1"}
+
+    def generate_content():
+        yield line[:1]
+        assert wait_until(lambda: cluster.request_json("GET", "/v1/jobs")["jobs"], 25)
+        cluster.restart_process(cluster.gateway)
+
+    assert cluster.get_status_code("POST", "/v1/import", generate_content(), headers=headers) == 0
+    cluster.wait_until_ready()
+    cluster.put_document("memo", "draft", api_key=api_key)
+    cluster.request_json("POST", "/v1/import", line, headers=headers)
+    labels = cluster.get_labels("memo")
+    check_behavior(labels == ["client:acme"], labels)
+    assert cluster.get_status_code("PUT", "/v1/documents/memo", {"text": "draft"}, api_key) == 403
 
 
 def export_mailbox(cluster):
