@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 
 use sealdex_transport::runtimes::get_large_runtime;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{CatalogView, Snapshots};
@@ -63,16 +64,29 @@ impl Snapshots {
         let snapshots = self.clone();
         self.cluster.context.spawn_task_on(get_large_runtime(), async move {
             let result = timeout(MAX_TRANSITION_TIME, snapshots.prepare_catalog()).await;
-            // In this order, a concurrent publication is required or starts its own transition.
-            drop(guard);
-            match result {
-                Ok(Ok(catalog)) => snapshots.require_prepared_catalog(catalog),
-                _ => snapshots.require_latest_catalog(),
-            }
-            // Switching now, between batches, saves the next one a scan of the previous runs.
-            let switching = snapshots.clone();
-            snapshots.cluster.spawn_task(async move { _ = switching.lock_snapshot().await });
+            snapshots.end_transition(guard, result.ok().and_then(Result::ok));
         });
+    }
+
+    /// Ends the transition that holds `guard`, whose loads have given `prepared` or failed.
+    pub fn end_transition(
+        self: &Arc<Self>,
+        guard: OwnedMutexGuard<()>,
+        prepared: Option<Arc<CatalogView>>,
+    ) {
+        // In this order, a concurrent publication is seen below or starts its own transition.
+        drop(guard);
+        match prepared {
+            Some(catalog) => self.require_prepared_catalog(catalog),
+            None => self.require_latest_catalog(),
+        }
+        // A snapshot that is current does not advance, and would start none until the next command.
+        if self.get_latest_version() > self.required_version.load(Ordering::Relaxed) {
+            self.start_transition();
+        }
+        // Switching now, between batches, saves the next one a scan of the previous runs.
+        let switching = self.clone();
+        self.cluster.spawn_task(async move { _ = switching.lock_snapshot().await });
     }
 
     /// Makes later snapshots use `catalog` or a newer one. Under many updates a further publication

@@ -71,6 +71,24 @@ async fn updates_during_a_transition_hold_before_and_after_its_end() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn publication_during_a_transition_is_adopted_without_a_further_command() {
+    let fixture = Fixture::start().await;
+    let snapshots = fixture.reader.0.snapshots.clone();
+    fixture.merge_runs().await;
+    fixture.reader.synchronize().await.unwrap();
+    let second_catalog = snapshots.load_catalog().await.unwrap();
+    snapshots.require_latest_catalog();
+    fixture.assert_documents("d0 d1 d2 d3", 2).await;
+    fixture.merge_runs().await;
+    fixture.assert_documents("d0 d1 d2 d3", 2).await;
+
+    let index = fixture.reader.get_log_index();
+    snapshots.end_transition(fixture.transition_guard, Some(second_catalog));
+    wait_until(async || get_catalog_version(&fixture.reader) == 3).await;
+    assert_eq!(fixture.reader.get_log_index(), index);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn deletes_that_name_later_runs_hold_in_each_catalog_of_the_reader() {
     let fixture = Fixture::start().await;
     let Fixture { writer, reader, .. } = &fixture;
