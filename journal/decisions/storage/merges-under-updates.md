@@ -22,6 +22,7 @@ reached 16 MiB. Seals are never exactly equal, so the code has 0.4, 1.2 and 4, a
 | Documents, servers | Eager | Lazy |
 |---|--:|--:|
 | 2 million, 1 | 6.0; 14.3 | 9.8; 8.0 |
+| The same, once one leaf held them all | 4.3; 13.8 | 6.6; 10.2 |
 | 50 million, 40 | 74.9; 24.8 | 141.6; 9.9 |
 
 **Rejected.** Merging once the inputs' ages have cost searches as much as the merge needs no switch, but leaves the runs of an import unmerged for hours. Seals of 32 MiB

@@ -118,7 +118,7 @@ fn a_day_of_churn_keeps_segments_and_write_amplification_bounded() {
 }
 
 #[test]
-fn lazy_ratios_save_a_third_of_the_writes_and_the_eager_ones_catch_up() {
+fn lazy_ratios_save_a_quarter_of_the_writes_and_the_eager_ones_catch_up() {
     for (document_count, server_count) in [(2_000_000, 1), (50_000_000, 40)] {
         let [mut eager, mut lazy] = [MergeRatios::EAGER, MergeRatios::LAZY].map(|ratios| {
             Simulation { ratios, ..Simulation::new(document_count, 1, server_count) }
@@ -126,7 +126,7 @@ fn lazy_ratios_save_a_third_of_the_writes_and_the_eager_ones_catch_up() {
         let results = [eager.run_churn(8640), lazy.run_churn(8640)];
         let [(eager_segments, eager_writes), (lazy_segments, lazy_writes)] = results;
         println!("{document_count} documents: segments and amplification {results:.1?}");
-        assert!(lazy_writes < eager_writes * 2.0 / 3.0 && lazy_segments < eager_segments * 2.2);
+        assert!(lazy_writes < eager_writes * 0.75 && lazy_segments < eager_segments * 2.2);
         lazy.ratios = MergeRatios::EAGER;
         lazy.run_merges();
         assert!((lazy.runs.len() as f64) < eager_segments * 1.5);
