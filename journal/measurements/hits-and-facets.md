@@ -1,6 +1,6 @@
 # Hits and facets
 
-All figures are from a shared machine of 32 cores at a load of 100 to 230, with a release build without LTO. So the times are upper bounds.
+The first two sections are from a shared machine of 32 cores at a load of 100 to 230, with a release build without LTO. So the times are upper bounds.
 
 ## 20 ranked hits with metadata and two excerpts
 
@@ -18,6 +18,6 @@ All figures are from a shared machine of 32 cores at a load of 100 to 230, with 
 `scripts/benchmark_archive.py --documents 100000 --rate 1000 --steps ranked faceted`, before the index had columns: the gateway took 0.58 ms of CPU for a ranked search, and 0.69 ms with three facets of 10 values.
 All 11,972 faceted answers equalled the model. That is one run. With 4,000 matches and more, facets then at least doubled the time, which [columns address](../decisions/search/facets.md#the-form-in-memory).
 
-## Not measured yet
+## On an idle machine
 
-Neither script has run on an idle machine, or since the columns and `memmem`. `experiments/hits/measure_facets.py` compares searches by their number of matches.
+[Both scripts ran there](archive-format-9.md#hits-and-facets) with the columns and `memmem`. `experiments/hits/measure_facets.py` compares searches by their number of matches.
