@@ -49,8 +49,12 @@ pub(super) fn build_text_lists(
     let common_words = &distances::select_words(&directory, words, min_common_count);
 
     // The lists that need the most temporary memory come first, while few others exist.
-    let mut collector =
-        ListCollector::new(directory.count_positions(), Spill::new(&ciphers.keys, spill_options));
+    let word_count = words.token_counts.iter().filter(|&&count| count > 0).count();
+    let mut collector = ListCollector::new(
+        directory.count_positions(),
+        word_count,
+        Spill::new(&ciphers.keys, spill_options),
+    );
     directory.resident_words = prefixes::encode_prefixes(&collector, source, index, words);
     distances::encode_distances(&collector, &directory, words, &tokens, common_words);
     Phrases {

@@ -27,6 +27,8 @@ const MIN_PASS_POSTINGS: usize = 1 << 23;
 const IRREGULAR_POSTING_WEIGHT: usize = 8;
 /// Smaller tasks would spend their time on their buffers.
 const MIN_TASK_POSTINGS: usize = 1 << 17;
+/// A rare word takes more memory than its few postings, so a task holds only this many.
+const TASK_RARE_WORDS: usize = 1 << 14;
 
 pub(super) struct Phrases<'a> {
     pub collector: &'a ListCollector,
@@ -50,24 +52,32 @@ struct Worker<'a> {
 impl<'a> Phrases<'a> {
     /// Encodes all lists, given the result of [`Tokens::invert_irregular_tokens`].
     pub fn encode_lists(&self, irregular_records: &[u64]) {
-        for words in self.divide_words(irregular_records) {
-            let records = select_records(irregular_records, words.clone()).par_iter();
-            let irregular = records.flat_map_iter(|&record| self.list_postings(record)).unzip();
-            let frequent_count = self.words.count_frequent_words();
-            let words = words.start.min(frequent_count)..words.end.min(frequent_count);
-            let inversion =
-                (!words.is_empty()).then(|| self.tokens.invert_short_tokens(words.clone()));
-            let rows = inversion
-                .iter()
-                .flat_map(|inversion| (0..words.len()).map(|row| inversion.get_row(row)));
-            let plain = (words.start as u32..).zip(rows.map(|(plain, neighbors)| Occurrences {
-                plain,
-                neighbors,
-                irregular: &[],
-            }));
-            let groups = WordGroups::merge_groups(plain, &irregular);
-            self.encode_groups(&[], Side::Right, None, &groups, &mut self.create_worker());
+        for Range { start, end } in self.divide_words(irregular_records) {
+            let rare_start = self.words.count_frequent_words().clamp(start, end);
+            self.encode_words(start..rare_start, irregular_records);
+            (rare_start..end).into_par_iter().step_by(TASK_RARE_WORDS).for_each(|first| {
+                self.encode_words(first..end.min(first + TASK_RARE_WORDS), irregular_records);
+            });
         }
+    }
+
+    /// Encodes the lists of `words`, and of the phrases that extend them.
+    fn encode_words(&self, words: Range<usize>, irregular_records: &[u64]) {
+        let records = select_records(irregular_records, words.clone()).par_iter();
+        let irregular = records.flat_map_iter(|&record| self.list_postings(record)).unzip();
+        let frequent_count = self.words.count_frequent_words();
+        let words = words.start.min(frequent_count)..words.end.min(frequent_count);
+        let inversion = (!words.is_empty()).then(|| self.tokens.invert_short_tokens(words.clone()));
+        let rows = inversion
+            .iter()
+            .flat_map(|inversion| (0..words.len()).map(|row| inversion.get_row(row)));
+        let plain = (words.start as u32..).zip(rows.map(|(plain, neighbors)| Occurrences {
+            plain,
+            neighbors,
+            irregular: &[],
+        }));
+        let groups = WordGroups::merge_groups(plain, &irregular);
+        self.encode_groups(&[], Side::Right, None, &groups, &mut self.create_worker());
     }
 
     /// Returns the words of each pass.

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use sealdex_text::term::can_match_prefix;
 
 use super::encoder::Basis;
-use super::inversion::{pack_record, select_records, unpack_record};
+use super::inversion::{pack_record, select_records};
 use super::words::Words;
 use super::writer::{ListCollector, ListWriter};
 use crate::segment::build::inverted_index::InvertedIndex;
@@ -26,8 +26,6 @@ struct Word<'a> {
     rank: u32,
     /// The documents with the word, without those that only have a label of its text.
     ordinals: Cow<'a, [u32]>,
-    /// The ascending documents that only have such a label.
-    label_ordinals: Vec<u32>,
 }
 
 /// Returns the words of all documents, in the order of their texts.
@@ -60,17 +58,18 @@ fn list_words<'a>(
     let mut label_records: Vec<_> = label_records.collect();
     label_records.par_sort_unstable();
 
-    let mut sorted =
-        Vec::from_iter((0..is_word.len()).filter(|&rank| check_word(rank as u32)).map(|rank| {
-            let labels = select_records(&label_records, rank..rank + 1);
-            let label_ordinals =
-                Vec::from_iter(labels.iter().map(|&record| unpack_record(record).1));
-            let mut ordinals = Cow::from(index.get_documents(rank));
-            if !label_ordinals.is_empty() {
-                ordinals.to_mut().retain(|ordinal| label_ordinals.binary_search(ordinal).is_err());
-            }
-            Word { text: words.get_text(rank as u32), rank: rank as u32, ordinals, label_ordinals }
-        }));
+    let ranks = (0..is_word.len()).filter(|&rank| check_word(rank as u32));
+    let mut sorted = Vec::with_capacity(ranks.clone().count());
+    sorted.extend(ranks.map(|rank| {
+        let labels = select_records(&label_records, rank..rank + 1);
+        let mut ordinals = Cow::from(index.get_documents(rank));
+        if !labels.is_empty() {
+            let is_label =
+                |ordinal| labels.binary_search(&pack_record(rank as u32, ordinal)).is_ok();
+            ordinals.to_mut().retain(|&ordinal| !is_label(ordinal));
+        }
+        Word { text: words.get_text(rank as u32), rank: rank as u32, ordinals }
+    }));
     sorted.par_sort_unstable_by_key(|word| word.text);
     sorted
 }
@@ -106,9 +105,18 @@ pub(super) fn encode_prefixes(
     sorted.retain(is_matchable);
     encode_documents(&sorted, &Vec::from_iter(1..MIN_RESIDENT_PREFIX_CHARACTERS));
     let mut resident_words = ResidentWords::default();
-    sorted
-        .extract_if(.., |word| index.is_resident(word.rank as usize))
-        .for_each(|word| resident_words.add_word(word.text, word.label_ordinals));
+    sorted.extract_if(.., |word| index.is_resident(word.rank as usize)).for_each(|word| {
+        let all = index.get_documents(word.rank as usize);
+        let label_ordinals = match all.len() - word.ordinals.len() {
+            0 => Vec::new(),
+            _ => all
+                .iter()
+                .copied()
+                .filter(|next| word.ordinals.binary_search(next).is_err())
+                .collect(),
+        };
+        resident_words.add_word(word.text, label_ordinals);
+    });
     encode_documents(
         &sorted,
         &Vec::from_iter(MIN_RESIDENT_PREFIX_CHARACTERS..=MAX_PREFIX_CHARACTERS),

@@ -19,6 +19,10 @@ use crate::segment::text::partition::{Coding, ListFormat};
 /// The entries are divided into a group for about this many tokens, which one task then places.
 const GROUP_TOKENS: u32 = 1 << 20;
 const MAX_GROUP_COUNT: u32 = 256;
+/// Or for about this many distinct words, each of which has several entries. Up to
+/// [`MAX_WORD_GROUP_COUNT`] groups leave the padding of the blocks unchanged.
+const GROUP_WORDS: usize = 1 << 15;
+const MAX_WORD_GROUP_COUNT: usize = 32;
 /// A writer hands over the entries of a group when they reach this size.
 const MAX_BUFFERED_BYTES: usize = 4 << 10;
 const NOT_POISONED: &str = "no task of the build has panicked";
@@ -66,8 +70,12 @@ pub(super) struct ListCollector {
 }
 
 impl ListCollector {
-    pub fn new(position_count: u32, spill: Spill) -> Self {
-        let group_count = (position_count / GROUP_TOKENS).next_power_of_two().min(MAX_GROUP_COUNT);
+    pub fn new(position_count: u32, word_count: usize, spill: Spill) -> Self {
+        let word_group_count = (word_count / GROUP_WORDS).min(MAX_WORD_GROUP_COUNT) as u32;
+        let group_count = (position_count / GROUP_TOKENS)
+            .max(word_group_count)
+            .next_power_of_two()
+            .min(MAX_GROUP_COUNT);
         Self {
             groups: (0..group_count).map(|_| Mutex::default()).collect(),
             heap_lists: Mutex::default(),
