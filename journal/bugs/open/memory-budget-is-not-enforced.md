@@ -61,3 +61,7 @@ Charges also stay estimates: at the least budget the peak is up to twice the bud
 **Tests.** `tests/heavy_documents.rs`, `small_memory_budget_bounds_the_tail` and `parts_fit_a_small_memory` in `sealdex-client`, `buffers_of_all_connections_fit_a_quarter_of_the_memory_budget` in `sealdex-gateway`,
 and `test_document_of_distinct_words_stays_near_the_memory_budget` in `tests/known_bugs/test_limits.py`. The next test there shows what remains, and is marked as expected to fail. Its text grew from 458,752 to 900,000 words, because the smaller one now stays below its 192 MiB.
 `tests/build_memory.rs` in `sealdex-scheme` counts the bytes that a build allocates beside its file (495 for each word before, 228 now), and `tests/small_memory_budget.rs` in `sealdex-process` shows the allocator's change.
+
+**A regression with segment format 9.** The text of 458,752 words exceeds its 192 MiB again, so that test is expected to fail, and one of 200,000 words keeps the limit. The gateway's peak was 171 MiB with `d5e956bc`,
+and 228 to 236 MiB with the new text lists. Three changes took the builder's live heap before it writes from 166 to 103 MiB, but the peak only to 207 to 221 MiB (ten runs each): entries are placed in more groups, rare words are
+encoded 16,384 at a time, and a word of the prefixes is smaller. The rest was not traced. A model tester also measured 30 to 67 bytes a token for the merge of one text of 6.3 million tokens, where its admission counts about 11.
