@@ -1,9 +1,11 @@
 //! Connects a client and starts its background tasks.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use sealdex_replica::Recovery;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
 
@@ -184,6 +186,12 @@ impl Client {
     /// this process. Call it before sending the answer.
     pub async fn store_received_head(&self) {
         self.0.cluster.log.store_received_head().await
+    }
+
+    /// Answers the calls of another gateway on `socket`, whose first unread byte is
+    /// [`GATEWAY_PREAMBLE`](sealdex_transport::GATEWAY_PREAMBLE).
+    pub fn accept_peer_connection(&self, socket: TcpStream, address: SocketAddr) {
+        self.0.cluster.peers.accept_connection(socket, address);
     }
 
     /// Reads a setting from this client's replica of the log, which follows the servers within

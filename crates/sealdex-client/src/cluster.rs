@@ -16,6 +16,7 @@ use sealdex_transport::Connections;
 use tokio_util::sync::DropGuard;
 
 use crate::memory::MemoryBudget;
+use crate::peers::Peers;
 use crate::{ClientConfig, Error, Result};
 
 /// Its methods abbreviate the commonest calls of its parts, and return the client's errors.
@@ -25,6 +26,7 @@ pub(crate) struct Cluster {
     pub context: Arc<Context>,
     pub log: Arc<Log>,
     pub servers: Arc<Servers>,
+    pub peers: Arc<Peers>,
 }
 
 impl Cluster {
@@ -53,7 +55,8 @@ impl Cluster {
             Context::new(keys.clone(), connections, fingerprint, config.seeds.clone());
         let log = Log::start(context.clone(), head_file, stored_members);
         let servers = Servers::start(&context, log.clone());
-        Ok((Arc::new(Self { keys, memory, context, log, servers }), guard))
+        let peers = Peers::start(&config.tls, &keys, &context, &log).map_err(describe_error)?;
+        Ok((Arc::new(Self { keys, memory, context, log, servers, peers }), guard))
     }
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -53,6 +53,7 @@ mod membership;
 mod memory;
 mod packs;
 mod partial_matches;
+mod peers;
 mod read;
 mod record;
 mod reindex;

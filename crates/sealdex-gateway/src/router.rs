@@ -33,7 +33,7 @@ use crate::routes::{cluster, drives, openapi, sign_in, web};
 /// Turns requests into responses.
 #[derive(Clone)]
 pub(crate) struct Dispatcher {
-    state: Arc<GatewayState>,
+    pub state: Arc<GatewayState>,
     router: Router,
 }
 

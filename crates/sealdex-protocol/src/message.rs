@@ -63,6 +63,8 @@ pub enum Request {
     GetStateChunk { head: ChainHead, offset: u64 },
     /// Asks any server for the commands that follow this head.
     GetCommandChunk(ChainHead),
+    /// An encrypted message from one gateway to another. Servers refuse it.
+    Peer(Bytes),
 }
 
 impl Request {
@@ -79,6 +81,7 @@ impl Request {
             | Self::AcceptLoss
             | Self::GetStateChunk { .. }
             | Self::GetCommandChunk(_)
+            | Self::Peer(_)
             | Self::DescribeState { .. }
             | Self::ReportCheckedObjects { .. }
             | Self::GetDigest { .. }
@@ -151,6 +154,8 @@ pub enum Response {
     StateChunk(Bytes),
     /// Answers [`Request::GetCommandChunk`] with about as many bytes of commands.
     CommandChunk(Vec<HashedProposal>),
+    /// Answers [`Request::Peer`].
+    Peer(Bytes),
 }
 
 /// What a server knows that can contradict the state of a leader.

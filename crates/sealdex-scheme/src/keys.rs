@@ -128,6 +128,10 @@ pub enum Purpose {
     LookupKeys = 51,
     /// Encrypts the descriptions, progress and results of jobs, and the writes that seals record for them.
     Job = 60,
+    /// Encrypts the calls between gateways.
+    PeerMessage = 70,
+    /// Encrypts audit records.
+    AuditRecord = 71,
 }
 
 /// The keyed hash of a document ID. Only the trusted side sees it.

@@ -207,6 +207,7 @@ impl Handler for Service {
             Request::GetCommandChunk(head) => {
                 Response::CommandChunk(self.log.get_handle()?.get_command_chunk(head)?)
             }
+            Request::Peer(_) => return Err(ServerError::Forbidden),
             Request::GetCommands { after_index } => {
                 Response::Synced(self.log.get_handle()?.get_commands(after_index)?)
             }

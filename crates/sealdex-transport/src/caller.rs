@@ -18,7 +18,7 @@ use super::channel::{
     BACKLOG_BYTES, Channel, Event, HEADER_BYTES, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID,
     TICK_INTERVAL, configure_socket,
 };
-use super::{CallError, Lane};
+use super::{CallError, Callee, GATEWAY_PREAMBLE, Lane};
 use crate::negotiation::{describe_handshake_error, get_version};
 use crate::tls::{compute_fingerprint, get_server_name};
 use crate::traffic::{BULK_TRAFFIC, FOREGROUND_TRAFFIC};
@@ -66,12 +66,16 @@ impl RpcCaller {
     /// Connects to `server` and verifies its certificate, which must have `expected_key`, if given.
     pub async fn connect(
         connector: &TlsConnector,
+        callee: Callee,
         server: &ServerAddress,
         expected_key: Option<KeyFingerprint>,
         lane: Lane,
     ) -> io::Result<(Self, CallerTask)> {
         let addresses: Vec<_> = tokio::net::lookup_host(&server.address).await?.collect();
-        let socket = connect_socket(&addresses).await?;
+        let mut socket = connect_socket(&addresses).await?;
+        if callee == Callee::Gateway {
+            socket.write_u8(GATEWAY_PREAMBLE).await?;
+        }
         let handshake =
             connector.connect(get_server_name(server.number), configure_socket(socket)?);
         let mut stream =

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsConnector;
 
 use super::caller::RpcCaller;
-use super::{BulkWindow, CallError, Lane};
+use super::{BulkWindow, CallError, Callee, Lane};
 use crate::tls::{TlsError, TlsIdentity};
 
 /// Time after a failed connection attempt in which calls fail without another attempt.
@@ -49,6 +49,7 @@ pub struct Connections(Arc<Pool>);
 
 struct Pool {
     connector: TlsConnector,
+    callee: Callee,
     key_lookup: OnceLock<KeyLookup>,
     /// Runs the connections of the lanes that have no runtime of their own.
     runtime: Handle,
@@ -63,15 +64,25 @@ impl Connections {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn new(identity: &TlsIdentity) -> Result<Self, TlsError> {
-        let connector = identity.build_client_config()?.into();
-        Ok(Self(Arc::new(Pool {
+        Ok(Self::with_connector(identity.build_client_config()?.into(), Callee::Server))
+    }
+
+    /// Like [`Self::new`], for calls to gateways. Their certificates have no number, so only
+    /// [`Self::require_keys`] tells them apart.
+    pub fn to_gateways(identity: &TlsIdentity) -> Result<Self, TlsError> {
+        Ok(Self::with_connector(identity.build_gateway_client_config()?.into(), Callee::Gateway))
+    }
+
+    fn with_connector(connector: TlsConnector, callee: Callee) -> Self {
+        Self(Arc::new(Pool {
             connector,
+            callee,
             key_lookup: OnceLock::new(),
             runtime: Handle::current(),
             endpoints: RwLock::default(),
             upload_window: BulkWindow::default(),
             download_window: BulkWindow::default(),
-        })))
+        }))
     }
 
     /// Returns the window of large requests on [`Lane::Bulk`].
@@ -158,7 +169,8 @@ impl Connections {
             let (connector, endpoint) = (self.0.connector.clone(), Arc::downgrade(&endpoint));
             let runtime = lane.get_runtime().unwrap_or(&self.0.runtime);
             let key = self.0.key_lookup.get().and_then(|lookup| lookup(server.number));
-            runtime.spawn(run_connection(connector, server.clone(), key, lane, endpoint));
+            let (callee, server) = (self.0.callee, server.clone());
+            runtime.spawn(run_connection(connector, callee, server, key, lane, endpoint));
         }
         let mut states = endpoint.subscribe();
         let reason = loop {
@@ -201,6 +213,7 @@ fn begin_attempt(state: &mut ConnectionState) -> bool {
 /// Opens one connection and runs it until it fails or the pool is dropped.
 async fn run_connection(
     connector: TlsConnector,
+    callee: Callee,
     server: ServerAddress,
     expected_key: Option<KeyFingerprint>,
     lane: Lane,
@@ -210,14 +223,18 @@ async fn run_connection(
     let describe_error = |error: &io::Error| -> Arc<str> {
         let ServerAddress { number, address } = &server;
         tracing::debug!(number, address, ?lane, %error, "connection failed");
+        let name = match callee {
+            Callee::Server => format!("server {number} at {address}"),
+            Callee::Gateway => format!("the gateway at {address}"),
+        };
         match error.kind() {
-            io::ErrorKind::UnexpectedEof => format!("server {number} at {address} disconnected"),
-            _ => format!("server {number} at {address}: {error}"),
+            io::ErrorKind::UnexpectedEof => format!("{name} disconnected"),
+            _ => format!("{name}: {error}"),
         }
         .into()
     };
-    let (caller, mut task) = match RpcCaller::connect(&connector, &server, expected_key, lane).await
-    {
+    let connection = RpcCaller::connect(&connector, callee, &server, expected_key, lane).await;
+    let (caller, mut task) = match connection {
         Ok(connection) => connection,
         Err(error) => {
             let (reason, retry_time) = (describe_error(&error), Instant::now() + RECONNECT_BACKOFF);

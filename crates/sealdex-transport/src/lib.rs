@@ -20,12 +20,23 @@ use std::time::Duration;
 
 pub use bulk_window::{BulkWindow, TransferWindow};
 pub use connections::Connections;
-pub use listener::{Handler, Peer, serve};
+pub use listener::{Handler, Peer, serve, serve_gateway_sockets};
 pub use ports::ReservedPort;
 use sealdex_protocol::message::ServerError;
 use tokio::runtime::Handle;
 
 use crate::runtimes::{get_bulk_runtime, get_large_runtime};
+
+/// The first byte of a connection to a gateway, whose port also serves its users. It starts neither
+/// an HTTP request nor a TLS record.
+pub const GATEWAY_PREAMBLE: u8 = 0xf5;
+
+/// The kind of process that answers a connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Callee {
+    Server,
+    Gateway,
+}
 
 /// A class of traffic. Each has its own connection, so that it never queues behind another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -7,7 +7,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use sealdex_protocol::message::{Request, Response, Role, ServerError};
 use sealdex_protocol::version::Version;
 use sealdex_protocol::{KeyFingerprint, codec};
@@ -19,10 +19,10 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::Lane;
 use super::channel::{
     Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID, configure_socket,
 };
+use super::{Callee, Lane};
 use crate::negotiation::{describe_handshake_error, get_version, warn_of_refusal};
 use crate::tls::{TlsError, TlsIdentity, compute_fingerprint, parse_role};
 
@@ -80,14 +80,36 @@ pub async fn serve(
     handler: Arc<impl Handler>,
     shutdown: CancellationToken,
 ) -> Result<(), TlsError> {
+    let sockets = stream::poll_fn(move |context| listener.poll_accept(context).map(Some));
+    serve_sockets(sockets, Callee::Server, identity, handler, shutdown).await
+}
+
+/// Like [`serve`], for connections of [`Connections::to_gateways`](crate::Connections::to_gateways)
+/// whose preamble is unread.
+pub async fn serve_gateway_sockets(
+    sockets: impl Stream<Item = (TcpStream, SocketAddr)> + Unpin,
+    identity: &TlsIdentity,
+    handler: Arc<impl Handler>,
+    shutdown: CancellationToken,
+) -> Result<(), TlsError> {
+    serve_sockets(sockets.map(Ok), Callee::Gateway, identity, handler, shutdown).await
+}
+
+async fn serve_sockets(
+    mut sockets: impl Stream<Item = io::Result<(TcpStream, SocketAddr)>> + Unpin,
+    callee: Callee,
+    identity: &TlsIdentity,
+    handler: Arc<impl Handler>,
+    shutdown: CancellationToken,
+) -> Result<(), TlsError> {
     let acceptor = TlsAcceptor::from(identity.build_server_config()?);
     let tasks = TaskGroup { tracker: TaskTracker::new(), shutdown: shutdown.child_token() };
     let _cancel_on_drop = tasks.shutdown.clone().drop_guard();
-    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+    while let Some(Some(accepted)) = shutdown.run_until_cancelled(sockets.next()).await {
         match accepted {
             Ok((socket, address)) => {
-                let (acceptor, handler) = (acceptor.clone(), handler.clone());
-                tasks.spawn(start_connection(socket, address, acceptor, handler, tasks.clone()));
+                let handshake = accept_peer(socket, callee, acceptor.clone());
+                tasks.spawn(start_connection(handshake, address, handler.clone(), tasks.clone()));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -95,7 +117,8 @@ pub async fn serve(
             }
         }
     }
-    drop(listener);
+    drop(sockets);
+    tasks.shutdown.cancel();
     tasks.tracker.close();
     tasks.tracker.wait().await;
     Ok(())
@@ -115,9 +138,13 @@ impl TaskGroup {
 }
 
 async fn accept_peer(
-    socket: TcpStream,
+    mut socket: TcpStream,
+    callee: Callee,
     acceptor: TlsAcceptor,
 ) -> io::Result<(AcceptedStream, Peer, Lane)> {
+    if callee == Callee::Gateway {
+        socket.read_u8().await?;
+    }
     let source_ip = socket.peer_addr()?.ip();
     let mut stream =
         acceptor.accept(configure_socket(socket)?).await.map_err(describe_handshake_error)?;
@@ -134,14 +161,13 @@ async fn accept_peer(
 
 /// Completes the handshake, and serves the connection on the runtime of its lane.
 async fn start_connection(
-    socket: TcpStream,
+    handshake: impl Future<Output = io::Result<(AcceptedStream, Peer, Lane)>>,
     address: SocketAddr,
-    acceptor: TlsAcceptor,
     handler: Arc<impl Handler>,
     tasks: TaskGroup,
 ) {
     let log_error = move |error: io::Error| tracing::debug!(%address, %error, "connection closed");
-    let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept_peer(socket, acceptor)).await;
+    let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
     match accepted.map_err(io::Error::from).flatten() {
         Ok((stream, peer, lane)) => {
             if let Err(error) = handler.admit_peer(&peer) {

@@ -10,11 +10,13 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
 use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::message::Role;
 use sealdex_protocol::version::Version;
@@ -67,7 +69,7 @@ impl CertificateAuthority {
         self.issue_identity("Sealdex server", vec![format_server_name(number)], usages)
     }
 
-    /// Issues the identity of a gateway, which only opens connections.
+    /// Issues the identity of a gateway, which only other gateways accept from the answering end.
     pub fn issue_gateway(&self) -> Result<TlsIdentity, TlsError> {
         let usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         self.issue_identity("Sealdex gateway", vec![GATEWAY_NAME.into()], usages)
@@ -139,13 +141,24 @@ impl TlsIdentity {
         Ok(Arc::new(config))
     }
 
+    /// Like [`Self::build_client_config`], for connections to gateways.
+    pub(crate) fn build_gateway_client_config(&self) -> Result<Arc<ClientConfig>, TlsError> {
+        let verifier = GatewayVerifier(self.build_client_verifier()?);
+        let mut config = self.build_client_config()?;
+        Arc::make_mut(&mut config).dangerous().set_certificate_verifier(Arc::new(verifier));
+        Ok(config)
+    }
+
+    fn build_client_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, TlsError> {
+        let roots = self.parse_roots()?;
+        Ok(WebPkiClientVerifier::builder_with_provider(roots, build_provider()).build()?)
+    }
+
     /// Builds the configuration of connections that this process accepts.
     pub fn build_server_config(&self) -> Result<Arc<ServerConfig>, TlsError> {
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(self.parse_roots()?, build_provider());
         let mut config = ServerConfig::builder_with_provider(build_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(self.build_client_verifier()?)
             .with_single_cert(self.parse_chain()?, self.parse_key()?)?;
         config.alpn_protocols = list_protocol_names(Version::SUPPORTED);
         config.send_tls13_tickets = 0;
@@ -164,6 +177,50 @@ impl TlsIdentity {
 
     fn parse_key(&self) -> Result<PrivateKeyDer<'static>, TlsError> {
         Ok(PrivateKeyDer::from_pem_slice(self.private_key_pem.as_bytes())?)
+    }
+}
+
+/// Accepts the certificate of a gateway from the answering end. Such a certificate is issued for the
+/// calling end, so it gets the checks of one.
+#[derive(Debug)]
+struct GatewayVerifier(Arc<dyn ClientCertVerifier>);
+
+impl ServerCertVerifier for GatewayVerifier {
+    fn verify_server_cert(
+        &self,
+        end_entity: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.0.verify_client_cert(end_entity, intermediates, now)?;
+        match parse_role(end_entity) {
+            Some(Role::Gateway) => Ok(ServerCertVerified::assertion()),
+            _ => Err(rustls::CertificateError::NotValidForName.into()),
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
     }
 }
 
@@ -220,16 +277,12 @@ fn build_parameters(common_name: &str, names: Vec<String>) -> Result<Certificate
 mod tests {
     use std::time::Duration;
 
-    use rustls::pki_types::UnixTime;
-
     use super::*;
 
     #[test]
     fn certificates_are_valid_at_any_clock_value() -> Result<(), TlsError> {
         let identity = CertificateAuthority::generate()?.issue_server(7)?;
-        let roots = identity.parse_roots()?;
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots, build_provider()).build()?;
+        let verifier = identity.build_client_verifier()?;
         for seconds in [0, 1 << 31, 1 << 37] {
             let time = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
             verifier.verify_client_cert(&identity.parse_chain()?[0], &[], time)?;

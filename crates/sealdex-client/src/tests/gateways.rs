@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tempfile::TempDir;
+use tokio::net::TcpListener;
 
 use super::*;
 use crate::cluster::Cluster;
@@ -43,9 +44,26 @@ impl Gateways {
     }
 
     pub async fn start_with_config(&self, config: ClientConfig, name: &str) -> Result<Client> {
+        self.start_at_url(config, name, name.into()).await
+    }
+
+    /// Starts the gateway `name`, which accepts the calls of the others until it is dropped.
+    pub async fn start_peer(&self, config: ClientConfig, name: &str) -> Client {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let client = self.start_at_url(config, name, url).await.unwrap();
+        let peers = client.0.cluster.peers.clone();
+        client.0.cluster.spawn_task(async move {
+            while let Ok((socket, address)) = listener.accept().await {
+                peers.accept_connection(socket, address);
+            }
+        });
+        client
+    }
+
+    async fn start_at_url(&self, config: ClientConfig, name: &str, url: String) -> Result<Client> {
         let head_file = self.get_head_path(name);
-        let options =
-            GatewayOptions { head_file, url: name.into(), head_transport: self.network.clone() };
+        let options = GatewayOptions { head_file, url, head_transport: self.network.clone() };
         let client = Client::connect_gateway(config, options).await?;
         let cluster = &client.0.cluster;
         wait_until(async || cluster.log.is_witness()).await;

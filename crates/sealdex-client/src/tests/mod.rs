@@ -37,6 +37,7 @@ mod overlapping_imports;
 mod oversized_records;
 mod packs;
 mod paused_import;
+mod peers;
 mod preconditions;
 mod purge_delays;
 mod purges;

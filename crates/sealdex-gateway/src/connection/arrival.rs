@@ -151,6 +151,18 @@ impl AsyncRead for ArrivalStream {
 }
 
 impl ArrivalStream {
+    /// Waits for input, and returns its first byte without consuming it.
+    pub async fn peek_byte(&mut self) -> io::Result<Option<u8>> {
+        let mut byte = [0];
+        let length = std::future::poll_fn(|context| {
+            let socket = self.socket.lock();
+            let poll = socket.poll_peek(context, &mut ReadBuf::new(&mut byte));
+            self.tracker.record_read(&*socket, poll.is_pending(), context);
+            poll
+        });
+        Ok((length.await? > 0).then_some(byte[0]))
+    }
+
     fn prepare_write(&mut self, context: &mut Context) -> Pin<MutexGuard<'_, TcpStream>> {
         let socket = self.socket.lock();
         self.tracker.record_write(&socket, context);

@@ -1,4 +1,4 @@
-//! One HTTP/1.1 connection, served by hyper.
+//! One HTTP/1.1 connection, served by hyper. The calls of other gateways arrive at the same port.
 
 mod arrival;
 mod disconnect;
@@ -20,6 +20,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use sealdex_client::Arrival;
+use sealdex_transport::GATEWAY_PREAMBLE;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
@@ -52,9 +53,19 @@ impl Connection {
     /// Serves `stream` until it is closed.
     pub async fn serve_tcp(
         &self,
-        stream: ArrivalStream,
+        mut stream: ArrivalStream,
         tls: Option<TlsAcceptor>,
     ) -> io::Result<()> {
+        let idle_timeout = if tls.is_some() { TLS_HANDSHAKE_TIMEOUT } else { REQUEST_HEAD_TIMEOUT };
+        let first_byte = timeout(idle_timeout, stream.peek_byte());
+        let Some(first_byte) = self.slot.closing.run_until_cancelled(first_byte).await else {
+            return Ok(());
+        };
+        if first_byte?? == Some(GATEWAY_PREAMBLE) {
+            let socket = Arc::into_inner(stream.socket).expect("no request shares the socket yet");
+            self.dispatcher.state.client.accept_peer_connection(socket.into_inner(), self.peer);
+            return Ok(());
+        }
         let socket = stream.socket.clone();
         socket.lock().set_nodelay(true)?;
         let arrival = stream.arrival.clone();
