@@ -142,3 +142,4 @@ end with their process, which that test restarts. That cause is inferred from th
 | The page's loading of hits, imported containers, refusals of `*` and wide ranges, relocations | Follow the new behavior | None |
 | `lazy_ratios_save_a_quarter_of_the_writes_and_the_eager_ones_catch_up` | It expected a third, before leaves grew | None |
 | `test_stored_document_of_fewer_distinct_words_stays_near_a_lowered_memory_budget` | Now [expected to fail](../bugs/open/memory-budget-is-not-enforced.md) | None |
+| Three tests of `text_lists` on anchored positions and on prefixes without resident words | Those encodings are gone. One test requires equal reads for any resident set and labels, and checks the same answers | None |

@@ -103,7 +103,7 @@ blocks suit the new format better, and that the old figure was too low. I did no
 The estimator was not tuned to the new format, and tests neither of these:
 
 - A query that is asked before and after the upgrade shows two sizes of one list. With one padding factor their ratio would be exact, and show how dense
-  the anchor is. So format 9 has new factors, and servers get a second padded size instead, once. This is open (`journal/bugs/open/text-list-has-two-sizes.md`).
+  the anchor is. So format 9 has new factors, and servers get a second padded size instead, once. That was a leak, and [the smaller encodings were removed](one-size-for-each-text-list.md).
 - A resident word that some document has only as a label stayed in the prefix lists of that segment. Comparing segments then showed its share of the prefix.
   **This is fixed.** The lists omit every resident word, and the directory has its label-only documents, which the gateway subtracts from the resident list.
   In `reads_of_a_prefix_do_not_depend_on_a_label_that_spells_a_resident_word`, the label had added a round and a list of about 2 KB; now it adds neither.

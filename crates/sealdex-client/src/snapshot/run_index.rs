@@ -127,7 +127,7 @@ impl RunIndex {
                 Some(data) => ResidentIndex::open_with_data(&stored.plaintext, data),
                 None => ResidentIndex::open(&stored.plaintext),
             });
-            let text = Box::new(reader.open_text_index(&keys, &bytes, resident.clone()));
+            let text = Box::new(reader.open_text_index(&keys, &bytes));
             let facets = reader.get_section(&bytes, AttachmentSection::Facets);
             let facets = facets.map(|section| store_facet_index(&store, section)).transpose()?;
             let ranking = reader.get_section(&bytes, AttachmentSection::Ranking);

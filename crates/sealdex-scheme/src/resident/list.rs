@@ -5,7 +5,6 @@ use bytemuck::cast_slice_mut;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, i32x8, i32x16};
 use fixedbitset::FixedBitSet;
-use sealdex_segment::format::bits::read_word;
 use smallvec::smallvec;
 
 use crate::ordinals::{BitmapWord, OrdinalSet, Ordinals};
@@ -103,17 +102,6 @@ impl<'a> ResidentList<'a> {
         }
     }
 
-    /// Replaces each of the ascending `indexes` by an ordinal of the list. They count its ordinals
-    /// from the first that is at least `first_ordinal`, and all must exist.
-    pub fn select_ordinals(self, first_ordinal: u32, indexes: &mut [u32]) {
-        match self {
-            Self::Bitmap(words) => {
-                dispatch!(Level::new(), _simd => select_bits(words, first_ordinal, indexes));
-            }
-            Self::Blocks(blocks) => blocks.select_ordinals(first_ordinal, indexes),
-        }
-    }
-
     /// Removes the ordinals of `set` that are not in the list.
     pub fn retain_members(self, set: &mut OrdinalSet) {
         match (self, &mut *set) {
@@ -130,43 +118,7 @@ impl<'a> ResidentList<'a> {
     }
 }
 
-/// Implements [`ResidentList::select_ordinals`]. Its caller enables the instruction that counts bits.
-#[inline(always)]
-fn select_bits(words: &[BitmapWord], first_ordinal: u32, indexes: &mut [u32]) {
-    let bytes = words.as_flattened();
-    let mut word_index = (first_ordinal / u64::BITS) as usize;
-    let mut word = read_word(bytes, 8 * word_index) & u64::MAX << (first_ordinal % u64::BITS);
-    // The index of the lowest bit of `word`.
-    let mut lowest_index = 0;
-    for index in indexes {
-        while lowest_index + word.count_ones() <= *index {
-            lowest_index += word.count_ones();
-            word_index += 1;
-            assert!(8 * word_index < bytes.len(), "index {index} exceeds a resident list");
-            word = read_word(bytes, 8 * word_index);
-        }
-        (std::mem::replace(&mut lowest_index, *index)..*index).for_each(|_| word &= word - 1);
-        *index = word_index as u32 * u64::BITS + word.trailing_zeros();
-    }
-}
-
 impl Blocks<'_> {
-    fn select_ordinals(&self, first_ordinal: u32, indexes: &mut [u32]) {
-        let mut block = [u32::MAX; BLOCK_LENGTH];
-        let mut block_index =
-            self.ends.partition_point(|&[last, _]| u32::from_le_bytes(last) < first_ordinal);
-        self.decode_block(block_index, &mut block);
-        let first_index =
-            block_index * BLOCK_LENGTH + block.partition_point(|&ordinal| ordinal < first_ordinal);
-        for output in indexes {
-            let index = first_index + *output as usize;
-            if std::mem::replace(&mut block_index, index / BLOCK_LENGTH) != block_index {
-                self.decode_block(block_index, &mut block);
-            }
-            *output = block[index % BLOCK_LENGTH];
-        }
-    }
-
     /// Writes the block at `index` to the start of `output`. The remainder follows the last block.
     #[inline]
     fn decode_block(&self, index: usize, output: &mut [u32]) {

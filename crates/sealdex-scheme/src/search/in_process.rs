@@ -1,7 +1,6 @@
 //! Runs both sides of the protocol in one process, for tests and benchmarks.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use sealdex_segment::{IndexError, Segment};
@@ -41,7 +40,7 @@ pub struct InProcessSearcher<B> {
     /// The client's keys and summary.
     pub reader: SegmentReader,
     /// The client's lists.
-    pub index: Arc<ResidentIndex>,
+    pub index: ResidentIndex,
     /// The client's directory of the text lists.
     pub text: TextIndex,
     /// The totals since [`Self::open`] returned.
@@ -67,10 +66,10 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
             resident.extend(reader.decrypt_resident_part(keys, part_index, &reply)?);
         }
         let resident = Bytes::from(resident);
-        let index = Arc::new(ResidentIndex::open(&resident));
+        let index = ResidentIndex::open(&resident);
         Ok(Self {
             segment,
-            text: reader.open_text_index(keys, &resident, index.clone()),
+            text: reader.open_text_index(keys, &resident),
             reader,
             index,
             traffic: Traffic::default(),

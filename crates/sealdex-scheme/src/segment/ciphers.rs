@@ -128,8 +128,6 @@ pub(super) fn visit_encrypted(
 mod tests {
     use std::collections::BTreeSet;
 
-    use sealdex_segment::format::layout::FORMAT_VERSION;
-
     use super::*;
     use crate::keys::MasterKey;
     use crate::segment::text::names::TextCiphers;
@@ -149,7 +147,7 @@ mod tests {
                 bucket,
                 randomness,
             } = SegmentCiphers::new(keys, segment_id);
-            let name = TextCiphers::new(keys, segment_id, FORMAT_VERSION).name;
+            let name = TextCiphers::new(keys, segment_id).name;
             let ciphers = [token, posting, cross_tag, column_choice, tag, bucket, randomness, name];
             blocks.extend(ciphers.map(|cipher| cipher.encrypt_block(0)));
         }

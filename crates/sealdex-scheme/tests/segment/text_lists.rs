@@ -257,23 +257,46 @@ fn random_queries_equal_the_check_of_each_document() {
     assert!(selective_count > 500, "selective_count = {selective_count}");
 }
 
-/// Positions relative to a resident list need a word that is in few of many documents.
+/// The texts without their labels.
+struct Unlabeled<'a>(&'a Texts);
+
+impl SegmentSource for Unlabeled<'_> {
+    fn document_count(&self) -> u32 {
+        self.0.document_count()
+    }
+
+    fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]> {
+        let word_count = self.get_text(ordinal).map_or(0, |text| text.word_count);
+        self.0.get_keywords(ordinal).take(word_count as usize)
+    }
+
+    fn get_text(&self, ordinal: u32) -> Option<SourceText<'_>> {
+        self.0.get_text(ordinal)
+    }
+}
+
+/// A list has one padding factor in all segments, so the ratio of two encodings would have no padding.
 #[test]
-fn lists_that_refer_to_resident_lists_give_the_answers_of_the_token_streams() {
+fn reads_depend_neither_on_the_resident_set_nor_on_a_label_that_spells_a_word() {
     const DOCUMENT_COUNT: u32 = 12_000;
+    fn open_searcher(source: &impl SegmentSource, resident_keyword_count: usize) -> Searcher {
+        let options = BuildOptions { resident_keyword_count, ..BuildOptions::default() };
+        Searcher::open(&create_keys(), build_segment(&create_keys(), [1; 16], source, &options))
+            .unwrap()
+    }
     let rng = &mut StdRng::seed_from_u64(2);
     let mut texts = Texts::new((0..DOCUMENT_COUNT).map(|_| {
         let word_count = 1 << rng.random_range(0..7);
         generate_words(rng, word_count, 0.0)
     }));
     texts.0.iter_mut().step_by(13).for_each(|text| *text = None);
-    let [some, none] = [250, 0].map(|resident_keyword_count| {
-        let options = BuildOptions { resident_keyword_count, ..BuildOptions::default() };
-        Searcher::open(&create_keys(), build_segment(&create_keys(), [1; 16], &texts, &options))
-            .unwrap()
-    });
-    let count_blocks = |searcher: &Searcher| searcher.segment.header().text_block_count;
-    assert!(10 * count_blocks(&some) < 9 * count_blocks(&none));
+    let searchers = [
+        open_searcher(&texts, 250),
+        open_searcher(&texts, 0),
+        open_searcher(&Unlabeled(&texts), 400),
+    ];
+    let digest = create_keys().digest_keyword(b"indemn300");
+    assert!(searchers[0].index.is_resident(digest) && searchers[2].index.is_resident(digest));
     for number in (27..400).step_by(12).chain([300]) {
         let word = format!("indemn{number}");
         for query in [
@@ -283,11 +306,23 @@ fn lists_that_refer_to_resident_lists_give_the_answers_of_the_token_streams() {
             format!("{}*", &word[..word.len() - 1]),
         ] {
             let (leaf, text_query) = list_text_leaves(&query).pop().unwrap();
+            let queries = &[text_query];
             let ordinals = rng.random_range(0..DOCUMENT_COUNT / 2)..DOCUMENT_COUNT;
-            let search = &mut TextSearch::new(1, DOCUMENT_COUNT);
-            run_rounds(&some, search, &[text_query], ordinals.clone(), usize::MAX);
-            let expected = ordinals.filter(|&ordinal| texts.matches_leaf(ordinal, &leaf));
-            assert!(search.get_matches(0).iter_from(0).eq(expected), "{query}");
+            let expected = ordinals.clone().filter(|&ordinal| texts.matches_leaf(ordinal, &leaf));
+            let expected = Vec::from_iter(expected);
+            let [first, others @ ..] = searchers.each_ref().map(|searcher| {
+                let search = &mut TextSearch::new(1, DOCUMENT_COUNT);
+                let [lookups, reads] = [0..0, ordinals.clone()].map(|ordinals| {
+                    list_blocks(&run_rounds(searcher, search, queries, ordinals, usize::MAX))
+                });
+                assert_eq!(Vec::from_iter(search.get_matches(0).iter_from(0)), expected, "{query}");
+                (search.estimate_bytes(), lookups, reads)
+            });
+            for (byte_count, lookups, reads) in others {
+                assert_eq!(byte_count, first.0, "{query}");
+                // The dictionary has a random size, and a block that a lookup has read is not read again.
+                assert!((&reads ^ &first.2).is_subset(&(&lookups | &first.1)), "{query}");
+            }
         }
     }
 }
@@ -345,6 +380,36 @@ fn segment_of_format_8_gives_the_answers_of_the_token_streams() {
     let rng = &mut StdRng::seed_from_u64(1);
     let selective_count = check_random_queries(rng, &create_fixture_texts(), searcher);
     assert!(selective_count > 100, "selective_count = {selective_count}");
+}
+
+/// A second size of a list would narrow its padding, for each query that is repeated after an upgrade.
+#[test]
+fn lists_have_their_padded_sizes_of_format_8() {
+    let file = include_bytes!("fixtures/format-8.segment").to_vec();
+    let released = Searcher::open(&create_keys(), file).unwrap();
+    // Half of the padding of a word's copy depends on the segment's ID.
+    let segment_id = released.segment.header().segment_id;
+    let options = BuildOptions { min_common_phrase_count: 400, ..BuildOptions::default() };
+    let file = build_segment(&create_keys(), segment_id, &create_fixture_texts(), &options);
+    let searchers = [released, Searcher::open(&create_keys(), file).unwrap()];
+    let rng = &mut StdRng::seed_from_u64(6);
+    let mut sizes = BTreeSet::new();
+    let mut sources = Vec::from_iter((0..300).map(|_| generate_query(rng, 1)));
+    sources.extend((0..100).map(|_| generate_word_proximity(rng)));
+    sources.extend(["t*", "cou*", "indemn*", "indemn1*", "indemnif*"].map(String::from));
+    for query in sources {
+        for (_, text_query) in list_text_leaves(&query) {
+            let queries = &[text_query];
+            let [expected, actual] = searchers.each_ref().map(|searcher| {
+                let search = &mut TextSearch::new(1, searcher.index.document_count());
+                run_rounds(searcher, search, queries, 0..0, usize::MAX);
+                search.estimate_bytes()
+            });
+            assert_eq!(actual, expected, "{query}");
+            sizes.insert(actual);
+        }
+    }
+    assert!(sizes.len() > 100 && sizes.last() > Some(&4096), "sizes = {sizes:?}");
 }
 
 /// Has 2,000 documents with 200 times `of the court`. Every 500th ends with `of the rare`.
@@ -415,42 +480,6 @@ fn lists_in_a_temporary_file_give_the_same_matches() {
 }
 
 #[test]
-fn prefix_of_resident_words_reads_no_list_and_has_the_estimate_of_an_absent_one() {
-    let searcher = &Texts::new(vec!["court courts".to_owned(); 8000]).open_searcher(1, 1000);
-    for (prefix, expected_count) in [("cou", 8000), ("cow", 0)] {
-        let (search, queries) =
-            (&mut TextSearch::new(1, 8000), [TextQuery::from_prefix(&prefix.into())]);
-        assert_eq!(run_rounds(searcher, search, &queries, 0..8000, usize::MAX).len(), 1);
-        assert_eq!(search.get_matches(0).count_ordinals(), expected_count);
-        assert_eq!(search.estimate_bytes(), 1000);
-    }
-}
-
-#[test]
-fn reads_of_a_prefix_do_not_depend_on_a_label_that_spells_a_resident_word() {
-    const DOCUMENT_COUNT: u32 = 40_000;
-    // A text with `court` has the label `indemn300` if its ordinal is a multiple of 5.
-    let [unlabeled, labeled] = ["other", "court"].map(|first_word| {
-        let texts = Texts::new((0..DOCUMENT_COUNT).map(|ordinal| {
-            format!("{first_word} {}", ["indemn300", "indemn301", "of"][ordinal as usize % 3])
-        }));
-        let searcher = texts.open_searcher(1, u32::MAX);
-        assert!(searcher.index.is_resident(create_keys().digest_keyword(b"indemn300")));
-        ["ind*", "indemn*", "indemn3*", "indemn300*", "indemn301*"].map(|query| {
-            let (leaf, text_query) = list_text_leaves(query).pop().unwrap();
-            let search = &mut TextSearch::new(1, DOCUMENT_COUNT);
-            let requests =
-                run_rounds(&searcher, search, &[text_query], 0..DOCUMENT_COUNT, usize::MAX);
-            let expected =
-                (0..DOCUMENT_COUNT).filter(|&ordinal| texts.matches_leaf(ordinal, &leaf));
-            assert!(search.get_matches(0).iter_from(0).eq(expected), "{query}");
-            (query, requests.len(), search.estimate_bytes())
-        })
-    });
-    assert_eq!(labeled, unlabeled);
-}
-
-#[test]
 fn damaged_or_misplaced_block_is_reported_by_the_server() {
     let file = Texts::new(["a short text".into()]).open_searcher(1, 1).segment.get_ref().clone();
     let region = Layout::new(Segment::open(&file).unwrap().header()).text_blocks;
@@ -497,8 +526,12 @@ fn padding_depends_on_the_phrase_and_addresses_depend_on_the_segment() {
 
 /// Returns the indexes of the blocks that `query` reads after the dictionary.
 fn list_heap_blocks(searcher: &Searcher, query: &str) -> BTreeSet<u32> {
+    list_blocks(&count_matches(searcher, query).1[1..])
+}
+
+fn list_blocks(requests: &[BlockRequest]) -> BTreeSet<u32> {
     let mut message = Vec::new();
-    count_matches(searcher, query).1[1..].iter().for_each(|read| read.write_request(&mut message));
+    requests.iter().for_each(|request| request.write_request(&mut message));
     let mut message = &message[..];
     let mut blocks = BTreeSet::new();
     while message.split_off_first().is_some() {

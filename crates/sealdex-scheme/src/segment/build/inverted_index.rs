@@ -53,7 +53,7 @@ impl<'a> InvertedIndex<'a> {
         Self { vocabulary, postings, ranks, list_indexes, resident_count }
     }
 
-    pub fn is_resident(&self, rank: usize) -> bool {
+    fn is_resident(&self, rank: usize) -> bool {
         (self.list_indexes[rank] as usize) < self.resident_count
     }
 

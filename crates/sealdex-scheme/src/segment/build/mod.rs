@@ -115,7 +115,7 @@ impl PreparedSegment {
     ) -> Self {
         let document_count = source.document_count();
         let ciphers = &SegmentCiphers::new(keys, &segment_id);
-        let text_ciphers = &TextCiphers::new(keys, &segment_id, FORMAT_VERSION);
+        let text_ciphers = &TextCiphers::new(keys, &segment_id);
         let ranking = ranking::encode_section(source, &vocabulary);
         let index = InvertedIndex::new(&vocabulary, resident_set);
         let (text_directory, text_lists) = text::build_text_lists(
@@ -212,6 +212,6 @@ impl PreparedSegment {
             layout.text_blocks.start,
             "the regions fill the payload"
         );
-        self.text_lists.write_blocks(&TextCiphers::new(keys, segment_id, FORMAT_VERSION), output)
+        self.text_lists.write_blocks(&TextCiphers::new(keys, segment_id), output)
     }
 }

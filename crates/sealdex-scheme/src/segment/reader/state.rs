@@ -1,11 +1,8 @@
 //! What a client holds of one segment.
 
-use std::sync::Arc;
-
 use sealdex_segment::format::wire::{opcode, take_bytes, take_varint, write_varint};
 
 use crate::keys::Keys;
-use crate::resident::ResidentIndex;
 use crate::segment::attachment::{AttachmentSection, PART_BYTES, decrypt_part, locate_part};
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::error::SchemeError;
@@ -65,20 +62,14 @@ impl SegmentReader {
         self.get_section(attachment, AttachmentSection::ResidentIndex).expect(IN_EVERY_FORMAT)
     }
 
-    /// Opens the text lists, given the whole `attachment` and its `resident` index.
-    pub fn open_text_index(
-        &self,
-        keys: &Keys,
-        attachment: &[u8],
-        resident: Arc<ResidentIndex>,
-    ) -> TextIndex {
+    /// Opens the text lists, given the whole `attachment`.
+    pub fn open_text_index(&self, keys: &Keys, attachment: &[u8]) -> TextIndex {
         let directory = self.get_section(attachment, AttachmentSection::TextDirectory);
         TextIndex::open(
             keys,
             &self.segment_id,
             self.get_format(),
             directory.expect(IN_EVERY_FORMAT),
-            resident,
         )
     }
 

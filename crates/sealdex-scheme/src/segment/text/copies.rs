@@ -5,7 +5,7 @@
 
 use sealdex_text::query::Pattern;
 
-use super::names::{ListKind, TextCiphers, digest_name};
+use super::names::{ListKind, TextCiphers};
 use crate::segment::ciphers::Keyword;
 
 pub const COPY_COUNT: usize = 3;
@@ -24,7 +24,7 @@ impl TextCiphers {
 
     /// Returns the index of the copy of `word` that the query with `query_digest` reads.
     pub fn select_copy(&self, word: &str, query_digest: Keyword) -> usize {
-        let word_digest = digest_name(&self.keys, ListKind::Positions, &[word]);
+        let word_digest = self.digest_name(ListKind::Positions, &[word]);
         ((word_digest.0 ^ query_digest.0) % COPY_COUNT as u128) as usize
     }
 
@@ -39,6 +39,6 @@ impl TextCiphers {
         }
         words.sort_unstable();
         words.dedup();
-        digest_name(&self.keys, ListKind::QueryWords, &words)
+        self.digest_name(ListKind::QueryWords, &words)
     }
 }

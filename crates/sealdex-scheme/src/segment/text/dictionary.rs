@@ -12,7 +12,6 @@ use sealdex_segment::format::text_blocks::TEXT_BLOCK_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::names::{ListKind, WELL_FORMED};
-use super::partition::Coding;
 use crate::envelope::TAG_BYTES;
 use crate::segment::ciphers::Keyword;
 
@@ -77,15 +76,12 @@ impl EntryKey {
 
 /// The fields of a list's [`Extent`](super::extent::Extent) and format that its name does not give.
 #[derive(Serialize, Deserialize)]
-pub struct StoredList<'a> {
+pub struct StoredList {
     pub heap_offset: usize,
     pub first_piece_offset: usize,
     pub length: usize,
     pub padded_length: usize,
     pub partition_bits: u8,
-    pub coding: Coding,
-    /// The encoded [`GapCode`](super::gap_code::GapCode), or nothing.
-    pub code: &'a [u8],
 }
 
 pub enum EntryValue<'a> {
@@ -93,7 +89,7 @@ pub enum EntryValue<'a> {
     Single(u32),
     /// The list, which is not empty, without padding.
     Inline(&'a [u8]),
-    Stored(StoredList<'a>),
+    Stored(StoredList),
 }
 
 impl<'a> EntryValue<'a> {

@@ -4,7 +4,6 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use super::resident_lists::ResidentWords;
 use crate::ordinals::OrdinalSet;
 use crate::segment::ciphers::Keyword;
 
@@ -31,8 +30,6 @@ pub(in crate::segment) struct TextDirectory {
     pub part_ordinals: Vec<u32>,
     /// For each [`DateKind`], ascending days with their documents.
     pub dates: [Vec<(i32, u32)>; 2],
-    /// Opening a segment moves these to its resident lists.
-    pub resident_words: ResidentWords,
 }
 
 impl TextDirectory {
@@ -50,19 +47,6 @@ impl TextDirectory {
             self.get_part_start(self.part_ordinals.partition_point(|&other| other < ordinal))
         });
         start..end
-    }
-
-    /// Returns the first position of each document and then the number of positions, if there are any.
-    pub fn list_document_starts(&self) -> Vec<u32> {
-        let mut starts = Vec::new();
-        for (index, &ordinal) in self.part_ordinals.iter().enumerate() {
-            starts.resize(ordinal as usize + 1, self.get_part_start(index));
-        }
-        if !starts.is_empty() {
-            starts.resize(self.document_count as usize + 1, self.count_positions());
-        }
-        starts.shrink_to_fit();
-        starts
     }
 
     pub fn locate_part(&self, part_index: usize) -> Range<u32> {

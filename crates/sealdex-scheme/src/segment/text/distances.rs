@@ -5,48 +5,13 @@
 //! ```text
 //! value = (2 * ordinal + is_reversed) * MAX_DISTANCE + token_count
 //! ```
-//!
-//! Most documents have both orders of most pairs. Then each *slot* of [`MAX_DISTANCE`] values has one
-//! code: 0 if it has no posting, or else `token_count + 1`.
 
 use sealdex_text::query::Pattern;
 use sealdex_text::term::Term;
 
-use super::gap_code::GapDecoder;
-
 /// A longer proximity reads the positions of its words.
 pub const MAX_DISTANCE: u32 = 64;
 pub const VALUES_PER_DOCUMENT: u32 = 2 * MAX_DISTANCE;
-
-/// Calls `visit` with the code of each slot from the value `start` to the last of the ascending `values`.
-#[inline(always)]
-pub fn visit_slots(start: u32, values: &[u32], mut visit: impl FnMut(u32)) {
-    let (mut slot, mut index) = (start / MAX_DISTANCE, 0);
-    while let Some(value) = values.get(index) {
-        let is_present = value / MAX_DISTANCE == slot;
-        visit(std::hint::select_unpredictable(is_present, value % MAX_DISTANCE + 1, 0));
-        index += usize::from(is_present);
-        slot += 1;
-    }
-}
-
-/// Appends the `count` values of the slots with which `bytes` starts, the first at the value `start`.
-pub(super) fn decode_slots(
-    decoder: &GapDecoder,
-    bytes: &[u8],
-    mut start: u32,
-    count: usize,
-    output: &mut Vec<u32>,
-) {
-    let (mut index, mut bit_offset) = (output.len(), 0);
-    output.resize(index + count, 0);
-    while let Some(value) = output.get_mut(index) {
-        let code = decoder.read_gap(bytes, &mut bit_offset);
-        *value = (start + code).wrapping_sub(1);
-        index += usize::from(code > 0);
-        start += MAX_DISTANCE;
-    }
-}
 
 /// The proximity of two words within [`MAX_DISTANCE`].
 pub(super) struct WordProximity {

@@ -1,7 +1,7 @@
 //! Reads the dictionary of a segment of format 8, until a merge rewrites it.
 //!
 //! Its entries ascend by their hash, in blocks of their own that precede the heap. The padding of a
-//! list is part of its bytes, and all gaps have Rice codes.
+//! list is part of its bytes.
 //!
 //! ```text
 //! entry = length:u8 fingerprint:u64 list[length]
@@ -15,7 +15,6 @@ use sealdex_segment::format::text_blocks::FORMAT_8_BLOCK_BYTES;
 use super::dictionary::{EntryKey, EntryValue, StoredList};
 use super::directory::TextDirectory;
 use super::names::{TextCiphers, WELL_FORMED};
-use super::partition::Coding;
 use crate::envelope::TAG_BYTES;
 use crate::segment::ciphers::Keyword;
 
@@ -33,14 +32,8 @@ impl SortedDictionary {
     pub fn decode_section(section: &[u8]) -> (TextDirectory, Self) {
         let (document_count, hash_bounds, common_phrases, part_ends, part_ordinals, dates) =
             postcard::from_bytes(section).expect(WELL_FORMED);
-        let directory = TextDirectory {
-            document_count,
-            common_phrases,
-            part_ends,
-            part_ordinals,
-            dates,
-            ..TextDirectory::default()
-        };
+        let directory =
+            TextDirectory { document_count, common_phrases, part_ends, part_ordinals, dates };
         (directory, Self { hash_bounds })
     }
 
@@ -80,8 +73,6 @@ impl SortedDictionary {
                     length,
                     padded_length: length,
                     partition_bits,
-                    coding: Coding::Gaps,
-                    code: &[],
                 })
             } else {
                 EntryValue::Inline(block.split_off(..usize::from(tag)).expect(WELL_FORMED))

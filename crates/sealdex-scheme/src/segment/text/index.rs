@@ -1,7 +1,6 @@
 //! Finds the text lists of one segment by their names.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use sealdex_segment::format::layout::MIN_FORMAT_VERSION;
@@ -16,16 +15,13 @@ use super::distances::VALUES_PER_DOCUMENT;
 use super::expansions::Expansions;
 use super::extent::Extent;
 use super::format_8::SortedDictionary;
-use super::gap_code::GapCode;
-use super::list::{List, ListCoding, ListSource, count_offset_bytes};
+use super::list::{List, ListSource, count_offset_bytes};
 use super::names::{
     ListKind, MAX_PHRASE_WORDS, STEM_LENGTHS, TextCiphers, WELL_FORMED, get_prefix,
 };
-use super::partition::{Coding, ListFormat};
-use super::resident_lists::{MIN_RESIDENT_PREFIX_CHARACTERS, ResidentLists};
-use crate::keys::{Keys, KeywordDigest};
+use super::partition::ListFormat;
+use crate::keys::Keys;
 use crate::ordinals::OrdinalSet;
-use crate::resident::ResidentIndex;
 use crate::segment::ciphers::Keyword;
 use crate::segment::error::SchemeError;
 
@@ -35,7 +31,6 @@ pub struct TextIndex {
     pub(super) directory: TextDirectory,
     pub(super) block_bytes: usize,
     dictionary: AnyDictionary,
-    resident_lists: Arc<ResidentLists>,
 }
 
 enum AnyDictionary {
@@ -46,7 +41,7 @@ enum AnyDictionary {
 /// What a lookup needs of a list's name.
 pub(super) struct ListName {
     kind: ListKind,
-    word_digests: SmallVec<[KeywordDigest; MAX_PHRASE_WORDS]>,
+    word_count: usize,
     pub digest: Keyword,
     pub key: EntryKey,
 }
@@ -58,24 +53,15 @@ impl TextIndex {
         segment_id: &[u8; 16],
         version: u32,
         section: &[u8],
-        resident: Arc<ResidentIndex>,
     ) -> Self {
-        let (mut directory, dictionary, block_bytes) = if version == MIN_FORMAT_VERSION {
+        let (directory, dictionary, block_bytes) = if version == MIN_FORMAT_VERSION {
             let (directory, dictionary) = SortedDictionary::decode_section(section);
             (directory, AnyDictionary::Format8(dictionary), FORMAT_8_BLOCK_BYTES)
         } else {
             let (directory, dictionary) = postcard::from_bytes(section).expect(WELL_FORMED);
             (directory, AnyDictionary::Hashed(dictionary), TEXT_BLOCK_BYTES)
         };
-        let document_starts = directory.list_document_starts();
-        let words = std::mem::take(&mut directory.resident_words);
-        Self {
-            ciphers: TextCiphers::new(keys, segment_id, version),
-            directory,
-            block_bytes,
-            dictionary,
-            resident_lists: Arc::new(ResidentLists { index: resident, words, document_starts }),
-        }
+        Self { ciphers: TextCiphers::new(keys, segment_id), directory, block_bytes, dictionary }
     }
 
     /// Consumes the reply to `request` from `reply`, and verifies it.
@@ -118,19 +104,20 @@ impl TextIndex {
             Some(copy_index) => self.ciphers.digest_copy(words[0].as_ref(), copy_index),
             None => self.digest_name(kind, words),
         };
-        let digest_word = |word: &str| self.ciphers.keys.digest_keyword(word.as_bytes());
-        let word_digests: SmallVec<_> =
-            words.iter().map(|word| digest_word(word.as_ref())).collect();
         let key = match &self.dictionary {
             AnyDictionary::Hashed(dictionary) => {
-                let digests = word_digests.iter().map(|&digest| Keyword::from(digest));
+                let digests =
+                    SmallVec::<[_; MAX_PHRASE_WORDS]>::from_iter(words.iter().map(|word| {
+                        Keyword::from(self.ciphers.keys.digest_keyword(word.as_ref().as_bytes()))
+                    }));
+                let digests = digests.iter().copied();
                 let bits =
                     self.ciphers.encrypt_name(kind, copy_index.unwrap_or(0), digests.clone());
                 EntryKey::new(bits, kind, digests.map(|word| dictionary.find_number(word)))
             }
             AnyDictionary::Format8(_) => SortedDictionary::derive_key(&self.ciphers, digest),
         };
-        ListName { kind, word_digests, digest, key }
+        ListName { kind, word_count: words.len(), digest, key }
     }
 
     /// Returns the blocks that a lookup of the entry with `hash` reads.
@@ -173,7 +160,7 @@ impl TextIndex {
             ListKind::Distances => self.directory.document_count * VALUES_PER_DOCUMENT,
             _ => self.directory.document_count,
         };
-        let mut format = ListFormat::new(value_bound, name.word_digests.len());
+        let mut format = ListFormat::new(value_bound, name.word_count);
         let mut bytes = Vec::new();
         match value {
             EntryValue::Single(value) => {
@@ -183,7 +170,6 @@ impl TextIndex {
             EntryValue::Inline(list) => bytes.extend_from_slice(list),
             EntryValue::Stored(list) => {
                 format.partition_bits = list.partition_bits;
-                format.code = GapCode::decode(list.code);
                 let extent = Extent {
                     block_capacity,
                     heap_offset: list.heap_offset,
@@ -193,37 +179,11 @@ impl TextIndex {
                     unpadded_prefix: count_offset_bytes(format.count_partitions()),
                 };
                 let source = ListSource::Remote(extent);
-                let coding = match list.coding {
-                    Coding::Gaps => ListCoding::Gaps,
-                    Coding::Slots => ListCoding::Slots,
-                    Coding::Anchored(index) => ListCoding::Anchored(
-                        self.resident_lists.clone(),
-                        name.word_digests[usize::from(index)],
-                    ),
-                };
-                return List { format, padded_bytes: list.padded_length, source, coding };
+                return List { format, padded_bytes: list.padded_length, source };
             }
         }
         let padded_bytes = (bytes.len() as f64 * name.digest.get_padding_factor()) as usize;
-        List { format, padded_bytes, source: ListSource::Loaded(bytes), coding: ListCoding::Gaps }
-    }
-
-    /// Returns the documents of the resident words that the stored lists of `prefix` omit.
-    ///
-    /// Their union takes time, so it counts as the read of a bitmap, whatever the words are. A count
-    /// in many segments then leaves the interactive lane, and servers learn nothing from its steps.
-    pub(super) fn find_resident_documents(&self, prefix: &str) -> Option<List> {
-        get_prefix(prefix, MIN_RESIDENT_PREFIX_CHARACTERS)?;
-        let words = self.resident_lists.words.iter_words(prefix);
-        let words = words
-            .map(|(index, word)| (index, self.ciphers.keys.digest_keyword(word.as_bytes())))
-            .collect();
-        Some(List {
-            format: ListFormat::new(self.directory.document_count, 0),
-            padded_bytes: (self.directory.document_count / u8::BITS) as usize,
-            source: ListSource::Resident(self.resident_lists.clone(), words),
-            coding: ListCoding::Gaps,
-        })
+        List { format, padded_bytes, source: ListSource::Loaded(bytes) }
     }
 
     /// Returns the segment's words that start with `prefix`.

@@ -5,16 +5,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::anchored::decode_positions;
 use super::blocks::BlockCache;
 use super::directory::count_leading;
-use super::distances::decode_slots;
 use super::extent::Extent;
-use super::gap_code::GapDecoder;
 use super::partition::ListFormat;
 use super::postings::Postings;
-use super::resident_lists::ResidentLists;
-use crate::keys::KeywordDigest;
 
 const OFFSET_BYTES: usize = size_of::<u32>();
 
@@ -27,15 +22,6 @@ pub(super) struct List {
     /// All decisions about reads use this size, because it is the one that servers may learn.
     pub padded_bytes: usize,
     pub source: ListSource,
-    pub coding: ListCoding,
-}
-
-/// A [`Coding`](super::partition::Coding) with what it refers to.
-#[derive(Clone)]
-pub(super) enum ListCoding {
-    Gaps,
-    Slots,
-    Anchored(Arc<ResidentLists>, KeywordDigest),
 }
 
 #[derive(Clone)]
@@ -43,8 +29,6 @@ pub(super) enum ListSource {
     Loaded(Vec<u8>),
     Remote(Extent),
     Merged(Arc<MergedPostings>),
-    /// The documents of some resident words.
-    Resident(Arc<ResidentLists>, Arc<[(usize, KeywordDigest)]>),
 }
 
 /// The postings of several lists, of which some may be equal.
@@ -107,16 +91,10 @@ impl List {
             return merged.postings.copy_ranges(ranges);
         }
         let mut postings = Postings::default();
-        if let ListSource::Resident(lists, words) = &self.source {
-            lists.append_documents(words, ranges, &mut postings.plain);
-            return postings;
-        }
-        let decoder = self.format.code.as_ref().map(GapDecoder::new);
-        let decoder = decoder.as_ref();
         let [mut table_buffer, mut buffer] = [Vec::new(), Vec::new()];
         for group in self.select_partitions(ranges) {
             if let (ListSource::Loaded(bytes), 1) = (&self.source, self.format.count_partitions()) {
-                self.decode_partition(decoder, 0, bytes, &mut postings);
+                self.format.decode_partition(0, bytes, &mut postings);
                 break;
             }
             let table = self.read_range(cache, locate_offsets(&group), &mut table_buffer);
@@ -124,38 +102,11 @@ impl List {
             let bytes = self.read_range(cache, start..end, &mut buffer);
             for (index, partition_index) in group.enumerate() {
                 let bytes = &bytes[get_offset(table, index) - start..];
-                self.decode_partition(decoder, partition_index, bytes, &mut postings);
+                self.format.decode_partition(partition_index, bytes, &mut postings);
             }
         }
         postings.retain_windows(ranges, Range::clone);
         postings
-    }
-
-    /// Appends the postings of the partition at `index`, with which `bytes` starts.
-    fn decode_partition(
-        &self,
-        decoder: Option<&GapDecoder>,
-        index: usize,
-        bytes: &[u8],
-        output: &mut Postings,
-    ) {
-        let partition = self.format.locate_partition(index);
-        let start = partition.start;
-        let decode_values = |bytes: &[u8], count, values: &mut _| match (decoder, &self.coding) {
-            (None, _) => self.format.decode_rice_codes(bytes, start, count, values),
-            (Some(decoder), ListCoding::Gaps) => {
-                _ = decoder.decode_values(bytes, start, count, values)
-            }
-            (Some(decoder), ListCoding::Slots) => {
-                decode_slots(decoder, bytes, start, count, values)
-            }
-            (Some(decoder), ListCoding::Anchored(lists, word)) => {
-                let locate_documents =
-                    |indexes: &mut _| lists.locate_documents(*word, start, indexes);
-                decode_positions(decoder, partition, (bytes, count), locate_documents, values);
-            }
-        };
-        self.format.decode_partition(bytes, decode_values, output);
     }
 
     /// Returns the groups of adjacent partitions that cover `ranges`.

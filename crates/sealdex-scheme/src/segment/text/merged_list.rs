@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use super::blocks::BlockCache;
-use super::list::{List, ListCoding, ListSource, MergedPostings};
+use super::list::{List, ListSource, MergedPostings};
 use super::partition::ListFormat;
 
 /// Collects lists of one kind and word count.
@@ -34,6 +34,6 @@ impl ListMerger {
         merged.postings.plain.sort_unstable();
         merged.postings.shaped.sort_unstable_by_key(|posting| posting.value);
         let source = ListSource::Merged(Arc::new(merged));
-        Some(List { format: format?, padded_bytes, source, coding: ListCoding::Gaps })
+        Some(List { format: format?, padded_bytes, source })
     }
 }

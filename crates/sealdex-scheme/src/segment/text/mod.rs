@@ -3,7 +3,7 @@
 //! A [`TextSearch`] names the blocks that it needs, and evaluates [`TextQuery`]s on them.
 //! `docs/internals/text-lists.md` describes the format and the leakage.
 
-pub(super) mod anchored;
+mod bit_writer;
 pub(super) mod blocks;
 pub(super) mod copies;
 pub(super) mod dictionary;
@@ -12,7 +12,6 @@ pub(super) mod distances;
 mod expansions;
 pub(super) mod extent;
 mod format_8;
-pub(super) mod gap_code;
 mod index;
 pub(super) mod list;
 mod merged_list;
@@ -21,7 +20,6 @@ mod operands;
 pub(super) mod partition;
 pub(super) mod postings;
 mod query;
-pub(super) mod resident_lists;
 mod search;
 mod step;
 mod step_limit;

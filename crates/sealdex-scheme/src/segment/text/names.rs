@@ -1,7 +1,6 @@
 //! The names of text lists, and the keys that derive from them.
 
 use sealdex_segment::format::cipher::BlockCipher;
-use sealdex_segment::format::layout::MIN_FORMAT_VERSION;
 use smallvec::SmallVec;
 
 use crate::envelope::Cipher;
@@ -39,16 +38,6 @@ pub enum ListKind {
     QueryWords,
 }
 
-/// Returns a digest of a list's name that is the same in every segment of any format.
-pub(super) fn digest_name(keys: &Keys, kind: ListKind, words: &[impl AsRef<str>]) -> Keyword {
-    let mut name = SmallVec::<[u8; 64]>::from_slice(&[NAME_START, kind as u8]);
-    for word in words {
-        name.extend_from_slice(word.as_ref().as_bytes());
-        name.push(WORD_END);
-    }
-    keys.digest_keyword(&name).into()
-}
-
 /// Returns the first `character_count` characters of `word`, if it has that many.
 pub fn get_prefix(word: &str, character_count: usize) -> Option<&str> {
     let (offset, last) = word.char_indices().nth(character_count - 1)?;
@@ -60,26 +49,27 @@ pub(in crate::segment) struct TextCiphers {
     pub keys: Keys,
     pub name: BlockCipher,
     pub block: Cipher,
-    /// Selects the bits of a digest that give the padding.
-    padding_rotation: u32,
 }
 
 impl TextCiphers {
-    pub fn new(keys: &Keys, segment_id: &[u8; 16], version: u32) -> Self {
+    pub fn new(keys: &Keys, segment_id: &[u8; 16]) -> Self {
         let name_key = keys.derive_key(Purpose::TextName, segment_id);
         Self {
             keys: keys.clone(),
             name: BlockCipher::new(name_key.as_bytes().first_chunk().expect("a key has 32 bytes")),
             block: Cipher::new(keys, Purpose::TextBlock, segment_id),
-            padding_rotation: (version - MIN_FORMAT_VERSION) * u16::BITS,
         }
     }
 
     /// Returns the digest of a list's name, which gives its padding. It is the same in every segment
-    /// of one format. Formats encode a list differently, so with one factor for both, the ratio of
-    /// its sizes would have no padding.
+    /// of any format.
     pub fn digest_name(&self, kind: ListKind, words: &[impl AsRef<str>]) -> Keyword {
-        Keyword(digest_name(&self.keys, kind, words).0.rotate_left(self.padding_rotation))
+        let mut name = SmallVec::<[u8; 64]>::from_slice(&[NAME_START, kind as u8]);
+        for word in words {
+            name.extend_from_slice(word.as_ref().as_bytes());
+            name.push(WORD_END);
+        }
+        self.keys.digest_keyword(&name).into()
     }
 
     /// Returns 128 pseudorandom bits for the list of `kind` whose words have `word_digests`.

@@ -122,17 +122,11 @@ impl OperandFinder<'_> {
     }
 
     fn find_prefix(&mut self, prefix: &Term) -> Poll<Vec<Operand>> {
-        let (words, role) = (vec![prefix.clone()], Role::Deciding);
-        let mut operands = ready!(match prefix.chars().count() <= MAX_PREFIX_CHARACTERS {
-            true => self.find_lists(ListKind::PrefixDocuments, &words, None, role),
-            false => self.find_lists(ListKind::Documents, &words, Some(0), role),
-        });
-        operands.extend(self.index.find_resident_documents(prefix).map(|list| {
-            // No stored list has this digest.
-            let (kind, digest) = (ListKind::PrefixDocuments, Keyword::default());
-            Operand { kind, words, digest, list, role, has_both_roles: false }
-        }));
-        Poll::Ready(operands)
+        let (words, role) = (std::slice::from_ref(prefix), Role::Deciding);
+        match prefix.chars().count() <= MAX_PREFIX_CHARACTERS {
+            true => self.find_lists(ListKind::PrefixDocuments, words, None, role),
+            false => self.find_lists(ListKind::Documents, words, Some(0), role),
+        }
     }
 
     /// Adds the positions of word breaks, which distances do not count, to the lists of `selection`.

@@ -5,32 +5,23 @@
 //! shapes    = for each posting whose shape is not plain: varint(skipped postings) varint[words]
 //! ```
 //!
-//! The values have the list's [`Coding`]. Without a [`GapCode`], they are the Rice codes of their
-//! gaps. With all low bits first, decoding one waits for no other.
+//! The values are the Rice codes of their gaps. With all low bits first, decoding one waits for no other.
+//!
+//! A list has one padding factor in all segments, so servers would see the ratio of two encodings
+//! without padding. Therefore this one depends only on the postings, and is that of format 8
+//! (`journal/decisions/index/one-size-for-each-text-list.md`).
 
 use std::ops::Range;
 
 use sealdex_segment::format::bits::read_word;
 use sealdex_segment::format::wire::{take_varint, write_varint};
-use serde::{Deserialize, Serialize};
 
-use super::gap_code::{GapCode, append_codes};
+use super::bit_writer::append_codes;
 use super::names::WELL_FORMED;
 use super::postings::{Posting, Postings};
 
 /// This many bits follow any offset in the word that starts at its byte.
 const BITS_PER_READ: usize = 56;
-
-/// What the [`GapCode`] of a list encodes.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Coding {
-    /// The difference of each value from the previous one.
-    Gaps,
-    /// The [slots](super::distances) of a list of distances.
-    Slots,
-    /// Positions [relative](super::anchored) to the resident list of the word at this index.
-    Anchored(u8),
-}
 
 /// What the builder and the reader of a list agree on.
 #[derive(Clone, Copy)]
@@ -40,16 +31,15 @@ pub struct ListFormat {
     /// Each partition covers `2^partition_bits` values.
     pub partition_bits: u8,
     pub word_count: usize,
-    pub code: Option<GapCode>,
 }
 
 impl ListFormat {
     /// Every value is below 2 to this power, so a list with it has one partition.
     pub const MAX_PARTITION_BITS: u8 = 31;
 
-    /// Returns the format of a list with one partition and Rice codes.
+    /// Returns the format of a list with one partition.
     pub fn new(value_bound: u32, word_count: usize) -> Self {
-        Self { value_bound, partition_bits: Self::MAX_PARTITION_BITS, word_count, code: None }
+        Self { value_bound, partition_bits: Self::MAX_PARTITION_BITS, word_count }
     }
 
     pub fn count_partitions(&self) -> usize {
@@ -102,14 +92,8 @@ impl ListFormat {
         );
     }
 
-    /// Appends the postings of the partition with which `bytes` starts. `decode_values` appends its
-    /// values, given their bytes and their number.
-    pub fn decode_partition(
-        &self,
-        mut bytes: &[u8],
-        decode_values: impl FnOnce(&[u8], usize, &mut Vec<u32>),
-        output: &mut Postings,
-    ) {
+    /// Appends the postings of the partition at `index`, with which `bytes` starts.
+    pub fn decode_partition(&self, index: usize, mut bytes: &[u8], output: &mut Postings) {
         let header = take_varint(&mut bytes).expect(WELL_FORMED);
         let shape_bytes = match header & 1 {
             0 => 0,
@@ -118,9 +102,7 @@ impl ListFormat {
         let (mut shapes, bytes) = bytes.split_at(shape_bytes as usize);
         let count = (header >> 1) as usize;
         let start = output.plain.len();
-        if count > 0 {
-            decode_values(bytes, count, &mut output.plain);
-        }
+        self.decode_rice_codes(bytes, self.locate_partition(index).start, count, &mut output.plain);
 
         let [mut read_index, mut write_index] = [start; 2];
         while let Ok(skipped_count) = take_varint(&mut shapes) {
@@ -136,7 +118,7 @@ impl ListFormat {
     }
 
     /// Appends the `count` values of `bytes`, of which the first follows `base`.
-    pub fn decode_rice_codes(&self, bytes: &[u8], base: u32, count: usize, output: &mut Vec<u32>) {
+    fn decode_rice_codes(&self, bytes: &[u8], base: u32, count: usize, output: &mut Vec<u32>) {
         let low_bits = self.count_low_bits(count as u32) as usize;
         let read_bits = |offset: usize| read_word(bytes, offset / 8) >> (offset % 8);
         let start = output.len();

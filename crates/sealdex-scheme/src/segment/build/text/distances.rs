@@ -7,7 +7,6 @@ use rayon::prelude::*;
 use sealdex_text::term::WORD_BREAK;
 use wide::u8x32;
 
-use super::encoder::Basis;
 use super::inversion::divide_documents;
 use super::tokens::{RARE, Side, Tokens};
 use super::words::Words;
@@ -100,7 +99,6 @@ pub(super) fn encode_distances(
         collector.create_writer().add_values(
             words.derive_key(ListKind::Distances, 0, &pair),
             || words.digest_name(ListKind::Distances, &pair),
-            Basis::Slots,
             directory.document_count * VALUES_PER_DOCUMENT,
             &values[..count],
         );

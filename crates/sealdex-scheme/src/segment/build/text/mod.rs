@@ -1,6 +1,5 @@
 //! Builds the text lists of a segment.
 
-mod anchor;
 mod distances;
 mod encoder;
 mod groups;
@@ -55,13 +54,11 @@ pub(super) fn build_text_lists(
         word_count,
         Spill::new(&ciphers.keys, spill_options),
     );
-    directory.resident_words = prefixes::encode_prefixes(&collector, source, index, words);
+    prefixes::encode_prefixes(&collector, source, index, words);
     distances::encode_distances(&collector, &directory, words, &tokens, common_words);
     Phrases {
         collector: &collector,
         directory: &directory,
-        document_starts: &directory.list_document_starts(),
-        index,
         words,
         tokens: &tokens,
         min_common_count,

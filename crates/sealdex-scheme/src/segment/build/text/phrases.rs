@@ -6,14 +6,12 @@ use std::ops::Range;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
-use super::anchor::Anchor;
-use super::encoder::{Basis, Occurrences};
+use super::encoder::Occurrences;
 use super::groups::{Group, Grouper, WordGroups};
 use super::inversion::{select_records, unpack_record};
 use super::tokens::{Side, Tokens};
 use super::words::Words;
 use super::writer::{ListCollector, ListWriter};
-use crate::segment::build::inverted_index::InvertedIndex;
 use crate::segment::text::copies::COPY_COUNT;
 use crate::segment::text::directory::TextDirectory;
 use crate::segment::text::names::{ListKind, MAX_PHRASE_WORDS};
@@ -33,9 +31,6 @@ const TASK_RARE_WORDS: usize = 1 << 14;
 pub(super) struct Phrases<'a> {
     pub collector: &'a ListCollector,
     pub directory: &'a TextDirectory,
-    /// The result of [`TextDirectory::list_document_starts`].
-    pub document_starts: &'a [u32],
-    pub index: &'a InvertedIndex<'a>,
     pub words: &'a Words<'a>,
     pub tokens: &'a Tokens,
     pub min_common_count: u32,
@@ -77,7 +72,7 @@ impl<'a> Phrases<'a> {
             irregular: &[],
         }));
         let groups = WordGroups::merge_groups(plain, &irregular);
-        self.encode_groups(&[], Side::Right, None, &groups, &mut self.create_worker());
+        self.encode_groups(&[], Side::Right, &groups, &mut self.create_worker());
     }
 
     /// Returns the words of each pass.
@@ -110,21 +105,14 @@ impl<'a> Phrases<'a> {
     }
 
     /// Encodes the phrases that extend `phrase` on `side` by the word of each of `groups`.
-    fn encode_groups(
-        &self,
-        phrase: &[u32],
-        side: Side,
-        anchor: Option<&Anchor>,
-        groups: &[Group],
-        worker: &mut Worker,
-    ) {
+    fn encode_groups(&self, phrase: &[u32], side: Side, groups: &[Group], worker: &mut Worker) {
         let encode_task = |groups: &[Group], worker: &mut Worker| {
             let (start, index) = if let Side::Left = side { (1, 0) } else { (0, phrase.len()) };
             let extended = &mut [0; MAX_PHRASE_WORDS][..=phrase.len()];
             extended[start..][..phrase.len()].copy_from_slice(phrase);
             for &(word, occurrences) in groups {
                 extended[index] = word;
-                self.encode_phrase(extended, anchor, occurrences, worker);
+                self.encode_phrase(extended, occurrences, worker);
             }
         };
         let weights = groups.iter().map(|(_, occurrences)| occurrences.count_postings());
@@ -135,14 +123,8 @@ impl<'a> Phrases<'a> {
         tasks.for_each(|range| encode_task(&groups[range], &mut self.create_worker()));
     }
 
-    /// Encodes the lists of `phrase` and of its extensions. `anchor` is of one of its words.
-    fn encode_phrase(
-        &self,
-        phrase: &[u32],
-        anchor: Option<&Anchor>,
-        occurrences: Occurrences,
-        worker: &mut Worker,
-    ) {
+    /// Encodes the lists of `phrase` and of its extensions.
+    fn encode_phrase(&self, phrase: &[u32], occurrences: Occurrences, worker: &mut Worker) {
         let (words, kind) = (self.words, ListKind::Positions);
         let get_digest = || words.digest_name(kind, phrase);
         let is_common =
@@ -152,15 +134,7 @@ impl<'a> Phrases<'a> {
             return;
         }
         let format = ListFormat::new(self.directory.count_positions(), phrase.len());
-        let own_anchor = self.create_anchor(phrase);
-        let anchor = anchor.or(own_anchor.as_ref());
-        let basis = anchor.map_or(Basis::Gaps, |anchor| {
-            Basis::Anchor(
-                anchor,
-                phrase.iter().take_while(|&&word| word != anchor.word).count() as u8,
-            )
-        });
-        let mut list = worker.writer.encode_postings(format, basis, occurrences, get_digest);
+        let mut list = worker.writer.encode_postings(format, occurrences, get_digest);
         match *phrase {
             [word] if !self.common_words.contains(&word) => {
                 for copy_index in 0..COPY_COUNT {
@@ -173,7 +147,7 @@ impl<'a> Phrases<'a> {
         if is_common {
             self.encode_documents(phrase, occurrences, &mut worker.writer);
         }
-        // A pair is listed from its rarer word, which is the better anchor.
+        // A pair is listed once, from its rarer word.
         let word_bounds = match *phrase {
             [word] => [word, word + 1],
             _ if is_common && phrase.len() < MAX_PHRASE_WORDS => [u32::MAX; 2],
@@ -187,18 +161,8 @@ impl<'a> Phrases<'a> {
                 side,
                 word_bound,
             );
-            self.encode_groups(phrase, side, anchor, &extensions.list_groups(), worker);
+            self.encode_groups(phrase, side, &extensions.list_groups(), worker);
         }
-    }
-
-    /// Returns the anchor of a `phrase` of one resident word.
-    fn create_anchor(&self, phrase: &[u32]) -> Option<Anchor> {
-        let &[word] = phrase else { return None };
-        let ordinals = self
-            .index
-            .is_resident(word as usize)
-            .then(|| self.index.get_documents(word as usize))?;
-        Anchor::new(word, ordinals, self.document_starts)
     }
 
     fn encode_documents(&self, phrase: &[u32], occurrences: Occurrences, writer: &mut ListWriter) {
@@ -211,7 +175,7 @@ impl<'a> Phrases<'a> {
         ordinals.dedup();
         let key = self.words.derive_key(ListKind::Documents, 0, phrase);
         let digest = self.words.digest_name(ListKind::Documents, phrase);
-        writer.add_values(key, || digest, Basis::Gaps, self.directory.document_count, &ordinals);
+        writer.add_values(key, || digest, self.directory.document_count, &ordinals);
     }
 }
 

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use rayon::prelude::*;
 use sealdex_text::term::can_match_prefix;
 
-use super::encoder::Basis;
 use super::inversion::{pack_record, select_records};
 use super::words::Words;
 use super::writer::{ListCollector, ListWriter};
@@ -16,7 +15,6 @@ use crate::segment::build::source::SegmentSource;
 use crate::segment::text::names::{
     ListKind, MAX_PREFIX_CHARACTERS, STEM_LENGTHS, WORD_END, get_prefix,
 };
-use crate::segment::text::resident_lists::{MIN_RESIDENT_PREFIX_CHARACTERS, ResidentWords};
 
 /// Lists with a posting for this many documents are united in an array of flags, and shorter ones by sorting.
 const DOCUMENTS_PER_DENSE_POSTING: usize = 16;
@@ -74,13 +72,12 @@ fn list_words<'a>(
     sorted
 }
 
-/// Returns the words that the lists omit.
 pub(super) fn encode_prefixes(
     collector: &ListCollector,
     source: &impl SegmentSource,
     index: &InvertedIndex,
     words: &Words,
-) -> ResidentWords {
+) {
     let document_count = source.document_count();
     let mut sorted = list_words(source, index, words);
     let is_matchable = |word: &Word| can_match_prefix(word.text.as_bytes());
@@ -95,32 +92,13 @@ pub(super) fn encode_prefixes(
         writer.add_bytes(key, get_digest, list);
     });
 
-    let encode_documents = |sorted: &[_], lengths: &[usize]| {
-        visit_prefixes(collector, sorted, lengths, |writer, prefix, members| {
-            let (key, get_digest) = words.name_text(ListKind::PrefixDocuments, prefix);
-            let ordinals = unite_documents(members, document_count);
-            writer.add_values(key, get_digest, Basis::Gaps, document_count, &ordinals);
-        });
-    };
     sorted.retain(is_matchable);
-    encode_documents(&sorted, &Vec::from_iter(1..MIN_RESIDENT_PREFIX_CHARACTERS));
-    let mut resident_words = ResidentWords::default();
-    sorted.extract_if(.., |word| index.is_resident(word.rank as usize)).for_each(|word| {
-        let all = index.get_documents(word.rank as usize);
-        let label_ordinals = match all.len() - word.ordinals.len() {
-            0 => Vec::new(),
-            _ => all
-                .iter()
-                .copied()
-                .filter(|next| word.ordinals.binary_search(next).is_err())
-                .collect(),
-        };
-        resident_words.add_word(word.text, label_ordinals);
+    let lengths = Vec::from_iter(1..=MAX_PREFIX_CHARACTERS);
+    visit_prefixes(collector, &sorted, &lengths, |writer, prefix, members| {
+        let (key, get_digest) = words.name_text(ListKind::PrefixDocuments, prefix);
+        let ordinals = unite_documents(members, document_count);
+        writer.add_values(key, get_digest, document_count, &ordinals);
     });
-    encode_documents(
-        &sorted,
-        &Vec::from_iter(MIN_RESIDENT_PREFIX_CHARACTERS..=MAX_PREFIX_CHARACTERS),
-    );
     let long_words =
         sorted.par_iter().filter(|word| get_prefix(word.text, MAX_PREFIX_CHARACTERS + 1).is_some());
     long_words.for_each_init(
@@ -128,10 +106,9 @@ pub(super) fn encode_prefixes(
         |writer, Word { rank, ordinals, .. }| {
             let key = words.derive_key(ListKind::Documents, 0, &[*rank]);
             let get_digest = || words.digest_name(ListKind::Documents, &[*rank]);
-            writer.add_values(key, get_digest, Basis::Gaps, document_count, ordinals);
+            writer.add_values(key, get_digest, document_count, ordinals);
         },
     );
-    resident_words
 }
 
 /// Calls `visit` with each prefix of `sorted` that has one of `lengths`, and with its words.
@@ -157,9 +134,12 @@ fn visit_prefixes<'a>(
 }
 
 /// Returns the ascending documents of any of `words`.
-fn unite_documents(words: &[Word], document_count: u32) -> Vec<u32> {
+fn unite_documents<'a>(words: &'a [Word], document_count: u32) -> Cow<'a, [u32]> {
+    if let [word] = words {
+        return Cow::Borrowed(&word.ordinals);
+    }
     let posting_count: usize = words.iter().map(|word| word.ordinals.len()).sum();
-    if words.len() > 1 && posting_count * DOCUMENTS_PER_DENSE_POSTING > document_count as usize {
+    if posting_count * DOCUMENTS_PER_DENSE_POSTING > document_count as usize {
         let mut flags = vec![false; document_count as usize];
         for word in words {
             word.ordinals.iter().for_each(|&ordinal| flags[ordinal as usize] = true);
@@ -170,11 +150,11 @@ fn unite_documents(words: &[Word], document_count: u32) -> Vec<u32> {
             count += usize::from(is_member);
         }
         united.truncate(count);
-        return united;
+        return united.into();
     }
     let mut united = Vec::with_capacity(posting_count);
     words.iter().for_each(|word| united.extend_from_slice(&word.ordinals));
     united.sort_unstable();
     united.dedup();
-    united
+    united.into()
 }

@@ -77,17 +77,14 @@ impl Heap {
             |writer, index| {
                 let Extent { heap_offset, first_piece_offset, length, padded_length, .. } =
                     self.get_extent(index);
-                let list = &self.lists[index];
                 let stored = StoredList {
                     heap_offset,
                     first_piece_offset,
                     length,
                     padded_length,
-                    partition_bits: list.partition_bits,
-                    coding: list.coding,
-                    code: list.get_code(),
+                    partition_bits: self.lists[index].partition_bits,
                 };
-                writer.add_entry(&list.key, &EntryValue::Stored(stored));
+                writer.add_entry(&self.lists[index].key, &EntryValue::Stored(stored));
             },
         );
     }

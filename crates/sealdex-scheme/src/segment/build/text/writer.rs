@@ -8,13 +8,13 @@ use std::sync::{Arc, Mutex};
 
 use foldhash::HashSet;
 
-use super::encoder::{Basis, Occurrences, encode_list};
+use super::encoder::{Occurrences, encode_list};
 use super::placement::EntryGroup;
 use super::spill::Spill;
 use crate::segment::ciphers::Keyword;
 use crate::segment::text::dictionary::{EntryKey, EntryValue, MAX_INLINE_BYTES, get_leading_bits};
 use crate::segment::text::list::count_offset_bytes;
-use crate::segment::text::partition::{Coding, ListFormat};
+use crate::segment::text::partition::ListFormat;
 
 /// The entries are divided into a group for about this many tokens, which one task then places.
 const GROUP_TOKENS: u32 = 1 << 20;
@@ -31,25 +31,18 @@ const NOT_POISONED: &str = "no task of the build has panicked";
 pub(super) struct HeapList {
     pub key: EntryKey,
     pub partition_bits: u8,
-    pub coding: Coding,
     pub length: u32,
     pub padded_length: u32,
     /// The size of the offsets of its partitions.
     pub offset_bytes: u32,
-    /// The size of the encoded code, with which `bytes` starts.
-    code_length: u8,
-    /// Then comes the list, or else its offset in the [`Spill`]. The copies of a word share these.
+    /// The list, or else its offset in the [`Spill`]. The copies of a word share these.
     bytes: Arc<[u8]>,
 }
 
 impl HeapList {
-    pub fn get_code(&self) -> &[u8] {
-        &self.bytes[..self.code_length.into()]
-    }
-
     /// Returns `range` of the list.
     pub fn read_range(&self, spill: &Spill, range: Range<usize>) -> io::Result<Cow<'_, [u8]>> {
-        let bytes = &self.bytes[self.code_length.into()..];
+        let bytes = &self.bytes[..];
         match bytes.try_into() {
             // A list of that size is inline.
             Ok(offset) => spill
@@ -131,17 +124,15 @@ impl<'a> ListWriter<'a> {
     pub fn encode_postings(
         &mut self,
         mut format: ListFormat,
-        basis: Basis,
         occurrences: Occurrences,
         get_digest: impl Fn() -> Keyword,
     ) -> EncodedList<'_, 'a> {
         self.list.clear();
         let single_value = occurrences.get_single_value();
-        let coding = match single_value {
-            Some(_) => Coding::Gaps,
-            None => encode_list(&mut format, basis, occurrences, get_digest, &mut self.list),
-        };
-        EncodedList { writer: self, format, coding, single_value, shared_bytes: None }
+        if single_value.is_none() {
+            encode_list(&mut format, occurrences, get_digest, &mut self.list);
+        }
+        EncodedList { writer: self, format, single_value, shared_bytes: None }
     }
 
     /// Adds the list of the ascending `values`, which are below `value_bound`, unless it is empty.
@@ -149,15 +140,13 @@ impl<'a> ListWriter<'a> {
         &mut self,
         key: EntryKey,
         get_digest: impl Fn() -> Keyword,
-        basis: Basis,
         value_bound: u32,
         values: &[u32],
     ) {
         if !values.is_empty() {
             let occurrences = Occurrences { plain: values, ..Occurrences::default() };
             let format = ListFormat::new(value_bound, 0);
-            self.encode_postings(format, basis, occurrences, &get_digest)
-                .add_entry(key, get_digest);
+            self.encode_postings(format, occurrences, &get_digest).add_entry(key, get_digest);
         }
     }
 
@@ -165,14 +154,8 @@ impl<'a> ListWriter<'a> {
     pub fn add_bytes(&mut self, key: EntryKey, get_digest: impl Fn() -> Keyword, bytes: Vec<u8>) {
         self.list = bytes;
         let format = ListFormat::new(1, 0);
-        EncodedList {
-            writer: self,
-            format,
-            coding: Coding::Gaps,
-            single_value: None,
-            shared_bytes: None,
-        }
-        .add_entry(key, get_digest);
+        EncodedList { writer: self, format, single_value: None, shared_bytes: None }
+            .add_entry(key, get_digest);
     }
 
     #[inline]
@@ -204,10 +187,9 @@ impl Drop for ListWriter<'_> {
 pub(super) struct EncodedList<'a, 'b> {
     writer: &'a mut ListWriter<'b>,
     format: ListFormat,
-    coding: Coding,
     single_value: Option<u32>,
-    /// The length of the code, and the bytes, of its first [`HeapList`].
-    shared_bytes: Option<(u8, Arc<[u8]>)>,
+    /// The bytes of its first [`HeapList`].
+    shared_bytes: Option<Arc<[u8]>>,
 }
 
 impl EncodedList<'_, '_> {
@@ -225,22 +207,16 @@ impl EncodedList<'_, '_> {
         if padded_length <= MAX_INLINE_BYTES {
             self.writer.add_entry(&key, &EntryValue::Inline(&list));
         } else {
-            let (code_length, bytes) = self.shared_bytes.get_or_insert_with(|| {
-                let mut bytes = Vec::new();
-                self.format.code.inspect(|code| code.encode(&mut bytes));
-                let code_length = bytes.len() as u8;
+            let bytes = self.shared_bytes.get_or_insert_with(|| {
                 let offset = self.writer.collector.spill.write_list(&list).map(u64::to_le_bytes);
-                bytes.extend_from_slice(offset.as_ref().map_or(&list[..], |offset| offset));
-                (code_length, bytes.into())
+                offset.as_ref().map_or(&list[..], |offset| offset).into()
             });
             self.writer.heap_lists.push(HeapList {
                 key,
                 partition_bits: self.format.partition_bits,
-                coding: self.coding,
                 length: list.len() as u32,
                 padded_length: padded_length.try_into().expect("a text list is shorter than 4 GiB"),
                 offset_bytes: count_offset_bytes(self.format.count_partitions()) as u32,
-                code_length: *code_length,
                 bytes: bytes.clone(),
             });
         }
