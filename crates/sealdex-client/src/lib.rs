@@ -51,6 +51,7 @@ mod key_rotation;
 mod limits;
 mod membership;
 mod memory;
+mod ownership;
 mod packs;
 mod partial_matches;
 mod peers;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
-use futures::future::try_join;
 use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
 use sealdex_scheme::keys::{KeywordDigest, Purpose};
@@ -12,6 +11,7 @@ use sealdex_text::ANALYZER_VERSION;
 use sealdex_transport::Lane;
 
 use super::deletions::DeletionDelta;
+use super::local_shards::Locality;
 use super::migration::MigrationState;
 use super::run::{MAX_CONCURRENT_LOADS, RunFormat, RunView};
 use super::table_store::TableStore;
@@ -19,6 +19,7 @@ use crate::cluster::{Cluster, run_blocking, run_concurrently};
 use crate::{Error, Result};
 
 /// Counts are estimated from the first shard of this depth. A hash spreads every keyword evenly.
+/// A partitioned view has only the first leaf.
 const SAMPLE_DEPTH: u8 = 4;
 
 #[derive(Default)]
@@ -34,6 +35,10 @@ pub(crate) struct CatalogView {
     pub(super) migration_state: MigrationState,
     /// The runs from which counts are estimated.
     sample_indexes: Vec<usize>,
+    sample_depth: u8,
+    /// That of the [`Locality`] by which runs are local.
+    pub(super) locality_generation: u64,
+    is_partitioned: bool,
     is_loaded: AtomicBool,
     run_indexes: HashMap<RunId, usize>,
 }
@@ -45,6 +50,7 @@ impl CatalogView {
         cluster: &Arc<Cluster>,
         table_store: &Arc<TableStore>,
         source: Arc<Catalog>,
+        locality: &Locality,
     ) -> Result<Self> {
         let runs = source.runs.iter().map(|run| {
             let earlier = self.get_run(run.id).or_else(|| self.find_row_run(run.id));
@@ -66,14 +72,8 @@ impl CatalogView {
         let run_indexes = runs.iter().map(|view| view.run.id).zip(0..).collect();
         let stored_document_count =
             runs.iter().map(|run| u64::from(run.descriptor.document_count)).sum();
-        let is_loaded = runs.iter().all(RunView::is_loaded).into();
         table_store.trim_cache(source.clone());
         let leaf_depth = source.iter_segment_runs().map(|run| run.shard.depth).max().unwrap_or(0);
-        let sample_indexes = Vec::from_iter((0..runs.len()).filter(|&index| {
-            let run = &runs[index].run;
-            run.has_segment()
-                && run.shard.prefix >> run.shard.depth.saturating_sub(SAMPLE_DEPTH) == 0
-        }));
         let formats = runs.iter().map(|run| run.descriptor.format);
         let migration_state = MigrationState {
             min_analyzer_version: formats
@@ -88,10 +88,10 @@ impl CatalogView {
             row_runs,
             stored_document_count,
             leaf_depth,
-            sample_indexes,
-            is_loaded,
             run_indexes,
+            ..Self::default()
         };
+        view.set_locality(locality);
         let bitmap_bytes = if deltas.is_empty() { 0 } else { stored_document_count / 8 };
         run_blocking(bitmap_bytes as usize, move || {
             for run in &mut view.runs {
@@ -106,12 +106,51 @@ impl CatalogView {
         .await
     }
 
+    /// Returns this view with the local runs of `locality`.
+    pub(super) fn apply_locality(self: Arc<Self>, locality: &Locality) -> Arc<Self> {
+        if self.locality_generation >= locality.generation {
+            return self;
+        }
+        let mut view = Self {
+            source: self.source.clone(),
+            runs: self.runs.clone(),
+            row_runs: self.row_runs.clone(),
+            stored_document_count: self.stored_document_count,
+            leaf_depth: self.leaf_depth,
+            migration_state: self.migration_state,
+            run_indexes: self.run_indexes.clone(),
+            ..Self::default()
+        };
+        view.set_locality(locality);
+        Arc::new(view)
+    }
+
+    fn set_locality(&mut self, locality: &Locality) {
+        self.runs.iter_mut().for_each(|run| locality.apply_to_run(run));
+        self.locality_generation = locality.generation;
+        self.is_partitioned = !self.runs.iter().all(RunView::is_local);
+        self.is_loaded = self.runs.iter().all(RunView::is_loaded).into();
+        self.sample_depth = if self.is_partitioned { u8::MAX } else { SAMPLE_DEPTH };
+        self.sample_indexes = Vec::from_iter((0..self.runs.len()).filter(|&index| {
+            let run = &self.runs[index].run;
+            run.has_segment()
+                && run.shard.prefix >> run.shard.depth.saturating_sub(self.sample_depth) == 0
+        }));
+    }
+
+    /// Whether some run is not local. The runs without a segment always are, and so are those whose
+    /// shard has the prefix 0.
+    #[allow(dead_code)]
+    pub fn is_partitioned(&self) -> bool {
+        self.is_partitioned
+    }
+
     /// Estimates the documents with `keyword` in all segments, which must be loaded.
     pub fn estimate_count(&self, keyword: KeywordDigest) -> u64 {
         let runs = self.sample_indexes.iter().map(|&index| &self.runs[index]);
         runs.map(|run| {
             u64::from(run.get_index().resident.estimate_count(keyword))
-                << run.run.shard.depth.min(SAMPLE_DEPTH)
+                << run.run.shard.depth.min(self.sample_depth)
         })
         .sum()
     }
@@ -137,15 +176,15 @@ impl CatalogView {
         self.row_runs.iter().find(|view| view.run.id == run)
     }
 
-    /// Whether every run can be searched. The view that precedes the first snapshot is not loaded.
+    /// Whether every table and local index is loaded. The view that precedes the first snapshot is not loaded.
     pub fn is_loaded(&self) -> bool {
         self.is_loaded.load(Ordering::Acquire)
     }
 
-    /// Loads the table and the index of each run.
+    /// Loads the table of each run, and the index of each local one.
     pub async fn load_runs(&self, cluster: &Arc<Cluster>) -> Result<()> {
         let runs = self.runs.iter().filter(|run| !run.is_loaded() && !run.is_outdated());
-        let loads = runs.map(|run| try_join(run.load_table(cluster), run.load_index(cluster)));
+        let loads = runs.map(|run| run.load_local_parts(cluster));
         run_concurrently(MAX_CONCURRENT_LOADS, loads.collect()).await?;
         let outdated_count = self.runs.iter().filter(|run| run.is_outdated()).count();
         if outdated_count > 0 {

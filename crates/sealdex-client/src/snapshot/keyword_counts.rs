@@ -21,7 +21,11 @@ impl CatalogView {
         let runs = self.runs.iter().filter(|view| {
             shard.contains_shard(view.run.shard) || view.run.shard.contains_shard(shard)
         });
-        let runs = Vec::from_iter(runs.cloned());
+        let mut runs = Vec::from_iter(runs.cloned());
+        // The index of a foreign run is freed after the count.
+        for run in runs.iter_mut().filter(|run| !run.is_local()) {
+            run.set_index_cell(Some(Arc::default()));
+        }
         if runs.iter().any(|run| run.is_outdated()) {
             return Err(Error::Unavailable { reason: "a segment has an earlier format".into() });
         }

@@ -9,6 +9,7 @@ mod deletions;
 mod disk_cache;
 mod keystream;
 mod keyword_counts;
+mod local_shards;
 mod lookup;
 mod migration;
 mod own_updates;
@@ -18,6 +19,7 @@ mod rows;
 mod run;
 mod run_index;
 mod run_table;
+mod serving;
 mod table_store;
 mod tail;
 mod tail_index;
@@ -38,6 +40,8 @@ pub(crate) use catalog::CatalogView;
 pub(crate) use content_table::encode_content_table;
 pub(crate) use date_stamps::{DateStamp, UpdatedDates};
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
+pub(crate) use local_shards::LocalShards;
+use local_shards::Locality;
 pub(crate) use lookup::{Resolution, find_ordinals, find_replaced_versions};
 use migration::MigrationTracker;
 pub(crate) use migration::{MigrationEpoch, MigrationState};
@@ -60,6 +64,7 @@ pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedRule, LoggedUpda
 
 use crate::Result;
 use crate::cluster::{Cluster, POLL_INTERVAL};
+use crate::ownership::Routing;
 
 /// For this long after a batch of searches, large builds use fewer threads.
 const SEARCH_ACTIVITY_PERIOD: Duration = Duration::from_millis(50);
@@ -71,6 +76,10 @@ pub(crate) struct Snapshots {
     last_search: parking_lot::Mutex<Option<Instant>>,
     pub own_updates: OwnUpdates,
     pub table_store: Arc<TableStore>,
+    pub routing: Routing,
+    locality: parking_lot::Mutex<Locality>,
+    /// That of `locality`.
+    locality_generation: AtomicU64,
     /// Held while a transition to a new catalog runs.
     pub transition: Arc<Mutex<()>>,
     /// Held while documents get their missing file entries.
@@ -101,6 +110,9 @@ impl Snapshots {
             cluster,
             last_search: parking_lot::Mutex::default(),
             own_updates: OwnUpdates::default(),
+            routing: Routing::default(),
+            locality: parking_lot::Mutex::default(),
+            locality_generation: AtomicU64::new(0),
             transition: Arc::default(),
             adoption: Arc::default(),
             prefetch: Arc::default(),
@@ -123,6 +135,7 @@ impl Snapshots {
                     tracing::debug!(%error, "failed to follow the log");
                 }
                 follower.own_updates.remove_expired();
+                follower.get_locality().indexes.release_expired();
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         });
@@ -200,10 +213,22 @@ impl Snapshots {
     async fn advance_catalog(&self) -> Result<Arc<CatalogView>> {
         let mut loaded = self.loaded_catalog.lock().await;
         let source = self.cluster.read_state(|state| state.catalog.clone());
-        if !Arc::ptr_eq(&loaded.source, &source) {
-            *loaded = Arc::new(loaded.advance_to(&self.cluster, &self.table_store, source).await?);
+        let locality = &self.get_locality();
+        let catalog = match Arc::ptr_eq(&loaded.source, &source) {
+            true => loaded.clone().apply_locality(locality),
+            false => {
+                loaded.advance_to(&self.cluster, &self.table_store, source, locality).await?.into()
+            }
+        };
+        if locality.generation > 0 && !Arc::ptr_eq(&catalog, &loaded) {
+            locality.indexes.hold_runs(&catalog.runs);
         }
-        Ok(loaded.clone())
+        *loaded = catalog.clone();
+        Ok(catalog)
+    }
+
+    fn get_locality(&self) -> Locality {
+        self.locality.lock().clone()
     }
 
     /// Returns a snapshot at or after the replica's index. Release it before any I/O.
@@ -211,8 +236,11 @@ impl Snapshots {
         sealdex_transport::priority::record_read();
         let required_index = self.cluster.get_index();
         let required_version = self.required_version.load(Ordering::Relaxed);
+        let required_generation = self.locality_generation.load(Ordering::Relaxed);
         let is_current = |snapshot: &Snapshot| {
-            snapshot.index >= required_index && snapshot.catalog.source.version >= required_version
+            snapshot.index >= required_index
+                && snapshot.catalog.source.version >= required_version
+                && snapshot.catalog.locality_generation >= required_generation
         };
         let mut advancing = None;
         loop {
@@ -259,6 +287,7 @@ impl Snapshots {
             changes = read_changes(&catalog, false);
         }
         let Some((index, entries)) = changes else { return Ok(()) };
+        let catalog = catalog.apply_locality(&self.get_locality());
         let mut updates = load_updates(
             &self.cluster,
             &entries,

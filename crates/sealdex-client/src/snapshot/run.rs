@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
+use futures::future::try_join;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::pack::Address;
 use sealdex_protocol::{RunId, Shard, codec};
@@ -205,6 +206,9 @@ pub(crate) struct PurgePoint {
     pub unix_seconds: u64,
 }
 
+/// The index of one segment, which is freed with the last clone.
+pub(super) type IndexCell = Arc<OnceCell<RunIndex>>;
+
 /// A run at one catalog version.
 #[derive(Clone)]
 pub(crate) struct RunView {
@@ -217,7 +221,8 @@ pub(crate) struct RunView {
     layouts: Arc<Layouts>,
     table_store: Arc<TableStore>,
     table: Arc<OnceCell<Arc<RunTable>>>,
-    index: Arc<OnceCell<RunIndex>>,
+    /// `None` unless the run [`Self::is_local`].
+    index: Option<IndexCell>,
     row_table: Arc<OnceCell<Arc<RowTable>>>,
 }
 
@@ -227,7 +232,8 @@ pub(crate) fn encode_run_identity(id: RunId, shard: Shard, version: u64) -> Vec<
 }
 
 impl RunView {
-    /// Opens `run`, reusing what is still valid of its view at an earlier catalog version.
+    /// Opens `run`, reusing what is still valid of its view at an earlier catalog version. A new
+    /// segment is not local yet.
     pub(super) fn open(
         cluster: &Cluster,
         table_store: &Arc<TableStore>,
@@ -236,7 +242,7 @@ impl RunView {
     ) -> Result<Self> {
         if let Some(earlier) = earlier {
             let is_rebuilt = earlier.run.segment.id != run.segment.id;
-            let index = if is_rebuilt { Arc::default() } else { earlier.index.clone() };
+            let index = if is_rebuilt { None } else { earlier.index.clone() };
             return Ok(Self { run: run.clone(), index, ..earlier.clone() });
         }
         let descriptor = Arc::new(RunDescriptor::decrypt(cluster, run)?);
@@ -249,7 +255,7 @@ impl RunView {
             deleted_count: 0,
             table_store: table_store.clone(),
             table: Arc::default(),
-            index: Arc::default(),
+            index: None,
             row_table: Arc::default(),
         })
     }
@@ -285,9 +291,23 @@ impl RunView {
         run_blocking(16 * table.len(), move || decode_live_addresses(&table, &deleted)).await?
     }
 
-    /// Returns `None` until the index is loaded, and for an outdated run.
+    /// Whether this view has the run's index, once it is loaded. Otherwise only the owners have it.
+    #[inline]
+    pub fn is_local(&self) -> bool {
+        self.index.is_some()
+    }
+
+    pub(super) fn get_index_cell(&self) -> &IndexCell {
+        self.index.as_ref().expect("only the index of a local run is used")
+    }
+
+    pub(super) fn set_index_cell(&mut self, cell: Option<IndexCell>) {
+        self.index = cell;
+    }
+
+    /// Returns `None` until the index is loaded, and for a run that is outdated or not local.
     pub fn get_resident_index(&self) -> Option<&ResidentIndex> {
-        Some(&self.index.get().filter(|_| !self.is_outdated())?.resident)
+        Some(&self.index.as_ref()?.get().filter(|_| !self.is_outdated())?.resident)
     }
 
     /// Returns when the document at `ordinal` got its date. The table must be loaded.
@@ -299,7 +319,7 @@ impl RunView {
     }
 
     pub(super) fn is_loaded(&self) -> bool {
-        self.table.initialized() && self.index.initialized()
+        self.table.initialized() && self.index.as_ref().is_none_or(|index| index.initialized())
     }
 
     #[inline]
@@ -309,7 +329,7 @@ impl RunView {
 
     #[inline]
     pub fn get_index(&self) -> &RunIndex {
-        self.index.get().expect("a run is loaded before it is searched")
+        self.get_index_cell().get().expect("a run is loaded before it is searched")
     }
 
     /// Returns the reader of the segment, if the run has one.
@@ -339,7 +359,15 @@ impl RunView {
 
     pub(super) async fn load_index(&self, cluster: &Arc<Cluster>) -> Result<&RunIndex> {
         let read_index = || run_on_large_runtime(self.clone().read_index(cluster.clone()));
-        self.index.get_or_try_init(read_index).await
+        self.get_index_cell().get_or_try_init(read_index).await
+    }
+
+    /// Loads the table, and the index of a local run.
+    pub(super) async fn load_local_parts(&self, cluster: &Arc<Cluster>) -> Result<()> {
+        match self.is_local() {
+            true => try_join(self.load_table(cluster), self.load_index(cluster)).await.map(drop),
+            false => self.load_table(cluster).await.map(drop),
+        }
     }
 
     async fn read_index(self, cluster: Arc<Cluster>) -> Result<RunIndex> {

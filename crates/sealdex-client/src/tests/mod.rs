@@ -36,6 +36,7 @@ mod overflow_tables;
 mod overlapping_imports;
 mod oversized_records;
 mod packs;
+mod partitions;
 mod paused_import;
 mod peers;
 mod preconditions;

@@ -1,0 +1,159 @@
+//! The assignment of shards to gateways, and how it is balanced. No I/O.
+//!
+//! The table has one slot for each leaf. A run belongs to the slot of its shard's first hash.
+
+use sealdex_protocol::{KeyFingerprint, Shard};
+use serde::{Deserialize, Serialize};
+
+/// The number of gateways that hold each slot.
+pub(crate) const OWNER_COUNT: usize = 2;
+/// Every gateway holds this slot, because counts are estimated from it.
+pub(crate) const SAMPLE_SLOT: usize = 0;
+/// Deeper leaves share a slot.
+const MAX_DEPTH: u8 = 12;
+
+/// Indexes into [`OwnerTable::members`].
+type Owners = [Option<u16>; OWNER_COUNT];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Slot {
+    /// The members that have loaded the slot.
+    owners: Owners,
+    /// Each replaces the owner at its index once it has loaded the slot.
+    targets: Owners,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OwnerTable {
+    members: Vec<KeyFingerprint>,
+    /// Their number is a power of two, and [`get_slot_index`] gives their order.
+    slots: Vec<Slot>,
+}
+
+/// Returns the slot of `shard` among `slot_count`. The index is the reversed prefix, so a split
+/// appends the second half of each slot, and the first half keeps its index.
+pub(crate) fn get_slot_index(shard: Shard, slot_count: usize) -> usize {
+    shard.prefix.reverse_bits().unbounded_shr(u32::BITS - u32::from(shard.depth)) as usize
+        % slot_count
+}
+
+impl OwnerTable {
+    /// Divides the leaves at `leaf_depth` among `members`, each of which holds all of them so far.
+    pub fn new(members: Vec<KeyFingerprint>, leaf_depth: u8) -> Self {
+        Self { members: Vec::new(), slots: vec![Slot::default()] }.plan_moves(members, leaf_depth)
+    }
+
+    pub fn get_members(&self) -> &[KeyFingerprint] {
+        &self.members
+    }
+
+    pub fn count_slots(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Iterates over the members that have loaded the slot at `index`.
+    pub fn iter_owners(&self, index: usize) -> impl Iterator<Item = KeyFingerprint> {
+        self.iter_keys(self.slots[index].owners)
+    }
+
+    /// Whether `member` has yet to load the slot at `index`, and then becomes an owner.
+    pub fn is_incoming(&self, index: usize, member: KeyFingerprint) -> bool {
+        self.iter_keys(self.slots[index].targets).any(|key| key == member)
+            && self.iter_owners(index).all(|key| key != member)
+    }
+
+    /// Returns the number of indexes that a member has yet to load.
+    pub fn count_pending_moves(&self) -> usize {
+        let pairs = self.slots.iter().flat_map(|slot| slot.owners.iter().zip(&slot.targets));
+        pairs.filter(|(owner, target)| owner != target).count()
+    }
+
+    fn iter_keys(&self, owners: Owners) -> impl Iterator<Item = KeyFingerprint> {
+        owners.into_iter().flatten().map(|index| self.members[usize::from(index)])
+    }
+
+    /// Records that `member` has loaded the slot at `index`, if it is one of its targets.
+    pub fn complete_move(&mut self, index: usize, member: KeyFingerprint) {
+        let Slot { owners, targets } = &mut self.slots[index];
+        for (owner, target) in owners.iter_mut().zip(*targets) {
+            if target.is_some_and(|target| self.members[usize::from(target)] == member) {
+                *owner = target;
+            }
+        }
+    }
+
+    /// Returns the table for `members` and the leaves at `leaf_depth`, with the fewest moves that
+    /// balance it. No slot loses an owner that is among `members`.
+    pub fn plan_moves(&self, members: Vec<KeyFingerprint>, leaf_depth: u8) -> Self {
+        let convert_index = |index: Option<u16>| {
+            let key = self.members[usize::from(index?)];
+            members.iter().position(|&member| member == key).map(|index| index as u16)
+        };
+        let slots = self.slots.iter().map(|slot| Slot {
+            owners: slot.owners.map(convert_index),
+            targets: slot.targets.map(convert_index),
+        });
+        let slots = slots.cycle().take(1 << leaf_depth.min(MAX_DEPTH)).collect();
+        let mut table = Self { slots, members };
+        table.balance_targets();
+        // Every member holds the parts into which the sample has split.
+        for slot in table.slots.iter_mut().step_by(self.slots.len()) {
+            slot.owners = slot.targets;
+        }
+        table
+    }
+
+    fn balance_targets(&mut self) {
+        let member_count = self.members.len() as u16;
+        let slots = &mut self.slots[SAMPLE_SLOT + 1..];
+        let mut loads = vec![0_usize; self.members.len()];
+        for target in slots.iter().flat_map(|slot| slot.targets).flatten() {
+            loads[usize::from(target)] += 1;
+        }
+        for (index, slot) in slots.iter_mut().enumerate() {
+            while let Some(vacancy) = slot.targets.iter().position(Option::is_none)
+                && let Some(member) = (0..member_count)
+                    .filter(|&member| !slot.targets.contains(&Some(member)))
+                    .min_by_key(|&member| {
+                        let must_load = !slot.owners.contains(&Some(member));
+                        (must_load, loads[usize::from(member)], break_tie(index, member))
+                    })
+            {
+                slot.targets[vacancy] = Some(member);
+                loads[usize::from(member)] += 1;
+            }
+        }
+        while let Some(lightest) = (0..member_count).min_by_key(|&index| loads[usize::from(index)])
+            && let Some(heaviest) = (0..member_count).max_by_key(|&index| loads[usize::from(index)])
+            && loads[usize::from(heaviest)] > loads[usize::from(lightest)] + 1
+        {
+            let candidates = slots.iter_mut().enumerate().filter(|(_, slot)| {
+                slot.targets.contains(&Some(heaviest)) && !slot.targets.contains(&Some(lightest))
+            });
+            let (_, slot) = candidates
+                .min_by_key(|(index, slot)| {
+                    let must_load = !slot.owners.contains(&Some(lightest));
+                    (must_load, slot.owners.contains(&Some(heaviest)), break_tie(*index, lightest))
+                })
+                .expect("the heaviest member has more slots than the lightest");
+            slot.targets =
+                slot.targets.map(|old| old.filter(|&old| old != heaviest).or(Some(lightest)));
+            loads[usize::from(heaviest)] -= 1;
+            loads[usize::from(lightest)] += 1;
+        }
+        for Slot { owners, targets } in slots {
+            // An owner that stays must not be replaced by the other target.
+            if (0..OWNER_COUNT)
+                .any(|index| owners[index].is_some() && owners[index] == targets[1 - index])
+            {
+                targets.reverse();
+            }
+        }
+    }
+}
+
+/// Varies the pairs of owners, so that the load of a failed member spreads over all the others.
+fn break_tie(slot_index: usize, member: u16) -> u64 {
+    use std::hash::BuildHasher;
+    foldhash::quality::FixedState::default().hash_one((slot_index, member))
+}

@@ -1,0 +1,122 @@
+//! The runs whose indexes a gateway holds once gateways divide them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fixedbitset::FixedBitSet;
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use sealdex_protocol::SegmentId;
+use sealdex_protocol::catalog::Run;
+
+use super::run::{IndexCell, RunView};
+use crate::ownership::{SAMPLE_SLOT, get_slot_index};
+
+/// Servers keep a replaced segment this long, so the snapshot of another gateway may still name it.
+const REPLACED_RUN_GRACE: Duration = Duration::from_secs(15);
+
+/// A set of slots of an [`OwnerTable`](crate::ownership::OwnerTable).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct LocalShards(pub FixedBitSet);
+
+impl LocalShards {
+    /// Returns the set of those slots among `slot_count` that satisfy `predicate`.
+    pub fn new(slot_count: usize, mut predicate: impl FnMut(usize) -> bool) -> Self {
+        let mut slots = FixedBitSet::with_capacity(slot_count);
+        slots.extend((0..slot_count).filter(|&index| index == SAMPLE_SLOT || predicate(index)));
+        Self(slots)
+    }
+
+    /// Every gateway indexes the runs without a segment, which are small.
+    pub fn contains_run(&self, run: &Run) -> bool {
+        !run.has_segment() || self.0.contains(get_slot_index(run.shard, self.0.len()))
+    }
+}
+
+/// The indexes that other gateways may ask for, or soon will. Views share them through this.
+#[derive(Default)]
+pub(crate) struct HeldIndexes(Mutex<HashMap<SegmentId, HeldIndex>>);
+
+#[derive(Default)]
+struct HeldIndex {
+    cell: IndexCell,
+    /// `None` until a catalog has the run as a local one.
+    run: Option<RunView>,
+    /// `None` while the latest catalog has it as one.
+    expiry: Option<Instant>,
+}
+
+impl HeldIndexes {
+    /// Returns the index of `segment`, which may be unloaded, and holds it for at least `duration`.
+    pub(super) fn hold_index(&self, segment: SegmentId, duration: Duration) -> IndexCell {
+        let (mut indexes, expiry) = (self.0.lock(), Some(Instant::now() + duration));
+        let held = indexes.entry(segment).or_insert(HeldIndex { expiry, ..HeldIndex::default() });
+        held.expiry = held.expiry.and(held.expiry.max(expiry));
+        held.cell.clone()
+    }
+
+    /// Returns the index for a view in which `segment` has become local.
+    pub(super) fn acquire_index(&self, segment: SegmentId) -> IndexCell {
+        self.hold_index(segment, REPLACED_RUN_GRACE)
+    }
+
+    /// Holds the local ones of `runs`, which are those of the latest catalog, and releases the
+    /// earlier ones after the grace period.
+    pub(super) fn hold_runs(&self, runs: &[RunView]) {
+        let mut indexes = self.0.lock();
+        let local = runs.iter().filter(|view| view.is_local() && view.run.has_segment());
+        let segments = HashSet::from_iter(local.clone().map(|view| view.run.segment.id));
+        let expiry = Instant::now() + REPLACED_RUN_GRACE;
+        for (_, held) in indexes.iter_mut().filter(|(segment, _)| !segments.contains(*segment)) {
+            held.expiry.get_or_insert(expiry);
+        }
+        indexes.extend(local.map(|view| {
+            let cell = view.get_index_cell().clone();
+            (view.run.segment.id, HeldIndex { cell, run: Some(view.clone()), expiry: None })
+        }));
+    }
+
+    pub(super) fn get_run(&self, segment: SegmentId) -> Option<RunView> {
+        self.0.lock().get(&segment)?.run.clone()
+    }
+
+    pub(super) fn release_expired(&self) {
+        let now = Instant::now();
+        let is_expired = |held: &HeldIndex| held.expiry.is_some_and(|expiry| expiry <= now);
+        // They are freed after the lock is released.
+        let _expired = Vec::from_iter(self.0.lock().extract_if(|_, held| is_expired(held)));
+    }
+}
+
+/// What a view needs to tell which of its runs are local.
+#[derive(Clone)]
+pub(crate) struct Locality {
+    /// Increases with each change of `shards`. A client that holds everything and serves no other has 0.
+    pub generation: u64,
+    pub shards: Arc<LocalShards>,
+    pub indexes: Arc<HeldIndexes>,
+}
+
+impl Default for Locality {
+    fn default() -> Self {
+        Self {
+            generation: 0,
+            shards: LocalShards::new(1, |_| true).into(),
+            indexes: Arc::default(),
+        }
+    }
+}
+
+impl Locality {
+    /// Gives `view` an index if it is local and has none, and takes the index of a foreign one.
+    pub(super) fn apply_to_run(&self, view: &mut RunView) {
+        match self.shards.contains_run(&view.run) {
+            true if view.is_local() => {}
+            true if self.generation == 0 || !view.run.has_segment() => {
+                view.set_index_cell(Some(IndexCell::default()))
+            }
+            true => view.set_index_cell(Some(self.indexes.acquire_index(view.run.segment.id))),
+            false => view.set_index_cell(None),
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Gateways that divide the indexes of runs.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::ownership::OwnerTable;
+use crate::snapshot::LocalShards;
+
+/// Divides the leaves at `leaf_depth` among `clients`, which must have distinct certificates. A
+/// client then keeps its slots, whatever fails. Every client holds the first leaf.
+pub(super) async fn force_partitioning(clients: &[Client], leaf_depth: u8) {
+    let get_key = |client: &Client| client.0.cluster.context.fingerprint;
+    let table = Arc::new(OwnerTable::new(clients.iter().map(get_key).collect(), leaf_depth));
+    for client in clients {
+        let is_owned = |index| table.iter_owners(index).any(|key| key == get_key(client));
+        let snapshots = &client.0.snapshots;
+        snapshots.routing.set_table(table.clone());
+        snapshots.set_local_shards(LocalShards::new(table.count_slots(), is_owned)).await.unwrap();
+        client.load_index().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn each_leaf_but_the_first_is_served_by_exactly_its_two_owners() {
+    let (servers, writer) = start_cluster(3).await;
+    import_documents(&writer, create_corpus(400)).await;
+    merge_runs(&writer, 3).await;
+    let mut clients = Vec::new();
+    for _ in 0..4 {
+        clients.push(connect_client(&servers).await);
+    }
+    force_partitioning(&clients, 3).await;
+    let catalog = clients[0].0.snapshots.get_cached_catalog();
+    assert!(catalog.is_loaded() && catalog.is_partitioned());
+    for view in &catalog.runs {
+        let mut holders = Vec::new();
+        for client in &clients[1..] {
+            let served = client.0.snapshots.load_served_runs(&[view.run.segment.id]).await.unwrap();
+            holders.extend(served[0].as_ref().map(|_| client.0.cluster.context.fingerprint));
+        }
+        assert_eq!(view.get_resident_index().is_some(), view.is_local());
+        if view.run.shard.prefix == 0 {
+            assert!(view.is_local() && holders.len() == 3);
+            continue;
+        }
+        assert_eq!(holders.len() + usize::from(view.is_local()), 2);
+        let owners = clients[0].0.snapshots.list_owners(&view.run);
+        assert_eq!(BTreeSet::from_iter(owners), BTreeSet::from_iter(holders));
+    }
+}
