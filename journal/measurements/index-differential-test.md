@@ -19,7 +19,7 @@ abbreviations, no words, or up to 140,000 words. The scripts were not kept.
 Queries with a range of decimals were left out of the comparisons with `d5e956bc`.
 
 **What it found** was in the query language and not in the index: [holds and walls ignored forms of searches](../bugs/fixed/access/hold-ignores-word-forms.md), `date.year:2020` and `has:*` matched nothing,
-`100€` sorted as text, and [a range misses a month](../bugs/open/range-misses-month-label.md).
+`100€` sorted as text, and [a range misses a month](../bugs/fixed/queries/range-misses-month-label.md).
 
 **The memory of one long text.** A merge of one text of 6.3 million tokens raised a fresh gateway's peak by 177 to 404 MiB, which is 30 to 67 bytes a token, with a budget of 6 GiB. The most was for
 random pairs of 16,000 words. The admission check counts about 11 bytes a token for the build, and no longer counts distinct pairs.

@@ -47,7 +47,6 @@ def test_hold_and_wall_with_a_form_of_searches_are_refused(cluster, query):
         assert cluster.send_request(method, path, body).status_code == 400
 
 
-@known_bug("range-misses-month-label")
 @pytest.mark.parametrize(
     ("label", "query"),
     [
@@ -60,4 +59,11 @@ def test_range_finds_a_label_that_names_a_month_or_a_year(cluster, label, query)
     cluster.put_document("memo", "lease", [label])
     name = label.partition(":")[0]
     assert cluster.search_ids(f'"{name}":2000..') == {"memo"}
-    check_behavior(cluster.search_ids(query) == {"memo"}, "the document is missed")
+    assert cluster.search_ids(query) == {"memo"}
+    api_key = cluster.create_api_key("associate", "--scope=read")
+    closed_query = query + "2005" * query.endswith("..")
+    cluster.run_cli("wall", "set", "period", f"--deny={closed_query}", "--person=associate")
+    assert not cluster.search_ids("lease", api_key=api_key)
+    assert cluster.get_status_code("GET", "/v1/documents/memo", api_key=api_key) == 404
+    cluster.run_cli("hold", "create", "period", query)
+    assert cluster.get_status_code("DELETE", "/v1/documents/memo") == 409

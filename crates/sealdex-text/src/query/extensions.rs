@@ -6,7 +6,7 @@ use super::operand::{Operand, lower_field, normalize_operand, trim_final_punctua
 use super::tree::Query;
 use super::typed_label::split_typed_label;
 use crate::label::QUOTES;
-use crate::range_terms::{list_terms_within, list_timestamp_terms};
+use crate::range_terms::{list_date_terms, list_terms_within};
 use crate::term::{Field, HAS_OCR};
 
 type Lowered = Result<Operand, SyntaxProblem>;
@@ -28,7 +28,7 @@ fn add_alternatives(operand: Operand, alternatives: impl IntoIterator<Item = Que
     Operand { query: Query::any([operand.query].into_iter().chain(alternatives)), ..operand }
 }
 
-/// Extends a range or a `date:` to the labels with a decimal number, a day or a timestamp in it.
+/// Extends a range or a `date:` to the labels with a decimal number, a period or a timestamp in it.
 pub(super) fn add_finer_labels(source: &str, lowered: Lowered) -> Lowered {
     let operand = lowered?;
     let Some((_, value)) = split_operand(source) else { return Ok(operand) };
@@ -40,7 +40,7 @@ pub(super) fn add_finer_labels(source: &str, lowered: Lowered) -> Lowered {
         _ => {}
     });
     let terms = match period {
-        Some(days) => list_timestamp_terms(days),
+        Some(days) => list_date_terms(days),
         None if is_range(value) => list_terms_within(&labels),
         None => Vec::new(),
     };
