@@ -60,7 +60,6 @@ def test_message_directly_below_a_dated_cover_sheet_has_its_date(cluster):
     check_behavior(is_found, "no match and no warning")
 
 
-@known_bug("typed-message-below-text-lacks-fields")
 def test_message_in_outlooks_layout_below_a_cover_sheet_has_its_date(cluster):
     message = (
         b"From: Eve Moss <eve@firm.example>\nSent: Monday, June 2, 2014 9:00 AM\n"

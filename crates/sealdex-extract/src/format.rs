@@ -9,7 +9,9 @@ use regex::Regex;
 use serde::{Deserialize, Serialize};
 
 use super::load_file::count_control_delimiters;
-use super::mail_syntax::{find_headers, has_mail_headers, starts_with_separator};
+use super::mail_syntax::{
+    find_headers, has_mail_headers, may_begin_outlook_message, starts_with_separator,
+};
 use super::plain_text::decode_file;
 
 /// Number of leading bytes that decide the format.
@@ -168,9 +170,7 @@ impl Format {
             }
             _ if has_mail_headers(lines, 3) && text.contains('@') => Self::TextWithHeaders,
             // Outlook writes only the names of colleagues.
-            _ if is_plain_text && has_mail_headers(lines, 3) && text.contains("\nsent:") => {
-                Self::TextWithHeaders
-            }
+            _ if !is_markup && may_begin_outlook_message(lines) => Self::TextWithHeaders,
             _ if is_plain_text => Self::Text,
             _ if is_html(prolog, root, &extension) => Self::Html,
             _ if is_markup => Self::Xml,

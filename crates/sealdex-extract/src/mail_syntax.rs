@@ -99,15 +99,45 @@ pub(super) fn has_mail_headers(bytes: &[u8], min_count: usize) -> bool {
 
 /// Returns the offset of the first of the leading lines at which [`has_mail_headers`] holds.
 pub(super) fn find_headers(bytes: &[u8], min_count: usize) -> Option<usize> {
+    find_leading_line(bytes, |remainder| has_mail_headers(remainder, min_count))
+}
+
+fn find_leading_line(bytes: &[u8], is_match: impl Fn(&[u8]) -> bool) -> Option<usize> {
     let mut offset = 0;
     let lines = split_lines(bytes).take(MAX_LEADING_LINES).flat_map(split_page_lines);
     for line in lines.take(MAX_LEADING_LINES + MAX_LEADING_PAGES) {
-        if has_mail_headers(&bytes[offset..], min_count) {
+        if is_match(&bytes[offset..]) {
             return Some(offset);
         }
         offset += line.len();
     }
     None
+}
+
+/// Whether `bytes` begin with the headers that Outlook prints above a message, and above each one
+/// that it quotes.
+pub(super) fn has_outlook_headers(bytes: &[u8]) -> bool {
+    has_mail_headers(bytes, 3) && has_sender(bytes) && has_header(bytes, "sent")
+}
+
+/// Whether Outlook's headers are among the leading lines, and the text before them may be a cover sheet.
+pub(super) fn may_begin_outlook_message(bytes: &[u8]) -> bool {
+    find_leading_line(bytes, has_outlook_headers).map(|offset| &bytes[..offset]).is_some_and(
+        |leading| {
+            !is_quoting_text(leading) && classify_leading_lines(leading) != Introduction::Certain
+        },
+    )
+}
+
+/// Classifies the `leading` lines before the first `headers` of a text. Outlook quotes a message below
+/// any sentence, without an introduction.
+pub(super) fn classify_cover(leading: &[u8], headers: &[u8]) -> Introduction {
+    let page = leading.rsplit(|&byte| byte == b'\x0c').next().unwrap_or_default();
+    let may_be_reply = count_sentences(page) > 0
+        && has_outlook_headers(headers)
+        && !has_mail_headers(headers, usize::MAX);
+    let least = if may_be_reply { Introduction::Possible } else { Introduction::Absent };
+    classify_leading_lines(leading).max(least)
 }
 
 /// Whether any line of `text` is a header that names a sender or a recipient.
@@ -120,8 +150,12 @@ pub(super) fn has_party(text: &[u8]) -> bool {
 
 /// Whether the header lines at the start of `bytes` include `From`.
 pub(super) fn has_sender(bytes: &[u8]) -> bool {
+    has_header(bytes, "from")
+}
+
+fn has_header(bytes: &[u8], expected: &str) -> bool {
     let lines = split_lines(bytes).filter(|line| !matches!(line[0], b' ' | b'\t'));
-    lines.map_while(get_header_name).any(|name| name.eq_ignore_ascii_case(b"from"))
+    lines.map_while(get_header_name).any(|name| name.eq_ignore_ascii_case(expected.as_bytes()))
 }
 
 /// How the text before some headers relates to their message.
@@ -194,9 +228,13 @@ pub(super) fn classify_leading_lines(leading: &[u8]) -> Introduction {
 /// Whether the `leading` lines before some headers quote them, unlike the banner of an export: they
 /// are several sentences, or leave a quotation mark open, as in a CSV field.
 pub(super) fn is_quoting_text(leading: &[u8]) -> bool {
-    let last_bytes = split_lines(leading).filter_map(|line| line.trim_ascii_end().last());
-    last_bytes.filter(|byte| b".?!".contains(byte)).count() > 1
-        || memchr::memchr_iter(b'"', leading).count() % 2 == 1
+    count_sentences(leading) > 1 || memchr::memchr_iter(b'"', leading).count() % 2 == 1
+}
+
+/// Counts the lines of `text` that end a sentence.
+fn count_sentences(text: &[u8]) -> usize {
+    let last_bytes = split_lines(text).filter_map(|line| line.trim_ascii_end().last());
+    last_bytes.filter(|byte| b".?!".contains(byte)).count()
 }
 
 /// Whether `bytes` begin with the line that separates the messages of a mailbox. Not every program

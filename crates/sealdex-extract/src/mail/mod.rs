@@ -22,8 +22,8 @@ use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::mail_syntax::{
-    Introduction, classify_leading_lines, find_headers, find_separators, has_content,
-    has_mail_headers, is_envelope, is_quoting_text, split_lines, strip_envelope,
+    Introduction, classify_cover, find_headers, find_separators, has_content, has_mail_headers,
+    is_envelope, is_quoting_text, split_lines, strip_envelope,
 };
 use super::output::{Output, format_label};
 use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
@@ -114,10 +114,10 @@ pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Re
     // The body of each message of a series would be a text with headers again.
     let messages = if output.is_guessed_message { Vec::new() } else { split_messages(&lines)? };
     if header_offset != Some(0) {
-        let leading = &text[..header_offset.unwrap_or(0)];
+        let (leading, headers) = text.split_at(header_offset.unwrap_or(0));
         let is_quotation = output.is_alternative
             || is_quoting_text(leading)
-            || messages.len() == 1 && decide_quotation(classify_leading_lines(leading), output);
+            || messages.len() == 1 && decide_quotation(classify_cover(leading, headers), output);
         output.read_nested("", |output| {
             if messages.len() > 1 && !is_quotation {
                 output.begin_member();
@@ -191,8 +191,8 @@ fn extract_series(messages: &[&[u8]], first_index: usize, output: &mut Output) {
 fn decide_quotation(introduction: Introduction, output: &mut Output) -> bool {
     if introduction == Introduction::Possible {
         output.add_syntax_warning(
-            "a message inside a memo or after a line that ends with a colon is read as a quotation, \
-             so its sender, recipients and date are indexed only as words",
+            "a message that a memo, a reply or a line that ends with a colon may quote is read as a \
+             quotation, so its sender, recipients and date are indexed only as words",
         );
     }
     introduction != Introduction::Absent

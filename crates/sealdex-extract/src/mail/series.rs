@@ -9,8 +9,8 @@ use super::headers;
 use crate::error::Result;
 use crate::mail_syntax::{
     Introduction, classify_introduction, classify_leading_lines, find_headers, find_separators,
-    get_header_name, has_mail_headers, has_party, has_sender, is_envelope, is_quoting_text,
-    split_lines, split_page_lines,
+    get_header_name, has_mail_headers, has_outlook_headers, has_party, has_sender, is_envelope,
+    is_quoting_text, split_lines, split_page_lines,
 };
 
 /// Returns the offset of the first envelope line, if it follows an empty line outside every MIME
@@ -28,8 +28,8 @@ pub(crate) fn find_second_message(bytes: &[u8]) -> Result<Option<(usize, bool)>>
     Ok(is_complete.then_some((offset, delimiter.is_some())))
 }
 
-/// Splits a digest or an export before each later block of stored headers with a sender, except
-/// inside MIME parts. The lines before the first block belong to the first message, unless they are
+/// Splits a digest or an export before each later block of stored headers with a sender, and of
+/// Outlook's at the top of a page, except inside MIME parts. The lines before the first block belong to the first message, unless they are
 /// a memo or a cover sheet with headers of its own.
 pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
     let mut messages = Vec::new();
@@ -41,7 +41,8 @@ pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
         }
         let length: usize = iter_header_lines(&bytes[offset..]).map(<[u8]>::len).sum();
         let block = &bytes[offset..offset + length];
-        if has_sender(block) && has_mail_headers(block, usize::MAX) {
+        let is_printed = ends_page(&bytes[..offset]) && has_outlook_headers(block);
+        if is_printed || has_sender(block) && has_mail_headers(block, usize::MAX) {
             if std::mem::replace(&mut has_message, true) || is_memo(&bytes[..offset]) {
                 messages.push(&bytes[start..offset]);
                 start = offset;
@@ -121,9 +122,12 @@ fn is_memo(text: &[u8]) -> bool {
 /// Whether `memo` may quote the message after it on the same page. A mere cover sheet has no sender,
 /// recipient or sentence.
 fn may_quote_message(memo: &[u8]) -> bool {
-    let (content, padding) = memo.split_at(memo.trim_ascii_end().len());
-    let ends_sentence = content.last().is_some_and(|last| b".?!".contains(last));
-    !padding.contains(&b'\x0c') && (has_party(memo) || ends_sentence || is_quoting_text(memo))
+    let ends_sentence = memo.trim_ascii_end().last().is_some_and(|last| b".?!".contains(last));
+    !ends_page(memo) && (has_party(memo) || ends_sentence || is_quoting_text(memo))
+}
+
+fn ends_page(text: &[u8]) -> bool {
+    text[text.trim_ascii_end().len()..].contains(&b'\x0c')
 }
 
 /// Returns how the `previous` message of a series introduces `message`. No message quotes a later one.
@@ -134,6 +138,14 @@ pub(super) fn classify_successor(previous: &[u8], message: &[u8]) -> Introductio
             introduction.max(Introduction::Possible)
         }
         Introduction::Possible if is_later() == Some(true) => Introduction::Absent,
+        // Outlook's quotation of an earlier message can also begin a page.
+        Introduction::Absent
+            if !has_mail_headers(message, usize::MAX)
+                && has_party(previous)
+                && is_later() != Some(true) =>
+        {
+            Introduction::Possible
+        }
         introduction => introduction,
     }
 }

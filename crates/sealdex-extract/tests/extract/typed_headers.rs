@@ -67,3 +67,31 @@ fn an_outlook_text_without_an_address_has_its_fields() {
     assert_eq!([fields.from, fields.to], [["Eve Moss"], ["Raj Patel"]]);
     assert_eq!(fields.dates.len(), 1);
 }
+
+#[test]
+fn an_outlook_text_below_a_cover_sheet_has_its_fields() {
+    let message = HEADERS.replace(" <eve@firm.example>", "") + "\nPlease sign.\n";
+    let expected = extract_bytes("a.txt", message.clone()).fields;
+    for cover in ["", "COVER SHEET\nBox 7\n", "Produced under seal.\n\x0c"] {
+        for name in ["a.txt", "a"] {
+            let extraction = extract_bytes(name, format!("{cover}{message}"));
+            assert_eq!(extraction.fields, expected, "{name} {cover:?}");
+        }
+    }
+    let reply = extract_bytes("a.txt", format!("Agreed.\n\n{message}"));
+    assert!(reply.fields.from.is_empty());
+    assert_warns(&reply, "read as a quotation");
+}
+
+#[test]
+fn an_outlook_text_on_a_new_page_has_its_fields_unless_it_may_be_quoted() {
+    let build_text = |date| {
+        let second = HEADERS.replace("Eve Moss", "Kim Lee").replace("Monday, June 2", date);
+        format!("{HEADERS}\nPlease sign.\n\x0c{second}\nAgreed.\n")
+    };
+    let later = extract_bytes("a.txt", build_text("Tuesday, June 3"));
+    assert_eq!((later.fields.from.len(), later.fields.dates.len()), (2, 2), "{later:?}");
+    let earlier = extract_bytes("a.txt", build_text("Sunday, June 1"));
+    assert_eq!(earlier.fields.from, ["Eve Moss <eve@firm.example>"]);
+    assert_warns(&earlier, "read as a quotation");
+}
