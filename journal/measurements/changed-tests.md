@@ -143,3 +143,5 @@ end with their process, which that test restarts. That cause is inferred from th
 | `lazy_ratios_save_a_quarter_of_the_writes_and_the_eager_ones_catch_up` | It expected a third, before leaves grew | None |
 | `test_stored_document_of_fewer_distinct_words_stays_near_a_lowered_memory_budget` | Now [expected to fail](../bugs/open/memory-budget-is-not-enforced.md) | None |
 | Three tests of `text_lists` on anchored positions and on prefixes without resident words | Those encodings are gone. One test requires equal reads for any resident set and labels, and checks the same answers | None |
+| `a_range_covers_finer_labels_unless_it_was_stored_earlier` | `1042-13` instead of `1042-01` is outside `1040..1050`, because [a range finds months](../bugs/fixed/queries/range-misses-month-label.md) | None |
+| `released_deletions_hold_after_the_upgrade` | After the restore of an unconverted backup, an older new file [needs `add FILE`](../bugs/fixed/drives/renamed-deleted-file-returns-after-upgrade.md) | None |

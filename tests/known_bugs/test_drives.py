@@ -89,13 +89,7 @@ def test_first_add_after_an_upgrade_keeps_the_prefix_of_ids(start_cluster, direc
     check_behavior(document_id == "drive/hr/new.txt", document_id)
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "deleted.txt",
-        pytest.param("renamed.txt", marks=known_bug("renamed-deleted-file-returns-after-upgrade")),
-    ],
-)
+@pytest.mark.parametrize("name", ["deleted.txt", "renamed.txt"])
 def test_deleted_file_that_is_edited_and_moved_during_an_upgrade_stays_deleted(
     start_cluster, directory, name
 ):
@@ -110,6 +104,23 @@ def test_deleted_file_that_is_edited_and_moved_during_an_upgrade_stays_deleted(
     assert cluster.search_ids("sabbatical") == {"drive/hr/new.txt"}, result.stderr
     revived_ids = cluster.search_ids("expunged")
     check_behavior(not revived_ids, revived_ids)
+    assert f"`sealdex add drive/hr/{name}` to store it" in result.stderr
+    cluster.try_cli("add", "drive", "--sync", cwd=directory)
+    assert not cluster.search_ids("expunged")
+
+
+@pytest.mark.parametrize("name", ["drive/hr/older.txt", "archive/older.txt"])
+def test_file_that_predates_an_upgrade_is_stored_unless_a_deleted_one_may_be_it(
+    start_cluster, directory, name
+):
+    path = create_file(directory / "older.txt", "sabbatical")
+    cluster, drive_name = start_upgraded_cluster(start_cluster, directory)
+    cluster.run_cli("drive", "attach", drive_name, "drive", cwd=directory)
+    (directory / name).parent.mkdir(exist_ok=True)
+    path.rename(directory / name)
+    # No deleted file has left `drive`, and the earlier release never added `archive`.
+    result = cluster.try_cli("add", name.partition("/")[0], "--sync", cwd=directory)
+    assert cluster.search_ids("sabbatical") == {name}, result.stderr
 
 
 @pytest.mark.usefixtures("walled_key")

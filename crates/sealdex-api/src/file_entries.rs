@@ -133,6 +133,9 @@ pub struct ListEntriesResponse {
 pub struct FindEntriesBody {
     pub files: Vec<FileQuery>,
     pub keys: Vec<EntryKey>,
+    /// Whether the reply has `unseen_deletions`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lists_unseen_deletions: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -160,6 +163,19 @@ pub struct FindEntriesResponse {
     /// Only for a caller without restrictions.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub deleted_names: Vec<DeletedName>,
+    /// Only on request, and for a caller without restrictions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unseen_deletions: Option<UnseenDeletions>,
+}
+
+/// The files of any directory whose documents were deleted under an earlier release, and whose bytes
+/// no later `sealdex add` has seen.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct UnseenDeletions {
+    /// The last 32 bits of the hash of each source.
+    pub source_hashes: Vec<u32>,
+    /// All of them were created before this many milliseconds since 1970.
+    pub max_birth_time: u64,
 }
 
 /// A deleted file of an earlier release, which did not record its birth time.

@@ -9,12 +9,12 @@ use sealdex_api::{
 };
 use sealdex_protocol::command::Task;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::adoption_state::Adoption;
 use super::view::{EntrySource, FileEntries, RecordedFile};
 use crate::cluster::{retry_operation, run_blocking};
-use crate::file_entry::{RowKind, StoredEntry, build_removal, decode_fingerprint, decode_value};
+use crate::file_entry::{StoredEntry, build_removal, decode_fingerprint};
 use crate::record::Record;
 use crate::snapshot::{Row, RowView};
 use crate::update::RecordCache;
@@ -24,26 +24,7 @@ use crate::{Client, Error, Result, StoredDocument};
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_ADOPTED_DOCUMENTS: usize = 2000;
 
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Adoption {
-    /// Whether the settings that hold the fingerprints of earlier releases have become rows.
-    pub has_fingerprint_rows: bool,
-    /// The documents of the catalog with this version have their entries.
-    pub catalog_version: Option<u64>,
-    /// Counts the additions of fingerprints and of restored entries, each of which needs a new pass over all documents.
-    pub generation: u64,
-}
-
 impl Adoption {
-    pub fn from_view(view: &RowView) -> Self {
-        let row = view.get_row(&RowKind::Adoption.build_key(&[]));
-        row.as_ref().map(decode_value).unwrap_or_default()
-    }
-
-    pub fn to_row(self) -> Row {
-        RowKind::Adoption.build_row(&[], &self)
-    }
-
     /// Whether `entries` cover the documents that were imported up to the catalog's `import_version`.
     fn is_complete(entries: &FileEntries, import_version: u64) -> bool {
         let adoption = Self::from_view(&entries.rows);

@@ -1,12 +1,14 @@
 //! The fingerprints that earlier releases kept in 256 settings. They become rows, and those that no
 //! document explains still record deletions and labels.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use sealdex_protocol::codec;
 use sealdex_protocol::state::StoredSetting;
 use sealdex_scheme::keys::Purpose;
 use sealdex_transport::Lane;
 
-use super::adoption::Adoption;
+use super::adoption_state::Adoption;
 use crate::cluster::retry_operation;
 use crate::file_entry::build_fingerprint_row;
 use crate::snapshot::{Row, RowView};
@@ -76,11 +78,15 @@ pub(super) fn list_fingerprint_rows(
     fingerprints: &[[u8; 16]],
     ends_conversion: bool,
 ) -> Vec<Row> {
-    let Adoption { has_fingerprint_rows, generation, .. } = Adoption::from_view(view);
+    let Adoption { has_fingerprint_rows, generation, fingerprint_time, .. } =
+        Adoption::from_view(view);
+    let now =
+        || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
     let adoption = Adoption {
         has_fingerprint_rows: has_fingerprint_rows || ends_conversion,
         catalog_version: None,
         generation: generation + 1,
+        fingerprint_time: if fingerprints.is_empty() { fingerprint_time } else { now() },
     };
     let halves = fingerprints.iter().map(|&bytes| u128::from_be_bytes(bytes));
     let rows = halves.map(|bits| build_fingerprint_row([(bits >> 64) as u64, bits as u64]));

@@ -4,6 +4,7 @@
 //! other delete touches it. So an entry without its document records that someone deleted that.
 
 mod adoption;
+mod adoption_state;
 mod changes;
 mod fingerprints;
 mod registry;

@@ -2,7 +2,8 @@
 
 use sealdex_api::{Drive, FileEntry};
 
-use super::adoption::{Adoption, list_attachment_rows};
+use super::adoption::list_attachment_rows;
+use super::adoption_state::Adoption;
 use super::fingerprints::{MAX_WRITTEN_FINGERPRINTS, list_fingerprint_rows};
 use super::registry::build_drive_row;
 use super::view::{FileEntries, RecordedFile};

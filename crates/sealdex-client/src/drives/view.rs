@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use sealdex_api::{Drive, EntryKey, FileEntry};
+use foldhash::{HashMap, HashSet};
+use sealdex_api::{Drive, EntryKey, FileEntry, UnseenDeletions};
 use sealdex_scheme::keys::DocumentHash;
 use serde::{Deserialize, Serialize};
 
+use super::adoption_state::Adoption;
 use crate::cluster::{Cluster, run_concurrently};
 use crate::file_entry::{
     EntryAttribute, RowKind, StoredEntry, decode_fingerprint, decode_value, digest_member_path,
@@ -119,6 +120,26 @@ impl FileEntries {
         let start = after.map(|last| [kind.build_key(&last), vec![0]].concat()).unwrap_or_default();
         let rows = self.rows.iter_range(kind.build_key(&[]), &start);
         rows.map(|row| *row.key.last_chunk().expect("a fingerprint has 16 bytes"))
+    }
+
+    /// Returns the deletions of earlier releases whose bytes have no entry without a document.
+    pub fn list_unseen_deletions(&self) -> UnseenDeletions {
+        let iter_halves = || {
+            let rows = self.rows.iter_range(RowKind::Fingerprint.build_key(&[]), &[]);
+            rows.map(|row| decode_fingerprint(&row))
+        };
+        // Only the version of a deleted file has its source at the end of another fingerprint.
+        let origins = HashSet::from_iter(iter_halves().map(|[_, origin]| origin as u32));
+        let unseen = iter_halves().filter(|&[source, content]| {
+            origins.contains(&(source as u32))
+                && self
+                    .iter_matches(EntryAttribute::Content(content))
+                    .all(|file| file.entry.has_document)
+        });
+        UnseenDeletions {
+            source_hashes: unseen.map(|[source, _]| source as u32).collect(),
+            max_birth_time: Adoption::from_view(&self.rows).fingerprint_time,
+        }
     }
 
     /// Iterates over the drives in the order of their names.

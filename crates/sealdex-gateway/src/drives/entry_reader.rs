@@ -105,10 +105,16 @@ impl EntryReader {
         let inspection = self.shared.inspect_evidence(move |evidence| {
             let files = body.files.iter().filter(|_| !is_restricted);
             let names = files.flat_map(|file| evidence.list_deleted_names(&file.source)).collect();
-            (evidence.find_related(&body.files, &body.keys), names)
+            let lists_deletions = body.lists_unseen_deletions && !is_restricted;
+            let deletions = lists_deletions.then(|| evidence.entries.list_unseen_deletions());
+            (evidence.find_related(&body.files, &body.keys), names, deletions)
         });
-        let (files, deleted_names) = inspection.await?;
-        let mut response = FindEntriesResponse { deleted_names, ..FindEntriesResponse::default() };
+        let (files, deleted_names, unseen_deletions) = inspection.await?;
+        let mut response = FindEntriesResponse {
+            deleted_names,
+            unseen_deletions,
+            ..FindEntriesResponse::default()
+        };
         for ResolvedEntry { entry, document } in self.resolve_files(files).await? {
             if document.is_some() || self.restriction.is_empty() {
                 let keywords = document.as_ref().map_or(&[][..], |document| &document.keywords);

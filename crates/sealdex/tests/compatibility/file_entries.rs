@@ -70,6 +70,9 @@ fn released_deletions_hold_after_the_upgrade() {
     attach_released_drive(&fixture);
     let search_ids = synchronize_drive(&fixture);
     assert_eq!(search_ids("whose document was deleted"), [""; 0]);
+    // This file is older than the restore, so it may be an edited version of the one that has moved.
+    assert_eq!(search_ids("whose file was removed"), [""; 0]);
+    fixture.run_command(&["add", "drive/returned.txt"]);
     assert_eq!(search_ids("whose file was removed"), ["drive/returned.txt"]);
 }
 

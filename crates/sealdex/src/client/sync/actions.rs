@@ -222,10 +222,10 @@ impl<'a> ActionChooser<'a> {
         let versions = self.relations.list_former_versions(changed, policy.has_rule).into_iter();
         let versions = versions.map(|(entry, _)| entry).filter(|entry| entry.is_tombstone());
         let versions = Vec::from_iter(at_path.into_iter().chain(versions));
-        let has_deleted_name = own_document.is_none()
-            && evidence.sources_with_deleted_names.contains(&file.source)
+        let may_be_released_version = own_document.is_none()
+            && evidence.possible_versions.contains(&file.source)
             && equal_entries.clone().all(|entry| entry.document.is_none());
-        (has_deleted_name || !versions.is_empty()).then(|| refuse_version(file, &versions))
+        (may_be_released_version || !versions.is_empty()).then(|| refuse_version(file, &versions))
     }
 
     /// Returns a protected one of `labels` that none of `entries` has.

@@ -1,6 +1,7 @@
 //! The changed files, and every entry that bears on them.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
@@ -75,9 +76,8 @@ pub(super) struct Evidence {
     pub entries: Vec<KnownEntry>,
     /// The documents with the IDs of `files`.
     pub documents: HashMap<String, EntryDocument>,
-    /// The sources of the `files` with the name of a file that has not been seen since an earlier
-    /// release deleted its document.
-    pub sources_with_deleted_names: HashSet<String>,
+    /// See [`list_possible_versions`].
+    pub possible_versions: HashSet<String>,
     pub entries_by_id: HashMap<String, usize>,
     entries_by_path: HashMap<PathDigest, Vec<usize>>,
 }
@@ -139,8 +139,10 @@ impl Evidence {
                 is_listed,
             });
         }
-        let sources_with_deleted_names = select_unseen_names(session, deleted_names, &entries);
-        Ok(Self { documents, sources_with_deleted_names, ..Self::new(files, entries) })
+        let evidence = Self::new(files, entries);
+        let possible_versions =
+            list_possible_versions(session, differences, &evidence, deleted_names).await?;
+        Ok(Self { documents, possible_versions, ..evidence })
     }
 
     pub fn new(files: Vec<LocalFile>, entries: Vec<KnownEntry>) -> Self {
@@ -208,21 +210,62 @@ fn is_alias(file: &LocalFile, document: &EntryDocument) -> bool {
     directory.is_some_and(|directory| file.directory.aliases.iter().any(|alias| alias == directory))
 }
 
-/// Returns the sources of those `names` whose deleted files are not at their paths. The first
-/// synchronization of a name's directory gives its file an entry or finds it gone, which ends this.
-fn select_unseen_names(
-    session: &Session,
+/// Returns the sources of the new files that may be edited versions of files whose documents an earlier
+/// release deleted, and that are not at their paths. That release recorded no birth time, so these are
+/// the files with one of their `names`, and those that are older than the upgrade.
+async fn list_possible_versions(
+    session: &Session<'_>,
+    differences: &Differences,
+    evidence: &Evidence,
     mut names: Vec<DeletedName>,
-    entries: &[KnownEntry],
-) -> HashSet<String> {
-    let present = entries.iter().filter(|entry| entry.presence == Presence::Present);
+) -> Result<HashSet<String>> {
+    let present = evidence.entries.iter().filter(|entry| entry.presence == Presence::Present);
     let present_hashes: HashSet<_> = present.map(|entry| entry.key.id_hash as u32).collect();
+    // The first synchronization gives a deleted file an entry or finds it gone.
+    let is_unsynchronized = |source: &str| {
+        iter_source_directories(source)
+            .all(|directory| session.registry.get_sync_count(directory) == 0)
+    };
     names.retain(|name| {
-        !present_hashes.contains(&name.source_hash)
-            && iter_source_directories(&name.directory)
-                .all(|directory| session.registry.get_sync_count(directory) == 0)
+        !present_hashes.contains(&name.source_hash) && is_unsynchronized(&name.directory)
     });
-    names.into_iter().map(|name| name.source).collect()
+    let mut sources = HashSet::from_iter(names.into_iter().map(|name| name.source));
+
+    let files = evidence.files.iter().map(|changed| &changed.file);
+    let (new_files, known_files): (Vec<_>, Vec<_>) = files
+        .filter(|file| file.state.birth_time != 0 && is_unsynchronized(&file.source))
+        .partition(|file| evidence.iter_path_entries(file).next().is_none());
+    // A directory that the earlier release has not added has none of its files.
+    let upgraded_trees = Vec::from_iter(differences.trees.iter().filter(|tree| {
+        known_files.iter().any(|file| {
+            file.path_digest.starts_with(&tree.path_digest)
+                && evidence.iter_path_entries(file).any(|(_, entry)| entry.state.birth_time == 0)
+        })
+    }));
+    let candidates = Vec::from_iter(new_files.into_iter().filter(|file| {
+        upgraded_trees.iter().any(|tree| file.path_digest.starts_with(&tree.path_digest))
+    }));
+    if !candidates.is_empty() {
+        let body = FindEntriesBody { lists_unseen_deletions: true, ..Default::default() };
+        let deletions =
+            find_entries(session.gateway, &body).await?.unseen_deletions.unwrap_or_default();
+        if deletions.source_hashes.iter().any(|hash| !present_hashes.contains(hash)) {
+            let max_time = UNIX_EPOCH + Duration::from_millis(deletions.max_birth_time);
+            let is_newer = |file: &LocalFile| {
+                file.path
+                    .metadata()
+                    .and_then(|metadata| metadata.created())
+                    .is_ok_and(|time| time > max_time)
+            };
+            sources.extend(
+                candidates
+                    .into_iter()
+                    .filter(|file| !is_newer(file))
+                    .map(|file| file.source.clone()),
+            );
+        }
+    }
+    Ok(sources)
 }
 
 async fn fetch_entries(
@@ -241,13 +284,13 @@ async fn fetch_entries(
             let ids = [&file.id].into_iter().chain(&session.options.moved_from);
             ids.map(|id| build_query(file, id))
         });
-        FindEntriesBody { files: queries.collect(), keys: Vec::new() }
+        FindEntriesBody { files: queries.collect(), ..Default::default() }
     });
     let sample_keys = differences.sibling_labels.values().filter_map(SiblingLabels::get_sample_key);
     let keys = Vec::from_iter(differences.missing_keys.iter().chain(sample_keys).cloned());
     let key_requests = keys.chunks(MAX_REQUEST_ITEMS);
     let key_requests =
-        key_requests.map(|keys| FindEntriesBody { files: Vec::new(), keys: keys.into() });
+        key_requests.map(|keys| FindEntriesBody { keys: keys.into(), ..Default::default() });
     let send_request = async |body: FindEntriesBody| find_entries(session.gateway, &body).await;
     let requests = futures::stream::iter(file_requests.chain(key_requests));
     let mut replies = requests.map(send_request).buffered(MAX_CONCURRENT_REQUESTS);

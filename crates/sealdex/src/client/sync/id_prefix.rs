@@ -28,7 +28,7 @@ pub(super) async fn choose_id_prefix(
         return Ok(spelling);
     }
     let entries =
-        find_entries(gateway, &FindEntriesBody { files: Vec::new(), keys }).await?.entries;
+        find_entries(gateway, &FindEntriesBody { keys, ..Default::default() }).await?.entries;
     let prefixes = entries.iter().filter_map(|found| {
         let document = found.document.as_ref()?;
         document.id.strip_suffix(document.source.as_ref()?.strip_prefix(source)?)

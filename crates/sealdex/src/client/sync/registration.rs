@@ -140,7 +140,7 @@ async fn check_former_location(
     let queries = ids.filter(|id| id.len() <= MAX_ID_BYTES).take(MAX_ENTRY_OPERATIONS).map(|id| {
         FileQuery { source: position.source.clone(), id, sha256: "0".repeat(64), birth_time: 0 }
     });
-    let body = FindEntriesBody { files: queries.collect(), keys: Vec::new() };
+    let body = FindEntriesBody { files: queries.collect(), ..Default::default() };
     for EntryDocument { id, source, sha256, .. } in
         find_entries(registry.gateway, &body).await?.documents
     {

@@ -38,7 +38,7 @@ pub(super) async fn find_surrounding_labels(
         new_directory = Some((source, path));
     }
     let Some((source, path)) = new_directory else { return Ok(Vec::new()) };
-    let body = FindEntriesBody { files: sample_files(source, path), keys: Vec::new() };
+    let body = FindEntriesBody { files: sample_files(source, path), ..Default::default() };
     let entries = find_entries(registry.gateway, &body).await?.entries;
     let is_sampled = |sha256: &String| body.files.iter().any(|file| file.sha256 == *sha256);
     let originals = entries.into_iter().filter(|found| {

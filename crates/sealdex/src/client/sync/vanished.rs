@@ -161,7 +161,7 @@ async fn retain_finished_moves(
             let EntryDocument { id, source, sha256, .. } = vanished.document.clone();
             Some(FileQuery { source: source?, id, sha256: sha256?, birth_time: 0 })
         });
-        let body = FindEntriesBody { files: queries.collect(), keys: Vec::new() };
+        let body = FindEntriesBody { files: queries.collect(), ..Default::default() };
         let entries = find_entries(session.gateway, &body).await?.entries;
         for VanishedDocument { document, unmoved_labels, .. } in chunk {
             let reason = entries.iter().find_map(|found| {
