@@ -157,12 +157,13 @@ def test_import_continues_while_disks_are_replaced_one_at_a_time(cluster):
     check_behavior(response.status_code == 200, response.text)
 
 
-@pytest.mark.parametrize(
-    "writer", ["walled", pytest.param("other", marks=known_bug("import-retry-omits-walled-line"))]
-)
+@pytest.mark.parametrize("writer", ["walled", "other"])
 def test_retry_stores_a_line_that_a_concurrent_put_could_not_replace(cluster, walled_key, writer):
     api_key = walled_key if writer == "walled" else cluster.create_api_key(writer, "--scope=write")
-    line = encode_lines([{"id": "memo", "keywords": ["client:acme"], "text": "final"}])
+    labels_by_id = {"memo": ["client:acme"], "walled": ["client:acme", "old"], "open": ["old"]}
+    line = encode_lines(
+        [{"id": name, "keywords": labels, "text": "final"} for name, labels in labels_by_id.items()]
+    )
     headers = {"Idempotency-Key": "import-1"}
 
     def generate_content():
@@ -173,7 +174,12 @@ def test_retry_stores_a_line_that_a_concurrent_put_could_not_replace(cluster, wa
     assert cluster.get_status_code("POST", "/v1/import", generate_content(), headers=headers) == 0
     cluster.wait_until_ready()
     cluster.put_document("memo", "draft", api_key=api_key)
+    if writer == "other":
+        # These puts could have replaced their lines, so the retry keeps them.
+        cluster.put_document("walled", "kept", ["client:acme", "new"], api_key=api_key)
+        cluster.put_document("open", "kept", ["client:acme"], api_key=api_key)
     cluster.request_json("POST", "/v1/import", line, headers=headers)
+    assert cluster.search_ids("kept") == ({"walled", "open"} if writer == "other" else set())
     labels = cluster.get_labels("memo")
     check_behavior(labels == ["client:acme"], labels)
     assert cluster.get_status_code("PUT", "/v1/documents/memo", {"text": "draft"}, api_key) == 403

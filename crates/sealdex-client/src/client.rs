@@ -21,7 +21,7 @@ use crate::search::Searcher;
 use crate::settings::{Setting, get_setting};
 use crate::snapshot::Snapshots;
 use crate::update::{ContendedDocuments, TailReserve, Uploader};
-use crate::{ClientConfig, IndexerConfig, Result};
+use crate::{ClientConfig, IndexerConfig, Result, WallLabels};
 
 /// What a long-running client adds to its [`ClientConfig`].
 #[derive(Clone)]
@@ -46,6 +46,7 @@ pub(crate) struct Components {
     pub uploader: Uploader,
     pub pack_reader: PackReader,
     pub holds: HoldCache,
+    pub wall_labels: parking_lot::Mutex<WallLabels>,
     pub container_backlog: BacklogCache,
     pub contended_documents: ContendedDocuments,
     pub tail_reserve: TailReserve,
@@ -137,6 +138,7 @@ impl Client {
         let client = Self(Arc::new(Components {
             searcher: Searcher::start(snapshots.clone()),
             holds: HoldCache::default(),
+            wall_labels: Default::default(),
             container_backlog: BacklogCache::default(),
             contended_documents: ContendedDocuments::default(),
             tail_reserve: TailReserve::default(),
@@ -150,6 +152,12 @@ impl Client {
         }));
         client.start_relocation();
         Ok(client)
+    }
+
+    /// Sets the labels that the cluster's walls deny. Without them, the retry of an import replaces
+    /// each later put that was checked against such labels.
+    pub fn set_wall_labels(&self, labels: &WallLabels) {
+        *self.0.wall_labels.lock() = labels.clone();
     }
 
     /// Returns the budget to which callers charge the memory of their requests.

@@ -1,8 +1,8 @@
 //! Keeps a job from undoing the deletes that followed its start, and its retry also the puts.
 //!
 //! Omitting a document orders its import just before the write. That is linearizable only if the
-//! write would also have replaced the imported version: no hold covered that version then, and a
-//! write that depended on the stored version found an equal one.
+//! write would also have replaced the imported version: no hold covered that version then, and it
+//! satisfies the write's [`Precondition`].
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -19,8 +19,8 @@ use crate::attempt::spawn_periodically;
 use crate::cluster::POLL_INTERVAL;
 use crate::holds::{HoldCache, HoldTable};
 use crate::record::{Record, VersionId};
-use crate::snapshot::{Snapshots, load_updates};
-use crate::{Error, Result};
+use crate::snapshot::{Precondition, Snapshots, load_updates};
+use crate::{Error, Result, WallLabels};
 
 /// The versions in the input of those records to which the import has added labels.
 pub(crate) type LineVersions = HashMap<DocumentHash, VersionId>;
@@ -28,17 +28,26 @@ pub(crate) type LineVersions = HashMap<DocumentHash, VersionId>;
 /// What decides which versions of a document a write would have replaced.
 #[derive(Clone)]
 struct LoggedWrite {
-    /// See [`replaced_version`](crate::snapshot::LoggedOperation::replaced_version).
-    version: Option<VersionId>,
+    precondition: Precondition,
     /// The holds at its index, if this attempt has seen them.
     holds: Option<Arc<HoldTable>>,
 }
 
 impl LoggedWrite {
-    fn replaces_record(&self, record: &Record, line_version: Option<&VersionId>) -> bool {
-        self.version.is_none_or(|version| {
-            Some(&version) == line_version || version == record.compute_version_id()
-        }) && self.holds.iter().all(|holds| holds.check_replacement(record, None).is_ok())
+    fn replaces_record(
+        &self,
+        record: &Record,
+        line_version: Option<&VersionId>,
+        walls: &WallLabels,
+    ) -> bool {
+        let is_satisfied = match self.precondition {
+            Precondition::None => true,
+            Precondition::Version(version) => {
+                Some(&version) == line_version || version == record.compute_version_id()
+            }
+            Precondition::Walls(digest) => walls.allows_logged_put(digest, record),
+        };
+        is_satisfied && self.holds.iter().all(|holds| holds.check_replacement(record, None).is_ok())
     }
 }
 
@@ -53,6 +62,7 @@ pub(crate) struct ConcurrentWrites {
     /// those of `earlier`.
     writes: Mutex<HashMap<DocumentHash, Vec<LoggedWrite>>>,
     holds: HoldCache,
+    walls: WallLabels,
     _reader: OnceLock<Arc<AbortOnDropHandle<()>>>,
 }
 
@@ -63,10 +73,19 @@ impl ConcurrentWrites {
         backlog: Arc<parking_lot::Mutex<Backlog>>,
         start_index: u64,
         earlier: Option<EarlierWrites>,
+        walls: WallLabels,
     ) -> Arc<Self> {
         let (writes, holds, _reader) = Default::default();
-        let tracker =
-            Arc::new(Self { snapshots, backlog, start_index, earlier, writes, holds, _reader });
+        let tracker = Arc::new(Self {
+            snapshots,
+            backlog,
+            start_index,
+            earlier,
+            writes,
+            holds,
+            walls,
+            _reader,
+        });
         let polled = Arc::downgrade(&tracker);
         // Servers remove the object of a large update soon after its seal.
         _ = tracker._reader.set(spawn_periodically(POLL_INTERVAL, move || {
@@ -121,7 +140,7 @@ impl ConcurrentWrites {
                 let listed = writes.entry(hash).or_insert_with(|| self.list_earlier_writes(hash));
                 listed.reserve_exact(usize::from(listed.is_empty()));
                 listed.push(LoggedWrite {
-                    version: operation.replaced_version,
+                    precondition: operation.precondition,
                     holds: holds.clone(),
                 });
             }
@@ -131,13 +150,14 @@ impl ConcurrentWrites {
     }
 
     fn list_earlier_writes(&self, hash: DocumentHash) -> Vec<LoggedWrite> {
-        let versions = self.earlier.iter().flat_map(|earlier| earlier.iter_replaced_versions(hash));
-        versions.map(|version| LoggedWrite { version, holds: None }).collect()
+        let preconditions =
+            self.earlier.iter().flat_map(|earlier| earlier.iter_preconditions(hash));
+        preconditions.map(|precondition| LoggedWrite { precondition, holds: None }).collect()
     }
 
-    /// Whether a write that preceded this attempt depended on a version of the document with `hash`.
+    /// Whether a write that preceded this attempt had a precondition on the document with `hash`.
     pub fn has_earlier_conditional_write(&self, hash: DocumentHash) -> bool {
-        self.list_earlier_writes(hash).iter().any(|write| write.version.is_some())
+        self.list_earlier_writes(hash).iter().any(|write| write.precondition != Precondition::None)
     }
 
     /// Returns the ascending hashes of those documents whose last one of `records` a write in the
@@ -157,7 +177,9 @@ impl ConcurrentWrites {
             BTreeMap::from_iter(written.filter(|(_, (_, listed))| !listed.is_empty()));
         let mut replaced = Vec::new();
         for (hash, (record, listed)) in last_records {
-            if listed.iter().any(|write| write.replaces_record(record, line_versions.get(&hash)))
+            if listed
+                .iter()
+                .any(|write| write.replaces_record(record, line_versions.get(&hash), &self.walls))
                 && holds.check_replacement(record, None).is_ok()
             {
                 replaced.push(hash);
@@ -174,7 +196,7 @@ impl ConcurrentWrites {
         self.snapshots.retry_read(|| self.read_backlog()).await?;
         let writes = self.writes.lock().await;
         hashes.retain(|hash| match writes.get(hash) {
-            Some(listed) => listed.iter().all(|write| write.version.is_some()),
+            Some(listed) => listed.iter().all(|write| write.precondition.is_version()),
             None => !self.earlier.iter().any(|earlier| earlier.has_unconditional_write(*hash)),
         });
         Ok(())

@@ -11,8 +11,8 @@ use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Cluster, ObjectWriter, Payload, run_blocking, run_concurrently};
-use crate::record::VersionId;
-use crate::snapshot::LoggedUpdate;
+use crate::restriction::WallDigest;
+use crate::snapshot::{LoggedUpdate, Precondition};
 use crate::{Error, Result};
 
 const MAX_INLINE_BYTES: usize = 512;
@@ -24,9 +24,24 @@ struct SealedWrite {
     hash: [u8; 16],
     /// 0 for padding.
     index: [u8; 8],
-    /// Whether the write depended on the stored version, which was then `replaced_version`.
-    is_conditional: bool,
-    replaced_version: VersionId,
+    /// The variant of its [`Precondition`], and that variant's value.
+    precondition: (u8, [u8; 16]),
+}
+
+fn encode_precondition(precondition: Precondition) -> (u8, [u8; 16]) {
+    match precondition {
+        Precondition::None => (0, [0; 16]),
+        Precondition::Version(version) => (1, version),
+        Precondition::Walls(WallDigest(bytes)) => (2, bytes),
+    }
+}
+
+fn decode_precondition(encoded: (u8, [u8; 16])) -> Precondition {
+    match encoded {
+        (0, _) => Precondition::None,
+        (1, version) => Precondition::Version(version),
+        (_, bytes) => Precondition::Walls(WallDigest(bytes)),
+    }
 }
 
 /// Stores what the `updates` of the seal with `session` wrote, if an open job tracks that. A seal
@@ -43,7 +58,7 @@ pub(crate) async fn record_sealed_writes(
     for (index, update) in updates.iter().filter(|(index, _)| *index > job.0) {
         for operation in update.operations.iter().filter(|operation| !operation.is_imported) {
             let hash = operation.get_hash().0.to_be_bytes();
-            last_indexes.insert((hash, operation.replaced_version), *index);
+            last_indexes.insert((hash, operation.precondition), *index);
             write_count += 1;
         }
     }
@@ -51,11 +66,10 @@ pub(crate) async fn record_sealed_writes(
         return Ok(());
     }
     let mut documents =
-        Vec::from_iter(last_indexes.into_iter().map(|((hash, version), index)| SealedWrite {
+        Vec::from_iter(last_indexes.into_iter().map(|((hash, precondition), index)| SealedWrite {
             hash,
             index: index.to_le_bytes(),
-            is_conditional: version.is_some(),
-            replaced_version: version.unwrap_or_default(),
+            precondition: encode_precondition(precondition),
         }));
     let entry_bytes = size_of::<SealedWrite>();
     // The number of distinct documents would show the servers that some were written twice.
@@ -74,9 +88,9 @@ pub(crate) async fn record_sealed_writes(
     Ok(cluster.propose_command(command).await?.map(drop)?)
 }
 
-/// The sealed writes since a job began: the hash of each document, and the version that the write
-/// depended on, if any. They are in ascending order.
-pub(super) struct EarlierWrites(Vec<([u8; 16], Option<VersionId>)>);
+/// The sealed writes since a job began: the hash of each document, and the write's
+/// precondition. They are in ascending order.
+pub(super) struct EarlierWrites(Vec<([u8; 16], Precondition)>);
 
 impl EarlierWrites {
     /// Fails with [`Error::JobEnded`] if a limit has dropped some of them.
@@ -96,11 +110,7 @@ impl EarlierWrites {
                 .into_iter()
                 .flatten()
                 .filter(|write| u64::from_le_bytes(write.index) > job.0);
-            writes.extend(
-                later.map(|write| {
-                    (write.hash, write.is_conditional.then_some(write.replaced_version))
-                }),
-            );
+            writes.extend(later.map(|write| (write.hash, decode_precondition(write.precondition))));
         }
         run_blocking(64 * writes.len(), move || {
             writes.sort_unstable();
@@ -110,18 +120,18 @@ impl EarlierWrites {
         .await
     }
 
-    /// Iterates over the versions that the writes of the document with `hash` depended on.
-    pub fn iter_replaced_versions(
-        &self,
-        hash: DocumentHash,
-    ) -> impl Iterator<Item = Option<VersionId>> {
+    /// Iterates over the preconditions of the writes of the document with `hash`.
+    pub fn iter_preconditions(&self, hash: DocumentHash) -> impl Iterator<Item = Precondition> {
         let hash = hash.0.to_be_bytes();
         let later = &self.0[self.0.partition_point(|(other, _)| *other < hash)..];
-        later.iter().take_while(move |(other, _)| *other == hash).map(|(_, version)| *version)
+        later
+            .iter()
+            .take_while(move |(other, _)| *other == hash)
+            .map(|(_, precondition)| *precondition)
     }
 
     /// Whether a put or a delete of the document with `hash` did not depend on its stored version.
     pub fn has_unconditional_write(&self, hash: DocumentHash) -> bool {
-        self.iter_replaced_versions(hash).any(|version| version.is_none())
+        self.iter_preconditions(hash).any(|precondition| !precondition.is_version())
     }
 }

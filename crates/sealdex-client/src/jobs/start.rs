@@ -75,7 +75,13 @@ impl Client {
             earlier = Some(retry_operation(|| EarlierWrites::load(cluster, id)).await?);
         }
         let writes = (kind.is_import() || earlier.is_some()).then(|| {
-            ConcurrentWrites::start(self.0.snapshots.clone(), backlog, session.id.0, earlier)
+            ConcurrentWrites::start(
+                self.0.snapshots.clone(),
+                backlog,
+                session.id.0,
+                earlier,
+                self.0.wall_labels.lock().clone(),
+            )
         });
         Ok(Job { client: self.clone(), id, attempt, session, is_resumed, writes })
     }

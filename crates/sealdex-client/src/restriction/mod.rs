@@ -19,6 +19,7 @@ use sealdex_text::term::is_range_term;
 use self::keyword_set::build_walls;
 pub(crate) use self::keyword_set::list_denials;
 pub use self::keyword_set::{KeywordSet, SharedSets};
+pub(crate) use self::wall_labels::WallDigest;
 pub use self::wall_labels::WallLabels;
 use self::wall_labels::is_certain;
 use crate::formula::{Condition, Wall, convert_query};
@@ -185,7 +186,7 @@ impl Restriction {
         restriction
     }
 
-    fn get_protected_labels(&self) -> Option<&WallLabels> {
+    pub(crate) fn get_protected_labels(&self) -> Option<&WallLabels> {
         self.0.as_ref()?.protected_labels.as_ref()
     }
 

@@ -1,6 +1,8 @@
 //! The labels that walls deny, which only an admin may remove from a document.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
@@ -11,6 +13,7 @@ use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
 use sealdex_text::query::Query;
 use sealdex_text::{LabelSelection, list_covering_terms, list_deniable_labels};
+use serde::{Deserialize, Serialize};
 
 use super::keyword_set::KeywordSet;
 use crate::formula::{Condition, convert_query, retain_possible};
@@ -27,6 +30,26 @@ struct LabelCounts {
     terms: OnceLock<Vec<Terms>>,
     /// For each wall with one, the result of [`build_compound_query`].
     compound_queries: Vec<Query>,
+    /// A hash of the keys of `counts` and of `compound_queries`.
+    table_hash: OnceLock<u64>,
+}
+
+/// A hash of the walls that a put was checked against, followed by one of those that cover it.
+///
+/// Another release may compute other hashes, which only counts as a change of the walls.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct WallDigest(pub [u8; 16]);
+
+/// Hashes the set of `labels` and the set of `queries`, whatever their order.
+fn hash_walls<'a>(
+    labels: impl Iterator<Item = impl AsRef<str>>,
+    queries: impl Iterator<Item = &'a Query>,
+) -> u64 {
+    fn hash_value(value: impl Hash) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+    }
+    let hashes = labels.map(|label| hash_value(label.as_ref())).chain(queries.map(hash_value));
+    hash_value(BTreeSet::from_iter(hashes))
 }
 
 impl WallLabels {
@@ -34,11 +57,28 @@ impl WallLabels {
         let terms = selection.terms.iter().flat_map(|label| list_covering_terms(label));
         let counts = terms.map(|term| (term.into(), 1)).collect();
         let compound_queries = selection.periods.iter().cloned().map(Query::from_period).collect();
-        Self(Arc::new(RwLock::new(LabelCounts {
-            counts,
-            terms: OnceLock::new(),
-            compound_queries,
-        })))
+        Self(Arc::new(RwLock::new(LabelCounts { counts, compound_queries, ..Default::default() })))
+    }
+
+    /// Returns the digest of a put of `record`, or of one that no wall covers.
+    pub(crate) fn compute_digest(&self, record: Option<&Record>) -> WallDigest {
+        let LabelCounts { counts, compound_queries: queries, table_hash, .. } = &*self.0.read();
+        let table_hash = *table_hash.get_or_init(|| hash_walls(counts.keys(), queries.iter()));
+        let coverage_hash = hash_walls(
+            record
+                .into_iter()
+                .flat_map(iter_label_meanings)
+                .filter(|meaning| counts.contains_key(meaning)),
+            queries.iter().filter(|query| record.is_some_and(|record| record.is_covered_by(query))),
+        );
+        WallDigest((u128::from(table_hash) << 64 | u128::from(coverage_hash)).to_be_bytes())
+    }
+
+    /// Whether the put with `digest` would certainly have been allowed to replace `old`: the walls are
+    /// unchanged, and they cover `old` either exactly like that put or not at all.
+    pub(crate) fn allows_logged_put(&self, digest: WallDigest, old: &Record) -> bool {
+        let own = self.compute_digest(Some(old));
+        own == digest || own.0[..8] == digest.0[..8] && own == self.compute_digest(None)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -77,8 +117,9 @@ impl WallLabels {
 
     /// Replaces the keywords of one wall atomically. `None` stands for an absent wall.
     pub fn replace_wall(&self, old: Option<&KeywordSet>, new: Option<&KeywordSet>) {
-        let LabelCounts { counts, terms, compound_queries } = &mut *self.0.write();
+        let LabelCounts { counts, terms, compound_queries, table_hash } = &mut *self.0.write();
         terms.take();
+        table_hash.take();
         compound_queries.extend(new.and_then(build_compound_query));
         if let Some(removed) = old.and_then(build_compound_query)
             && let Some(index) = compound_queries.iter().position(|query| *query == removed)
@@ -105,7 +146,7 @@ impl WallLabels {
         old: &OrdinalSet,
         new: &Record,
     ) -> bool {
-        let LabelCounts { counts, terms, compound_queries } = &*self.0.read();
+        let LabelCounts { counts, terms, compound_queries, .. } = &*self.0.read();
         let convert_label = |label: &String| Terms::from_keyword(keys, label.as_bytes());
         let terms = terms.get_or_init(|| Terms::group_by_field(counts.keys().map(convert_label)));
         let kept = iter_label_meanings(new).filter(|label| counts.contains_key(&**label));

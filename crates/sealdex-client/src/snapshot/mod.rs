@@ -60,7 +60,9 @@ use table_store::TableStore;
 pub(crate) use tail_texts::{TailText, TailTexts};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use update_loader::load_updates;
-pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedRule, LoggedUpdate, list_rows};
+pub(crate) use updates::{
+    LatestVersions, LoggedOperation, LoggedRule, LoggedUpdate, Precondition, list_rows,
+};
 
 use crate::Result;
 use crate::cluster::{Cluster, POLL_INTERVAL};

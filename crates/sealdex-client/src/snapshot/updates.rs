@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::row_table::{Row, RowVersion, hash_row_key};
 use crate::record::{Record, VersionId};
+use crate::restriction::WallDigest;
 
 /// The operations of one batch.
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,13 +53,30 @@ pub(crate) struct LoggedOperation {
     superseded: (RunId, [u8; 4]),
     /// `None` for a delete.
     pub record: Option<Record>,
-    /// Set if the operation depends on the stored version. All zeros if it read none.
-    pub replaced_version: Option<VersionId>,
+    pub precondition: Precondition,
     /// Whether it is a put of an import in batches. Like a bulk import, that overrides no job's line.
     pub is_imported: bool,
     /// Set for the write of a row. To documents it is the delete of a hash that none of them has, so
     /// guards cover it like any other write.
     pub row: Option<Box<Row>>,
+}
+
+/// Which stored versions an operation would have replaced, apart from holds.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Precondition {
+    /// Any.
+    #[default]
+    None,
+    /// The one that it read. All zeros if it read none.
+    Version(VersionId),
+    /// Those that this put takes out of no wall.
+    Walls(WallDigest),
+}
+
+impl Precondition {
+    pub fn is_version(self) -> bool {
+        matches!(self, Self::Version(_))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,33 +91,44 @@ enum EncodedChange {
     PutRow(Box<Row>),
     ReplaceVersion(Record, VersionId),
     Import(Record),
+    PutWithinWalls(Record, WallDigest),
 }
 
 impl From<EncodedOperation> for LoggedOperation {
     fn from(EncodedOperation(hash, superseded, change): EncodedOperation) -> Self {
         let is_imported = matches!(change, EncodedChange::Import(_));
-        let (record, replaced_version, row) = match change {
-            EncodedChange::Delete => (None, None, None),
+        let (record, precondition, row) = match change {
+            EncodedChange::Delete => (None, Precondition::None, None),
             EncodedChange::Put(record) | EncodedChange::Import(record) => {
-                (Some(record), None, None)
+                (Some(record), Precondition::None, None)
             }
-            EncodedChange::ReplaceVersion(record, version) => (Some(record), Some(version), None),
-            EncodedChange::DeleteVersion(version) => (None, Some(version), None),
-            EncodedChange::PutRow(row) => (None, None, Some(row)),
+            EncodedChange::ReplaceVersion(record, version) => {
+                (Some(record), Precondition::Version(version), None)
+            }
+            EncodedChange::PutWithinWalls(record, walls) => {
+                (Some(record), Precondition::Walls(walls), None)
+            }
+            EncodedChange::DeleteVersion(version) => (None, Precondition::Version(version), None),
+            EncodedChange::PutRow(row) => (None, Precondition::None, Some(row)),
         };
-        Self { hash, superseded, record, replaced_version, is_imported, row }
+        Self { hash, superseded, record, precondition, is_imported, row }
     }
 }
 
 impl From<LoggedOperation> for EncodedOperation {
     fn from(operation: LoggedOperation) -> Self {
-        let change = match (operation.record, operation.row, operation.replaced_version) {
+        let change = match (operation.record, operation.row, operation.precondition) {
             (Some(record), ..) if operation.is_imported => EncodedChange::Import(record),
-            (Some(record), _, Some(version)) => EncodedChange::ReplaceVersion(record, version),
-            (Some(record), _, None) => EncodedChange::Put(record),
+            (Some(record), _, Precondition::Version(version)) => {
+                EncodedChange::ReplaceVersion(record, version)
+            }
+            (Some(record), _, Precondition::Walls(walls)) => {
+                EncodedChange::PutWithinWalls(record, walls)
+            }
+            (Some(record), _, Precondition::None) => EncodedChange::Put(record),
             (None, Some(row), _) => EncodedChange::PutRow(row),
-            (None, None, Some(version)) => EncodedChange::DeleteVersion(version),
-            (None, None, None) => EncodedChange::Delete,
+            (None, None, Precondition::Version(version)) => EncodedChange::DeleteVersion(version),
+            (None, None, _) => EncodedChange::Delete,
         };
         Self(operation.hash, operation.superseded, change)
     }
@@ -111,7 +140,7 @@ impl LoggedOperation {
             hash: hash.0.to_le_bytes(),
             superseded: (RunId([0; 16]), [0; 4]),
             record,
-            replaced_version: None,
+            precondition: Precondition::None,
             is_imported: false,
             row: None,
         }

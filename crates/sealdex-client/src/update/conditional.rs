@@ -23,7 +23,7 @@ use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
 use crate::containers::RelatedRecords;
 use crate::holds::HoldTable;
 use crate::record::Record;
-use crate::snapshot::{LoggedOperation, Resolution, Snapshot};
+use crate::snapshot::{LoggedOperation, Precondition, Resolution, Snapshot};
 use crate::{Attempt, Client, Error, Restriction, Result};
 
 /// The result of one round.
@@ -229,9 +229,11 @@ impl Client {
                     let related = (!is_analysis).then(|| RelatedRecords::extract(&mut records));
                     let (mut operations, output) = decide(&records)?;
                     related.iter().try_for_each(|related| related.adapt_puts(&mut operations))?;
-                    if depends_on_versions {
-                        set_replaced_versions(&mut operations, &records);
-                    }
+                    set_preconditions(
+                        &mut operations,
+                        depends_on_versions.then_some(&records),
+                        &restriction,
+                    );
                     check_operations(&operations, &records, &restriction, holds.as_deref())?;
                     Ok::<_, Error>((operations, output, records, related))
                 }
@@ -352,11 +354,23 @@ impl Client {
     }
 }
 
-/// Tells a concurrent job which version each of `operations` was decided on.
-fn set_replaced_versions(operations: &mut [LoggedOperation], records: &Records) {
+/// Tells a concurrent job which versions each of `operations` could replace. `versions` is set if they
+/// were decided on those.
+fn set_preconditions(
+    operations: &mut [LoggedOperation],
+    versions: Option<&Records>,
+    restriction: &Restriction,
+) {
     for operation in operations.iter_mut().filter(|operation| !operation.is_imported) {
-        let old = records.get(&operation.get_hash());
-        operation.replaced_version = Some(old.map(Record::compute_version_id).unwrap_or_default());
+        if let Some(versions) = versions {
+            let old = versions.get(&operation.get_hash());
+            operation.precondition =
+                Precondition::Version(old.map(Record::compute_version_id).unwrap_or_default());
+        } else if let Some((walls, new)) =
+            restriction.get_protected_labels().zip(operation.record.as_ref())
+        {
+            operation.precondition = Precondition::Walls(walls.compute_digest(Some(new)));
+        }
     }
 }
 

@@ -75,7 +75,9 @@ pub(super) enum Change {
 impl DirectoryStore {
     pub(super) fn new(client: Client) -> Self {
         let buckets = BUCKET_NAMES.iter().map(|_| Bucket::default()).collect();
-        Self { client, directory: RwLock::new(Directory { buckets, ..Directory::default() }) }
+        let directory = Directory { buckets, ..Directory::default() };
+        client.set_wall_labels(&directory.index.walls.labels);
+        Self { client, directory: RwLock::new(directory) }
     }
 
     /// Returns the latest entries, sorted by ID.
