@@ -7,7 +7,7 @@ import shlex
 import time
 
 import pytest
-from harness import check_behavior, known_bug, unpack_fixture, write_file
+from harness import check_behavior, unpack_fixture, write_file
 
 
 def create_file(path, content):

@@ -1,7 +1,6 @@
 """Searches with missing or extra matches."""
 
 import pytest
-from harness import check_behavior, known_bug
 
 
 def test_amount_in_a_csv_field_is_found(cluster):
