@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 
 from sealdex import Client, Delete, FacetValue, Put, SealdexError, Search
+from sealdex._audit import iter_audit_records
 
 
 @pytest.mark.parametrize("document_id", ["memo", "a/b c?d#e%2F+é", "..", "x/content"])
@@ -154,6 +155,16 @@ def test_conditions_labels_holds_and_changes_by_query(client: Client, tmp_path: 
     assert client.cancel_job(job.id) == job
     with pytest.raises(SealdexError, match="not_found"):
         client.cancel_job(0)
+
+
+def test_audit_log(client: Client) -> None:
+    client.set_audit_retention(None)
+    records = list(client.read_audit_log(since="2020-01-01"))
+    assert records[-1]["target"] == {"days": None}
+    summary = b'{"summary":{"complete":false,"problems":[{"gateway":"a","message":"lost"}]}}'
+    for lines, cause in (([summary], "gateway a: lost"), ([b'{"time":""}'], "no summary")):
+        with pytest.raises(SealdexError, match=cause):
+            list(iter_audit_records(lines))
 
 
 def test_time_zone(client: Client) -> None:

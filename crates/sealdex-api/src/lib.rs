@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 pub mod access;
+mod audit;
 mod by_query;
 mod compression;
 mod documents;
@@ -23,6 +24,7 @@ mod search;
 mod time_zone;
 mod transfer;
 
+pub use audit::*;
 pub use by_query::*;
 pub use compression::{Decompressor, ZSTD_CODING, compress_chunk, is_loopback_host, prefers_zstd};
 pub use documents::*;

@@ -44,6 +44,7 @@ mod error;
 mod file_entry;
 mod formula;
 mod gateway_list;
+mod gateway_services;
 mod holds;
 mod indexer;
 mod jobs;
@@ -93,6 +94,7 @@ pub use indexer::{BatchImporter, EncodedDocuments, Importer, KeptLabels, Stalled
 pub use jobs::{Job, JobKind, JobStatus, JobSummary, Progress, SingleSteps};
 pub use key_rotation::KeyStatus;
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};
+pub use peers::{PeerCall, PeerRequest};
 pub use read::StoredDocument;
 pub use record::build_source_query;
 pub use record::relation::MAX_CONTAINER_ID_BYTES;

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use axum::extract::Request;
+use axum::http::StatusCode;
 use bytes::Bytes;
 use sealdex_api::LOG_INDEX_HEADER;
 use sealdex_client::{Arrival, Attempt, Client, Importer, JobKind, SearchRequest};
@@ -14,7 +15,7 @@ use serde::Serialize;
 
 use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
 use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
-use crate::audit::AuditLog;
+use crate::audit::{AuditLog, AuditRecord, PendingWrite, register_peer_handlers};
 use crate::config::{GatewayConfig, GatewayError};
 use crate::containers::locks::ContainerLocks;
 use crate::data_directory::{create_subdirectory, recreate_directory};
@@ -49,7 +50,8 @@ impl GatewayState {
         // Removes the plaintext of uploads that a crash interrupted.
         let _ = std::fs::remove_dir_all(config.data_directory.join("upload-spool"));
         let spool_directory = create_subdirectory(config, "upload-spool")?;
-        let audit_directory = create_subdirectory(config, "audit")?;
+        let audit_log = AuditLog::start(create_subdirectory(config, "audit")?);
+        register_peer_handlers(&client, &audit_log);
         let built_in_key = BuiltInKey::register(&client, config).await?;
         let extract_options = attach_time_zone(config.extract_options.clone(), client.clone());
         Ok(Self {
@@ -57,7 +59,7 @@ impl GatewayState {
             admission: Admission::new(client.get_memory_budget().clone(), get_core_count()),
             client,
             health_barrier: SharedBarrier::default(),
-            audit_log: AuditLog::start(audit_directory),
+            audit_log,
             container_locks: ContainerLocks::default(),
             metrics: Metrics::new(),
             key_files: config.key_files.clone(),
@@ -110,6 +112,9 @@ pub(crate) struct RequestContext {
     pub attempt: Option<Attempt>,
     /// JSON that says what the request acted on, or nothing.
     pub audit_target: Vec<u8>,
+    pub operation: &'static str,
+    /// See [`Self::begin_audit_record`].
+    pub early_audit_write: Option<PendingWrite>,
 }
 
 impl RequestContext {
@@ -199,5 +204,30 @@ impl RequestContext {
         self.audit_target.clear();
         self.audit_target.reserve(128);
         append_json(&mut self.audit_target, target);
+    }
+
+    /// Records the request as successful before it runs, so that the fsync overlaps with it.
+    pub fn begin_audit_record(&mut self) {
+        if self.early_audit_write.is_none() {
+            self.early_audit_write = Some(self.append_audit_record(StatusCode::OK.as_u16()));
+        }
+    }
+
+    /// Returns the write of the record with `status`, which is appended unless it was begun.
+    pub fn finish_audit_record(&mut self, status: u16) -> PendingWrite {
+        let early_write = self.early_audit_write.take_if(|_| status == StatusCode::OK);
+        early_write.unwrap_or_else(|| self.append_audit_record(status))
+    }
+
+    fn append_audit_record(&self, status: u16) -> PendingWrite {
+        let record = AuditRecord {
+            api_key: self.caller.get_key_name(),
+            person: self.caller.person.as_deref(),
+            peer: self.peer,
+            operation: self.operation,
+            status,
+            target_json: &self.audit_target,
+        };
+        self.state.audit_log.append_correction(&record, self.early_audit_write.as_ref())
     }
 }

@@ -118,7 +118,7 @@ async fn serve_request(
     let is_safe = request.method().is_safe();
     let reports_log_index =
         !endpoint.class.is_read() && request.headers().contains_key(LOG_INDEX_HEADER);
-    let (result, context) =
+    let (result, mut context) =
         match authenticate_request(&state, endpoint, peer, request.headers()).await {
             Ok(mut context) => {
                 let result = {
@@ -138,17 +138,20 @@ async fn serve_request(
     }
     let status = response.status().as_u16();
     state.metrics.record_request(endpoint.operation, status, start_time.elapsed());
-    let audit_write = state.audit_log.append_record(&AuditRecord {
-        api_key: context.as_ref().and_then(|context| context.caller.get_key_name()),
-        person: context.as_ref().and_then(|context| context.caller.person.as_deref()),
-        peer: peer.ip(),
-        operation: endpoint.operation,
-        status,
-        target_json: context.as_ref().map_or(&[], |context| &context.audit_target),
-    });
+    let audit_write = match &mut context {
+        Some(context) => context.finish_audit_record(status),
+        None => state.audit_log.append_record(&AuditRecord {
+            api_key: None,
+            person: None,
+            peer: peer.ip(),
+            operation: endpoint.operation,
+            status,
+            target_json: &[],
+        }),
+    };
     let may_have_applied = !is_safe && !endpoint.class.is_read() && context.is_some();
     drop(context);
-    match audit_write.await {
+    match audit_write.wait_until_durable().await {
         Ok(()) => response,
         Err(error) => error.qualify(may_have_applied).into_response(),
     }
@@ -169,7 +172,9 @@ async fn authenticate_request(
         permit: None,
         attempt: None,
         retained_json: None,
+        operation: endpoint.operation,
         audit_target: Vec::new(),
+        early_audit_write: None,
     })
 }
 

@@ -15,7 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::audit::AuditLog;
+use crate::audit::{AuditLog, run_upkeep, store_chain_ends};
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
 use crate::containers::expander::run_expander;
@@ -31,6 +31,8 @@ use crate::startup_listener::StartupListener;
 
 const LISTEN_BACKLOG: u32 = 8192;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a stopping gateway tries to store the end of its audit log in the cluster.
+const AUDIT_END_TIMEOUT: Duration = Duration::from_millis(500);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Runs a gateway until `shutdown` is cancelled. Waits for the cluster if it is unavailable.
@@ -107,6 +109,9 @@ impl Gateway {
         let _expander = AbortOnDropHandle::new(get_large_runtime().spawn(expander));
         let redating = shutdown.clone().run_until_cancelled_owned(run_redating(self.state.clone()));
         let _redating = AbortOnDropHandle::new(get_large_runtime().spawn(redating));
+        let GatewayState { client, audit_log, .. } = &*self.state;
+        let audit_upkeep = get_large_runtime().spawn(run_upkeep(client.clone(), audit_log.clone()));
+        let audit_upkeep = AbortOnDropHandle::new(audit_upkeep);
         let budget_bytes = self.state.client.get_memory_budget().get_total_bytes();
         let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, budget_bytes, shutdown.clone());
         tokio::select! {
@@ -115,7 +120,9 @@ impl Gateway {
         }
         drop(self.listener);
         let _ = timeout(SHUTDOWN_TIMEOUT, slots.wait_until_all_closed()).await;
-        let _ = tokio::task::spawn_blocking(move || self.state.audit_log.flush()).await;
+        drop(audit_upkeep);
+        audit_log.flush().await;
+        let _ = timeout(AUDIT_END_TIMEOUT, store_chain_ends(client, audit_log)).await;
     }
 
     async fn accept_connections(&self, slots: &mut ConnectionSlots) {

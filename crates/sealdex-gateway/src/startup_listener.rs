@@ -114,7 +114,7 @@ impl StartupListener {
             status: response.status().as_u16(),
             target_json: &target_json.unwrap_or_default(),
         });
-        write.await.map_err(|error| error.qualify(true))?;
+        write.wait_until_durable().await.map_err(|error| error.qualify(true))?;
         Ok(response)
     }
 }

@@ -28,7 +28,7 @@ pub use log::{
 };
 pub use proposal::{
     COLLECTION_SETTING, FencedProposal, Maintenance, PURGE_TIME_SETTING, REFUSALS_SETTING,
-    RESIDENT_SET_SETTING, Reorganization,
+    RESIDENT_SET_SETTING, Reorganization, format_audit_setting_name,
 };
 pub use servers::{
     Assignment, Extent, Extents, Fanout, Layouts, ObjectWriter, Payload, SegmentIndexes,

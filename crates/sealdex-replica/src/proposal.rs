@@ -13,7 +13,7 @@ use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::job::JobCommand;
 use sealdex_protocol::pack::{ContentUploads, PackReplacement};
 use sealdex_protocol::proposal::Proposal;
-use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::state::{AUDIT_SETTING_PREFIX, ClusterState};
 use sealdex_protocol::{KeyFingerprint, SegmentId, SessionId};
 
 use crate::{Error, Result};
@@ -26,6 +26,11 @@ pub const PURGE_TIME_SETTING: &str = "purge-time";
 pub const RESIDENT_SET_SETTING: &str = "resident-set";
 /// Holds when the last periodic collection of packs began, and the dead bytes that remain.
 pub const COLLECTION_SETTING: &str = "collection";
+
+/// Returns the name of the setting that has the ends of the audit log of `gateway`.
+pub fn format_audit_setting_name(gateway: KeyFingerprint) -> String {
+    format!("{AUDIT_SETTING_PREFIX}{gateway}")
+}
 
 /// A command that is harmless however late it applies. See the [`Command`] of the same name.
 pub enum Maintenance {
@@ -65,6 +70,12 @@ pub enum Maintenance {
     },
     /// Writes [`RESIDENT_SET_SETTING`].
     RecordResidentSet {
+        expected_version: u64,
+        value: Envelope,
+    },
+    /// Writes the setting of [`format_audit_setting_name`].
+    RecordAuditState {
+        gateway: KeyFingerprint,
         expected_version: u64,
         value: Envelope,
     },
@@ -151,6 +162,10 @@ impl FencedProposal {
             }
             Maintenance::RecordResidentSet { expected_version, value } => {
                 Command::PutSetting { name: RESIDENT_SET_SETTING.into(), expected_version, value }
+            }
+            Maintenance::RecordAuditState { gateway, expected_version, value } => {
+                let name = format_audit_setting_name(gateway);
+                Command::PutSetting { name, expected_version, value }
             }
             Maintenance::ReencryptSetting { name, expected_version, value, uploads } => {
                 Command::PutLargeSetting { name, expected_version, value, uploads }

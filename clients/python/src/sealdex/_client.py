@@ -4,11 +4,12 @@ import dataclasses
 import os
 import struct
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import IO, Any, Literal, TypeVar
 
 from sealdex._access import Access
+from sealdex._audit import iter_audit_records
 from sealdex._transport import Transport, build_path
 from sealdex._types import (
     Delete,
@@ -159,6 +160,23 @@ class Client:
                 check_archive(file)
                 os.fsync(file.fileno())
             os.replace(file.name, path)
+
+    def read_audit_log(
+        self, since: str | None = None, until: str | None = None
+    ) -> Iterator[dict[str, Any]]:
+        """Yield the audit records of all gateways between two UTC dates, in order of time.
+
+        After the last one, raise the code "incomplete_audit_log" if any is missing or altered.
+        """
+        dates = {name: date for name, date in (("since", since), ("until", until)) if date}
+        with tempfile.TemporaryFile() as file:
+            self._transport.send_request("GET", "/v1/audit", params=dates, output=file)
+            file.seek(0)
+            yield from iter_audit_records(file)
+
+    def set_audit_retention(self, days: int | None) -> None:
+        """Delete the audit records that are older than `days`, now and later. None keeps all."""
+        self._transport.send_update("PUT", "/v1/audit/retention", json={"days": days})
 
     def get_time_zone(self) -> str:
         """Return the IANA name of the time zone of the dates that state none."""

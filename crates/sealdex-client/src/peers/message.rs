@@ -16,9 +16,10 @@ use crate::{Error, Result};
 const SALTED_PREFIX_BYTES: usize = 17;
 
 /// A request that one gateway answers for another.
-pub(crate) trait PeerRequest: Serialize + DeserializeOwned + Send + 'static {
+pub trait PeerRequest: Serialize + DeserializeOwned + Send + 'static {
     /// Selects the handler. A released name keeps its encodings.
     const METHOD: &'static str;
+    /// What the handler returns.
     type Reply: Serialize + DeserializeOwned + Send;
 }
 

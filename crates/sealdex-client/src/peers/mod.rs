@@ -1,7 +1,5 @@
 //! Calls between gateways. They use the port of a gateway's registered URL, so they need no setting.
 
-#![cfg_attr(not(test), allow(dead_code))]
-
 mod message;
 mod service;
 
@@ -12,18 +10,20 @@ use std::time::Duration;
 
 use futures::stream;
 use scopeguard::ScopeGuard;
-use sealdex_protocol::message::{Request, Response};
+use sealdex_protocol::message::{Request, Response, Role};
 use sealdex_protocol::{KeyFingerprint, ServerAddress};
 use sealdex_replica::{Context, Keyring, Log};
+use sealdex_scheme::keys::Keys;
 use sealdex_transport::tls::{TlsError, TlsIdentity};
-use sealdex_transport::{Connections, Lane, serve_gateway_sockets};
+use sealdex_transport::{CallError, Connections, Handler, Lane, serve_gateway_sockets};
+use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::message::PeerRequest;
+pub use self::message::PeerRequest;
 use self::message::{Header, decrypt_reply, encrypt_request};
-pub(crate) use self::service::PeerCall;
+pub use self::service::PeerCall;
 use self::service::Service;
 use crate::{Error, Result};
 
@@ -96,7 +96,7 @@ impl Peers {
         _ = self.accepted_sockets.send((socket, address));
     }
 
-    /// Sends `request` to `gateway` at most once. Dropping the future cancels the handler.
+    /// Sends `request` to `gateway`, which may be this one, at most once. Dropping the future cancels the handler.
     ///
     /// The error is [`Error::Overloaded`] if the handler's is, and otherwise [`Error::Unavailable`].
     /// So an error for the user belongs in the reply.
@@ -107,12 +107,17 @@ impl Peers {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Reply> {
-        let address = self.find_address(gateway)?;
         let keys = self.keys.get_data_keys();
         let id = (self.context.fingerprint, self.next_call_number.fetch_add(1, Ordering::Relaxed));
         let timeout_ms = timeout.as_millis() as u64;
         let header = Header::Call { id, method: R::METHOD.into(), timeout_ms };
         let message = encrypt_request(&keys.current, gateway, &header, request);
+        if gateway == self.context.fingerprint {
+            let answer = self.service.handle(Role::Gateway, lane, Request::Peer(message.clone()));
+            let response = Box::pin(answer).await.map_err(CallError::from);
+            return read_reply(&keys.current, gateway, &message, response);
+        }
+        let address = self.find_address(gateway)?;
         let cancel_on_drop = scopeguard::guard((), |()| {
             let message = encrypt_request(&keys.current, gateway, &Header::Cancel(id), &());
             let (connections, address) = (self.connections.clone(), address.clone());
@@ -124,18 +129,7 @@ impl Peers {
         let request = Request::Peer(message.clone());
         let response = self.connections.call(&address, lane, &request, timeout).await;
         ScopeGuard::into_inner(cancel_on_drop);
-        let create_error = |cause: String| Error::Unavailable {
-            reason: format!("the call to gateway {gateway} failed: {cause}"),
-        };
-        match response.map_err(|error| create_error(error.to_string()))? {
-            Response::Peer(reply) => match decrypt_reply(&keys.current, &message, &reply) {
-                result @ (Ok(_) | Err(Error::Overloaded { .. } | Error::Unavailable { .. })) => {
-                    result
-                }
-                Err(error) => Err(create_error(error.to_string())),
-            },
-            _ => Err(create_error("unexpected response".into())),
-        }
+        read_reply(&keys.current, gateway, &message, response)
     }
 
     fn find_address(&self, gateway: KeyFingerprint) -> Result<ServerAddress> {
@@ -148,5 +142,23 @@ impl Peers {
         address.ok_or_else(|| Error::Unavailable {
             reason: format!("gateway {gateway} is revoked or has no registered address"),
         })
+    }
+}
+
+fn read_reply<T: DeserializeOwned>(
+    keys: &Keys,
+    gateway: KeyFingerprint,
+    request: &[u8],
+    response: Result<Response, CallError>,
+) -> Result<T> {
+    let create_error = |cause: String| Error::Unavailable {
+        reason: format!("the call to gateway {gateway} failed: {cause}"),
+    };
+    match response.map_err(|error| create_error(error.to_string()))? {
+        Response::Peer(reply) => match decrypt_reply(keys, request, &reply) {
+            result @ (Ok(_) | Err(Error::Overloaded { .. } | Error::Unavailable { .. })) => result,
+            Err(error) => Err(create_error(error.to_string())),
+        },
+        _ => Err(create_error("unexpected response".into())),
     }
 }

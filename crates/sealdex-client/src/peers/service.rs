@@ -23,7 +23,8 @@ type MethodHandler =
 
 /// What a handler knows about a call besides its request.
 #[derive(Clone, Copy)]
-pub(crate) struct PeerCall {
+pub struct PeerCall {
+    /// The certificate of the calling gateway or client.
     pub caller: KeyFingerprint,
     /// The handler starts on the runtime of this lane.
     pub lane: Lane,

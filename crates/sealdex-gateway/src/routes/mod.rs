@@ -1,6 +1,7 @@
 //! Request handlers, each with its OpenAPI description.
 
 pub(crate) mod archive;
+pub(crate) mod audit;
 pub(crate) mod backup;
 pub(crate) mod by_query;
 pub(crate) mod cluster;

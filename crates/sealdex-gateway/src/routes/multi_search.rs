@@ -56,6 +56,7 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
         context.admit_search(&mut search).await?;
         searches.push((search, options));
     }
+    context.begin_audit_record();
     let (searches, options): (Vec<_>, Vec<_>) = searches.into_iter().unzip();
     let replies = state.client.search_many(searches)?.zip(stream::iter(options));
     let replies = replies.then(move |(results, options)| {

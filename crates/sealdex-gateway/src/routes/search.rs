@@ -35,6 +35,7 @@ pub(crate) async fn search_documents(
         return Ok(respond_with_json(&reply));
     }
     context.admit_search(&mut search).await?;
+    context.begin_audit_record();
     let client = &context.state.client;
     let results = client.search(search).await;
     let results = results.map_err(|error| ApiError::from(error).with_segment_migration(client))?;

@@ -257,7 +257,12 @@ impl<'a> BrowserRequest<'a> {
             status: response.status().as_u16(),
             target_json: &[],
         });
-        audit_write.await.map_err(|error| error.qualify(true)).map(|()| response).into_response()
+        audit_write
+            .wait_until_durable()
+            .await
+            .map_err(|error| error.qualify(true))
+            .map(|()| response)
+            .into_response()
     }
 }
 

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
-use crate::routes::time_zone;
+use crate::routes::{audit, time_zone};
 
 macro_rules! endpoint {
     ($method:ident $path:literal, $permission:ident, $class:ident, $module:ident::$handler:ident $(, $flag:ident)?) => {
@@ -64,6 +64,9 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(GET "/v1/holds", Admin, Administration, holds::list_holds),
     endpoint!(POST "/v1/holds", Admin, Administration, holds::create_hold),
     endpoint!(DELETE "/v1/holds/{name}", Admin, Administration, holds::release_hold),
+    endpoint!(GET "/v1/audit", Admin, Transfer, audit::read_audit_log, reads_query_string),
+    endpoint!(GET "/v1/audit/retention", Admin, Administration, audit::get_audit_retention),
+    endpoint!(PUT "/v1/audit/retention", Admin, Administration, audit::put_audit_retention),
     endpoint!(GET "/v1/time-zone", Admin, Administration, time_zone::get_time_zone),
     endpoint!(PUT "/v1/time-zone", Admin, Administration, time_zone::put_time_zone),
     endpoint!(POST "/v1/compact", Admin, Administration, cluster::compact_cluster),

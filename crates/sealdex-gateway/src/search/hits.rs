@@ -10,7 +10,7 @@ use sealdex_text::query::{Excerpter, Query};
 
 use crate::access::Caller;
 use crate::admission::UserShare;
-use crate::audit::AuditRecord;
+use crate::audit::{AuditRecord, PendingWrite};
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
 use crate::limits::{MAX_CONCURRENT_HIT_READS, MAX_EXCERPTS_PER_HIT, MAX_HITS_PER_SEARCH};
@@ -114,7 +114,7 @@ impl HitReader {
         let mut parts: Vec<_> = reads.try_collect().await?;
         parts.sort_unstable_by_key(|&(index, _)| index);
         for write in audit_writes {
-            write.await?;
+            write.wait_until_durable().await?;
         }
         let hits = ids.into_iter().zip(parts).map(|(id, (index, (metadata, excerpts)))| Hit {
             id,
@@ -126,7 +126,7 @@ impl HitReader {
     }
 
     /// Records what a request for the same parts of the document `id` would.
-    fn append_audit_record(&self, id: &str) -> impl Future<Output = Result<(), ApiError>> + use<> {
+    fn append_audit_record(&self, id: &str) -> PendingWrite {
         let mut target_json = Vec::new();
         crate::response::append_json(&mut target_json, &id);
         self.state.audit_log.append_record(&AuditRecord {

@@ -43,8 +43,16 @@ const UNCHANGING_OPERATIONS: &[&str] = &[
 /// The operations that nothing can undo, so that a late attempt finds nothing to change.
 const IRREVERSIBLE_OPERATIONS: &[&str] = &["cancel_job"];
 /// With the documents and the servers, these are the state that a late attempt must not change.
-const LISTINGS: &[&str] =
-    &["holds", "api-keys", "groups", "walls", "sign-on", "directory-rules", "time-zone"];
+const LISTINGS: &[&str] = &[
+    "holds",
+    "api-keys",
+    "groups",
+    "walls",
+    "sign-on",
+    "directory-rules",
+    "time-zone",
+    "audit/retention",
+];
 
 /// A route, such as `GET /health`, and a body.
 type Call = (String, Vec<u8>);
@@ -242,6 +250,8 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
         ["a", "b"].map(|zone| create_call("PUT /v1/nodes/1/zone", json!({"zone": zone})));
     let [tokyo, berlin] = ["Asia/Tokyo", "Europe/Berlin"]
         .map(|name| create_call("PUT /v1/time-zone", json!({"time_zone": name})));
+    let [short_retention, long_retention] =
+        [30, 3650].map(|days| create_call("PUT /v1/audit/retention", json!({"days": days})));
     let revoke = create_call(&format!("DELETE /v1/gateways/{:032}?unlisted=true", 7), Value::Null);
     let [first_drive, second_drive] = [1, 2].map(|count| {
         create_call("POST /v1/drives", json!({"name": "host:/", "sync_count": count}))
@@ -260,6 +270,7 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
         create_scenario("restore_backup", &restore, &Vec::from_iter(&removals)),
         create_scenario("set_node_zone", &zone_a, &[&zone_b]),
         create_scenario("put_time_zone", &tokyo, &[&berlin]),
+        create_scenario("put_audit_retention", &short_retention, &[&long_retention]),
         create_scenario("revoke_gateway", &revoke, &[]),
     ]);
     for (operation, route, sender) in [

@@ -75,7 +75,7 @@ pub struct ClusterState {
     pub sessions: BTreeMap<SessionId, Session>,
     /// Encrypted values that gateways share.
     pub settings: BTreeMap<String, StoredSetting>,
-    /// The sum of the versions of `settings`.
+    /// The sum of the versions of `settings`, except those with [`AUDIT_SETTING_PREFIX`].
     pub setting_write_count: u64,
     /// The index of the last [`Command::RequestPurge`].
     pub purge_index: u64,
@@ -145,6 +145,10 @@ impl TailEntry {
         (4 * size_of::<u64>() + ciphertext.len() + size_of_val(objects.as_slice())) as u64
     }
 }
+
+/// Starts the names of the settings in which gateways keep the ends of their audit logs. These change
+/// every few seconds, so they are left out of the count that invalidates cached access rules.
+pub const AUDIT_SETTING_PREFIX: &str = "/audit/";
 
 /// An encrypted setting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -308,7 +312,7 @@ impl ClusterState {
         if let Some(previous) = self.settings.insert(name.to_owned(), setting) {
             self.objects.release_references(&previous.value.objects, removed);
         }
-        self.setting_write_count += 1;
+        self.setting_write_count += u64::from(!name.starts_with(AUDIT_SETTING_PREFIX));
         Ok(())
     }
 

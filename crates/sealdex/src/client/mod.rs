@@ -2,6 +2,7 @@
 
 mod access;
 mod archive;
+mod audit;
 mod by_query;
 mod documents;
 mod download;
@@ -61,6 +62,8 @@ pub enum ClientCommand {
     ReleaseContainer(documents::ReleaseArguments),
     /// Show or set the time zone of the dates that state none, as in a sent MSG
     TimeZone(time_zone::TimeZoneArguments),
+    /// Read the audit log of all gateways, and set how long it is kept
+    Audit(audit::AuditArguments),
     /// Show the health of the cluster
     Status(status::StatusArguments),
     /// Check every object and segment
@@ -98,6 +101,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Hold(arguments) => holds::run_hold_command(arguments).await,
         ClientCommand::ReleaseContainer(arguments) => documents::release_container(arguments).await,
         ClientCommand::TimeZone(arguments) => time_zone::run_time_zone_command(arguments).await,
+        ClientCommand::Audit(arguments) => audit::run_audit_command(arguments).await,
         ClientCommand::Status(arguments) => status::print_status(arguments).await,
         ClientCommand::Verify(arguments) => status::verify_cluster(arguments).await,
         ClientCommand::Compact(connection) => status::compact_cluster(connection).await,

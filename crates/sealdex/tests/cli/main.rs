@@ -2,6 +2,7 @@
 
 mod addresses;
 mod admin_key;
+mod audit;
 mod backup;
 mod bench;
 mod deletions;
