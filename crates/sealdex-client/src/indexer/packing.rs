@@ -17,19 +17,32 @@ pub(super) const MAX_CONCURRENT_REWRITES: usize = 2;
 
 impl Indexer {
     pub(super) async fn run_packing(self: Arc<Self>) {
+        // What the last plan was made from, if it was empty. A plan visits every pack.
+        let mut idle_version = None;
         loop {
             tokio::time::sleep(PACKING_INTERVAL).await;
-            if let Err(error) = self.pack_small_uploads().await {
-                tracing::warn!(task = "packing", %error, "failed");
+            let version = self.cluster.read_state(|state| {
+                let packs = &state.added.packs;
+                Some((packs.uploaded_bytes, packs.copied_bytes, state.list_pack_boundaries()))
+            });
+            if version == idle_version {
+                continue;
+            }
+            match self.pack_small_uploads().await {
+                Ok(interval_count) => idle_version = version.filter(|_| interval_count == 0),
+                Err(error) => tracing::warn!(task = "packing", %error, "failed"),
             }
         }
     }
 
-    pub async fn pack_small_uploads(&self) -> Result<()> {
+    /// Returns the number of intervals that were due.
+    pub async fn pack_small_uploads(&self) -> Result<usize> {
         let (packs, boundaries) = self
             .cluster
             .read_state(|state| (state.added.packs.clone(), state.list_pack_boundaries()));
-        self.rewrite_intervals(plan_packing(packs.iter_packs(), &boundaries)).await
+        let intervals = plan_packing(packs.iter_packs(), &boundaries);
+        let interval_count = intervals.len();
+        self.rewrite_intervals(intervals).await.map(|()| interval_count)
     }
 
     /// Replaces the packs of each of `intervals` with one, unless another client is first. One

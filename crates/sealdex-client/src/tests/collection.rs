@@ -128,6 +128,20 @@ pub(super) async fn get_content_keys(client: &Client, ids: &str) -> BTreeMap<Str
     keys
 }
 
+/// Returns the objects of which the server's file at `path` has a fragment.
+fn list_stored_objects(path: &std::path::Path) -> BTreeSet<sealdex_protocol::ObjectId> {
+    let name = path.file_name().unwrap().to_str().unwrap();
+    match name.rsplit('.').next().unwrap() {
+        "fragment" => [name.split('-').next().unwrap().parse().unwrap()].into(),
+        "pages" => {
+            let bytes = std::fs::read(path).unwrap_or_default();
+            let pages = bytes.chunks(4096).filter(|page| page.iter().any(|&byte| byte != 0));
+            pages.map(|page| sealdex_protocol::ObjectId(page[6..22].try_into().unwrap())).collect()
+        }
+        _ => BTreeSet::new(),
+    }
+}
+
 /// Returns the IDs of those `keys` that the files of the server at index 0 hold. `None` if it has a
 /// file or a log entry that this does not decrypt.
 pub(super) async fn find_stored_keys(
@@ -139,9 +153,7 @@ pub(super) async fn find_stored_keys(
     cluster.read_state(|state| state.tail.is_empty()).then_some(())?;
     let mut plaintexts = Vec::new();
     for file in servers.data_directory(0).join("files").read_dir().unwrap() {
-        let name = file.unwrap().file_name().into_string().unwrap();
-        if name.ends_with(".fragment") {
-            let object = name.split('-').next().unwrap().parse().unwrap();
+        for object in list_stored_objects(&file.unwrap().path()) {
             plaintexts.push(cluster.servers.read_whole_object(object).await.ok()?);
         }
     }

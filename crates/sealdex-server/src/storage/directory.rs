@@ -1,16 +1,18 @@
 //! The directory of stored files, and its in-memory index.
 //!
 //! A file's name is `<ID>-<generation>-<session>.<kind>`. It holds all that garbage collection
-//! needs, so there is no metadata to fsync or to read at startup.
+//! needs, so there is no metadata to fsync or to read at startup. The small fragments of uploads have
+//! no name: they share the [`PageFile`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use memmap2::Mmap;
 use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::SessionId;
@@ -20,6 +22,7 @@ use sealdex_protocol::storage_message::{FileKey, NewFile};
 use sealdex_segment::Segment;
 
 use super::locked_memory::LockedRange;
+use super::page_file::{PageFile, PagedFragment};
 use super::release::{ReleaseQueue, retain_blocks};
 use crate::log::is_media_error;
 
@@ -28,6 +31,9 @@ const RESERVE_BYTES: u64 = 1 << 30;
 /// Repair leaves this many times the reserve, so that it cannot make other writes fail.
 const REPAIR_RESERVE_FACTOR: u64 = 4;
 const PARTIAL_EXTENSION: &str = "partial";
+const PAGE_FILE_NAME: &str = "uploads.pages";
+/// Fragments that one fsync erases. Writes to the page file wait meanwhile.
+const MAX_ERASED_FRAGMENTS: usize = 128;
 
 /// What is known about a stored file.
 #[derive(Clone)]
@@ -40,6 +46,8 @@ pub struct FileEntry {
     pub is_partial: bool,
     /// Present for segments.
     pub segment: Option<Arc<SegmentState>>,
+    /// Present for fragments in the page file.
+    pub pages: Option<Arc<PagedFragment>>,
 }
 
 /// The in-memory state of a segment file.
@@ -66,6 +74,8 @@ pub struct Directory {
     /// The keys created or renamed since [`Self::take_new_keys`].
     new_keys: Mutex<Vec<FileKey>>,
     deleted_files: ReleaseQueue,
+    /// Its writer is locked before `naming_lock`.
+    page_file: PageFile,
 }
 
 impl Directory {
@@ -93,8 +103,11 @@ impl Directory {
                 result => result?,
             }
         }
+        let (page_file, fragments) = PageFile::open(path.join(PAGE_FILE_NAME))?;
+        entries.extend(fragments.into_iter().map(|pages| (pages.key, create_paged_entry(pages))));
         Ok(Self {
             path,
+            page_file,
             total_bytes: AtomicU64::new(entries.values().map(|entry| entry.disk_bytes).sum()),
             entries: RwLock::new(entries),
             naming_lock: Mutex::default(),
@@ -159,6 +172,60 @@ impl Directory {
         Some(file.map_err(convert_io_error)?).filter(retain_blocks).ok_or(ServerError::NotFound)
     }
 
+    /// Fails if the file of `key` is missing or inaccessible.
+    pub fn check_presence(&self, key: FileKey) -> Result<(), ServerError> {
+        match self.get_entry(key).and_then(|entry| entry.pages) {
+            Some(pages) => self.read_pages(&pages, 0..pages.get_length().min(1)).map(drop),
+            None => self.open_file(key, false).map(drop),
+        }
+    }
+
+    /// Reads and checks `range`, which must be within `pages`.
+    pub fn read_pages(
+        &self,
+        pages: &PagedFragment,
+        range: Range<u64>,
+    ) -> Result<Bytes, ServerError> {
+        self.page_file.read_fragment(pages, range).map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidData => ServerError::Corrupt { reason: error.to_string() },
+            _ => convert_io_error(error),
+        })
+    }
+
+    /// Returns `range` of the fragment `key` if it is in the page file, intact and in memory.
+    pub fn read_cached_pages(&self, key: FileKey, range: Range<u64>) -> Option<Bytes> {
+        let pages = self.get_entry(key)?.pages.filter(|pages| range.end <= pages.get_length())?;
+        self.page_file.read_cached_fragment(&pages, range)
+    }
+
+    /// Stores `fragments` in the page file with one fsync. Returns for each whether it had room.
+    pub fn write_pages(
+        &self,
+        fragments: Vec<(NewFile, Bytes)>,
+    ) -> Result<Vec<Result<bool, ServerError>>, ServerError> {
+        self.check_space(fragments.iter().map(|(_, data)| data.len() as u64).sum(), false)?;
+        let (mut writer, mut allocated) = (self.page_file.lock_writer(), Vec::new());
+        let guard = self.naming_lock.lock();
+        let results = Vec::from_iter(fragments.into_iter().map(|(file, data)| {
+            if self.get_entry(file.key).is_some() {
+                return Err(create_exists_error(file.key));
+            }
+            let Some(pages) = writer.allocate_fragment((file.key, file.session), data.len()) else {
+                return Ok(false);
+            };
+            // After a failed write the entry remains, so that garbage collection erases its pages.
+            let entry = create_paged_entry(pages);
+            allocated.extend(entry.pages.clone().map(|pages| (pages, data)));
+            self.record_new_entry(file.key, entry);
+            Ok(true)
+        }));
+        drop(guard);
+        if !allocated.is_empty() {
+            writer.write_fragments(&allocated).map_err(convert_io_error)?;
+        }
+        Ok(results)
+    }
+
     /// Creates an empty file that will grow to `disk_bytes`. Returns `None` if the key exists.
     pub fn create_file(
         &self,
@@ -173,8 +240,7 @@ impl Directory {
         self.check_space(disk_bytes, file.is_repair)?;
         let entry = create_entry(file.key, file.session, disk_bytes, is_partial);
         let handle = File::create_new(self.get_path(file.key, &entry)).map_err(convert_io_error)?;
-        self.total_bytes.fetch_add(disk_bytes, Ordering::Relaxed);
-        self.record_entry(file.key, entry);
+        self.record_new_entry(file.key, entry);
         Ok(Some(handle))
     }
 
@@ -195,10 +261,38 @@ impl Directory {
         Ok(())
     }
 
-    /// Deletes the file of `key`, unless a session other than `session` now protects it.
+    /// Durably deletes each of `files`, unless another session now protects it.
+    pub fn delete_files(&self, mut files: Vec<(FileKey, SessionId)>) -> Result<(), ServerError> {
+        let get_pages = |&(key, session): &(FileKey, SessionId)| {
+            self.get_entry(key)?.pages.filter(|pages| pages.session == session)
+        };
+        let mut paged = Vec::from_iter(files.extract_if(.., |file| get_pages(file).is_some()));
+        // Adjacent pages then share a write.
+        paged.sort_by_cached_key(|file| get_pages(file).map(|pages| pages.get_first_page()));
+        for group in paged.chunks(MAX_ERASED_FRAGMENTS) {
+            let mut writer = self.page_file.lock_writer();
+            // Another gateway may have ordered the same deletions.
+            let fragments = Vec::from_iter(group.iter().filter_map(get_pages));
+            if fragments.is_empty() {
+                continue;
+            }
+            writer.erase_fragments(&fragments).map_err(convert_io_error)?;
+            fragments.iter().for_each(|pages| self.remove_entry(pages.key));
+            writer
+                .remove_empty_file()
+                .into_iter()
+                .for_each(|file| self.deleted_files.add_file(file));
+        }
+        files.into_iter().try_for_each(|(key, session)| self.delete_file(key, session))?;
+        self.sync_names()
+    }
+
+    /// Deletes the file that has the name of `key`, unless a session other than `session` now protects it.
     pub fn delete_file(&self, key: FileKey, session: SessionId) -> Result<(), ServerError> {
         let guard = self.naming_lock.lock();
-        let Some(entry) = self.get_entry(key).filter(|entry| entry.session == session) else {
+        let entry = self.get_entry(key);
+        let Some(entry) = entry.filter(|entry| entry.session == session && entry.pages.is_none())
+        else {
             return Ok(());
         };
         let path = self.get_path(key, &entry);
@@ -208,8 +302,7 @@ impl Directory {
             Ok(()) | Err(ServerError::NotFound) => {}
             Err(error) => return Err(error),
         }
-        self.entries.write().remove(&key);
-        self.total_bytes.fetch_sub(entry.disk_bytes, Ordering::Relaxed);
+        self.remove_entry(key);
         drop(guard);
         handle.into_iter().for_each(|file| self.deleted_files.add_file(file));
         Ok(())
@@ -224,6 +317,16 @@ impl Directory {
     /// Makes all creations, renames and deletions durable.
     pub fn sync_names(&self) -> Result<(), ServerError> {
         File::open(&self.path).and_then(|handle| handle.sync_all()).map_err(convert_io_error)
+    }
+
+    fn record_new_entry(&self, key: FileKey, entry: FileEntry) {
+        self.total_bytes.fetch_add(entry.disk_bytes, Ordering::Relaxed);
+        self.record_entry(key, entry);
+    }
+
+    fn remove_entry(&self, key: FileKey) {
+        let disk_bytes = self.entries.write().remove(&key).map_or(0, |entry| entry.disk_bytes);
+        self.total_bytes.fetch_sub(disk_bytes, Ordering::Relaxed);
     }
 
     fn record_entry(&self, key: FileKey, entry: FileEntry) {
@@ -243,7 +346,17 @@ impl Directory {
 
 fn create_entry(key: FileKey, session: SessionId, disk_bytes: u64, is_partial: bool) -> FileEntry {
     let segment = matches!(key.id, FileId::Segment(_)).then(Arc::default);
-    FileEntry { session, disk_bytes, is_partial, segment }
+    FileEntry { session, disk_bytes, is_partial, segment, pages: None }
+}
+
+fn create_paged_entry(pages: PagedFragment) -> FileEntry {
+    let entry = create_entry(pages.key, pages.session, pages.get_disk_bytes(), false);
+    FileEntry { pages: Some(Arc::new(pages)), ..entry }
+}
+
+/// Returns the refusal of a second write of `key`.
+pub fn create_exists_error(key: FileKey) -> ServerError {
+    ServerError::InvalidRequest { reason: format!("the {key} exists") }
 }
 
 fn parse_name(name: &str) -> Option<(FileKey, SessionId)> {

@@ -16,7 +16,7 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey, NewFile};
 use sealdex_protocol::{ObjectId, SegmentId};
 
-use super::directory::{Directory, convert_io_error};
+use super::directory::{Directory, convert_io_error, create_exists_error};
 
 const MAGIC: &[u8; 6] = b"SDXFRG";
 const VERSION: u16 = 1;
@@ -29,9 +29,7 @@ const BLOCK_BYTES: usize = 4096;
 pub fn write(directory: &Directory, file: &NewFile, fragment: &[u8]) -> Result<(), ServerError> {
     let content = encode_file(file.key, fragment, VERSION);
     let handle = directory.create_file(file, content.len() as u64, false)?;
-    let mut handle = handle.ok_or_else(|| ServerError::InvalidRequest {
-        reason: format!("the {} exists", file.key),
-    })?;
+    let mut handle = handle.ok_or_else(|| create_exists_error(file.key))?;
     for (index, chunk) in content.chunks(CHUNK_BYTES as usize).enumerate() {
         // Few dirty pages at a time keep the log's fsync on the same disk fast.
         if index > 0 {
@@ -44,12 +42,13 @@ pub fn write(directory: &Directory, file: &NewFile, fragment: &[u8]) -> Result<(
 
 /// Reads and checks `range` of the fragment.
 pub fn read(directory: &Directory, key: FileKey, range: Range<u64>) -> Result<Bytes, ServerError> {
+    if let Some(pages) = directory.get_entry(key).and_then(|entry| entry.pages) {
+        check_range(&range, pages.get_length())?;
+        return directory.read_pages(&pages, range);
+    }
     let file = directory.open_file(key, false)?;
     let length = read_header(&file, key)?;
-    if range.end > length as u64 {
-        let reason = format!("range {range:?} is outside the fragment of {length} bytes");
-        return Err(ServerError::InvalidRequest { reason });
-    }
+    check_range(&range, length as u64)?;
     let (start, end) = (range.start as usize, range.end as usize);
     let blocks = start - start % BLOCK_BYTES..end.next_multiple_of(BLOCK_BYTES).min(length);
     Ok(read_blocks(&file, key, &blocks)?.slice(start - blocks.start..end - blocks.start))
@@ -57,8 +56,19 @@ pub fn read(directory: &Directory, key: FileKey, range: Range<u64>) -> Result<By
 
 /// Checks the whole file.
 pub fn verify(directory: &Directory, key: FileKey) -> Result<(), ServerError> {
+    if let Some(pages) = directory.get_entry(key).and_then(|entry| entry.pages) {
+        return directory.read_pages(&pages, 0..pages.get_length()).map(drop);
+    }
     let file = directory.open_file(key, false)?;
     read_blocks(&file, key, &(0..read_header(&file, key)?)).map(drop)
+}
+
+fn check_range(range: &Range<u64>, length: u64) -> Result<(), ServerError> {
+    if range.end > length {
+        let reason = format!("range {range:?} is outside the fragment of {length} bytes");
+        return Err(ServerError::InvalidRequest { reason });
+    }
+    Ok(())
 }
 
 fn encode_file(key: FileKey, fragment: &[u8], version: u16) -> Vec<u8> {

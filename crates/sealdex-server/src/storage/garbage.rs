@@ -50,10 +50,8 @@ impl Storage {
         files: Vec<(FileKey, SessionId)>,
     ) -> Result<(), ServerError> {
         self.run_blocking(&self.write_pool, |storage| {
-            for (key, session) in files.into_iter().filter(|&file| storage.is_garbage(file)) {
-                storage.directory.delete_file(key, session)?;
-            }
-            storage.directory.sync_names()
+            let garbage = files.into_iter().filter(|&file| storage.is_garbage(file));
+            storage.directory.delete_files(garbage.collect())
         })
         .await
     }

@@ -10,6 +10,11 @@ mod garbage;
 mod head_deposits;
 mod locked_memory;
 mod object_repair;
+mod page;
+mod page_commits;
+mod page_file;
+#[cfg(test)]
+mod page_tests;
 mod pools;
 mod release;
 mod repair_session;
@@ -40,6 +45,7 @@ use sealdex_protocol::storage_message::{
 use sealdex_transport::runtimes::get_bulk_runtime;
 use sealdex_transport::{Connections, Lane};
 use suspect_files::SuspectFiles;
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -51,6 +57,9 @@ const FILE_THREADS: usize = 64;
 /// keeps those that wait for a slow disk from exhausting the connection's request budget.
 const MAX_QUEUED_WRITES: usize = 512;
 
+/// A fragment, and where to send whether the page file has stored it.
+type QueuedFragment = ((NewFile, Bytes), oneshot::Sender<Result<bool, ServerError>>);
+
 /// The file store of one server.
 pub struct Storage {
     directory: Directory,
@@ -59,6 +68,7 @@ pub struct Storage {
     read_pool: BlockingPool,
     /// Also runs maintenance.
     write_pool: BlockingPool,
+    page_queue: mpsc::Sender<QueuedFragment>,
     evaluation: EvaluationPools,
     suspect_files: SuspectFiles,
     failed_files: failed_files::FailedFiles,
@@ -78,6 +88,7 @@ impl Storage {
         shutdown: CancellationToken,
     ) -> io::Result<Arc<Self>> {
         let path: PathBuf = directory.into();
+        let (page_queue, queued_fragments) = mpsc::channel(MAX_QUEUED_WRITES);
         let storage = Arc::new(Self {
             head_deposits: HeadDeposits::open(&path),
             directory: Directory::open(path)?,
@@ -85,6 +96,7 @@ impl Storage {
             connections,
             read_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_READS),
             write_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_WRITES),
+            page_queue,
             evaluation: EvaluationPools::new(),
             suspect_files: SuspectFiles::default(),
             failed_files: Default::default(),
@@ -103,6 +115,9 @@ impl Storage {
             )
         });
         storage.tasks.spawn_on(file_maintenance, get_bulk_runtime());
+        let writer = storage.clone();
+        let page_commits = async move { writer.run_page_commits(queued_fragments).await };
+        storage.tasks.spawn(shutdown.clone().run_until_cancelled_owned(page_commits));
         let maintained = storage.clone();
         storage.tasks.spawn(shutdown.run_until_cancelled_owned(async move {
             tokio::join!(
@@ -162,8 +177,7 @@ impl Storage {
             }
             StorageRequest::WriteFragment { file, data } => {
                 self.check_recipient(&file)?;
-                self.access_files(move |directory| fragment_file::write(directory, &file, &data))
-                    .await?;
+                self.write_fragment(file, data).await?;
             }
             StorageRequest::WriteChunk { file, chunk_index, source } => {
                 self.write_chunk(file, chunk_index, source).await?;
@@ -183,6 +197,10 @@ impl Storage {
         if range.start > range.end || range.end - range.start > MAX_OBJECT_BYTES as u64 {
             let reason = format!("range {range:?} is reversed or exceeds {MAX_OBJECT_BYTES} bytes");
             return Err(ServerError::InvalidRequest { reason });
+        }
+        // Every gateway reads each new update, and a thread's wakeup costs more than that read.
+        if let Some(data) = self.directory.read_cached_pages(key, range.clone()) {
+            return Ok(data);
         }
         let read = move |Self { directory, .. }: &Self| match key.id {
             FileId::Object(_) => fragment_file::read(directory, key, range),

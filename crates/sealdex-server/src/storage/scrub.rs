@@ -107,7 +107,7 @@ impl Storage {
             while let Some(mut keys) = self.list_assigned_files(&mut cursor) {
                 let missing = self.access_files(move |directory| {
                     directory.recreate_directory()?;
-                    keys.retain(|&key| directory.open_file(key, false).is_err());
+                    keys.retain(|&key| directory.check_presence(key).is_err());
                     Ok(keys)
                 });
                 for key in missing.await.unwrap_or_default() {

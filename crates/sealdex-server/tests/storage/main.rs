@@ -158,17 +158,24 @@ async fn missing_files_are_restored_without_a_request() {
 #[tokio::test]
 async fn an_uncommitted_upload_survives_a_restart_until_its_session_closes() {
     let mut fixture = Fixture::start(1).await;
-    let session = fixture.open_session(Task::Upload).await;
-    let name = fixture.upload_object(session, &generate_bytes(100)).await.object.to_string();
-    fixture.cluster.stop_server(0).await;
-    fixture.cluster.start_server(0).await;
-    fixture.commit_command(Command::RenewSession(session)).await;
-    fixture.purge_servers().await;
-    assert_eq!(fixture.count_files(&name), 1);
+    // A fragment in the page file has no name.
+    for (length, name_count) in [(100, 0), (100_000, 1)] {
+        let (session, data) = (fixture.open_session(Task::Upload).await, generate_bytes(length));
+        let name = fixture.upload_object(session, &data).await.object.to_string();
+        let count_copies = |fixture: &Fixture| {
+            let contents = fixture.list_files(0).into_iter().flat_map(std::fs::read);
+            contents.filter(|bytes| bytes.windows(100).any(|part| part == &data[..100])).count()
+        };
+        fixture.cluster.stop_server(0).await;
+        fixture.cluster.start_server(0).await;
+        fixture.commit_command(Command::RenewSession(session)).await;
+        fixture.purge_servers().await;
+        assert_eq!((count_copies(&fixture), fixture.count_files(&name)), (1, name_count));
 
-    fixture.commit_command(Command::CloseSession(session)).await;
-    fixture.purge_servers().await;
-    assert_eq!(fixture.count_files(&name), 0);
+        fixture.commit_command(Command::CloseSession(session)).await;
+        fixture.purge_servers().await;
+        assert_eq!((count_copies(&fixture), fixture.count_files(&name)), (0, 0));
+    }
     fixture.check_objects().await;
 }
 
