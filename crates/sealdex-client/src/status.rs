@@ -310,6 +310,7 @@ impl Client {
         let conditions = [
             (status.is_log_intact, "has damaged log files"),
             (status.is_writable, "cannot write to its disk"),
+            (!status.is_disk_slow, "has a slow disk"),
             (status.can_access_files, "cannot open a stored file"),
             (status.has_leader, "hears from no leader"),
             (has_head, "lacks the latest commands"),

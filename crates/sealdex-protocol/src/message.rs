@@ -238,6 +238,8 @@ pub struct ServerStatus {
     pub is_log_intact: bool,
     /// Whether it can write its log and new files.
     pub is_writable: bool,
+    /// Whether one of those two checks has timed out. It then counts as passed.
+    pub is_disk_slow: bool,
     /// Whether it knows of no stored file that it cannot open or read.
     pub can_access_files: bool,
     /// Whether it leads, or has just heard from a leader.

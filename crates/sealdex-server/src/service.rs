@@ -22,7 +22,7 @@ use crate::log::{CheckDepth, Log, LogHandle};
 use crate::storage::{HeadDeposits, Storage};
 use crate::{Error, ServerConfig};
 
-/// A disk that is stalled for this long counts as neither intact nor writable.
+/// A disk on which an operation takes this long counts as slow.
 const DISK_CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Runs a server until `shutdown` is cancelled. On return its port and its files are released.
@@ -152,13 +152,16 @@ impl Service {
         ServerStatus {
             server: log.as_ref().map(LogHandle::server_id),
             applied_index: log.as_ref().map_or(0, |log| log.read_state(|state| state.index)),
-            is_writable: matches!(space, Ok(Ok(_)))
+            is_disk_slow: is_log_intact.is_err()
+                || space.is_err()
+                || matches!(space, Ok(Err(ServerError::Overloaded))),
+            is_writable: matches!(space, Err(_) | Ok(Ok(_) | Err(ServerError::Overloaded)))
                 && log.as_ref().is_some_and(LogHandle::is_writable),
             can_access_files: storage.as_ref().is_some_and(|storage| storage.can_access_files()),
             has_leader: log.as_ref().is_some_and(LogHandle::has_leader),
             disk_bytes: log.map_or(0, |log| log.get_disk_bytes())
                 + storage.map_or(0, |storage| storage.get_disk_bytes()),
-            is_log_intact: is_log_intact == Ok(true),
+            is_log_intact: is_log_intact.unwrap_or(true),
             gateway_contacts: self.gateway_contacts.list_contacts(),
             cpu_seconds: get_cpu_seconds(),
             search_reply_bytes: self.search_reply_bytes.load(Ordering::Relaxed),

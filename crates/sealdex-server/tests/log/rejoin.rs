@@ -320,3 +320,25 @@ async fn restart_servers(
     }
     cluster.find_leader().await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn stalled_disk_shows_in_the_status_as_slow_and_not_as_damaged() {
+    let cluster = Cluster::start(1).await;
+    let get_conditions = async || match cluster.call_server(0, Request::GetStatus).await.unwrap() {
+        Response::Status(status) => (status.is_disk_slow, status.is_log_intact, status.is_writable),
+        response => panic!("unexpected response: {response:?}"),
+    };
+    wait_until(async || get_conditions().await == (false, true, true)).await;
+    let [identity, pipe] =
+        ["log/identity", "pipe"].map(|name| cluster.servers.data_directory(0).join(name));
+    // A read of this pipe blocks until its writer is closed.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    let writer = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    fs::rename(&pipe, &identity).unwrap();
+    let conditions = get_conditions().await;
+    fs::remove_file(&identity).unwrap();
+    drop(writer);
+    assert_eq!(conditions, (true, true, true));
+    wait_until(async || get_conditions().await == (false, true, true)).await;
+}
