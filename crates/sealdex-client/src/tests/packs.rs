@@ -141,3 +141,24 @@ async fn content_that_differs_from_its_record_is_not_returned() {
     let result = client.read_content(&document).try_next().await;
     assert!(matches!(result, Err(Error::Corrupt { reason }) if reason.contains("SHA-256")));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_puts_share_objects_and_keep_their_own_records_and_contents() {
+    let (servers, client) = start_cluster(3).await;
+    // Only the content, only the record, both or neither exceed what the log takes.
+    let get_sizes = |number: usize| ([100, 40_000][number % 2], [1, 4000][number / 2 % 2]);
+    let put_file = async |number| {
+        let (length, label_count) = get_sizes(number);
+        let keywords = (0..label_count).map(|index| format!("label-{number}-{index}")).collect();
+        let file = create_unique_file(&format!("f{number}"), length);
+        client.put_document(Document { keywords, ..file }).await.unwrap();
+    };
+    futures::future::join_all((0..24).map(put_file)).await;
+
+    let reader = create_passive_client(&servers);
+    for number in 0..24 {
+        let id = format!("f{number}");
+        assert_content(&reader, &id, get_sizes(number).0).await;
+        assert_eq!(search_ids(&reader, &format!("label-{number}-0")).await, [id]);
+    }
+}

@@ -4,26 +4,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use foldhash::HashSet;
-use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Rejection, Update};
 use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
 use sealdex_protocol::pack::{Address, ContentUploads};
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 
+use super::uploader::{NewUpdate, StoredUpdate};
 use crate::attempt::{Guard, RequestDigest};
 use crate::cluster::{Payload, retry_operation, run_blocking};
-use crate::error::check_limit;
 use crate::holds::HoldTable;
 use crate::packs::{InlineContents, Uploaded, check_addresses, select_uploads};
 use crate::record::Record;
 use crate::snapshot::{LoggedOperation, LoggedRule, LoggedUpdate, Resolution};
 use crate::{Attempt, Client, Result};
 
-/// An update goes into an object if the leader would send more than this to all servers together.
-const MAX_REPLICATED_BYTES: usize = 160 << 10;
 /// A client with a small memory budget takes the tail for full earlier than the log does.
 const BUDGET_BYTES_PER_TAIL_BYTE: usize = 8;
 /// Compressing a byte takes as long as copying this many.
@@ -90,25 +86,32 @@ impl Client {
         let read_index = read.as_ref().map(|read| read.index);
         let (known_resolution, read_addresses) =
             read.map(|read| (Some(read.resolution), read.addresses)).unwrap_or_default();
-        let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.log.count_scaling_servers() as usize;
+        let max_inline_bytes = self.0.uploader.get_max_inline_bytes();
         let resolve_documents = async {
             match known_resolution {
                 Some(resolution) => resolution,
                 None => self.resolve_documents(hashes).await,
             }
         };
-        let (contents, resolution) = tokio::join!(
-            self.upload_contents(&mut operations, max_inline_bytes),
-            resolve_documents
-        );
-        let uploaded = contents?;
+        let (contents, resolution) =
+            tokio::join!(encode_contents(&operations, max_inline_bytes), resolve_documents);
         for operation in &mut operations {
             if let Some(&(run, ordinal)) = resolution.ordinals.get(&operation.get_hash()) {
                 operation.set_superseded(run, ordinal);
             }
         }
 
-        let records = operations.iter().flat_map(|operation| &operation.record);
+        let guard = read_index.map(|index| (index, LoggedRule::default()));
+        let new_update = NewUpdate {
+            update: LoggedUpdate { operations, resolved_version: resolution.version, guard },
+            contents: contents?,
+            max_inline_bytes,
+            max_bytes: if is_input { MAX_BATCH_RECORD_BYTES } else { usize::MAX },
+        };
+        let StoredUpdate { update: logged_update, payload, byte_count, uploads, uploaded } =
+            self.0.uploader.store_update(new_update).await?;
+
+        let records = logged_update.operations.iter().flat_map(|operation| &operation.record);
         let packs = streamed.iter().chain(&uploaded).flat_map(|uploaded| &uploaded.packs);
         let contents =
             ContentUploads { packs: select_uploads(records.clone(), packs), sessions: Vec::new() };
@@ -117,28 +120,13 @@ impl Client {
         // A relabeled record keeps a released content where it is.
         let extents = records.flat_map(|record| record.get_content_extents().0);
         let mut objects = BTreeSet::from_iter(extents.map(|extent| extent.object));
-        let resolved_version = resolution.version;
-        let guard = read_index.map(|index| (index, LoggedRule::default()));
-        let logged_update = LoggedUpdate { operations, resolved_version, guard };
-        let bytes = Bytes::from(codec::encode(&logged_update));
-        if is_input {
-            check_limit("the IDs and keywords of the batch", bytes.len(), MAX_BATCH_RECORD_BYTES)?;
-        }
-        let record_bytes = pad_length(bytes.len()) as u64;
-        let (payload, stored) = if bytes.len() <= max_inline_bytes {
-            (Payload::Inline(bytes), None)
-        } else {
-            let stored = self.0.uploader.upload_records(bytes).await?;
-            (Payload::Stored(stored.extents.clone()), Some(stored))
-        };
-        let uploads: Vec<_> = stored.iter().flat_map(|stored| stored.uploads.clone()).collect();
         objects.extend(uploads.iter().map(|upload| upload.object));
         let records = cluster.servers.encrypt_envelope(Purpose::Update, &[], &payload, objects);
         if let Payload::Stored(_) = payload {
             self.0.snapshots.own_updates.add_update(&records, logged_update);
         }
         // For an inline payload, a second rounding of its length would reveal more than the first.
-        let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
+        let record_bytes = pad_length(byte_count).max(records.ciphertext.len()) as u64;
         let update = Update { records, record_bytes, uploads, read_index };
         let setting = holds.map(HoldTable::get_required_setting);
         let guard = if read_index.is_some() { Guard::Present } else { Guard::Absent };
@@ -168,28 +156,21 @@ impl Client {
             _ => Resolution::default(),
         }
     }
+}
 
-    /// Moves the contents into a pack, unless the whole update fits in the log.
-    async fn upload_contents(
-        &self,
-        operations: &mut [LoggedOperation],
-        max_inline_bytes: usize,
-    ) -> Result<Option<Uploaded>> {
-        let records: Vec<_> =
-            operations.iter_mut().flat_map(|operation| &mut operation.record).collect();
-        if records.iter().map(|record| record.0.len()).sum::<usize>() <= max_inline_bytes {
-            return Ok(None);
-        }
-        let byte_count: usize = records.iter().map(|record| record.count_oversized_bytes()).sum();
-        if byte_count == 0 {
-            return Ok(None);
-        }
-        let copies = Vec::from_iter(records.iter().map(|record| Record::clone(record)));
-        let encode = move || InlineContents::encode(&copies);
-        let contents = run_blocking(COMPRESSION_COST * byte_count, encode).await?;
-        let frames = contents.iter_frames().cloned().collect();
-        let (address, uploaded) = self.0.uploader.upload_frames(frames).await?;
-        contents.set_locations(records, address);
-        Ok(Some(uploaded))
+/// Compresses and encrypts the contents for a pack, unless the whole update fits in the log.
+async fn encode_contents(
+    operations: &[LoggedOperation],
+    max_inline_bytes: usize,
+) -> Result<Option<InlineContents>> {
+    let records = operations.iter().flat_map(|operation| &operation.record);
+    if records.clone().map(|record| record.0.len()).sum::<usize>() <= max_inline_bytes {
+        return Ok(None);
     }
+    let byte_count: usize = records.clone().map(Record::count_oversized_bytes).sum();
+    if byte_count == 0 {
+        return Ok(None);
+    }
+    let copies = Vec::from_iter(records.cloned());
+    run_blocking(COMPRESSION_COST * byte_count, move || Some(InlineContents::encode(&copies))).await
 }

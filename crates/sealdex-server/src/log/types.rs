@@ -90,9 +90,3 @@ impl fmt::Debug for EntryData {
         fmt::Display::fmt(self, formatter)
     }
 }
-
-/// Returns the length of the encoding of `value`.
-pub(super) fn measure_bytes(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
-        .expect("counting bytes cannot fail")
-}

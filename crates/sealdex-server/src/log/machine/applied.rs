@@ -17,9 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::base::Base;
 use super::history::History;
-use crate::log::types::{
-    Configuration, Entry, LogId, SnapshotMeta, WriteCounts, measure_bytes, to_server_id,
-};
+use crate::log::types::{Configuration, Entry, LogId, SnapshotMeta, WriteCounts, to_server_id};
 
 /// Files beyond this count are left to the storage's periodic sweep.
 const MAX_REMOVED_FILES: usize = 1 << 20;
@@ -93,7 +91,7 @@ impl Applied {
             let is_later = entry.log_id > last && entry.log_id.index > last.index;
             assert!(is_later, "entry {} is applied after entry {last}", entry.log_id);
         }
-        self.bytes_since_snapshot += (size_of::<Entry>() + measure_bytes(&entry)) as u64;
+        self.bytes_since_snapshot += (size_of::<Entry>() + codec::measure_bytes(&entry)) as u64;
         match entry.payload {
             EntryPayload::Blank => Vec::new(),
             EntryPayload::Membership(membership) => {

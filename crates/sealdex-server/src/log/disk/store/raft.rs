@@ -10,10 +10,11 @@ use std::sync::atomic::Ordering;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use sealdex_protocol::codec::measure_bytes;
 
 use super::LogStore;
 use crate::log::disk::wal::count_entries_before;
-use crate::log::types::{Entry, LogId, Types, Vote, measure_bytes};
+use crate::log::types::{Entry, LogId, Types, Vote};
 
 /// A replication message takes no further entry once it has this many bytes.
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
