@@ -1,10 +1,16 @@
 //! Atomic and durable replacement of files: after a crash, a path has its old content or its whole new one.
+//! Also writes and deletes large files without stalling their disk.
+
+mod release;
+mod temporary_file;
 
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
+pub use release::{release_file, retain_blocks, unlink_file};
 use tempfile::{Builder, NamedTempFile};
+pub use temporary_file::TemporaryFile;
 
 /// What [`commit_file`] does if its path exists.
 #[derive(Clone, Copy)]

@@ -1,7 +1,6 @@
 //! Holds a segment from its build until its upload ends: in memory up to a limit, and the rest in a
 //! temporary file.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -9,6 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use bytes::Bytes;
+use sealdex_disk::TemporaryFile;
 use sealdex_protocol::chain::Digest;
 use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::CHUNK_BYTES;
@@ -26,7 +26,7 @@ pub struct SegmentFile {
 
 enum Chunk {
     Memory(Bytes),
-    Disk { file: Arc<File>, offset: u64, length: usize },
+    Disk { file: Arc<TemporaryFile>, offset: u64, length: usize },
 }
 
 /// Receives a segment from its builder. No write fails.
@@ -102,7 +102,7 @@ fn store_chunks(
     let mut write_chunk = |bytes: &[u8]| {
         let (file, file_length) = match &mut file {
             Some(open) => open,
-            absent => absent.insert((Arc::new(tempfile::tempfile_in(directory)?), 0)),
+            absent => absent.insert((Arc::new(TemporaryFile::create(directory)?), 0)),
         };
         let offset = std::mem::replace(file_length, *file_length + bytes.len() as u64);
         file.write_all_at(bytes, offset)?;

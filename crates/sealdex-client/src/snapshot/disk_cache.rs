@@ -49,7 +49,8 @@ impl DiskCache {
         let used_paths = HashSet::from_iter(keys.map(|key| self.directory.join(hex::encode(key))));
         for entry in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
             if !used_paths.contains(&entry.path()) {
-                _ = fs::remove_file(entry.path());
+                let handle = sealdex_disk::unlink_file(&entry.path()).unwrap_or_default();
+                handle.into_iter().for_each(sealdex_disk::release_file);
             }
         }
     }

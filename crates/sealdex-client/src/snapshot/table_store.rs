@@ -3,12 +3,13 @@
 //!
 //! Reading evicted parts from the servers instead would show them which documents are results.
 
-use std::io::{self, Write};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use memmap2::Mmap;
+use sealdex_disk::TemporaryFile;
 use sealdex_protocol::catalog::Catalog;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -109,13 +110,25 @@ impl TableStore {
     }
 
     fn write_file(&self, bytes: &[u8]) -> io::Result<Bytes> {
-        let mut file = tempfile::tempfile_in(&self.directory)?;
-        file.write_all(bytes)?;
-        // SAFETY: the file has no name and its only descriptor is closed here, so it cannot change.
-        let mapping = unsafe { Mmap::map(&file) }?;
+        let file = TemporaryFile::create(&self.directory)?;
+        file.write_all_at(bytes, 0)?;
+        // SAFETY: the file has no name, and its only descriptor is unused until the mapping is dropped.
+        let mapping = unsafe { Mmap::map(&*file) }?;
         // Read-ahead would multiply the I/O of each ID. Advice affects only speed.
         _ = mapping.advise(memmap2::Advice::Random);
-        Ok(Bytes::from_owner(mapping))
+        Ok(Bytes::from_owner(MappedTable { mapping, _file: file }))
+    }
+}
+
+/// The fields are dropped in this order.
+struct MappedTable {
+    mapping: Mmap,
+    _file: TemporaryFile,
+}
+
+impl AsRef<[u8]> for MappedTable {
+    fn as_ref(&self) -> &[u8] {
+        &self.mapping
     }
 }
 

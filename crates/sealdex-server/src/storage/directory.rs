@@ -15,6 +15,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use memmap2::Mmap;
 use parking_lot::{Mutex, RwLock};
+use sealdex_disk::{release_file, retain_blocks, unlink_file};
 use sealdex_protocol::SessionId;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::ServerError;
@@ -23,7 +24,6 @@ use sealdex_segment::Segment;
 
 use super::locked_memory::LockedRange;
 use super::page_file::{PageFile, PagedFragment};
-use super::release::{ReleaseQueue, retain_blocks};
 use crate::log::is_media_error;
 
 /// Writes leave this much of the disk to the log, or a twentieth of a smaller disk.
@@ -73,7 +73,6 @@ pub struct Directory {
     naming_lock: Mutex<()>,
     /// The keys created or renamed since [`Self::take_new_keys`].
     new_keys: Mutex<Vec<FileKey>>,
-    deleted_files: ReleaseQueue,
     /// Its writer is locked before `naming_lock`.
     page_file: PageFile,
 }
@@ -112,7 +111,6 @@ impl Directory {
             entries: RwLock::new(entries),
             naming_lock: Mutex::default(),
             new_keys: Mutex::default(),
-            deleted_files: ReleaseQueue::start()?,
         })
     }
 
@@ -278,10 +276,7 @@ impl Directory {
             }
             writer.erase_fragments(&fragments).map_err(convert_io_error)?;
             fragments.iter().for_each(|pages| self.remove_entry(pages.key));
-            writer
-                .remove_empty_file()
-                .into_iter()
-                .for_each(|file| self.deleted_files.add_file(file));
+            writer.remove_empty_file();
         }
         files.into_iter().try_for_each(|(key, session)| self.delete_file(key, session))?;
         self.sync_names()
@@ -297,14 +292,13 @@ impl Directory {
         };
         let path = self.get_path(key, &entry);
         // Freeing the blocks of a large file is slow. An open handle defers it past the lock.
-        let handle = File::options().write(true).open(&path);
-        match fs::remove_file(path).map_err(convert_io_error) {
-            Ok(()) | Err(ServerError::NotFound) => {}
-            Err(error) => return Err(error),
-        }
+        let handle = match unlink_file(&path).map_err(convert_io_error) {
+            Err(ServerError::NotFound) => None,
+            result => result?,
+        };
         self.remove_entry(key);
         drop(guard);
-        handle.into_iter().for_each(|file| self.deleted_files.add_file(file));
+        handle.into_iter().for_each(release_file);
         Ok(())
     }
 

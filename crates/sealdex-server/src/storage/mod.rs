@@ -16,7 +16,6 @@ mod page_file;
 #[cfg(test)]
 mod page_tests;
 mod pools;
-mod release;
 mod repair_session;
 mod requested_replicas;
 mod residency;

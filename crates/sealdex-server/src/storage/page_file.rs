@@ -4,7 +4,7 @@
 //! `journal/decisions/storage/page-file.md` has the alternatives. Methods block unless they say otherwise.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -248,16 +248,15 @@ impl PageWriter<'_> {
         Ok(())
     }
 
-    /// Removes the file if it holds no fragment, and returns a handle that keeps its blocks.
-    pub fn remove_empty_file(&mut self) -> Option<File> {
-        if self.allocation.free_pages.len() < self.allocation.page_count as usize {
-            return None;
+    /// Removes the file if it holds no fragment.
+    pub fn remove_empty_file(&mut self) {
+        if self.allocation.free_pages.len() == self.allocation.page_count as usize
+            && let Ok(handle) = sealdex_disk::unlink_file(&self.file.path)
+        {
+            *self.allocation = Allocation::default();
+            *self.file.recent_handle.lock() = None;
+            handle.into_iter().for_each(sealdex_disk::release_file);
         }
-        let handle = File::options().write(true).open(&self.file.path).ok()?;
-        fs::remove_file(&self.file.path).ok()?;
-        *self.allocation = Allocation::default();
-        *self.file.recent_handle.lock() = None;
-        Some(handle)
     }
 
     fn write_pages(&mut self, mut pages: Vec<(u32, &[u8; PAGE_BYTES])>) -> io::Result<()> {

@@ -2,13 +2,13 @@
 //!
 //! The file is encrypted and has no name, so it ends with the process.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use sealdex_disk::TemporaryFile;
 use sealdex_protocol::Shard;
 use sealdex_scheme::envelope::ObjectCipher;
 use sealdex_scheme::keys::{DocumentHash, Keys};
@@ -36,7 +36,7 @@ enum Block {
 pub(super) struct Spool {
     keys: Keys,
     directory: PathBuf,
-    file: Option<File>,
+    file: Option<TemporaryFile>,
     file_length: u64,
     /// In input order. Each has one block for each bucket.
     spills: Vec<Vec<Block>>,
@@ -70,7 +70,7 @@ impl Spool {
     pub fn write_last_spill(&mut self) -> io::Result<bool> {
         let file = match &mut self.file {
             Some(file) => file,
-            absent => absent.insert(tempfile::tempfile_in(&self.directory)?),
+            absent => absent.insert(TemporaryFile::create(&self.directory)?),
         };
         for block in self.spills.last_mut().into_iter().flatten() {
             if let Block::Memory(records) = block

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use openraft::LogIdOptionExt;
-use sealdex_transport::runtimes::get_bulk_runtime;
+use sealdex_disk::{release_file, retain_blocks, unlink_file};
 use serde::{Deserialize, Serialize};
 
 use super::file::{create_corruption_error, ignore_missing, sync_parent};
@@ -137,9 +137,13 @@ impl Wal {
     /// Opens each chunk for reading, limited to the bytes that were written to it.
     pub fn open_chunks(&self) -> io::Result<Vec<Take<File>>> {
         let chunks = self.closed_chunks.iter().chain([&self.open_chunk]);
-        chunks
-            .map(|chunk| Ok(File::open(self.get_chunk_path(chunk))?.take(chunk.byte_count)))
-            .collect()
+        let open_chunk = |chunk: &Chunk| {
+            let file = File::open(self.get_chunk_path(chunk))?;
+            // A purge may delete the chunk during the read.
+            retain_blocks(&file);
+            Ok(file.take(chunk.byte_count))
+        };
+        chunks.map(open_chunk).collect()
     }
 
     /// Directs the next write to `file`.
@@ -217,12 +221,14 @@ impl Wal {
         let chunks = self.closed_chunks.iter().take_while(is_purged);
         let paths = Vec::from_iter(chunks.map(|chunk| self.get_chunk_path(chunk)));
         let Some(last_path) = paths.last() else { return Ok(()) };
-        // Freeing a file's blocks takes milliseconds. An open handle defers that to a bulk thread.
-        let handles = Vec::from_iter(paths.iter().map(File::open));
-        paths.iter().try_for_each(|path| ignore_missing(fs::remove_file(path)))?;
+        let mut handles = Vec::new();
+        for path in &paths {
+            ignore_missing(unlink_file(path).map(|handle| handles.extend(handle)))?;
+        }
+        // A chunk that a power loss restores must have no holes.
         sync_parent(last_path)?;
+        handles.into_iter().for_each(release_file);
         self.closed_chunks.drain(..paths.len());
-        get_bulk_runtime().spawn_blocking(move || drop(handles));
         Ok(())
     }
 }

@@ -3,13 +3,14 @@
 //! They are half of what a build would hold in memory, and each is read in few large ranges. The
 //! file is encrypted and authenticated, so a damaged disk cannot put a false list into a segment.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use sealdex_disk::TemporaryFile;
 
 use crate::envelope::{Cipher, TAG_BYTES};
 use crate::keys::{Keys, Purpose, generate_random_bytes};
@@ -34,7 +35,7 @@ pub(super) struct Spill {
     options: Option<SpillOptions>,
     cipher: Cipher,
     /// `None` if it could not be created.
-    file: OnceLock<Option<File>>,
+    file: OnceLock<Option<TemporaryFile>>,
     /// The encrypted size of all long lists so far, which is the next offset.
     byte_count: AtomicU64,
 }
@@ -54,7 +55,7 @@ impl Spill {
         let start = self.byte_count.fetch_add(length as u64, Ordering::Relaxed);
         let start = start.checked_sub(options.max_memory_bytes)?;
         let file =
-            self.file.get_or_init(|| tempfile::tempfile_in(&options.directory).ok()).as_ref()?;
+            self.file.get_or_init(|| TemporaryFile::create(&options.directory).ok()).as_ref()?;
         let (mut offset, mut buffer) = (start, Vec::new());
         for batch in list.chunks(CHUNKS_PER_WRITE * CHUNK_BYTES) {
             buffer.clear();

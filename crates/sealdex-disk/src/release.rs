@@ -3,9 +3,11 @@
 //! A file system that discards gigabytes at once blocks every fsync on its disk meanwhile.
 //! `journal/decisions/storage/stepwise-deletion.md` has the measurements.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -18,44 +20,52 @@ const MAX_QUEUED_FILES: usize = 256;
 /// The pause after a step, as a multiple of its duration.
 const PAUSE_FACTOR: u32 = 10;
 const MAX_PAUSE: Duration = Duration::from_millis(100);
+/// With less of the disk free, steps have no pause, so that deleted files do not make writes fail.
+const MIN_FREE_DIVISOR: u64 = 10;
 /// A file that is read for longer is freed at once, when its last reader closes it.
 const READER_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Its thread ends when it is dropped and the queue is empty.
-pub(super) struct ReleaseQueue(SyncSender<File>);
+/// One thread frees the files of the whole process. Without it, they are freed at once.
+static QUEUE: LazyLock<SyncSender<File>> = LazyLock::new(|| {
+    let (sender, receiver) = sync_channel(MAX_QUEUED_FILES);
+    _ = std::thread::Builder::new().name("release".into()).spawn(|| free_files(receiver));
+    sender
+});
 
-impl ReleaseQueue {
-    pub fn start() -> io::Result<Self> {
-        let (sender, receiver) = sync_channel(MAX_QUEUED_FILES);
-        std::thread::Builder::new().name("release".into()).spawn(|| release_files(receiver))?;
-        Ok(Self(sender))
-    }
+/// Removes the name `path`, and returns a handle for [`release_file`] if one can be opened.
+pub fn unlink_file(path: &Path) -> io::Result<Option<File>> {
+    let handle = File::options().write(true).open(path).ok();
+    fs::remove_file(path).map(|()| handle)
+}
 
-    /// Takes a writable `file` whose name was removed.
-    pub fn add_file(&self, file: File) {
-        // An operator's hard link must keep its bytes.
-        if file.metadata().is_ok_and(|file| file.nlink() == 0 && file.len() >= MIN_QUEUED_BYTES) {
-            _ = self.0.try_send(file);
-        }
+/// Closes a writable `file` whose name was removed, and frees its blocks in the background.
+pub fn release_file(file: File) {
+    enqueue_file(&QUEUE, file);
+}
+
+fn enqueue_file(queue: &SyncSender<File>, file: File) {
+    // An operator's hard link must keep its bytes.
+    if file.metadata().is_ok_and(|file| file.nlink() == 0 && file.len() >= MIN_QUEUED_BYTES) {
+        _ = queue.try_send(file);
     }
 }
 
 /// Keeps the blocks of `file` while it is open. Returns `false` if they are being freed.
-pub(super) fn retain_blocks(file: &File) -> bool {
+pub fn retain_blocks(file: &File) -> bool {
     !matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
 }
 
-fn release_files(files: Receiver<File>) {
+fn free_files(files: Receiver<File>) {
     for file in files {
         // Closing the file frees whatever remains.
-        if let Err(error) = release_file(&file) {
+        if let Err(error) = free_blocks(&file) {
             tracing::debug!(%error, "a deleted file is freed at once");
         }
     }
 }
 
-fn release_file(file: &File) -> io::Result<()> {
+fn free_blocks(file: &File) -> io::Result<()> {
     let deadline = Instant::now() + READER_TIMEOUT;
     while let Err(error) = file.try_lock() {
         if !matches!(error, TryLockError::WouldBlock) || Instant::now() >= deadline {
@@ -66,7 +76,11 @@ fn release_file(file: &File) -> io::Result<()> {
     for offset in (0..file.metadata()?.len()).step_by(STEP_BYTES as usize) {
         let start_time = Instant::now();
         punch_hole(file, offset)?;
-        sleep(MAX_PAUSE.min(PAUSE_FACTOR * start_time.elapsed()));
+        let pause = MAX_PAUSE.min(PAUSE_FACTOR * start_time.elapsed());
+        let disk = rustix::fs::fstatvfs(file)?;
+        if disk.f_bavail >= disk.f_blocks / MIN_FREE_DIVISOR {
+            sleep(pause);
+        }
     }
     Ok(())
 }
@@ -86,9 +100,6 @@ fn punch_hole(_: &File, _: u64) -> io::Result<()> {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::fs;
-    use std::path::Path;
-
     use super::*;
 
     const FILE_BYTES: usize = STEP_BYTES as usize + 1;
@@ -96,10 +107,9 @@ mod tests {
     /// Deletes the file at `path`, and returns once the queue is done with it.
     fn delete_file(path: &Path) {
         let (sender, receiver) = sync_channel(1);
-        let file = File::options().write(true).open(path).unwrap();
-        fs::remove_file(path).unwrap();
-        ReleaseQueue(sender).add_file(file);
-        release_files(receiver);
+        enqueue_file(&sender, unlink_file(path).unwrap().unwrap());
+        drop(sender);
+        free_files(receiver);
     }
 
     fn count_intact_bytes(file: File) -> usize {
