@@ -145,3 +145,5 @@ end with their process, which that test restarts. That cause is inferred from th
 | Three tests of `text_lists` on anchored positions and on prefixes without resident words | Those encodings are gone. One test requires equal reads for any resident set and labels, and checks the same answers | None |
 | `a_range_covers_finer_labels_unless_it_was_stored_earlier` | `1042-13` instead of `1042-01` is outside `1040..1050`, because [a range finds months](../bugs/fixed/queries/range-misses-month-label.md) | None |
 | `released_deletions_hold_after_the_upgrade` | After the restore of an unconverted backup, an older new file [needs `add FILE`](../bugs/fixed/drives/renamed-deleted-file-returns-after-upgrade.md) | None |
+| `an_uncommitted_upload_survives_a_restart_until_its_session_closes` | Looks for the bytes of a small and of a large fragment, because a small one in the [page file](../decisions/storage/page-file.md) has no name | None |
+| `find_stored_keys` of the collection tests | Also decrypts the objects in the page file | None |
