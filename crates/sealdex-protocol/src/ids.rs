@@ -14,7 +14,11 @@ macro_rules! define_random_id {
             /// Generates a random identifier.
             pub fn generate() -> Self {
                 // The system generator stays unique when a virtual machine is cloned or resumed.
-                Self(rand::Rng::random(&mut rand::TryRngCore::unwrap_err(rand::rngs::OsRng)))
+                let mut generator = rand::TryRngCore::unwrap_err(rand::rngs::OsRng);
+                // `random` would make a system call for each byte.
+                let mut bytes = [0; 16];
+                rand::RngCore::fill_bytes(&mut generator, &mut bytes);
+                Self(bytes)
             }
         }
 
