@@ -11,6 +11,7 @@ mod service;
 mod startup;
 pub mod supervisor_lock;
 pub mod threads;
+mod worker_scaling;
 
 pub use address::Address;
 pub use allocator::adapt_to_memory_budget;

@@ -13,7 +13,7 @@ use crate::allocator::{adapt_to_address_space_limit, start_purge_thread};
 use crate::files::{create_private_directory, open_for_append};
 use crate::startup::{reserve_file_descriptors, run_main, watch_termination_signals};
 use crate::supervisor_lock::watch_supervisor;
-use crate::threads::choose_thread_count;
+use crate::threads::{WorkerThreads, choose_thread_count};
 
 /// The default data directory, inside the bundle.
 pub const DATA_DIRECTORY: &str = "data";
@@ -28,7 +28,7 @@ pub struct ServiceArguments {
     /// Where the process stores its files [default: BUNDLE/data]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// Threads that handle requests [default: chosen from the number of cores]
+    /// The most threads that handle requests [default: chosen from the number of cores]
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
     /// Append the log to this file instead of standard error
@@ -49,9 +49,9 @@ impl ServiceArguments {
         reserve_file_descriptors();
         adapt_to_address_space_limit();
         start_purge_thread();
-        let thread_count = choose_thread_count(self.threads, max_threads);
+        let threads = WorkerThreads::Scaled(choose_thread_count(self.threads, max_threads));
         let priority = ThreadPriority::Interactive;
-        run_main(Some(thread_count), Some(priority), self.log_file.as_deref(), main(self.clone()))
+        run_main(threads, Some(priority), self.log_file.as_deref(), main(self.clone()))
     }
 
     /// Creates the data directory if it is missing, and returns its path.

@@ -1,7 +1,6 @@
 //! Setup that every command shares: logging, signals, resource limits and the async runtime.
 
 use std::io::IsTerminal;
-use std::num::NonZeroUsize;
 use std::path::Path;
 use std::pin::pin;
 use std::process::ExitCode;
@@ -15,14 +14,16 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 use crate::files::open_for_append;
+use crate::threads::WorkerThreads;
+use crate::worker_scaling::WorkerScaler;
 
 const LOG_FILTER_VARIABLE: &str = "SEALDEX_LOG";
 /// Dependencies stay silent: parsers can log document text, and Raft logs each failed message.
 const DEFAULT_LOG_FILTER: &str = "sealdex=info";
 
-/// Runs `main` on `worker_threads` threads, or for `None` on the calling thread alone.
+/// Runs `main` and its tasks on `worker_threads`.
 pub fn run_main(
-    worker_threads: Option<NonZeroUsize>,
+    worker_threads: WorkerThreads,
     priority: Option<ThreadPriority>,
     log_file: Option<&Path>,
     main: impl Future<Output = Result<()>>,
@@ -42,22 +43,28 @@ pub fn run_main(
 }
 
 fn run_on_runtime(
-    worker_threads: Option<NonZeroUsize>,
+    worker_threads: WorkerThreads,
     priority: Option<ThreadPriority>,
     log_file: Option<&Path>,
     main: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     initialize_logging(log_file)?;
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    if let Some(thread_count) = worker_threads {
+    if let WorkerThreads::Fixed(thread_count) | WorkerThreads::Scaled(thread_count) = worker_threads
+    {
         builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(thread_count.get());
     }
     if let Some(priority) = priority {
         builder.on_thread_start(move || set_thread_priority(priority));
     }
-    let runtime = builder.enable_all().build()?;
+    builder.enable_all();
+    let scaler = matches!(worker_threads, WorkerThreads::Scaled(count) if count.get() > 1)
+        .then(|| WorkerScaler::new(&mut builder));
+    let runtime = builder.build()?;
+    scaler.as_ref().map(|scaler| scaler.start_scaling(runtime.handle().clone())).transpose()?;
     let result = runtime.block_on(main);
+    drop(scaler);
     // A blocked read of standard input or a running segment build must not delay the exit.
     runtime.shutdown_background();
     result

@@ -1,8 +1,6 @@
 //! Default sizes of the async runtime.
 //!
-//! Worker threads handle sockets and small requests; other pools do the heavy work. An idle worker
-//! costs CPU time, because a busy one wakes it for each new task. `journal/decisions/resources/transport.md` has the
-//! measurements.
+//! Worker threads handle sockets and small requests; other pools do the heavy work.
 
 use std::num::NonZeroUsize;
 
@@ -12,6 +10,15 @@ pub const MAX_GATEWAY_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 pub const MAX_LOCAL_SERVER_THREADS: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 /// For a command that manages a cluster, such as `local` or `node`.
 pub const MAX_MANAGEMENT_THREADS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+
+/// The threads that run a process's tasks.
+#[derive(Clone, Copy)]
+pub enum WorkerThreads {
+    CallingThread,
+    Fixed(NonZeroUsize),
+    /// As many as the load needs, up to this number.
+    Scaled(NonZeroUsize),
+}
 
 /// Returns `requested`, or else one thread for each core up to `default_limit`.
 pub fn choose_thread_count(

@@ -19,7 +19,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use sealdex_process::threads::{
-    MAX_GATEWAY_THREADS, MAX_MANAGEMENT_THREADS, MAX_SERVER_THREADS, choose_thread_count,
+    MAX_GATEWAY_THREADS, MAX_MANAGEMENT_THREADS, MAX_SERVER_THREADS, WorkerThreads,
+    choose_thread_count,
 };
 use sealdex_process::{Allocator, ServiceArguments, run_main};
 use sealdex_server::bundle::run_server_from_bundle;
@@ -85,12 +86,14 @@ fn run_command(command: Command) -> ExitCode {
         Command::Gateway { service, key_dir } => service
             .run_service(MAX_GATEWAY_THREADS, |service| services::run_gateway(service, key_dir)),
         // Starting worker threads would take a client command longer than its request.
-        Command::Client(command) => run_main(None, None, None, client::run_client_command(command)),
+        Command::Client(command) => {
+            run_main(WorkerThreads::CallingThread, None, None, client::run_client_command(command))
+        }
         Command::Bench { connection, arguments } => {
-            let thread_count = choose_thread_count(None, NonZeroUsize::MAX);
+            let threads = WorkerThreads::Fixed(choose_thread_count(None, NonZeroUsize::MAX));
             // A load generator that waits for a core would report that time as the cluster's latency.
             let priority = ThreadPriority::Interactive;
-            run_main(Some(thread_count), Some(priority), None, run_bench(connection, arguments))
+            run_main(threads, Some(priority), None, run_bench(connection, arguments))
         }
         Command::Demo(arguments) => run_management(demo::run_demo(arguments)),
         Command::Local(arguments) => run_management(local::run_local(arguments)),
@@ -104,7 +107,8 @@ fn run_command(command: Command) -> ExitCode {
 }
 
 fn run_management(command: impl Future<Output = Result<()>>) -> ExitCode {
-    run_main(Some(choose_thread_count(None, MAX_MANAGEMENT_THREADS)), None, None, command)
+    let threads = WorkerThreads::Fixed(choose_thread_count(None, MAX_MANAGEMENT_THREADS));
+    run_main(threads, None, None, command)
 }
 
 async fn run_bench(
