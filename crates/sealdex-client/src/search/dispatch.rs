@@ -8,6 +8,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::batch::{ExecutedSearch, SearchContext};
+use super::pacing::{BUSY_BATCH_SEARCHES, BatchPacer};
 use super::plan::PlannedSearch;
 use crate::Result;
 
@@ -23,13 +24,8 @@ const BATCH_INTERVAL_PER_SERVER: Duration = Duration::from_micros(100);
 /// (`journal/decisions/log/shared-barriers.md`).
 const MIN_SPACING_PER_20_SERVERS: Duration = Duration::from_millis(1);
 
-/// After a batch of this many searches, the interval doubles: under load, fewer messages gain more
-/// than an earlier start.
-const BUSY_BATCH_SEARCHES: usize = 8;
-/// After a batch of at most this many searches, waiting would save few messages, so the next batch
-/// starts at once (`journal/decisions/search/batch-pipelining.md`).
-const SPARSE_BATCH_SEARCHES: usize = 2;
-/// That applies only while the running batches times the servers are fewer than this.
+/// After a small batch the next one need not wait for its end, while the running batches times the
+/// servers are fewer than this (`journal/decisions/search/batch-pipelining.md`).
 const MAX_SPARSE_SERVER_BATCHES: usize = 30;
 
 /// A search is `None` if it is too large for a batch.
@@ -46,9 +42,14 @@ pub(super) async fn dispatch_batches(
     mut queue: mpsc::Receiver<QueuedSearches>,
 ) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES));
+    let mut pacer = BatchPacer::new();
     while let Ok(permit) = permits.clone().acquire_owned().await
         && let Some(first) = queue.recv().await
     {
+        let running_count = MAX_CONCURRENT_BATCHES - permits.available_permits();
+        if running_count > 1 {
+            pacer.record_overlap();
+        }
         wait_for_ready_searches(&queue).await;
         let server_count = context.snapshots.cluster.log.count_scaling_servers();
         let capacity = MAX_BATCH_SEARCHES.min(queue.len() + 1);
@@ -60,18 +61,21 @@ pub(super) async fn dispatch_batches(
                 replies.push((reply, queued.len()));
                 searches.extend(queued);
             }
-            next = if searches.len() < MAX_BATCH_SEARCHES { queue.try_recv().ok() } else { None };
+            next = match searches.len() {
+                MAX_BATCH_SEARCHES.. => None,
+                search_count => pacer.receive_call(&mut queue, search_count).await,
+            };
         }
         if searches.is_empty() {
             continue;
         }
         let is_full = searches.len() >= MAX_BATCH_SEARCHES;
-        let interval = BATCH_INTERVAL_PER_SERVER
-            * server_count
-            * if searches.len() < BUSY_BATCH_SEARCHES { 1 } else { 2 };
-        let running_count = MAX_CONCURRENT_BATCHES - permits.available_permits();
-        let is_sparse = searches.len() <= SPARSE_BATCH_SEARCHES
-            && running_count * (server_count as usize) < MAX_SPARSE_SERVER_BATCHES;
+        pacer.record_start(searches.len());
+        let is_small = searches.len() < BUSY_BATCH_SEARCHES;
+        // Under load, fewer messages gain more than an earlier start.
+        let interval = BATCH_INTERVAL_PER_SERVER * server_count * if is_small { 1 } else { 2 };
+        let is_sparse =
+            is_small && running_count * (server_count as usize) < MAX_SPARSE_SERVER_BATCHES;
         let context = context.clone();
 
         let batch = tokio::spawn(async move {
@@ -86,6 +90,8 @@ pub(super) async fn dispatch_batches(
                 () = abandonment => return,
             };
             drop(searches);
+            // The next search of one of these callers must not count as an overlap.
+            drop(permit);
             match results {
                 Ok(all) => {
                     context.snapshots.record_search();
@@ -98,7 +104,6 @@ pub(super) async fn dispatch_batches(
                     replies.into_iter().for_each(|(reply, _)| _ = reply.send(Err(error.clone())))
                 }
             }
-            drop(permit);
         });
         let spacing = MIN_SPACING_PER_20_SERVERS * (server_count / 20);
         let next_start_time = Instant::now() + spacing;

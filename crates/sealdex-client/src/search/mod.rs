@@ -22,6 +22,7 @@ mod mask;
 mod matched_version;
 mod matches;
 mod outdated;
+mod pacing;
 mod plan;
 mod ranking;
 mod request;
