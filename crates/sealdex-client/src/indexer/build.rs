@@ -10,7 +10,7 @@ use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{
-    BuildOptions, PreparedSegment, SegmentSource, SourceText, SpillOptions, Vocabulary,
+    BuildOptions, LabelBound, PreparedSegment, SegmentSource, SourceText, SpillOptions, Vocabulary,
 };
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::DocumentDate;
@@ -71,8 +71,8 @@ impl SegmentSource for LocatedRecords {
         self.0[ordinal as usize].0.record.visit_field_labels(visit);
     }
 
-    fn get_max_facet_bytes(&self, ordinal: u32) -> usize {
-        self.0[ordinal as usize].0.record.get_max_facet_bytes()
+    fn get_label_bound(&self, ordinal: u32) -> LabelBound {
+        self.0[ordinal as usize].0.record.get_label_bound()
     }
 
     fn get_text(&self, ordinal: u32) -> Option<SourceText<'_>> {

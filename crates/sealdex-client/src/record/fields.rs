@@ -1,5 +1,6 @@
 //! The label fields of a record.
 
+use sealdex_scheme::segment::LabelBound;
 use sealdex_text::field_values::FieldTest;
 use sealdex_text::fields::{split_field_label, visit_field_labels};
 
@@ -23,16 +24,18 @@ impl Record {
         }
     }
 
-    /// Bounds what the document adds to a facet section. Without a content, that depends only on what
+    /// Bounds what the document adds to a segment's attachment. Without a content, that depends only on what
     /// servers know from the sizes of its run: not on which labels are in a field, or are dates.
-    pub fn get_max_facet_bytes(&self) -> usize {
+    pub fn get_label_bound(&self) -> LabelBound {
         let header = self.get_header();
         if self.get_kind() == BodyKind::Empty {
-            return self.0.len() - header.id.len() + header.keyword_count as usize;
+            // A record has one byte for the length of each keyword.
+            let name_bytes = self.0.len() - header.id.len();
+            return LabelBound::Keywords(name_bytes + 3 * header.keyword_count as usize);
         }
         let mut byte_count = 1;
         self.visit_field_labels(|label| byte_count += label.len() + 2);
-        byte_count
+        LabelBound::Facets(byte_count)
     }
 
     /// Whether the document has a label that passes `test`.

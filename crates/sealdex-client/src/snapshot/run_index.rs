@@ -120,7 +120,7 @@ impl RunIndex {
         let byte_count = bytes.len();
         let open_index = move || {
             // Each section is copied, so that it stays in memory or goes to a file by itself.
-            let resident = Bytes::copy_from_slice(reader.get_resident_section(&bytes));
+            let resident = Bytes::from(reader.expand_resident_index(&keys, &bytes));
             let stored =
                 store.store_table(resident, |bytes| Ok(ResidentIndex::get_data(bytes).to_vec()))?;
             let resident = Arc::new(match stored.file {

@@ -16,3 +16,4 @@ mod tests;
 pub use self::expand::expand_facet_section;
 pub use self::index::{FacetIndex, NameCipher};
 pub use self::section::encode_facet_section;
+pub(crate) use self::section::iter_new_labels;

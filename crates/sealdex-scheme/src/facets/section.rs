@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 const END: u32 = 0;
 const NEW: u32 = 1;
 const FIRST_NUMBER: u32 = 2;
+const WELL_FORMED: &str = "a section was encoded here or authenticated";
 
 /// Encodes the labels of `document_count` documents. `visit_labels` calls its second argument with
 /// the [labels](sealdex_text::fields::visit_field_labels) of the document at an ordinal.
@@ -40,6 +41,35 @@ pub fn encode_facet_section(
     section
 }
 
+enum Item<'a> {
+    End,
+    New(&'a [u8]),
+    Number(u32),
+}
+
+fn iter_items(mut section: &[u8]) -> impl Iterator<Item = Item<'_>> {
+    std::iter::from_fn(move || {
+        section.first()?;
+        Some(match take_varint(&mut section).expect(WELL_FORMED) {
+            END => Item::End,
+            NEW => {
+                let length = usize::from(*section.split_off_first().expect(WELL_FORMED)) + 1;
+                Item::New(section.split_off(..length).expect(WELL_FORMED))
+            }
+            code => Item::Number(code - FIRST_NUMBER),
+        })
+    })
+}
+
+/// Iterates over the distinct labels of `section`, each after the ordinal of its first document.
+pub(crate) fn iter_new_labels(section: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
+    let mut ordinal = 0;
+    iter_items(section).filter_map(move |item| {
+        ordinal += u32::from(matches!(item, Item::End));
+        if let Item::New(label) = item { Some((ordinal, label)) } else { None }
+    })
+}
+
 /// The contents of a section.
 #[derive(Default)]
 pub(super) struct DecodedSection<'a> {
@@ -52,18 +82,16 @@ pub(super) struct DecodedSection<'a> {
 }
 
 impl<'a> DecodedSection<'a> {
-    pub fn decode(mut section: &'a [u8]) -> Self {
-        const WELL_FORMED: &str = "a section was encoded here or authenticated";
+    pub fn decode(section: &'a [u8]) -> Self {
         let mut decoded = Self::default();
-        while !section.is_empty() {
-            match take_varint(&mut section).expect(WELL_FORMED) {
-                END => decoded.row_ends.push(decoded.rows.len() as u32),
-                NEW => {
-                    let length = usize::from(*section.split_off_first().expect(WELL_FORMED)) + 1;
+        for item in iter_items(section) {
+            match item {
+                Item::End => decoded.row_ends.push(decoded.rows.len() as u32),
+                Item::New(label) => {
                     decoded.rows.push(decoded.labels.len() as u32);
-                    decoded.labels.push(section.split_off(..length).expect(WELL_FORMED));
+                    decoded.labels.push(label);
                 }
-                code => decoded.rows.push(code - FIRST_NUMBER),
+                Item::Number(number) => decoded.rows.push(number),
             }
         }
         decoded

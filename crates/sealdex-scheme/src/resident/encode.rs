@@ -23,7 +23,8 @@ pub(super) struct Directory<'a> {
     pub document_count: u32,
     /// The digest, length and offset of each resident list.
     pub lists: Vec<([u8; 16], u32, u32)>,
-    /// The range of the samples, which is empty if every keyword is resident.
+    /// The range of the samples, which is empty if every keyword is resident. Since segment format 9
+    /// they are the last section.
     pub samples: [u32; 2],
     /// Names, each with the ranges of its sections if the field has an array.
     #[serde(borrow)]
@@ -60,9 +61,8 @@ pub fn encode_resident_index<'a>(
         data.extend_from_slice(&section);
         [data.len() - section.len(), data.len()].map(|offset| offset as u32)
     };
-    let samples = append_section(KeywordSamples::encode(lists.clone().skip(resident_count)));
 
-    let labels_by_field = group_labels(lists);
+    let labels_by_field = group_labels(lists.clone());
     let mut free_bytes = get_max_field_bytes(document_count as usize);
     let mut encode_field = |labels: &[KeywordList]| {
         free_bytes.checked_sub(LabelField::count_min_bytes(labels.len(), document_count))?;
@@ -75,6 +75,7 @@ pub fn encode_resident_index<'a>(
     let named_fields = labels_by_field.iter().take(MAX_NAMED_FIELDS);
     let fields = Vec::from_iter(named_fields.map(|(name, labels)| (*name, encode_field(labels))));
 
+    let samples = append_section(KeywordSamples::encode(lists.skip(resident_count)));
     let has_all_field_names = fields.len() == labels_by_field.len();
     let directory = Directory {
         document_count,
@@ -87,6 +88,21 @@ pub fn encode_resident_index<'a>(
     let mut bytes = postcard::to_stdvec(&directory).expect("a directory is serializable");
     bytes.append(&mut data);
     bytes
+}
+
+/// Returns the encoded `index` with `samples` as its last section, and with its appendix.
+pub(crate) fn replace_samples(index: &[u8], samples: &[u8]) -> Vec<u8> {
+    let (mut directory, data) = split_directory(index);
+    let [start, end] = directory.samples;
+    directory.data_bytes = start + samples.len() as u32;
+    directory.samples[1] = directory.data_bytes;
+    let directory = postcard::to_stdvec(&directory).expect("a directory is serializable");
+    [&directory, &data[..start as usize], samples, &data[end as usize..]].concat()
+}
+
+/// Returns the directory, which has the names of fields, and the data, which has only digests.
+pub(super) fn split_directory(bytes: &[u8]) -> (Directory<'_>, &[u8]) {
+    postcard::take_from_bytes(bytes).expect("a resident index was encoded here or authenticated")
 }
 
 /// Returns the labels of each field. Fields whose labels are shared by the most documents come

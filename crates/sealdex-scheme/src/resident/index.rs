@@ -4,7 +4,7 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 
-use super::encode::Directory;
+use super::encode::split_directory;
 use super::field::{FieldName, LabelField};
 use super::list::ResidentList;
 use super::samples::{KeywordSamples, Sample, get_set_key};
@@ -29,11 +29,6 @@ pub(crate) enum FieldCoverage<'a> {
     Array(&'a LabelField),
     /// No document has a label of the field.
     Absent,
-}
-
-/// Returns the directory, which has the names of fields, and the data, which has only digests.
-fn split_directory(bytes: &[u8]) -> (Directory<'_>, &[u8]) {
-    postcard::take_from_bytes(bytes).expect("a resident index was encoded here or authenticated")
 }
 
 impl ResidentIndex {

@@ -10,7 +10,7 @@ use super::field::KeywordList;
 use crate::keys::KeywordDigest;
 
 /// An entry is a 65-bit fingerprint, above a count code, above an ordinal.
-const ENTRY_BYTES: usize = 12;
+pub(super) const ENTRY_BYTES: usize = 12;
 const ORDINAL_BITS: u32 = 23;
 const FINGERPRINT_SHIFT: u32 = ORDINAL_BITS + u8::BITS;
 /// A lookup compares this many fingerprints, and so finds a wrong entry with probability 2^-62.
@@ -40,17 +40,38 @@ pub(super) fn get_set_key(keyword: KeywordDigest) -> u32 {
     (keyword.to_integer() >> (u128::BITS - u32::BITS)) as u32
 }
 
+pub(super) fn count_groups(keyword_count: usize) -> usize {
+    keyword_count.div_ceil(MEAN_GROUP_ENTRIES)
+}
+
+/// Returns the entry of a keyword, below the index of its group.
+pub(super) fn encode_entry(
+    group_count: usize,
+    keyword: KeywordDigest,
+    count_code: u8,
+    ordinal: u32,
+) -> u128 {
+    (keyword.select_index(group_count) as u128) << (8 * ENTRY_BYTES)
+        | get_fingerprint(keyword) << FINGERPRINT_SHIFT
+        | u128::from(count_code) << ORDINAL_BITS
+        | u128::from(ordinal)
+}
+
 impl KeywordSamples {
     pub fn encode<'a>(lists: impl ExactSizeIterator<Item = KeywordList<'a>>) -> Vec<u8> {
-        let group_count = lists.len().div_ceil(MEAN_GROUP_ENTRIES);
-        let mut entries = Vec::from_iter(lists.map(|list| {
-            (list.digest.select_index(group_count) as u128) << (8 * ENTRY_BYTES)
-                | get_fingerprint(list.digest) << FINGERPRINT_SHIFT
-                | u128::from(encode_count(list.ordinals.len() as u32)) << ORDINAL_BITS
-                | u128::from(list.ordinals[0])
-        }));
+        let group_count = count_groups(lists.len());
+        let entries = lists.map(|KeywordList { digest, ordinals, .. }| {
+            encode_entry(group_count, digest, encode_count(ordinals.len() as u32), ordinals[0])
+        });
+        Self::encode_entries(entries.collect())
+    }
+
+    /// Returns the table of the results of [`encode_entry`].
+    pub fn encode_entries(mut entries: Vec<u128>) -> Vec<u8> {
+        let group_count = count_groups(entries.len());
         entries.sort_unstable();
-        let mut bytes = Vec::new();
+        let mut bytes =
+            Vec::with_capacity(entries.len() * ENTRY_BYTES + (group_count + 1) * size_of::<u32>());
         for entry in &entries {
             bytes.extend_from_slice(&entry.to_le_bytes()[..ENTRY_BYTES]);
         }
@@ -95,7 +116,7 @@ impl KeywordSamples {
 }
 
 /// Rounds `count` up to an 8-bit floating-point number with 3 fraction bits.
-fn encode_count(count: u32) -> u8 {
+pub(super) fn encode_count(count: u32) -> u8 {
     let shift = (count | 8).ilog2() - 3;
     (8 * shift + count.div_ceil(1 << shift)) as u8
 }

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 
-use bytes::Bytes;
 use sealdex_segment::{IndexError, Segment};
 
 use super::formula::{Formula, Plan};
@@ -65,8 +64,7 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
             let reply = evaluate_request(reader.create_resident_request(part_index))?;
             resident.extend(reader.decrypt_resident_part(keys, part_index, &reply)?);
         }
-        let resident = Bytes::from(resident);
-        let index = ResidentIndex::open(&resident);
+        let index = ResidentIndex::open(&reader.expand_resident_index(keys, &resident).into());
         Ok(Self {
             segment,
             text: reader.open_text_index(keys, &resident),

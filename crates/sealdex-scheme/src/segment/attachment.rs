@@ -25,9 +25,11 @@ pub enum AttachmentSection {
     Ranking,
     /// The names of the labels that facets count.
     Facets,
+    /// The samples of the resident index, which its own section lacks if this one exists.
+    Samples,
 }
 
-pub(super) const SECTION_COUNT: usize = AttachmentSection::Facets as usize + 1;
+pub(super) const SECTION_COUNT: usize = AttachmentSection::Samples as usize + 1;
 
 /// Concatenates `sections`, and returns the end of each.
 pub(super) fn join_sections(

@@ -19,8 +19,8 @@ mod text;
 
 pub use attachment::AttachmentSection;
 pub use build::{
-    BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, PreparedSegment, SegmentSource, SourceText,
-    SpillOptions, Vocabulary, build_segment,
+    BuildOptions, LabelBound, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, PreparedSegment, SegmentSource,
+    SourceText, SpillOptions, Vocabulary, build_segment,
 };
 pub use error::{FailedCheck, SchemeError};
 pub use reader::{

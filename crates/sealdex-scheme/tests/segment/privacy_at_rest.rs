@@ -2,13 +2,13 @@
 
 use std::collections::HashSet;
 
-use sealdex_scheme::segment::BuildOptions;
+use sealdex_scheme::segment::{BuildOptions, LabelBound, SegmentSource, build_segment};
 use sealdex_segment::Segment;
 use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
 use sealdex_segment::format::layout::{Header, Layout};
 use sealdex_segment::format::table::{BUCKET_BYTES, encode_bucket};
 
-use crate::corpus::{Corpus, contains_plaintext, create_keys, format_keyword};
+use crate::corpus::{Corpus, Searcher, contains_plaintext, create_keys, format_keyword};
 
 fn build_payload(corpus: &Corpus, segment_number: u64) -> (Header, Vec<u8>) {
     split_file(corpus.build_file(segment_number, 10))
@@ -101,6 +101,68 @@ fn sizes_do_not_depend_on_the_length_of_the_lists() {
             split_file(corpus.build_file(1, resident_count)).0
         });
         assert_eq!(headers, [headers[0]; 8]);
+    }
+}
+
+/// Documents without content. Their labels with a colon are facets.
+struct Labels(Vec<Vec<String>>);
+
+impl SegmentSource for Labels {
+    fn document_count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]> {
+        self.0[ordinal as usize].iter().map(String::as_bytes)
+    }
+
+    fn visit_field_labels(&self, ordinal: u32, visit: &mut dyn FnMut(&str)) {
+        self.0[ordinal as usize]
+            .iter()
+            .filter(|label| label.contains(':'))
+            .for_each(|label| visit(label));
+    }
+
+    fn get_label_bound(&self, ordinal: u32) -> LabelBound {
+        LabelBound::Keywords(
+            1 + self.get_keywords(ordinal).map(|label| label.len() + 4).sum::<usize>(),
+        )
+    }
+}
+
+#[test]
+fn labels_of_known_length_take_no_room_for_samples_whether_or_not_they_are_distinct_or_facets() {
+    const PAIR_COUNT: usize = 4096 * 64;
+    let keys = &create_keys();
+    for label_bytes in [7, 20] {
+        let cases = [1, 2, 64, 4096].into_iter().flat_map(|length| [(length, '-'), (length, ':')]);
+        let headers = Vec::from_iter(cases.map(|(list_length, separator)| {
+            let format_label = |ordinal: usize, index: usize| {
+                format!("f{separator}{:01$x}", ordinal / list_length * 64 + index, label_bytes - 2)
+            };
+            let documents = (0..4096)
+                .map(|ordinal| (0..64).map(|index| format_label(ordinal, index)).collect());
+            let file = build_segment(
+                keys,
+                [1; 16],
+                &Labels(documents.collect()),
+                &BuildOptions::default(),
+            );
+            let mut searcher = Searcher::open(keys, file).unwrap();
+            for ordinal in (0..4096).step_by(61) {
+                let labels = [3, 60].map(|index| format_label(ordinal, index));
+                let start = (ordinal / list_length * list_length) as u32;
+                let matches = searcher.search_keywords(keys, &labels).unwrap();
+                assert!(matches.iter_from(0).eq(start..start + list_length as u32), "{labels:?}");
+            }
+            *searcher.segment.header()
+        }));
+        assert_eq!(headers, [headers[0]; 8]);
+        let attachment_bytes = headers[0].attachment_bytes as usize;
+        assert!(
+            attachment_bytes < (label_bytes + 8) * PAIR_COUNT,
+            "attachment_bytes = {attachment_bytes}"
+        );
     }
 }
 

@@ -9,6 +9,7 @@ use sealdex_segment::format::list::{
 };
 
 use super::inverted_index::InvertedIndex;
+use super::source::{LabelBound, SegmentSource};
 use crate::resident::get_max_field_bytes;
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::cross_tags::{self, TableShape};
@@ -31,14 +32,14 @@ const BYTES_PER_DEMOTED_PAIR: usize = 100;
 const HEAP_BYTES_PER_PAIR: usize = 44;
 /// The same with fewer than [`DEFAULT_RESIDENT_COUNT`] resident keywords.
 const HEAP_BYTES_PER_DEMOTED_PAIR: usize = 112;
-/// Bounds a resident index's bytes for 4 pairs: each may have a sample, and its cross-tag may overflow.
+/// Bounds a resident index's bytes for 4 pairs without a bound on their names: each may have a sample, and its cross-tag may overflow.
 const RESIDENT_BYTES_PER_FOUR_PAIRS: usize = 53;
 /// Bounds the bytes of the resident index's directory without its lists.
 const RESIDENT_DIRECTORY_BYTES: usize = 80 << 10;
-/// What a resident list with one document takes beyond the bound for its pair.
-const BYTES_PER_RESIDENT_LIST: usize = 13;
+/// The size of a resident list with one document, and of its entry in the directory.
+const BYTES_PER_RESIDENT_LIST: usize = 26;
 /// In a small segment, this bounds the bytes of the directory and the fields for each pair.
-const MAX_DIRECTORY_BYTES_PER_PAIR: usize = 32;
+const MAX_DIRECTORY_BYTES_PER_PAIR: usize = 45;
 /// The cells of the dictionary address 16 GiB, and the heap's size is rounded up.
 const MAX_HEAP_BYTES: usize = 11 << 30;
 
@@ -143,24 +144,35 @@ pub(super) fn choose_dimensions(
 pub(super) fn pad_for_distinct_labels(
     dimensions: &mut Dimensions,
     index: &InvertedIndex,
-    word_pair_count: usize,
-    max_facet_bytes: usize,
+    source: &impl SegmentSource,
     heap_bytes_per_pair: usize,
     max_resident_count: usize,
 ) {
     let (all_pair_count, _) = pad_pair_counts(index);
     let step = all_pair_count / 16;
-    let label_pair_count = index.postings.values.len().saturating_sub(word_pair_count);
+    let (mut label_pair_count, mut unnamed_pair_count, mut name_bytes) = (0, 0, 0);
+    for (ordinal, length) in (0..).zip(index.vocabulary.documents.iter_lengths()) {
+        let label_count =
+            length - source.get_text(ordinal).map_or(0, |text| text.word_count as usize);
+        label_pair_count += label_count;
+        let bound = source.get_label_bound(ordinal);
+        let (LabelBound::Facets(byte_count) | LabelBound::Keywords(byte_count)) = bound;
+        name_bytes += byte_count;
+        if let LabelBound::Facets(_) = bound {
+            unnamed_pair_count += label_count;
+        }
+    }
+    let pad_pairs = |count: usize| count.next_multiple_of(step.max(256)).min(all_pair_count);
     // Without words, this is `all_pair_count`.
-    let pair_count = label_pair_count.max(1).next_multiple_of(step.max(256)).min(all_pair_count);
+    let pair_count = pad_pairs(label_pair_count.max(1));
     let heap_bytes = (heap_bytes_per_pair * pair_count).next_multiple_of(2 * all_pair_count);
     let document_count = pad_count(index.count_documents() as usize, 256);
     let directory_bytes = RESIDENT_DIRECTORY_BYTES
         + BYTES_PER_RESIDENT_LIST * max_resident_count
         + get_max_field_bytes(document_count);
-    let resident_bytes = RESIDENT_BYTES_PER_FOUR_PAIRS * pair_count / 4
+    let resident_bytes = RESIDENT_BYTES_PER_FOUR_PAIRS * pad_pairs(unnamed_pair_count) / 4
         + directory_bytes.min(MAX_DIRECTORY_BYTES_PER_PAIR * pair_count)
-        + pad_count(max_facet_bytes, 4096);
+        + pad_count(name_bytes, 4096);
     for (size, min_size) in [
         (&mut dimensions.entry_count, pair_count.div_ceil(step).next_power_of_two() * step),
         (&mut dimensions.heap_pages, heap_bytes.min(MAX_HEAP_BYTES).div_ceil(PAGE_BYTES)),

@@ -7,7 +7,9 @@ use sealdex_segment::format::blocks::prefetch_element;
 
 use super::partition::{Rows, split_slice};
 use super::vocabulary::Vocabulary;
-use crate::resident::{KeywordList, ResidentSet, encode_resident_index, has_long_documents};
+use crate::resident::{
+    KeywordList, ResidentSet, encode_resident_index, encode_sample_section, has_long_documents,
+};
 use crate::segment::ciphers::Keyword;
 
 const TASK_DOCUMENTS: usize = 1024;
@@ -98,12 +100,19 @@ impl<'a> InvertedIndex<'a> {
     }
 
     pub fn encode_resident_index(&self) -> Vec<u8> {
-        let lists = (0..self.ranks.len()).map(|index| KeywordList {
+        encode_resident_index(self.count_documents(), self.iter_lists(), self.resident_count)
+    }
+
+    pub fn encode_sample_section(&self, facet_section: &[u8]) -> Vec<u8> {
+        encode_sample_section(self.iter_lists().skip(self.resident_count), facet_section)
+    }
+
+    fn iter_lists(&self) -> impl ExactSizeIterator<Item = KeywordList<'_>> + Clone {
+        (0..self.ranks.len()).map(|index| KeywordList {
             keyword: self.vocabulary.get_text(self.ranks[index] as usize),
             digest: self.get_keyword(index).into(),
             ordinals: self.postings.get_row(index),
-        });
-        encode_resident_index(self.count_documents(), lists, self.resident_count)
+        })
     }
 
     /// Frees the resident lists. With `has_resident_columns`, their keywords have classes too.

@@ -24,7 +24,7 @@ use self::block_writer::BlockWriter;
 use self::cross_tag_table::CrossTagTable;
 use self::heap::Heap;
 use self::inverted_index::{InvertedIndex, StoredLists};
-pub use self::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, SourceText};
+pub use self::source::{LabelBound, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, SourceText};
 pub use self::text::SpillOptions;
 use self::text::TextStore;
 pub use self::vocabulary::Vocabulary;
@@ -34,7 +34,7 @@ use super::summary::Summary;
 use super::text::names::TextCiphers;
 use crate::facets::encode_facet_section;
 use crate::keys::Keys;
-use crate::resident::{KeywordCounts, ResidentIndex, ResidentLimits, ResidentSet};
+use crate::resident::{KeywordCounts, ResidentIndex, ResidentLimits, ResidentSet, replace_samples};
 
 /// Settings of a build. A reader needs none of them.
 #[derive(Debug, Clone)]
@@ -130,12 +130,15 @@ impl PreparedSegment {
         let (cross_tags, overflow_list) =
             CrossTagTable::new(ciphers, &index, &ResidentIndex::open(&resident), table_shape);
         let overflow_bytes = overflow_list.len();
-        let mut resident = Vec::from(resident);
-        resident.extend(overflow_list);
+        let mut stored_resident = replace_samples(&resident, &[]);
+        drop(resident);
+        stored_resident.extend(overflow_list);
         let facets = encode_facet_section(document_count, |ordinal, visit| {
             source.visit_field_labels(ordinal, visit);
         });
-        let (attachment, section_ends) = join_sections([resident, text_directory, ranking, facets]);
+        let samples = index.encode_sample_section(&facets);
+        let (attachment, section_ends) =
+            join_sections([stored_resident, text_directory, ranking, facets, samples]);
 
         let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
         let heap_bytes_per_pair =
@@ -147,13 +150,10 @@ impl PreparedSegment {
             attachment.len(),
             text_lists.count_blocks(),
         );
-        let word_counts = (0..document_count).filter_map(|ordinal| source.get_text(ordinal));
-        let word_pair_count = word_counts.map(|text| text.word_count as usize).sum();
         dimensions::pad_for_distinct_labels(
             &mut dimensions,
             &index,
-            word_pair_count,
-            (0..document_count).map(|ordinal| source.get_max_facet_bytes(ordinal)).sum(),
+            source,
             heap_bytes_per_pair,
             resident_set.get_capacity(),
         );

@@ -22,11 +22,21 @@ pub trait SegmentSource: Sync {
     }
     /// Calls `visit` with the [labels](sealdex_text::fields::visit_field_labels) that facets count.
     fn visit_field_labels(&self, _ordinal: u32, _visit: &mut dyn FnMut(&str)) {}
-    /// Bounds what the document adds to the facet section if all labels are distinct. Servers learn
-    /// the padded sum.
-    fn get_max_facet_bytes(&self, _ordinal: u32) -> usize {
-        1
+    /// Bounds what the document adds to the attachment if all labels are distinct. Servers learn the
+    /// padded sum.
+    fn get_label_bound(&self, _ordinal: u32) -> LabelBound {
+        LabelBound::Facets(1)
     }
+}
+
+/// The most bytes that a document's labels take in an attachment.
+#[derive(Clone, Copy)]
+pub enum LabelBound {
+    /// Only its facets: 1 byte, and the length of each plus 2. Each of its keywords that is no word
+    /// gets a fixed size besides.
+    Facets(usize),
+    /// All its keywords, among which are its facets: 1 byte, and the length of each plus 4.
+    Keywords(usize),
 }
 
 /// What the text lists hold of a document.

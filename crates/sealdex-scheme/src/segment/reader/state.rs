@@ -3,6 +3,7 @@
 use sealdex_segment::format::wire::{opcode, take_bytes, take_varint, write_varint};
 
 use crate::keys::Keys;
+use crate::resident::{expand_sample_section, replace_samples};
 use crate::segment::attachment::{AttachmentSection, PART_BYTES, decrypt_part, locate_part};
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::error::SchemeError;
@@ -58,8 +59,15 @@ impl SegmentReader {
     }
 
     /// Returns the encoded resident index in the whole `attachment`.
-    pub fn get_resident_section<'a>(&self, attachment: &'a [u8]) -> &'a [u8] {
-        self.get_section(attachment, AttachmentSection::ResidentIndex).expect(IN_EVERY_FORMAT)
+    pub fn expand_resident_index(&self, keys: &Keys, attachment: &[u8]) -> Vec<u8> {
+        let get_section = |section| self.get_section(attachment, section);
+        let index = get_section(AttachmentSection::ResidentIndex).expect(IN_EVERY_FORMAT);
+        match get_section(AttachmentSection::Samples).zip(get_section(AttachmentSection::Facets)) {
+            Some((samples, facets)) => {
+                replace_samples(index, &expand_sample_section(keys, samples, facets))
+            }
+            None => index.to_vec(),
+        }
     }
 
     /// Opens the text lists, given the whole `attachment`.
