@@ -109,6 +109,16 @@ pub(crate) async fn retry_operation<T, F: Future<Output = Result<T>>>(
     sealdex_replica::retry_operation(is_transient, attempt).await
 }
 
+/// Like [`retry_operation`], for a first attempt that may outlast the whole retry period.
+pub(crate) async fn retry_long_operation<T, F: Future<Output = Result<T>>>(
+    mut attempt: impl FnMut() -> F,
+) -> Result<T> {
+    if let Ok(value) = attempt().await {
+        return Ok(value);
+    }
+    retry_operation(attempt).await
+}
+
 /// Runs `work` over `byte_count` bytes: inline if that is quick, otherwise on a blocking thread.
 pub(crate) async fn run_blocking<T: Send + 'static>(
     byte_count: usize,

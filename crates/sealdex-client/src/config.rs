@@ -45,6 +45,8 @@ pub struct IndexerConfig {
     pub max_stored_list_documents: u64,
     /// An interrupted job expires once this client has seen no attempt of it for this long.
     pub job_expiry_seconds: u64,
+    /// The bytes that this client reads and writes to give replaced disks and added servers their fragments.
+    pub rebalancing_bytes_per_second: u64,
     /// For tests: makes the whole cluster remember only this many commands, until a client sets
     /// another number. Under load, a small one refuses many updates.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -61,6 +63,7 @@ impl Default for IndexerConfig {
             resident_keyword_count: BuildOptions::default().resident_keyword_count,
             max_stored_list_documents: BuildOptions::default().max_stored_list_documents,
             job_expiry_seconds: 24 * 3600,
+            rebalancing_bytes_per_second: 100_000_000,
             deduplication_window: None,
         }
     }

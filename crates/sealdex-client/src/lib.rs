@@ -34,6 +34,7 @@ mod arrival;
 mod attempt;
 mod client;
 mod cluster;
+mod compression;
 mod config;
 mod containers;
 mod content_check;
@@ -107,7 +108,7 @@ pub use search::{
     SearchResults, SortOrder, TraceMessage,
 };
 pub use settings::{Setting, SettingsSnapshot};
-pub use status::{ClusterStatus, ContentStatus, PendingRepairs, ServerSummary};
+pub use status::{ClusterStatus, ContentStatus, PendingRebalancing, PendingRepairs, ServerSummary};
 pub use tombstones::Tombstone;
 pub use update::{Condition, LabelChange, MatchChange, QueryUpdate, Relabeled, VersionSet};
 pub use verify::VerifyReport;

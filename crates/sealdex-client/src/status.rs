@@ -12,6 +12,7 @@ use sealdex_protocol::message::{Request, Response, ServerStatus};
 use sealdex_protocol::state::{ClusterState, PackTable};
 use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{ObjectId, ServerId};
+use sealdex_storage::rebalancing::iter_missing_holders;
 use sealdex_storage::repair_plan;
 use sealdex_transport::Lane;
 use sealdex_transport::process;
@@ -82,6 +83,8 @@ pub struct ClusterStatus {
     pub waiting_servers: Vec<WaitingServer>,
     /// What is waiting for repair.
     pub repairs: PendingRepairs,
+    /// What is durable, but lacks a fragment on a server that is up.
+    pub rebalancing: PendingRebalancing,
     /// User and system time of this process.
     pub gateway_cpu_seconds: f64,
     /// Resident memory of this process.
@@ -109,7 +112,7 @@ pub struct ContentStatus {
 
 impl ContentStatus {
     fn new(packs: &PackTable, dead_bytes: u64) -> Self {
-        let stored_bytes = packs.iter_packs().map(|pack| pack.content_bytes).sum();
+        let stored_bytes = packs.count_stored_bytes();
         Self {
             pack_count: packs.iter_packs().count(),
             stored_bytes,
@@ -128,6 +131,28 @@ pub struct PendingRepairs {
     pub segments: usize,
     /// Objects to re-encode.
     pub objects: usize,
+}
+
+/// The objects of which a server waits for its fragment.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct PendingRebalancing {
+    /// Their number.
+    pub object_count: usize,
+    /// Their bytes before erasure coding.
+    pub object_bytes: u64,
+}
+
+impl PendingRebalancing {
+    fn from_state(ClusterState { objects, membership, .. }: &ClusterState) -> Self {
+        let selected = objects.select_objects(|layout| {
+            membership.is_durable(layout)
+                && iter_missing_holders(membership, layout).next().is_some()
+        });
+        selected.fold(Self::default(), |sum, (_, length)| Self {
+            object_count: sum.object_count + 1,
+            object_bytes: sum.object_bytes + length,
+        })
+    }
 }
 
 /// One server. Its counters are 0 if it is not reachable.
@@ -277,6 +302,7 @@ impl Client {
                 log_forked,
                 waiting_servers,
                 repairs: PendingRepairs { segments, objects },
+                rebalancing: PendingRebalancing::from_state(&state),
                 gateway_cpu_seconds: process::get_cpu_seconds(),
                 gateway_memory_bytes: process::get_memory_bytes(),
                 servers,
@@ -409,5 +435,6 @@ fn name_task(task: &Task) -> &'static str {
         Task::Scan | Task::LegacyScan => "scan",
         Task::Repair => "repair",
         Task::Repack(_) => "repack",
+        Task::Rebalance => "rebalance",
     }
 }

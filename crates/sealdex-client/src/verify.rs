@@ -117,7 +117,7 @@ impl Client {
         let result = cluster.servers.verify_object(object).await;
         if result.is_err()
             && cluster.run_barrier().await.is_ok()
-            && cluster.read_state(|state| state.objects.get_layout(object).is_none())
+            && cluster.read_state(|state| !state.objects.contains_object(object))
         {
             return Ok(Vec::new());
         }

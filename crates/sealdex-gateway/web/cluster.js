@@ -22,6 +22,7 @@ import {
  * @property {number | null} leader
  * @property {Server[]} servers
  * @property {{ segments: number, objects: number }} repairs
+ * @property {{ object_count: number, object_bytes: number }} rebalancing
  * @property {number | null} document_count
  * @property {number | null} outdated_document_count
  * @property {number} pair_count
@@ -84,6 +85,8 @@ function renderStatus(status) {
     ["Encrypted index", formatBytes(status.index_bytes)],
     ["Pending repairs", formatNumber(repairCount)],
   ];
+  if (status.rebalancing.object_count)
+    statistics.push(["Left to rebalance", formatBytes(status.rebalancing.object_bytes)]);
   /** @param {string[]} entry */
   const createEntry = ([label, value]) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value));

@@ -118,7 +118,8 @@ impl Command {
     /// Returns the first version that has this command.
     pub fn get_min_version(&self) -> Version {
         match self {
-            Self::OpenSession(Task::Job | Task::Repack(_)) | Self::ReplacePacks(_) => Version::V10,
+            Self::OpenSession(Task::Job | Task::Repack(_) | Task::Rebalance)
+            | Self::ReplacePacks(_) => Version::V10,
             Self::Update(_)
             | Self::Publish(_)
             | Self::ReplaceSegment { .. }
@@ -219,6 +220,8 @@ pub enum Task {
     Job,
     /// Rewrites the packs of this interval. Excludes other tasks on them.
     Repack(Range<Address>),
+    /// Stores the fragments that servers lack, from a gateway.
+    Rebalance,
 }
 
 impl Task {

@@ -31,8 +31,8 @@ pub use proposal::{
     RESIDENT_SET_SETTING, Reorganization, format_audit_setting_name,
 };
 pub use servers::{
-    Assignment, Extent, Extents, Fanout, Layouts, ObjectWriter, Payload, SegmentIndexes,
-    SegmentReply, Servers,
+    Assignment, Extent, Extents, FailedServers, Fanout, Layouts, ObjectWriter, Payload,
+    SegmentIndexes, SegmentReply, Servers,
 };
 pub use tasks::{OPERATION_TIMEOUT, POLL_INTERVAL, retry_operation, run_blocking};
 

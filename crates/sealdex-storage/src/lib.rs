@@ -7,6 +7,7 @@ mod health;
 mod object_check;
 mod object_reader;
 mod object_writer;
+pub mod rebalancing;
 pub mod repair_plan;
 mod segment_file;
 mod segment_writer;

@@ -17,7 +17,9 @@ use super::marking::Mark;
 use super::packing::MAX_CONCURRENT_REWRITES;
 use super::{Indexer, get_unix_seconds};
 use crate::Result;
-use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking, run_concurrently};
+use crate::cluster::{
+    POLL_INTERVAL, retry_long_operation, retry_operation, run_blocking, run_concurrently,
+};
 use crate::packs::{CollectionScope, plan_collection, rewrite_packs};
 use crate::settings::{decode_setting, encrypt_setting, get_setting};
 
@@ -66,7 +68,7 @@ impl Indexer {
     pub(super) async fn run_periodic_collection(self: Arc<Self>) {
         let deadline = Duration::from_secs(self.config.purge_deadline_seconds);
         let interval = MAX_COLLECTION_INTERVAL.min(deadline / 8);
-        let (mut sample, mut uploaded_bytes) = (UploadSample::default(), 0);
+        let (mut sample, mut uploaded_bytes, mut stored_bytes) = (UploadSample::default(), 0, 0);
         loop {
             sleep(CHECK_INTERVAL).await;
             let previous_bytes = uploaded_bytes;
@@ -76,28 +78,27 @@ impl Indexer {
                     sample = UploadSample::from_state(state);
                 }
             });
-            let has_uploads = uploaded_bytes != previous_bytes;
-            if let Err(error) = self.collect_if_due(interval, uploaded_bytes, has_uploads).await {
+            // The sum visits every pack, so an idle cluster does not repeat it.
+            if uploaded_bytes != previous_bytes {
+                let packs = self.cluster.read_state(|state| state.added.packs.clone());
+                stored_bytes = packs.count_stored_bytes();
+            }
+            if let Err(error) = self.collect_if_due(interval, uploaded_bytes, stored_bytes).await {
                 tracing::warn!(task = "collection", %error, "failed");
             }
         }
     }
 
-    /// `has_uploads` says that `uploaded_bytes` has grown since the last call.
+    /// The packs had `stored_bytes` when `uploaded_bytes` last grew.
     async fn collect_if_due(
         &self,
         interval: Duration,
         uploaded_bytes: u64,
-        has_uploads: bool,
+        stored_bytes: u64,
     ) -> Result<()> {
         let ((version, last), now) = (self.get_last_collection()?, get_unix_seconds());
         let added_bytes = uploaded_bytes.saturating_sub(last.uploaded_bytes);
-        let count_stored_bytes = |state: &ClusterState| {
-            state.added.packs.iter_packs().map(|pack| pack.content_bytes).sum::<u64>()
-        };
-        let has_grown = has_uploads
-            && added_bytes >= MIN_UPLOADED_BYTES
-            && added_bytes >= self.cluster.read_state(count_stored_bytes) / 4;
+        let has_grown = added_bytes >= MIN_UPLOADED_BYTES.max(stored_bytes / 4);
         if (!has_grown && now.abs_diff(last.start_unix_seconds) <= interval.as_secs())
             || self.cluster.read_state(|state| state.added.packs.iter_packs().next().is_none())
             || self.snapshots.get_cached_catalog().runs.iter().any(|run| !run.has_content_table())
@@ -216,11 +217,7 @@ impl Indexer {
             let rewrite = rewrite_packs(&self.cluster, interval.clone(), Some(&mark.live));
             Ok(is_free && self.watch_task("collection", rewrite).await?)
         };
-        // The first attempt may outlast the whole retry period.
-        let is_done = match rewrite().await {
-            Err(_) => retry_operation(rewrite).await?,
-            Ok(is_done) => is_done,
-        };
+        let is_done = retry_long_operation(rewrite).await?;
         Ok(self.cluster.read_state(|state| {
             let has_changed = !state.added.packs.has_bounds(&interval);
             match (is_done, has_changed, scope) {

@@ -13,7 +13,7 @@ use sealdex_replica::Maintenance;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Indexer, MergePlan};
-use crate::cluster::{POLL_INTERVAL, retry_operation, run_concurrently};
+use crate::cluster::{POLL_INTERVAL, retry_long_operation, retry_operation, run_concurrently};
 use crate::packs::CollectionScope;
 use crate::snapshot::CatalogView;
 use crate::{Client, Result};
@@ -52,7 +52,8 @@ impl Client {
         indexer.end_pack_sessions(index).await?;
         indexer.collect_contents(CollectionScope::All, None).await?;
         // A server keeps what a repair has copied until its session ends, even if it was replaced.
-        for session in indexer.list_sessions(|task| *task == Task::Repair) {
+        for session in indexer.list_sessions(|task| matches!(task, Task::Repair | Task::Rebalance))
+        {
             indexer.wait_for_session_end(session).await?;
         }
         indexer.snapshots.wait_for_transition().await?;
@@ -143,11 +144,7 @@ impl Indexer {
         plans.shuffle(&mut rand::rng());
         let merges = plans.iter().map(|plan| async {
             let _permit = self.get_merge_permits(plan.weight).acquire().await?;
-            // The first attempt of a large merge may outlast the whole retry period.
-            match self.merge_runs(plan).await {
-                Err(_) => retry_operation(|| self.merge_runs(plan)).await,
-                result => result,
-            }
+            retry_long_operation(|| self.merge_runs(plan)).await
         });
         if !run_concurrently(4, merges.collect()).await?.contains(&true) {
             sleep(POLL_INTERVAL).await;

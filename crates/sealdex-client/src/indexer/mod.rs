@@ -16,6 +16,7 @@ mod policy;
 mod publish;
 mod purge;
 mod purge_schedule;
+mod rebalancing;
 mod reencryption;
 mod relocation;
 mod resident_set;
@@ -74,6 +75,9 @@ impl Indexer {
         if config.max_stored_list_documents == 0 {
             return Err(Error::from_input("max_stored_list_documents", "must be at least 1"));
         }
+        if config.rebalancing_bytes_per_second == 0 {
+            return Err(Error::from_input("rebalancing_bytes_per_second", "must be at least 1"));
+        }
         let indexer = Arc::new(Self {
             cluster: snapshots.cluster.clone(),
             config,
@@ -93,6 +97,7 @@ impl Indexer {
             context.spawn_task_on(get_bulk_runtime(), indexer.clone().run_reencryption());
             context.spawn_task_on(get_bulk_runtime(), indexer.clone().run_packing());
             context.spawn_task_on(get_bulk_runtime(), indexer.clone().run_periodic_collection());
+            context.spawn_task_on(get_bulk_runtime(), indexer.clone().run_rebalancing());
         }
         Ok(indexer)
     }

@@ -100,7 +100,7 @@ impl Indexer {
         // Read before the catalog: without these, no later run can be under the previous key either.
         let is_clean = cluster.read_state(|state| {
             !state.iter_envelopes().any(|envelope| outdated.rotation.is_outdated(envelope))
-                && outdated.objects.iter().all(|&object| state.objects.get_layout(object).is_none())
+                && outdated.objects.iter().all(|&object| !state.objects.contains_object(object))
         });
         let (settings, needs_seal) = cluster.read_state(|state| {
             let settings = state

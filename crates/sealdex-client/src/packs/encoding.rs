@@ -1,6 +1,5 @@
 //! The bytes of a content: frames that are compressed, padded and encrypted independently.
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -8,20 +7,12 @@ use sealdex_protocol::pack::Address;
 use sealdex_scheme::content_cipher::ContentKey;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zstd::bulk::{Compressor, Decompressor};
 
+use crate::compression::{compress_bytes, decompress_bytes};
 use crate::error::{Error, Result};
 
 /// The bytes of a content in each frame but the last. An incompressible frame is padded to 4 MiB.
 pub(crate) const FRAME_BYTES: usize = (4 << 20) - 1024;
-/// See `journal/decisions/storage/packs.md`.
-const COMPRESSION_LEVEL: i32 = 1;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 /// What a record stores of a content that is in packs.
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,9 +51,7 @@ impl PackedContent {
         let padded = self.key.decrypt_frame(index, ciphertext)?;
         let length = FRAME_BYTES.min(self.length as usize - index * FRAME_BYTES);
         let compressed_length = zstd::zstd_safe::find_frame_compressed_size(&padded).ok();
-        let bytes = compressed_length.and_then(|end| {
-            DECOMPRESSOR.with_borrow_mut(|context| context.decompress(&padded[..end], length).ok())
-        });
+        let bytes = compressed_length.and_then(|end| decompress_bytes(&padded[..end], length).ok());
         bytes.filter(|bytes| bytes.len() == length).map(Bytes::from).ok_or_else(|| Error::Corrupt {
             reason: format!("frame {index} of a content does not have its {length} bytes"),
         })
@@ -71,8 +60,7 @@ impl PackedContent {
 
 /// Compresses, pads and encrypts at most [`FRAME_BYTES`].
 pub(super) fn encode_frame(key: &ContentKey, index: usize, bytes: &[u8]) -> Bytes {
-    let compressed = COMPRESSOR.with_borrow_mut(|context| context.compress(bytes));
-    let mut frame = compressed.expect("the buffer has the bound of the compressed size");
+    let mut frame = compress_bytes(bytes);
     key.encrypt_frame(index, &mut frame);
     frame.into()
 }

@@ -7,32 +7,22 @@
 //!
 //! Each of the two fields is compressed by itself, so no ID, label or other record affects its size.
 
-use std::cell::RefCell;
-
 use bytes::Bytes;
 use sealdex_protocol::codec;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_text::stream::{mark_first_occurrences, unmark_first_occurrences};
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
 
 use super::layout::Record;
+use crate::compression::{compress_bytes, decompress_bytes};
 use crate::error::{Error, Result};
 
 /// Padding keeps a record within this multiple of its stored size, which a run's table has.
 pub(crate) const MAX_RECORD_EXPANSION: usize = 3;
 /// Padding takes what compression saves of fewer bytes.
 const MIN_COMPRESSED_BYTES: usize = 512;
-/// Higher levels save under 2% (`journal/decisions/storage/record-compression.md`).
-const COMPRESSION_LEVEL: i32 = 1;
 /// Ends each word instead of the length before it, which compresses worse. UTF-8 has no such byte.
 const WORD_TERMINATOR: u8 = 0xff;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 /// A record is the concatenation of `plain[0]`, the words, `plain[1]`, the stream and `plain[2]`.
 #[derive(Serialize, Deserialize)]
@@ -88,9 +78,7 @@ impl Record {
             &self.0[stream_start + details.stream.len()..],
         ];
         let fields = [terminated, mark_first_occurrences(details.stream)?];
-        let [words, stream] = COMPRESSOR.with_borrow_mut(|compressor| {
-            fields.map(|field| compressor.compress(&field).expect("the output has its bound"))
-        });
+        let [words, stream] = fields.map(|field| compress_bytes(&field));
         let mut bytes = codec::encode(&Compressed {
             record_bytes: self.0.len(),
             plain: plain.map(Into::into),
@@ -106,8 +94,7 @@ impl Record {
     fn decompress(&Compressed { record_bytes, plain, words, stream }: &Compressed) -> Result<Self> {
         // A marked number is at most one byte longer.
         let decompress_field = |field: &[u8]| {
-            DECOMPRESSOR
-                .with_borrow_mut(|decompressor| decompressor.decompress(field, 2 * record_bytes))
+            decompress_bytes(field, 2 * record_bytes)
                 .map_err(|error| describe_damage(&format!("does not decompress: {error}")))
         };
         let mut bytes = Vec::with_capacity(record_bytes);

@@ -68,7 +68,7 @@ impl GrownCluster {
     }
 }
 
-async fn add_server(servers: &mut InProcessCluster, client: &Client) {
+pub(super) async fn add_server(servers: &mut InProcessCluster, client: &Client) {
     let address = servers.add_server().await;
     wait_until(async || client.add_server(address.clone()).await.is_ok()).await;
     wait_for_membership(client).await;

@@ -46,6 +46,7 @@ mod queries;
 mod query_properties;
 mod races;
 mod ranking;
+mod rebalancing;
 mod reindexing;
 mod residents;
 mod restores;

@@ -87,6 +87,19 @@ impl ObjectTable {
         counts.into_iter().map(|(placement, count)| (placement.decode(0, 0), count))
     }
 
+    /// Iterates over the IDs and lengths of the objects whose placement `is_selected`. That is called
+    /// once for each layout of [`Self::iter_placements`].
+    pub fn select_objects(
+        &self,
+        is_selected: impl Fn(&ObjectLayout) -> bool,
+    ) -> impl Iterator<Item = (ObjectId, u64)> {
+        let mut results = HashMap::default();
+        let selected = self.iter_entries(..).filter(move |&ObjectEntry { placement, .. }| {
+            *results.entry(placement).or_insert_with(|| is_selected(&placement.decode(0, 0)))
+        });
+        selected.map(|entry| (entry.id, entry.length))
+    }
+
     /// Returns the number of objects.
     pub fn count_objects(&self) -> usize {
         self.object_count

@@ -28,6 +28,11 @@ impl PackTable {
         self.pages.values().flat_map(|page| page.iter())
     }
 
+    /// Returns the sum of [`Pack::content_bytes`]. Visits every pack.
+    pub fn count_stored_bytes(&self) -> u64 {
+        self.iter_packs().map(|pack| pack.content_bytes).sum()
+    }
+
     /// Iterates over the packs whose intervals overlap `interval`, in ascending order.
     pub fn iter_overlapping(&self, interval: Range<Address>) -> impl Iterator<Item = &Pack> {
         let Range { start, end } = interval;

@@ -8,6 +8,7 @@ mod garbage;
 mod object_audit;
 mod objects;
 mod reachable_replicas;
+mod rebalancing;
 mod removal_check;
 mod replicas;
 
@@ -20,6 +21,7 @@ pub use extents::{Extent, Extents};
 pub use fanout::{Fanout, SegmentReply};
 pub use objects::{Layouts, ObjectWriter};
 use parking_lot::Mutex;
+pub use rebalancing::FailedServers;
 use sealdex_protocol::ObjectId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use tokio::sync::Semaphore;

@@ -13,7 +13,8 @@ use sealdex_protocol::command::{LayoutVerification, Rejection, Task};
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
-use sealdex_storage::{read_fragments, rewrite_object};
+use sealdex_storage::{read_fragments, read_object, rewrite_object};
+use sealdex_transport::Lane;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
 
@@ -41,6 +42,36 @@ impl Servers {
             .checked_bytes
             .acquire_many(layout.length.min(MAX_OBJECT_BYTES as u64) as u32)
             .await?)
+    }
+
+    /// Returns a test of whether bytes are the whole ciphertext of `object`. It blocks.
+    fn create_authenticator(
+        &self,
+        object: ObjectId,
+        layout: &ObjectLayout,
+    ) -> impl Fn(&[u8]) -> bool + use<> {
+        let keys = self.context.keys.get_data_keys();
+        let ciphers =
+            Vec::from_iter(keys.iter_keys().map(|keys| ObjectCipher::new(keys, object.0)));
+        let range = 0..ObjectCipher::get_plaintext_length(layout.length);
+        move |bytes| ciphers.iter().any(|cipher| cipher.decrypt_range(&range, bytes).is_ok())
+    }
+
+    /// Returns the authentic ciphertext of `object`. It reads the parity only if it must.
+    pub(super) async fn read_ciphertext(
+        &self,
+        object: ObjectId,
+        layout: &Arc<ObjectLayout>,
+    ) -> Result<Bytes> {
+        let (membership, connections) = (self.log.get_membership(), &self.context.connections);
+        let bytes =
+            read_object(connections, &membership, object, layout, 0..layout.length, Lane::Bulk)
+                .await?;
+        let is_authentic = self.create_authenticator(object, layout);
+        match run_blocking(bytes.len(), move || is_authentic(&bytes).then_some(bytes)).await? {
+            Some(bytes) => Ok(bytes),
+            None => self.recover_object(object, std::slice::from_ref(layout)).await,
+        }
     }
 
     /// Returns the authentic ciphertext of `object` from one of `layouts`, and schedules its audit.
@@ -183,14 +214,8 @@ impl Servers {
         let numbers = membership.members.iter().map(|member| member.id.number);
         let quarantined =
             BTreeSet::from_iter(numbers.filter(|&number| self.context.is_quarantined(number)));
-        let keys = self.context.keys.get_data_keys();
-        let ciphers =
-            Vec::from_iter(keys.iter_keys().map(|keys| ObjectCipher::new(keys, object.0)));
-        let range = 0..ObjectCipher::get_plaintext_length(layout.length);
+        let is_authentic = self.create_authenticator(object, layout);
         let check = move || {
-            let is_authentic = |bytes: &[u8]| {
-                ciphers.iter().any(|cipher| cipher.decrypt_range(&range, bytes).is_ok())
-            };
             let bytes =
                 fragments.find_object(|number| quarantined.contains(&number), is_authentic)?;
             Some((fragments.check_parity(&bytes), bytes))

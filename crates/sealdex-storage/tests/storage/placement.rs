@@ -10,6 +10,7 @@ use sealdex_protocol::placement::get_preferred_replicas;
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, ServerAddress, Shard};
+use sealdex_storage::rebalancing::{RebalancingPlan, RebuiltFragments};
 use sealdex_storage::repair_plan::{ObjectDefect, ObjectPlanner, ReplicaAction, plan_replica};
 
 fn create_membership(numbers: impl Iterator<Item = u16>) -> Membership {
@@ -265,4 +266,20 @@ fn equal_zones_use_every_server_and_a_spare_replaces_a_removed_one() {
     let before = state.membership.clone();
     change_membership(&mut state, MembershipCommand::RemoveServer(1));
     assert_eq!(Vec::from_iter(count_copies(&before, &state.membership, 6).into_values()), [16]);
+}
+
+#[tokio::test]
+async fn parity_is_added_only_if_the_stored_parity_stays_the_same() {
+    for (data_fragments, stored_count, is_compatible) in
+        [(14, 40, true), (14, 46, true), (5, 7, false)]
+    {
+        let membership = create_membership(1..=stored_count + 1);
+        let (added, stored) = membership.members.split_last().unwrap();
+        let holders = stored.iter().map(|member| Some(member.id)).collect();
+        let layout = ObjectLayout { length: 10_000, generation: 1, data_fragments, holders };
+        let plan = RebalancingPlan { assignments: vec![(stored.len(), added)], frees_space: false };
+        let data = (0..layout.length).map(|offset| (offset % 251) as u8).collect();
+        let rebuilt = RebuiltFragments::encode(ObjectId::generate(), data, &layout, &plan).await;
+        assert_eq!(rebuilt.unwrap().is_some(), is_compatible, "{data_fragments} of {stored_count}");
+    }
 }

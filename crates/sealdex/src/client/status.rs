@@ -132,6 +132,11 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
         let text = format!("{remaining} left; deletions and exports by query may wait for them");
         rows.push(["Expanding".to_owned(), text]);
     }
+    if status["rebalancing"]["object_count"].as_u64().is_some_and(|remaining| remaining > 0) {
+        let remaining = count(&status["rebalancing"]["object_count"], "object");
+        let size = format_bytes(&status["rebalancing"]["object_bytes"]);
+        rows.push(["Rebalancing".to_owned(), format!("{remaining} left, {size}")]);
+    }
     let mut task_counts = std::collections::BTreeMap::<_, usize>::new();
     for task in status["active_tasks"].as_array().into_iter().flatten() {
         *task_counts.entry(format_value(task)).or_default() += 1;

@@ -104,7 +104,7 @@ async fn fetch_whole_state(servers: &InProcessCluster, client: &Client) -> SyncR
     reply
 }
 
-fn edit_response(edit: impl FnOnce(&mut Response) + Send + 'static) -> ResultEditor {
+pub(super) fn edit_response(edit: impl FnOnce(&mut Response) + Send + 'static) -> ResultEditor {
     Box::new(|result| _ = result.as_mut().map(edit))
 }
 
