@@ -9,9 +9,10 @@ use sealdex_scheme::search::{Formula, Terms};
 use sealdex_scheme::segment::DateKind;
 use sealdex_text::field_values::FieldTest;
 use sealdex_text::query::{self, Pattern, Query};
+use serde::{Deserialize, Serialize};
 
 /// A part of a query that no keyword decides.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Condition {
     Days(RangeInclusive<i32>),
     /// The leaf of the query, which tests these dates.
@@ -28,7 +29,7 @@ pub(crate) enum Condition {
 }
 
 /// Some of the keywords that a caller is denied: those of one field, or those that are not one term.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Wall {
     pub formula: Formula<Condition>,
     /// Equal keys imply equal formulas.

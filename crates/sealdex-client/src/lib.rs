@@ -104,8 +104,8 @@ pub use restriction::{KeywordSet, Restriction, SharedSets, WallLabels};
 pub use sealdex_replica::{AcceptedLoss, Error as ReplicaError, Recovery, WaitingServer};
 pub use sealdex_scheme::keys::MasterKey;
 pub use search::{
-    FacetCount, FacetRequest, Facets, FieldOrder, IdBatch, MatchedVersion, SearchRequest,
-    SearchResults, SortOrder, TraceMessage,
+    FacetCount, FacetRequest, Facets, FieldOrder, IdBatch, LargeSearchLimit, MatchedVersion,
+    SearchRequest, SearchResults, SortOrder, TraceMessage,
 };
 pub use settings::{Setting, SettingsSnapshot};
 pub use status::{ClusterStatus, ContentStatus, PendingRebalancing, PendingRepairs, ServerSummary};

@@ -188,7 +188,7 @@ impl RequestContext {
         {
             Box::pin(permit.reclassify_read(RequestClass::TextSearch)).await?;
         }
-        search.caller_permits = Some(permit.user.get_large_search_permits());
+        search.caller_limit = Some(permit.user.get_large_search_limit());
         Ok(())
     }
 

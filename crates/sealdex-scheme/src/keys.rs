@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Deref;
 
+use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 /// The secret from which every other key derives. Servers never receive it.
@@ -135,11 +136,11 @@ pub enum Purpose {
 }
 
 /// The keyed hash of a document ID. Only the trusted side sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DocumentHash(pub u128);
 
 /// The keyed hash of a normalized keyword. Only the trusted side sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeywordDigest(pub [u8; 16]);
 
 impl KeywordDigest {

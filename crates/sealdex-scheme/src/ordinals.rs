@@ -5,6 +5,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x16};
 use fixedbitset::{Block, FixedBitSet};
 use rayon::iter::Either;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// From one document in this many, filling a bitmap takes less time than sorting the ordinals.
@@ -18,7 +19,7 @@ pub type Ordinals = SmallVec<[u32; 8]>;
 pub(crate) type BitmapWord = [u8; 4];
 
 /// Some documents of a run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OrdinalSet {
     /// Strictly ascending.
     Sparse(Ordinals),

@@ -15,7 +15,7 @@ const UNITS_PER_ONE: i128 = 10_i128.pow(FRACTION_DIGITS as u32);
 const DAY_BYTES: usize = "2002-08-31".len();
 
 /// A condition on the labels of one field.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FieldTest {
     /// The normalized name of the field.
     pub name: Term,
@@ -24,7 +24,7 @@ pub struct FieldTest {
 }
 
 /// The values between two ends, of which one may be open.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ValueRange {
     /// The numbers after a prefix such as `$`. Without a prefix, a date counts as its year.
     Numbers(Term, RangeInclusive<i128>),

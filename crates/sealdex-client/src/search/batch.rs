@@ -3,21 +3,21 @@
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use sealdex_protocol::limits::MAX_POSTINGS_IN_FLIGHT;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::{FetchedLists, Formula};
-use sealdex_text::query::Query;
 use sealdex_transport::Lane;
 use tokio::sync::Semaphore;
 
 use super::cursor::SortOrder;
-use super::execute::{Executor, RunReplies};
+use super::execute::{Executor, RunMap, RunReplies};
 use super::matches::RunMatches;
 use super::plan::{PlannedSearch, SearchPlan};
-use super::request::{PreparedSearch, SearchRequest};
+use super::request::PreparedSearch;
 use super::scope::Scope;
 use super::tail::find_tail_candidates;
 use super::text::{count_matches, search_text, select_step};
@@ -32,40 +32,96 @@ pub(crate) struct SearchContext {
     posting_permits: Arc<Semaphore>,
 }
 
-/// What one search keeps of its snapshot.
+/// What one search keeps of its snapshot, or of a part of it.
 pub(super) struct SnapshotView {
     pub index: u64,
-    /// Only for a page in date order.
-    pub tail_dates: Option<UpdatedDates>,
+    /// See [`Snapshot::operation_count`](crate::snapshot::Snapshot::operation_count).
+    pub operation_count: u64,
+    /// Only for a page in date order, with the catalog of the whole snapshot.
+    pub tail_dates: Option<Box<(Arc<CatalogView>, UpdatedDates)>>,
     /// Only for a page in order of relevance.
     pub tail_texts: Option<TailTexts>,
     pub catalog: Arc<CatalogView>,
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
     pub tail: Vec<HashedRecord>,
-    /// By run index. It ends with the last run that returned a posting.
-    pub fetched: Vec<FetchedLists>,
 }
 
-/// A search whose rounds are complete.
+impl SnapshotView {
+    /// Returns a part of another gateway's snapshot.
+    pub fn from_runs(catalog: Arc<CatalogView>, hidden: Arc<Vec<Arc<FixedBitSet>>>) -> Self {
+        let (tail_dates, tail_texts, tail) = Default::default();
+        Self { index: 0, operation_count: 0, tail_dates, tail_texts, catalog, hidden, tail }
+    }
+
+    /// Returns the part that has the local runs, and moves the tail to it.
+    pub fn take_local_part(&mut self) -> Self {
+        let runs = self.catalog.runs.iter().zip(self.hidden.iter());
+        let hidden = runs.filter(|(run, _)| run.is_local()).map(|(_, hidden)| hidden.clone());
+        Self {
+            tail_dates: self.tail_dates.take(),
+            tail_texts: self.tail_texts.take(),
+            catalog: self.catalog.get_local_view().clone(),
+            hidden: Arc::new(hidden.collect()),
+            tail: std::mem::take(&mut self.tail),
+            ..*self
+        }
+    }
+}
+
+/// A search whose rounds are complete. If its catalog is partitioned, its parts have yet to run them.
 pub(super) struct ExecutedSearch {
     pub plan: Arc<SearchPlan>,
     pub snapshot: SnapshotView,
+    /// By run index. It is empty if no run returned a posting.
+    pub fetched: Vec<FetchedLists>,
     pub trace: Vec<TraceMessage>,
+    /// Whether the limits of a batch apply to its rounds.
+    pub is_batched: bool,
 }
 
-/// Gives each of `views` its part of `replies`.
-fn distribute_replies(views: &mut [SnapshotView], replies: RunReplies) {
-    for (view, fetched) in views.iter_mut().zip(replies.fetched) {
-        if !fetched.is_empty() {
-            view.fetched.resize_with(view.catalog.runs.len(), FetchedLists::default);
-            view.fetched[replies.run_index] = fetched;
-        }
+impl ExecutedSearch {
+    pub fn new(plan: Arc<SearchPlan>, snapshot: SnapshotView, is_batched: bool) -> Self {
+        Self { plan, snapshot, fetched: Vec::new(), trace: Vec::new(), is_batched }
+    }
+}
+
+/// Some loaded local runs, and what they are searched for.
+pub(super) type PlannedPart = (Arc<CatalogView>, Arc<SearchPlan>);
+
+/// Stores the `lists` of the run at `run_index` of `catalog`.
+fn store_lists(
+    fetched: &mut Vec<FetchedLists>,
+    catalog: &CatalogView,
+    run_index: usize,
+    lists: FetchedLists,
+) {
+    if !lists.is_empty() {
+        fetched.resize_with(catalog.runs.len(), FetchedLists::default);
+        fetched[run_index] = lists;
+    }
+}
+
+/// Gives each of `searches` its part of `replies`.
+fn distribute_replies(searches: &mut [ExecutedSearch], replies: RunReplies) {
+    for (search, lists) in searches.iter_mut().zip(replies.fetched) {
+        store_lists(&mut search.fetched, &search.snapshot.catalog, replies.run_index, lists);
     }
 }
 
 impl SearchContext {
     pub fn new(snapshots: Arc<Snapshots>) -> Self {
         Self { snapshots, posting_permits: Arc::new(Semaphore::new(MAX_POSTINGS_IN_FLIGHT)) }
+    }
+
+    /// `catalog` must be loaded.
+    pub(super) fn plan_search(
+        &self,
+        search: &PreparedSearch,
+        scope: Scope,
+        catalog: &CatalogView,
+    ) -> Arc<SearchPlan> {
+        let keys = &self.snapshots.cluster.keys;
+        SearchPlan::new(keys, convert_query(keys, &search.query), scope, catalog)
     }
 
     /// Executes `searches`, which must have started before the call. The outcome of one that is too
@@ -79,7 +135,8 @@ impl SearchContext {
 
         // Both rounds run beside the barrier, on the runs that the snapshot will probably have.
         let expected = self.snapshots.get_cached_catalog();
-        let run_count = if expected.is_loaded() { expected.runs.len() } else { 0 };
+        let is_searchable = expected.is_loaded() && !expected.is_partitioned();
+        let run_count = if is_searchable { expected.runs.len() } else { 0 };
         let groups = executor.partition_runs(&expected, 0..run_count);
         let contacted = Vec::from_iter(groups.iter().filter_map(|group| group.server));
         let (witness_sender, barrier) = self.snapshots.cluster.log.begin_read_barrier(&contacted);
@@ -92,11 +149,21 @@ impl SearchContext {
             )
             .await
         };
-        let (early, mut views) = tokio::try_join!(biased; early.map(Ok), take_snapshot)?;
+        let (early, views) = tokio::try_join!(biased; early.map(Ok), take_snapshot)?;
+        let catalog = views[0].catalog.clone();
+        let executed = searches.iter().zip(views);
+        let mut executed = Vec::from_iter(
+            executed.map(|((_, plan), view)| ExecutedSearch::new(plan.clone(), view, true)),
+        );
+        if catalog.is_partitioned() {
+            if !catalog.is_loaded() {
+                Box::pin(catalog.load_runs(&self.snapshots.cluster)).await?;
+            }
+            return Ok(executed.into_iter().map(Some).collect());
+        }
 
         // A group that failed is repeated here, as its segments may have been merged or moved. So is
         // a run whose segment was rebuilt, because other keywords may be resident in that one.
-        let catalog = views[0].catalog.clone();
         let mut answered = FixedBitSet::with_capacity(catalog.runs.len());
         for replies in early.into_iter().flatten().flatten() {
             let run = &expected.runs[replies.run_index].run;
@@ -104,21 +171,48 @@ impl SearchContext {
                 && catalog.runs[run_index].run.segment.id == run.segment.id
             {
                 answered.insert(run_index);
-                distribute_replies(&mut views, RunReplies { run_index, ..replies });
+                distribute_replies(&mut executed, RunReplies { run_index, ..replies });
             }
         }
         for replies in executor.search_runs(&catalog, Vec::from_iter(answered.zeroes())).await? {
-            distribute_replies(&mut views, replies);
+            distribute_replies(&mut executed, replies);
         }
-        let outcomes = searches.iter().zip(views).map(|((_, plan), snapshot)| {
-            let is_too_large = plan.is_too_large.load(std::sync::atomic::Ordering::Relaxed);
-            (!is_too_large).then(|| ExecutedSearch {
-                plan: plan.clone(),
-                snapshot,
-                trace: Vec::new(),
-            })
-        });
-        Ok(outcomes.collect())
+        let outcomes = executed.into_iter();
+        Ok(outcomes.map(|search| (!search.plan.is_too_large()).then_some(search)).collect())
+    }
+
+    /// Returns the replies for each of `parts`, by its own run indexes, or `None` if it is too large
+    /// for a batch.
+    pub(super) async fn execute_parts(
+        &self,
+        parts: &[PlannedPart],
+    ) -> Result<Vec<Option<Vec<FetchedLists>>>> {
+        let catalogs = parts.iter().map(|(catalog, _)| catalog).unique_by(|part| Arc::as_ptr(part));
+        let runs = catalogs.flat_map(|part| &part.runs).filter(|view| view.run.has_segment());
+        let runs = runs.unique_by(|view| view.run.segment.id).cloned();
+        let union = Arc::new(parts[0].0.create_subset(runs.collect()));
+        let mut maps = HashMap::<usize, RunMap>::default();
+        let run_maps = Vec::from_iter(parts.iter().map(|(part, _)| {
+            let find_index = |RunView { run, .. }: &RunView| {
+                let index = part.get_run_index(run.id);
+                index.filter(|&index| part.runs[index].run.segment.id == run.segment.id)
+            };
+            let create_map = || union.runs.iter().map(find_index).collect();
+            maps.entry(Arc::as_ptr(part).addr()).or_insert_with(create_map).clone()
+        }));
+        let plans = parts.iter().map(|(_, plan)| plan.clone()).collect();
+        let mut executor = self.create_executor(plans, Lane::Interactive, false);
+        Arc::get_mut(&mut executor).expect("the executor is new").run_maps = run_maps;
+        let mut fetched = Vec::from_iter(parts.iter().map(|_| Vec::new()));
+        for replies in executor.search_runs(&union, 0..union.runs.len()).await? {
+            for (index, lists) in replies.fetched.into_iter().enumerate() {
+                if let Some(run_index) = executor.run_maps[index][replies.run_index] {
+                    store_lists(&mut fetched[index], &parts[index].0, run_index, lists);
+                }
+            }
+        }
+        let outcomes = parts.iter().zip(fetched);
+        Ok(outcomes.map(|((_, plan), fetched)| (!plan.is_too_large()).then_some(fetched)).collect())
     }
 
     /// Executes one search, of any size unless `lane` is interactive. A barrier must have run since
@@ -132,39 +226,37 @@ impl SearchContext {
         let context = self.clone();
         let shared_search = search.clone();
         let reading = async move { context.read_snapshot(vec![(&shared_search, scope)]).await };
-        let mut views = self.snapshots.cluster.run_in_foreground(reading).await?;
-        let catalog = views[0].catalog.clone();
-        let keys = &self.snapshots.cluster.keys;
-        catalog.load_runs(&self.snapshots.cluster).await?;
-        let plan = SearchPlan::new(keys, convert_query(keys, &search.query), scope, &catalog);
-        let executor = self.create_executor(vec![plan.clone()], lane, search.is_traced);
-        for replies in executor.search_runs(&catalog, 0..catalog.runs.len()).await? {
-            distribute_replies(&mut views, replies);
+        let view = self.snapshots.cluster.run_in_foreground(reading).await?.remove(0);
+        view.catalog.load_runs(&self.snapshots.cluster).await?;
+        self.execute_alone(search, scope, view, lane).await
+    }
+
+    /// Like [`Self::execute_unbatched`], on the loaded runs of `view`.
+    pub(super) async fn execute_alone(
+        &self,
+        search: &PreparedSearch,
+        scope: Scope,
+        view: SnapshotView,
+        lane: Lane,
+    ) -> Result<ExecutedSearch> {
+        let catalog = view.catalog.clone();
+        let plan = self.plan_search(search, scope, &catalog);
+        let mut executed = ExecutedSearch::new(plan.clone(), view, lane == Lane::Interactive);
+        if catalog.is_partitioned() {
+            return Ok(executed);
         }
-        let mut trace =
-            executor.trace.as_ref().map(|trace| trace.lock().split_off(0)).unwrap_or_default();
-        trace.sort_by_key(|message| message.round);
-        Ok(ExecutedSearch { plan, snapshot: views.remove(0), trace })
+        let executor = self.create_executor(vec![plan], lane, search.is_traced);
+        for replies in executor.search_runs(&catalog, 0..catalog.runs.len()).await? {
+            distribute_replies(std::slice::from_mut(&mut executed), replies);
+        }
+        if let Some(messages) = &executor.trace {
+            append_later_rounds(&mut executed.trace, messages.lock().split_off(0));
+        }
+        Ok(executed)
     }
 
-    /// Returns the ordinals in each run at `run_indexes` that match `query`, or that need extra steps
-    /// to decide that.
-    pub async fn find_candidates(
-        self: &Arc<Self>,
-        query: Query,
-        catalog: Arc<CatalogView>,
-        run_indexes: Vec<usize>,
-    ) -> Result<Vec<OrdinalSet>> {
-        let request = SearchRequest { query: Some(query), ..SearchRequest::default() };
-        let cluster = &self.snapshots.cluster;
-        let search = PreparedSearch::new(&cluster.keys, request)?;
-        search.check_prefix_lengths(catalog.stored_document_count)?;
-        catalog.load_runs(cluster).await?;
-        let formula = convert_query(&cluster.keys, &search.query);
-        self.clone().list_candidates(formula, catalog, run_indexes).await
-    }
-
-    /// Like [`Self::find_candidates`], for a loaded `catalog`.
+    /// Returns the ordinals in each run at `run_indexes` that match `formula`, or that need extra steps
+    /// to decide that. These runs must be local, and `catalog` loaded.
     pub(super) async fn list_candidates(
         self: Arc<Self>,
         formula: Formula<Condition>,
@@ -192,7 +284,7 @@ impl SearchContext {
         executed: &mut ExecutedSearch,
         previous: Option<Scope>,
     ) -> Result<Scope> {
-        let ExecutedSearch { plan, snapshot: SnapshotView { catalog, fetched, .. }, trace } =
+        let ExecutedSearch { plan, snapshot: SnapshotView { catalog, .. }, fetched, trace, .. } =
             executed;
         fetched.resize_with(catalog.runs.len(), FetchedLists::default);
         let list_runs = |scope: Scope, has_segment| {
@@ -228,7 +320,7 @@ impl SearchContext {
         step: Scope,
         undecided: Vec<RunMatches>,
     ) -> Result<()> {
-        let ExecutedSearch { plan, snapshot: SnapshotView { catalog, fetched, .. }, trace } =
+        let ExecutedSearch { plan, snapshot: SnapshotView { catalog, .. }, fetched, trace, .. } =
             executed;
         let budget = Arc::default();
         let run_indexes = Vec::from_iter(undecided.iter().map(|run| run.run_index));
@@ -254,6 +346,7 @@ impl SearchContext {
             cluster: self.snapshots.cluster.clone(),
             posting_permits: self.posting_permits.clone(),
             plans,
+            run_maps: Vec::new(),
             lane,
             trace: is_traced.then(Mutex::default),
         })
@@ -266,15 +359,15 @@ impl SearchContext {
         let snapshot = self.snapshots.lock_snapshot().await?;
         let views = searches.into_iter().map(|(search, scope)| SnapshotView {
             index: snapshot.index,
+            operation_count: snapshot.operation_count,
             tail_dates: search
                 .page
                 .filter(|page| page.order == SortOrder::Date)
-                .map(|_| snapshot.tail.list_updated_dates()),
+                .map(|_| Box::new((snapshot.catalog.clone(), snapshot.tail.list_updated_dates()))),
             tail_texts: search.ranked.as_ref().map(|_| snapshot.tail.texts.clone()),
             catalog: snapshot.catalog.clone(),
             hidden: snapshot.hidden.clone(),
             tail: find_tail_candidates(&snapshot, search, scope),
-            fetched: Vec::new(),
         });
         Ok(views.collect())
     }

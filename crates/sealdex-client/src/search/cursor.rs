@@ -10,11 +10,12 @@ use sealdex_text::DocumentDate;
 use sealdex_text::field_values::SortValue;
 use sealdex_text::fields::parse_field_name;
 use sealdex_text::query::is_file_field;
+use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
 /// The order of a search's IDs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SortOrder {
     /// Pages follow the keyed hashes of the IDs. A result without pages is in no particular order.
     #[default]
@@ -28,7 +29,7 @@ pub enum SortOrder {
 }
 
 /// An order by the values of a label field. Documents without one come last.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FieldOrder {
     /// The field's name. `date` orders by the documents' dates.
     pub field: String,
@@ -50,7 +51,7 @@ impl FieldOrder {
 }
 
 /// The sort key of the last document of a page.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Position {
     /// Always `None` for [`SortOrder::Hash`].
     pub date: Reverse<Option<DocumentDate>>,
@@ -60,7 +61,7 @@ pub(super) struct Position {
 }
 
 /// What keeps a later page in date order from repeating a document whose date has changed.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Progress {
     /// The index of the first page's snapshot.
     pub first_index: u64,
@@ -123,6 +124,7 @@ impl Position {
 }
 
 /// The last document of a page in [`SortOrder::Relevance`].
+#[derive(Serialize, Deserialize)]
 pub(super) struct RankedPosition {
     pub score: Score,
     pub hash: DocumentHash,
@@ -162,6 +164,7 @@ impl RankedPosition {
 }
 
 /// The last document of a page in [`SortOrder::Field`].
+#[derive(Serialize, Deserialize)]
 pub(super) struct FieldPosition {
     pub value: Option<SortValue>,
     pub hash: DocumentHash,

@@ -7,11 +7,11 @@ use smallvec::SmallVec;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::batch::{ExecutedSearch, SearchContext};
 use super::pacing::{BUSY_BATCH_SEARCHES, BatchPacer};
-use super::plan::PlannedSearch;
-use crate::Result;
+use crate::snapshot::Snapshots;
+use crate::{Error, Result};
 
+const MAX_QUEUED_CALLS: usize = 4096;
 /// A batch takes no further call once it has this many searches.
 pub(super) const MAX_BATCH_SEARCHES: usize = 256;
 /// With this many calls queued, a batch starts although more are arriving.
@@ -28,18 +28,44 @@ const MIN_SPACING_PER_20_SERVERS: Duration = Duration::from_millis(1);
 /// servers are fewer than this (`journal/decisions/search/batch-pipelining.md`).
 const MAX_SPARSE_SERVER_BATCHES: usize = 30;
 
-/// A search is `None` if it is too large for a batch.
-pub(super) type BatchOutcomes = SmallVec<[Option<ExecutedSearch>; 1]>;
-
 /// The searches of one call, which join the same batch. Usually there is one.
-pub(super) struct QueuedSearches {
-    pub searches: SmallVec<[PlannedSearch; 1]>,
-    pub reply: oneshot::Sender<Result<BatchOutcomes>>,
+struct QueuedSearches<S, O> {
+    searches: SmallVec<[S; 1]>,
+    reply: oneshot::Sender<Result<SmallVec<[O; 1]>>>,
 }
 
-pub(super) async fn dispatch_batches(
-    context: Arc<SearchContext>,
-    mut queue: mpsc::Receiver<QueuedSearches>,
+/// Takes searches of type `S`, and returns an outcome `O` for each.
+pub(super) struct BatchQueue<S, O>(mpsc::Sender<QueuedSearches<S, O>>);
+
+impl<S: Send + 'static, O: Send + 'static> BatchQueue<S, O> {
+    pub fn start<F: Future<Output = Result<Vec<O>>> + Send + 'static>(
+        snapshots: &Arc<Snapshots>,
+        execute_batch: impl Fn(Vec<S>) -> F + Send + 'static,
+    ) -> Self {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
+        snapshots.cluster.spawn_task(dispatch_batches(snapshots.clone(), receiver, execute_batch));
+        Self(sender)
+    }
+
+    /// Executes `searches` in the next batch.
+    pub async fn join_batch(&self, searches: SmallVec<[S; 1]>) -> Result<SmallVec<[O; 1]>> {
+        let (reply, outcomes) = oneshot::channel();
+        if self.0.try_send(QueuedSearches { searches, reply }).is_err() {
+            let reason = format!("{MAX_QUEUED_CALLS} searches are waiting");
+            return Err(Error::Overloaded { reason });
+        }
+        outcomes.await?
+    }
+}
+
+async fn dispatch_batches<
+    S,
+    O: Send + 'static,
+    F: Future<Output = Result<Vec<O>>> + Send + 'static,
+>(
+    snapshots: Arc<Snapshots>,
+    mut queue: mpsc::Receiver<QueuedSearches<S, O>>,
+    execute_batch: impl Fn(Vec<S>) -> F,
 ) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES));
     let mut pacer = BatchPacer::new();
@@ -50,8 +76,8 @@ pub(super) async fn dispatch_batches(
         if running_count > 1 {
             pacer.record_overlap();
         }
-        wait_for_ready_searches(&queue).await;
-        let server_count = context.snapshots.cluster.log.count_scaling_servers();
+        wait_for_ready_searches(|| queue.len()).await;
+        let server_count = snapshots.cluster.log.count_scaling_servers();
         let capacity = MAX_BATCH_SEARCHES.min(queue.len() + 1);
         let (mut searches, mut replies) =
             (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
@@ -76,7 +102,7 @@ pub(super) async fn dispatch_batches(
         let interval = BATCH_INTERVAL_PER_SERVER * server_count * if is_small { 1 } else { 2 };
         let is_sparse =
             is_small && running_count * (server_count as usize) < MAX_SPARSE_SERVER_BATCHES;
-        let context = context.clone();
+        let (snapshots, execution) = (snapshots.clone(), execute_batch(searches));
 
         let batch = tokio::spawn(async move {
             let abandonment = async {
@@ -86,15 +112,14 @@ pub(super) async fn dispatch_batches(
             };
             let results = tokio::select! {
                 biased;
-                results = context.snapshots.retry_read(|| context.execute_batch(&searches)) => results,
+                results = execution => results,
                 () = abandonment => return,
             };
-            drop(searches);
             // The next search of one of these callers must not count as an overlap.
             drop(permit);
             match results {
                 Ok(all) => {
-                    context.snapshots.record_search();
+                    snapshots.record_search();
                     let mut all = all.into_iter();
                     for (reply, search_count) in replies {
                         _ = reply.send(Ok(all.by_ref().take(search_count).collect()));
@@ -117,10 +142,11 @@ pub(super) async fn dispatch_batches(
 }
 
 /// Lets the runnable tasks queue their searches. An idle runtime returns at once.
-async fn wait_for_ready_searches(queue: &mpsc::Receiver<QueuedSearches>) {
-    let mut previous_length = None;
-    while queue.len() < MAX_AWAITED_CALLS && previous_length != Some(queue.len()) {
-        previous_length = Some(queue.len());
+pub(super) async fn wait_for_ready_searches(count_queued: impl Fn() -> usize) {
+    let mut previous_count = None;
+    while let count @ ..MAX_AWAITED_CALLS = count_queued()
+        && previous_count.replace(count) != Some(count)
+    {
         tokio::task::yield_now().await;
     }
 }

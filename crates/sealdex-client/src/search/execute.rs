@@ -28,12 +28,17 @@ const MAX_BATCHED_OPERATIONS: u32 = 64;
 /// The most candidates that those operations probe.
 const MAX_BATCHED_PROBES: usize = 4096;
 
+/// For each run of a batch of parts, its index in one part.
+pub(super) type RunMap = Arc<[Option<usize>]>;
+
 /// Plans that share their messages. On the interactive lane, the size of each is limited.
 pub(super) struct Executor {
     pub cluster: Arc<Cluster>,
     /// One permit for each posting that is requested on the large lane and not yet decoded.
     pub posting_permits: Arc<Semaphore>,
     pub plans: Vec<Arc<SearchPlan>>,
+    /// Unless it is empty, each plan searches only the runs that have an entry in its map.
+    pub run_maps: Vec<RunMap>,
     pub lane: Lane,
     pub trace: Option<Mutex<Vec<TraceMessage>>>,
 }
@@ -74,8 +79,8 @@ impl Executor {
         run_indexes: impl IntoIterator<Item = usize>,
     ) -> Vec<RunGroup> {
         let mut unassigned = SegmentIndexes::from_iter(run_indexes.into_iter().filter(|&index| {
-            let run = &catalog.runs[index].run;
-            run.has_segment() && self.plans.iter().any(|plan| plan.scope.overlaps_shard(run.shard))
+            catalog.runs[index].run.has_segment()
+                && (0..self.plans.len()).any(|plan| self.is_searched(plan, catalog, index))
         }));
         let membership = self.cluster.get_membership();
         let mut assignment = Assignment::new(&self.cluster.servers, &membership, self.lane);
@@ -86,6 +91,12 @@ impl Executor {
             assignment.take_messages().map(|(member, indexes)| (Some(member.id.number), indexes));
         let groups = assigned.chain((!unassigned.is_empty()).then_some((None, unassigned)));
         groups.map(|(server, run_indexes)| RunGroup { server, run_indexes }).collect()
+    }
+
+    #[inline]
+    fn is_searched(&self, plan_index: usize, catalog: &CatalogView, run_index: usize) -> bool {
+        self.plans[plan_index].scope.overlaps_shard(catalog.runs[run_index].run.shard)
+            && self.run_maps.get(plan_index).is_none_or(|map| map[run_index].is_some())
     }
 
     /// Returns the replies for each of `groups`, whose runs must be loaded.
@@ -173,9 +184,7 @@ impl Executor {
         let index = &run.get_index().resident;
         for (plan_index, (plan, fetched)) in self.plans.iter().zip(&mut replies.fetched).enumerate()
         {
-            if plan.is_too_large.load(Ordering::Relaxed)
-                || !plan.scope.overlaps_shard(run.run.shard)
-            {
+            if plan.is_too_large() || !self.is_searched(plan_index, catalog, replies.run_index) {
                 continue;
             }
             let round_number = round.number;

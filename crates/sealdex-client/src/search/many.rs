@@ -1,15 +1,18 @@
 //! Several searches of one caller, which join batches together.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use futures::future::{Either, join_all};
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use rand::seq::SliceRandom;
 
 use super::dispatch::MAX_BATCH_SEARCHES;
 use super::outdated::search_current_documents;
 use super::request::{PreparedSearch, SearchRequest};
 use super::results::SearchResults;
+use crate::client::Components;
 use crate::{Client, Result};
 
 impl Client {
@@ -41,24 +44,38 @@ async fn run_step(
     client: Client,
     searches: Vec<Arc<PreparedSearch>>,
 ) -> impl Stream<Item = Result<SearchResults>> {
-    let mut outcomes = Vec::from_iter(searches.iter().map(|_| Ok(None)));
-    let epoch = client.0.snapshots.get_migration_epoch();
+    let mut outcomes = Vec::from_iter(searches.iter().map(|_| None));
+    let Components { snapshots, searcher, .. } = &*client.0;
+    let epoch = snapshots.get_migration_epoch();
     // Servers see the order within a batch, and the caller's order is often that of the keywords.
     let mut indexes =
         Vec::from_iter((0..searches.len()).filter(|&index| searches[index].is_batchable));
     indexes.shuffle(&mut rand::rng());
     if !indexes.is_empty() {
         let shuffled = Vec::from_iter(indexes.iter().map(|&index| searches[index].clone()));
-        let mut batched = client.0.searcher.join_batch(&shuffled, None).await;
-        for (position, index) in indexes.into_iter().enumerate() {
-            outcomes[index] =
-                batched.as_mut().map(|all| all[position].take()).map_err(|error| error.clone());
-        }
+        let batched = match searcher.join_batch(&shuffled, None).await {
+            // The batch was only a barrier, and the parts share messages if they run together.
+            Ok(all) if snapshots.get_cached_catalog().is_partitioned() => {
+                let started = shuffled.iter().zip(all);
+                join_all(
+                    started
+                        .map(|(search, next)| searcher.search_in_foreground(search, next).boxed()),
+                )
+                .await
+            }
+            Ok(all) => all.into_iter().map(|next| Ok(ControlFlow::Continue(next))).collect(),
+            Err(error) => indexes.iter().map(|_| Err(error.clone())).collect(),
+        };
+        indexes.into_iter().zip(batched).for_each(|(index, next)| outcomes[index] = Some(next));
     }
     stream::iter(searches.into_iter().zip(outcomes)).then(move |(search, outcome)| {
         let client = client.clone();
         async move {
-            let first_attempt = client.0.searcher.finish_search(&search, outcome?);
+            let searcher = &client.0.searcher;
+            let first_attempt = match outcome {
+                Some(progress) => Either::Left(searcher.finish_search(&search, progress?)),
+                None => Either::Right(searcher.run_search(&search).boxed()),
+            };
             search_current_documents(&client, &search, epoch, first_attempt).await
         }
     })

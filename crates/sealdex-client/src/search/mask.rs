@@ -1,9 +1,9 @@
 //! Stage 4: evaluates the plan in each run, and removes the documents that are deleted, replaced
 //! or behind the caller's walls. No other stage applies walls to a run.
 
-use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
+use futures::FutureExt;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use sealdex_protocol::RunId;
@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::batch::{ExecutedSearch, SearchContext, SnapshotView};
 use super::matches::{Matches, RunMatches};
+use super::plan::SearchPlan;
 use super::request::PreparedSearch;
 use super::scope::Scope;
 use crate::Result;
@@ -80,7 +81,7 @@ impl WallCache {
                 catalog.clone(),
                 missing_indexes.clone(),
             );
-            for (set, &run_index) in run_on_large_runtime(Box::pin(search))
+            for (set, &run_index) in run_on_large_runtime(search.boxed())
                 .await?
                 .into_iter()
                 .map(Arc::new)
@@ -94,51 +95,53 @@ impl WallCache {
     }
 }
 
-/// The walls of one search in the runs of its snapshot.
+/// The walls of one search in the runs of one catalog.
 pub(super) struct Mask<'a> {
-    caller_walls: Cow<'a, [Wall]>,
-    hidden_wall: Option<&'a Wall>,
-    /// For each wall, whether every match has another label of its field.
-    other_labels: SmallVec<[bool; 8]>,
+    walls: SmallVec<[&'a Wall; 8]>,
     /// The results of [`WallCache::load_sets`].
     denied_sets: Vec<(usize, Arc<OrdinalSet>)>,
 }
 
 impl<'a> Mask<'a> {
+    /// `caller_walls` are those of the restriction of `search`.
     pub async fn load(
         context: &Arc<SearchContext>,
         cache: &'a WallCache,
-        search: &'a PreparedSearch,
-        ExecutedSearch { plan, snapshot, .. }: &ExecutedSearch,
+        search: &PreparedSearch,
+        caller_walls: impl IntoIterator<Item = &'a Wall>,
+        catalog: &Arc<CatalogView>,
     ) -> Result<Self> {
         let keys = &context.snapshots.cluster.keys;
         let hidden_wall =
             cache.hidden_wall.get_or_init(|| Wall::new(keys, &select_hidden_documents()));
-        let hidden_wall = (!search.includes_hidden).then_some(hidden_wall);
-        let caller_walls = search.restriction.get_walls(keys);
-        let (mut other_labels, mut denied_sets) = (SmallVec::new(), Vec::new());
-        for wall in caller_walls.iter().chain(hidden_wall) {
-            denied_sets.append(&mut cache.load_sets(context, &snapshot.catalog, wall).await?);
-            other_labels.push(
-                matches!(&wall.formula, Formula::Terms(terms) if plan.formula.requires_other_label(terms)),
-            );
+        let mut walls = SmallVec::<[_; 8]>::from_iter(caller_walls);
+        walls.extend((!search.includes_hidden).then_some(hidden_wall));
+        let mut denied_sets = Vec::new();
+        for wall in &walls {
+            denied_sets.append(&mut cache.load_sets(context, catalog, wall).await?);
         }
-        Ok(Self { caller_walls, hidden_wall, other_labels, denied_sets })
+        Ok(Self { walls, denied_sets })
     }
 
-    /// Removes the walled `ordinals` of `run`. It takes less time if they `are_matches` of the search.
+    /// Returns for each wall whether every match of `plan` has another label of its field.
+    fn find_other_labels(&self, plan: &SearchPlan) -> SmallVec<[bool; 8]> {
+        let has_other_label = |wall: &&Wall| matches!(&wall.formula, Formula::Terms(terms) if plan.formula.requires_other_label(terms));
+        self.walls.iter().map(has_other_label).collect()
+    }
+
+    /// Removes the walled `ordinals` of `run`. If they are matches of a plan, its `other_labels` save
+    /// time. Otherwise those are empty.
     #[inline]
     pub fn remove_walled(
         &self,
         run_index: usize,
         run: &RunView,
         ordinals: &mut OrdinalSet,
-        are_matches: bool,
+        other_labels: &[bool],
     ) {
-        let walls = self.caller_walls.iter().chain(self.hidden_wall);
-        for (wall, &requires_other_label) in walls.zip(&self.other_labels) {
+        for (wall_index, wall) in self.walls.iter().enumerate() {
             match get_testable_terms(wall, run) {
-                Some(terms) if requires_other_label && are_matches => {
+                Some(terms) if other_labels.get(wall_index) == Some(&true) => {
                     terms.remove_further_labels(&run.get_index().resident, ordinals)
                 }
                 Some(terms) => terms.remove_matches(&run.get_index().resident, ordinals),
@@ -159,8 +162,9 @@ pub(super) async fn mask_matches(
     executed: &ExecutedSearch,
     scope: Scope,
 ) -> (Matches, Vec<RunMatches>) {
-    let ExecutedSearch { plan, snapshot, trace } = executed;
-    let SnapshotView { catalog, hidden, tail, fetched, .. } = snapshot;
+    let ExecutedSearch { plan, snapshot, fetched, trace, .. } = executed;
+    let SnapshotView { catalog, hidden, tail, .. } = snapshot;
+    let other_labels = mask.find_other_labels(plan);
     let tail = tail.iter().filter(|hashed| scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
     let tail =
         tail.filter(|hashed| search.includes_hidden || !hashed.record.get_role().is_hidden());
@@ -186,7 +190,7 @@ pub(super) async fn mask_matches(
             possible
                 .retain_ordinals(|ordinal| scope.ends_after_prefix(table.get_hash_prefix(ordinal)));
         }
-        mask.remove_walled(run_index, run, &mut possible, true);
+        mask.remove_walled(run_index, run, &mut possible, &other_labels);
         if has_undecided {
             // This follows the walls, so that a hidden document cannot cause a refusal.
             let ordinals = plan.list_undecided(run, fetched.get(run_index), &possible);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use sealdex_scheme::keys::LookupKeys;
 
 use super::matches::{Candidate, Matches};
@@ -18,14 +19,20 @@ pub struct MatchedVersion {
 }
 
 impl MatchedVersion {
-    /// Returns the document `id`, which is one of `matches`. Their tail ascends by hash.
-    pub(super) fn locate(keys: &LookupKeys, matches: &Arc<Matches>, id: &str) -> Self {
+    /// Returns the live version of the match `id`, given the `hidden` sets of its snapshot. `matches`
+    /// is a result of [`Matches::from_tail`] whose tail ascends by hash.
+    pub(super) fn locate(
+        keys: &LookupKeys,
+        matches: &Arc<Matches>,
+        hidden: &[Arc<FixedBitSet>],
+        id: &str,
+    ) -> Self {
         let hash = keys.hash_document_id(id.as_bytes());
         let find_ordinal = |source: usize| match matches.get_run(source) {
             Some(run) if !run.run.shard.contains_hash(hash.0) => None,
             Some(run) => {
                 let ordinal = run.get_table().find_ordinal(keys, hash).ok();
-                ordinal.filter(|&ordinal| matches.runs[source].ordinals.contains(ordinal))
+                ordinal.filter(|&ordinal| !hidden[source].contains(ordinal as usize))
             }
             None => {
                 let index = matches.tail.binary_search_by_key(&hash, |hashed| hashed.hash);

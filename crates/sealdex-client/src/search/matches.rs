@@ -35,6 +35,13 @@ pub(super) struct Candidate {
 }
 
 impl Matches {
+    /// Returns the matches of `tail`, with an empty source for each run of `catalog`.
+    pub fn from_tail(catalog: Arc<CatalogView>, tail: Vec<HashedRecord>) -> Self {
+        let create_source = |run_index| RunMatches { run_index, ordinals: OrdinalSet::default() };
+        let runs = (0..catalog.runs.len()).map(create_source).collect();
+        Self { catalog, runs, tail, trace: Vec::new() }
+    }
+
     pub fn count_candidates(&self) -> usize {
         self.count_in_sources(0..self.runs.len() + 1)
     }

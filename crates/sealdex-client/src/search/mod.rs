@@ -11,11 +11,16 @@
 //!
 //! [`searcher`] calls them. Concurrent searches share a barrier and all messages: [`dispatch`] forms
 //! their batches, and [`batch`] gives each batch its snapshot.
+//!
+//! [`evaluate`] runs stages 3 to 6 on one part of the snapshot. If gateways divide the runs, [`scatter`]
+//! has the owners do that for the other parts.
 
 mod batch;
+mod candidates;
 mod collector;
 mod cursor;
 mod dispatch;
+mod evaluate;
 mod execute;
 mod many;
 mod mask;
@@ -23,12 +28,14 @@ mod matched_version;
 mod matches;
 mod outdated;
 mod pacing;
+mod permits;
 mod plan;
 mod ranking;
 mod request;
 mod results;
 mod round;
 mod samples;
+mod scatter;
 mod scope;
 mod searcher;
 mod tail;
@@ -36,6 +43,7 @@ mod text;
 mod text_plan;
 mod trace;
 mod versions;
+mod workload;
 
 use std::sync::Arc;
 
@@ -43,6 +51,7 @@ pub(crate) use batch::SearchContext;
 pub use collector::{FacetCount, FacetRequest, Facets};
 pub use cursor::{FieldOrder, SortOrder};
 pub use matched_version::MatchedVersion;
+pub use permits::LargeSearchLimit;
 use request::PreparedSearch;
 pub use request::SearchRequest;
 pub use results::{IdBatch, SearchResults};
@@ -60,8 +69,10 @@ impl Client {
     /// Whether facets and relevance wait for merges that rewrite the segments of an earlier release.
     pub fn has_previous_segments(&self) -> bool {
         let catalog = self.0.snapshots.get_cached_catalog();
-        let mut readers = catalog.runs.iter().filter(|run| run.get_resident_index().is_some());
-        readers.any(|run| run.get_index().get_facet_index().is_err())
+        catalog
+            .runs
+            .iter()
+            .any(|run| run.run.has_segment() && !run.has_current_format() && !run.is_outdated())
     }
 
     /// Finds exactly the documents that match `request` after every update that was acknowledged

@@ -1,7 +1,7 @@
 //! Stage 2: orders the terms of a search once for all runs.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
@@ -14,7 +14,7 @@ use crate::formula::Condition;
 use crate::snapshot::{CatalogView, RunView};
 
 /// Evaluating more candidates takes so long that it would delay small searches.
-const MAX_FOREGROUND_CANDIDATES: u64 = 1 << 17;
+pub(super) const MAX_FOREGROUND_CANDIDATES: u64 = 1 << 17;
 
 /// What the runs in `scope` are searched for.
 pub(super) struct SearchPlan {
@@ -48,6 +48,10 @@ impl SearchPlan {
             is_too_large: false.into(),
             has_used_servers: false.into(),
         })
+    }
+
+    pub fn is_too_large(&self) -> bool {
+        self.is_too_large.load(Ordering::Relaxed)
     }
 
     pub fn estimate_candidates(&self, catalog: &CatalogView) -> u64 {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::query::{Query, Stemming};
-use tokio::sync::Semaphore;
+use serde::{Deserialize, Serialize};
 
 use super::collector::{FacetCollector, FacetRequest};
 use super::cursor::{FieldOrder, FieldPosition, Position, RankedPosition, SortOrder};
+use super::permits::LargeSearchLimit;
 use super::ranking::RankedQuery;
 use crate::Restriction;
 use crate::containers::selects_hidden_documents;
@@ -60,13 +61,16 @@ pub struct SearchRequest {
     pub keeps_hits: bool,
     /// Whether to record what the servers receive, for [`SearchResults::trace`](crate::SearchResults).
     pub trace: bool,
-    /// An expensive search holds one of these while it runs, which limits those of one user.
-    pub caller_permits: Option<Arc<Semaphore>>,
+    /// Bounds the expensive searches of one user.
+    pub caller_limit: Option<Arc<LargeSearchLimit>>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct PreparedSearch {
     /// Includes the required keywords of the caller's restriction.
     pub query: Query,
+    /// An owner receives its walls separately, and has no tail to apply it to.
+    #[serde(skip)]
     pub restriction: Restriction,
     /// Whether containers and the records of deleted members can match.
     pub includes_hidden: bool,
@@ -87,10 +91,11 @@ pub(super) struct PreparedSearch {
     /// Whether the results of a search without a page have the matches instead of their IDs.
     pub keeps_matches: bool,
     pub keeps_hits: bool,
-    pub caller_permits: Option<Arc<Semaphore>>,
+    #[serde(skip)]
+    pub caller_limit: Option<Arc<LargeSearchLimit>>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Page {
     pub limit: usize,
     pub order: SortOrder,
@@ -170,7 +175,7 @@ impl PreparedSearch {
             is_traced: request.trace,
             keeps_matches: false,
             keeps_hits: request.keeps_hits,
-            caller_permits: request.caller_permits,
+            caller_limit: request.caller_limit,
             query,
         })
     }

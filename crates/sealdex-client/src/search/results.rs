@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use sealdex_scheme::keys::LookupKeys;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::collector::Facets;
 use super::matched_version::MatchedVersion;
 use super::matches::{Candidate, Matches};
-use super::request::PreparedSearch;
 use super::trace::TraceMessage;
 use crate::{Error, Result};
 
@@ -18,7 +17,7 @@ use crate::{Error, Result};
 pub(super) const MAX_BATCH_IDS: usize = 8192;
 
 /// Some of the matching IDs.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct IdBatch {
     text: String,
     /// The end offset of each ID in `text`.
@@ -91,8 +90,8 @@ pub struct SearchResults {
     scores: Option<Vec<f32>>,
     remaining_ids: Option<BoxStream<'static, Result<IdBatch>>>,
     pub(super) matches: Option<Arc<Matches>>,
-    pub(super) hits: Vec<MatchedVersion>,
-    pub(super) facets: Option<Box<Facets>>,
+    hits: Vec<MatchedVersion>,
+    facets: Option<Box<Facets>>,
 }
 
 impl SearchResults {
@@ -152,10 +151,6 @@ impl SearchResults {
         self.scores.as_deref()
     }
 
-    pub(super) fn with_scores(self, scores: Vec<f32>) -> Self {
-        Self { scores: Some(scores), ..self }
-    }
-
     /// Returns the messages that a traced search sent to segments.
     pub fn trace(&self) -> &[TraceMessage] {
         &self.trace
@@ -176,18 +171,12 @@ impl SearchResults {
         Self { count, cursor, trace, first_ids, ..Self::default() }
     }
 
-    /// Makes the versions of this page readable, if `search` asks for that.
-    pub(super) fn with_hits(
-        mut self,
-        search: &PreparedSearch,
-        keys: &LookupKeys,
-        matches: Matches,
-    ) -> Self {
-        if let Some(ids) = self.first_ids.as_ref().filter(|_| search.keeps_hits) {
-            let matches = Arc::new(matches);
-            self.hits = ids.iter().map(|id| MatchedVersion::locate(keys, &matches, id)).collect();
-        }
-        self
+    pub(super) fn with_hits(self, hits: Vec<MatchedVersion>, scores: Option<Vec<f32>>) -> Self {
+        Self { hits, scores, ..self }
+    }
+
+    pub(super) fn with_facets(self, facets: Option<Facets>) -> Self {
+        Self { facets: facets.map(Box::new), ..self }
     }
 
     pub(super) fn keep_matches(matches: Matches) -> Self {

@@ -23,7 +23,7 @@ impl Client {
                 let Query::Term(term) = alternative else { return false };
                 let keyword = keys.digest_keyword(term.as_bytes());
                 catalog.runs.iter().zip(hidden.iter()).any(|(run, hidden)| {
-                    let index = &run.get_index().resident;
+                    let Some(index) = run.get_resident_index() else { return false };
                     index.find_sample_ordinal(keyword).is_some_and(|ordinal| {
                         let sample = OrdinalSet::from_ordinals(&[ordinal], index.document_count());
                         !hidden.contains(ordinal as usize)

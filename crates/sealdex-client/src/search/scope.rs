@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use sealdex_protocol::Shard;
+use serde::{Deserialize, Serialize};
 
 use super::cursor::SortOrder;
 use super::request::PreparedSearch;
@@ -20,7 +21,7 @@ const MAX_STEP_FACTOR: u64 = 16;
 const PREFIX_COUNT: u64 = 1 << u32::BITS;
 
 /// A range of 32-bit hash prefixes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Scope {
     start: u64,
     end: u64,
@@ -28,7 +29,7 @@ pub(super) struct Scope {
     page: Option<PageGoal>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct PageGoal {
     /// The hash prefix of the cursor, or 0.
     cursor: u64,

@@ -1,39 +1,39 @@
 //! Takes a search through its stages. What is expensive runs on the threads of large searches.
 
 use std::mem::take;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use futures::FutureExt;
+use sealdex_scheme::ranking::Weights;
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
-use tokio::time::timeout;
+use smallvec::SmallVec;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::batch::{ExecutedSearch, SearchContext};
-use super::collector::{
-    CountCollector, FieldOrderCollector, PageCollector, RelevanceCollector, collect_matches,
-};
-use super::cursor::SortOrder;
-use super::dispatch::{BatchOutcomes, QueuedSearches, dispatch_batches};
-use super::mask::{Mask, WallCache, mask_matches};
-use super::matches::Matches;
-use super::plan::SearchPlan;
-use super::ranking::Ranking;
+use super::batch::{ExecutedSearch, SearchContext, SnapshotView};
+use super::collector::{PageBasis, PartialResults, ResultCollector};
+use super::dispatch::BatchQueue;
+use super::evaluate::Evaluator;
+use super::mask::Mask;
+use super::permits::{LargeSearchLimit, MAX_CONCURRENT_LARGE_SEARCHES, MAX_WEIGHT};
+use super::plan::{PlannedSearch, SearchPlan};
+use super::ranking::{SampleSums, compute_weights};
 use super::request::PreparedSearch;
 use super::results::SearchResults;
+use super::scatter::{PartService, Scatter, ScatteredSearch};
 use super::scope::Scope;
-use super::tail::check_tail_candidates;
-use super::text::count_matches;
-use crate::cluster::OPERATION_TIMEOUT;
-use crate::formula::convert_query;
-use crate::snapshot::Snapshots;
-use crate::{Error, Result};
+use super::workload::Workload;
+use crate::Result;
+use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
 
-const MAX_QUEUED_CALLS: usize = 4096;
-const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
-/// A page that may sort more candidates is not selected on the threads of small searches.
-const MAX_FOREGROUND_SORTED_CANDIDATES: u64 = 16_384;
+/// A search that has yet to get its results in `scope`.
+pub(super) struct PendingSearch {
+    scope: Scope,
+    /// Its outcome in a batch, unless it is too large for one.
+    batched: Option<ExecutedSearch>,
+}
 
 /// What a search has found in one scope.
 struct ScopeOutcome {
@@ -43,27 +43,37 @@ struct ScopeOutcome {
     has_used_servers: bool,
 }
 
+/// The results of a search, or where it continues.
+pub(super) type SearchProgress = ControlFlow<SearchResults, PendingSearch>;
+
 pub(crate) struct Searcher {
     context: Arc<SearchContext>,
-    walls: WallCache,
-    queue: mpsc::Sender<QueuedSearches>,
-    large_search_permits: Semaphore,
+    evaluator: Arc<Evaluator>,
+    scatter: Scatter,
+    queue: BatchQueue<PlannedSearch, Option<ExecutedSearch>>,
+    large_searches: LargeSearchLimit,
     /// The searches that have sent a scan or a probe.
     pub server_search_count: AtomicU64,
+    /// Answers other gateways while it exists.
+    _service: Arc<PartService>,
 }
 
 impl Searcher {
     pub fn start(snapshots: Arc<Snapshots>) -> Arc<Self> {
-        let walls =
-            WallCache::new(snapshots.cluster.memory.get_share_bytes(crate::MemoryShare::Walls));
-        let context = Arc::new(SearchContext::new(snapshots));
-        let (queue, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
-        context.snapshots.cluster.spawn_task(dispatch_batches(context.clone(), receiver));
+        let context = Arc::new(SearchContext::new(snapshots.clone()));
+        let evaluator = Arc::new(Evaluator::start(context.clone()));
+        let shared_context = context.clone();
+        let queue = BatchQueue::start(&snapshots, move |searches: Vec<PlannedSearch>| {
+            let context = shared_context.clone();
+            async move { context.snapshots.retry_read(|| context.execute_batch(&searches)).await }
+        });
         Arc::new(Self {
             context,
-            walls,
+            _service: PartService::start(evaluator.clone()),
+            evaluator,
+            scatter: Scatter::new(snapshots),
             queue,
-            large_search_permits: Semaphore::new(MAX_CONCURRENT_LARGE_SEARCHES),
+            large_searches: LargeSearchLimit::new(MAX_CONCURRENT_LARGE_SEARCHES),
             server_search_count: AtomicU64::new(0),
         })
     }
@@ -72,8 +82,8 @@ impl Searcher {
         self: &Arc<Self>,
         search: &Arc<PreparedSearch>,
     ) -> Result<SearchResults> {
-        let batched = self.try_batch(search, None).await?;
-        self.finish_search(search, batched).await
+        let pending = self.try_batch(search, None).await?;
+        self.finish_search(search, ControlFlow::Continue(pending)).await
     }
 
     /// Executes `searches` in the next batch: in `scope`, or else each in its first scope.
@@ -81,84 +91,124 @@ impl Searcher {
         &self,
         searches: &[Arc<PreparedSearch>],
         scope: Option<Scope>,
-    ) -> Result<BatchOutcomes> {
+    ) -> Result<SmallVec<[PendingSearch; 1]>> {
         let catalog = self.context.snapshots.get_searchable_catalog().await?;
-        let searches = searches.iter().map(|search| {
-            let keys = &self.context.snapshots.cluster.keys;
-            let formula = convert_query(keys, &search.query);
+        let planned = SmallVec::<[_; 1]>::from_iter(searches.iter().map(|search| {
             let scope = scope.unwrap_or_else(|| Scope::new(search, &catalog));
-            (search.clone(), SearchPlan::new(keys, formula, scope, &catalog))
-        });
-        let (reply, outcomes) = oneshot::channel();
-        if self.queue.try_send(QueuedSearches { searches: searches.collect(), reply }).is_err() {
-            return Err(Error::Overloaded {
-                reason: format!("{MAX_QUEUED_CALLS} searches are waiting"),
-            });
-        }
+            (search.clone(), self.context.plan_search(search, scope, &catalog))
+        }));
         drop(catalog);
-        outcomes.await?
-    }
-
-    /// Returns the results of `search`, given its outcome in a batch if it has one.
-    pub(super) async fn finish_search(
-        self: &Arc<Self>,
-        search: &Arc<PreparedSearch>,
-        mut batched: Option<ExecutedSearch>,
-    ) -> Result<SearchResults> {
-        let mut scope = match &batched {
-            Some(executed) => executed.plan.scope,
-            None => Scope::new(search, &self.context.snapshots.get_cached_catalog()),
-        };
-        // Each wider scope includes the previous one, so that a page comes from one snapshot.
-        loop {
-            let foreground_outcome =
-                match batched.take_if(|executed| fits_foreground(search, executed)) {
-                    Some(executed) => self.build_results(search, executed).await.ok(),
-                    None => None,
-                };
-            // If the search of a wall has failed, a large search retries it.
-            let outcome = match foreground_outcome {
-                Some(outcome) => outcome,
-                None => Box::pin(self.finish_large_search(search.clone(), scope, batched)).await?,
-            };
-            let Some(next_scope) = outcome.next_scope else { return Ok(outcome.results) };
-            scope = next_scope;
-            batched = match search.is_batchable && !outcome.has_used_servers {
-                // Resident keywords share no message with a batch, and its barrier has already run.
-                true => {
-                    let execution =
-                        self.context.execute_unbatched(search, scope, Lane::Interactive);
-                    let executed = Box::pin(execution).await.ok();
-                    executed.filter(|executed| !executed.plan.is_too_large.load(Ordering::Relaxed))
-                }
-                false => Box::pin(self.try_batch(search, Some(scope))).await?,
-            };
-        }
+        let scopes = SmallVec::<[_; 1]>::from_iter(planned.iter().map(|(_, plan)| plan.scope));
+        let outcomes = scopes.into_iter().zip(self.queue.join_batch(planned).await?);
+        Ok(outcomes.map(|(scope, batched)| PendingSearch { scope, batched }).collect())
     }
 
     async fn try_batch(
         &self,
         search: &Arc<PreparedSearch>,
         scope: Option<Scope>,
-    ) -> Result<Option<ExecutedSearch>> {
-        match search.is_batchable {
-            true => Ok(self.join_batch(std::slice::from_ref(search), scope).await?.swap_remove(0)),
-            false => Ok(None),
+    ) -> Result<PendingSearch> {
+        if search.is_batchable {
+            return Ok(self.join_batch(std::slice::from_ref(search), scope).await?.swap_remove(0));
         }
+        let get_first_scope = || Scope::new(search, &self.context.snapshots.get_cached_catalog());
+        Ok(PendingSearch { scope: scope.unwrap_or_else(get_first_scope), batched: None })
+    }
+
+    pub(super) async fn finish_search(
+        self: &Arc<Self>,
+        search: &Arc<PreparedSearch>,
+        mut progress: SearchProgress,
+    ) -> Result<SearchResults> {
+        loop {
+            progress = match progress {
+                ControlFlow::Break(results) => return Ok(results),
+                ControlFlow::Continue(pending) => {
+                    self.search_in_foreground(search, pending).await?
+                }
+            };
+            if let ControlFlow::Continue(pending) = progress {
+                let outcome = self.finish_large_search(search.clone(), pending).boxed().await?;
+                progress = self.widen_scope(search, outcome).await?;
+            }
+        }
+    }
+
+    /// Continues `search` until it has its results, or turns out to be large.
+    pub(super) async fn search_in_foreground(
+        &self,
+        search: &Arc<PreparedSearch>,
+        mut pending: PendingSearch,
+    ) -> Result<SearchProgress> {
+        let fits_foreground = |executed: &mut ExecutedSearch| {
+            self.get_workload(search, &executed.plan, &executed.snapshot.catalog).fits_foreground()
+        };
+        // If the search of a wall or of a part has failed, a large search retries it.
+        while let Some(executed) = pending.batched.take_if(fits_foreground)
+            && let Ok(outcome) = self.build_results(search, executed, Lane::Interactive).await
+        {
+            match self.widen_scope(search, outcome).await? {
+                ControlFlow::Continue(next) => pending = next,
+                results => return Ok(results),
+            }
+        }
+        Ok(ControlFlow::Continue(pending))
+    }
+
+    /// Each wider scope includes the previous one, so that a page comes from one snapshot.
+    async fn widen_scope(
+        &self,
+        search: &Arc<PreparedSearch>,
+        outcome: ScopeOutcome,
+    ) -> Result<SearchProgress> {
+        let Some(scope) = outcome.next_scope else {
+            return Ok(ControlFlow::Break(outcome.results));
+        };
+        Ok(ControlFlow::Continue(match search.is_batchable && !outcome.has_used_servers {
+            // Resident keywords share no message with a batch, and its barrier has already run.
+            true => {
+                let execution = self.context.execute_unbatched(search, scope, Lane::Interactive);
+                let executed = execution.boxed().await.ok();
+                PendingSearch { scope, batched: executed.filter(|done| !done.plan.is_too_large()) }
+            }
+            false => self.try_batch(search, Some(scope)).boxed().await?,
+        }))
+    }
+
+    /// Returns the work of the largest part of `search`.
+    fn get_workload<'a>(
+        &self,
+        search: &'a PreparedSearch,
+        plan: &'a SearchPlan,
+        catalog: &'a Arc<CatalogView>,
+    ) -> Workload<'a> {
+        Workload { search, plan, catalog, document_count: self.scatter.count_largest_part(catalog) }
     }
 
     async fn finish_large_search(
         self: &Arc<Self>,
         search: Arc<PreparedSearch>,
-        scope: Scope,
-        mut batched: Option<ExecutedSearch>,
+        PendingSearch { scope, mut batched }: PendingSearch,
     ) -> Result<ScopeOutcome> {
-        let caller_permits = search.caller_permits.clone();
-        let _caller_permit = match &caller_permits {
-            Some(permits) => Some(acquire_permit(permits, "this caller").await?),
+        let weight = {
+            let catalog = self.context.snapshots.get_cached_catalog();
+            match search.is_batchable && catalog.is_loaded() {
+                true => self
+                    .get_workload(
+                        &search,
+                        &self.context.plan_search(&search, scope, &catalog),
+                        &catalog,
+                    )
+                    .estimate_weight(&self.context.snapshots.cluster.keys),
+                false => MAX_WEIGHT,
+            }
+        };
+        let caller_limit = search.caller_limit.clone();
+        let _caller_permit = match &caller_limit {
+            Some(limit) => Some(limit.acquire_permit(weight, "this caller").await?),
             None => None,
         };
-        let _permit = acquire_permit(&self.large_search_permits, "this gateway").await?;
+        let _permit = self.large_searches.acquire_permit(weight, "this gateway").await?;
         let searcher = self.clone();
         let task = get_large_runtime().spawn(async move {
             let searcher = &searcher;
@@ -178,7 +228,7 @@ impl Searcher {
                             searcher.context.execute_unbatched(search, scope, Lane::Large).await?
                         }
                     };
-                    searcher.build_results(search, executed).await
+                    searcher.build_results(search, executed, Lane::Large).await
                 }
             });
             attempts.await
@@ -190,115 +240,78 @@ impl Searcher {
         &self,
         search: &Arc<PreparedSearch>,
         mut executed: ExecutedSearch,
+        lane: Lane,
     ) -> Result<ScopeOutcome> {
-        let has_used_servers = executed.plan.has_used_servers.load(Ordering::Relaxed);
+        let (keys, catalog) = (&self.context.snapshots.cluster.keys, &executed.snapshot.catalog);
+        if !executed.plan.text.is_empty() {
+            search.check_prefix_lengths(catalog.stored_document_count)?;
+        }
+        let walls = search.restriction.get_walls(keys);
+        let local_runs = catalog.get_local_view();
+        let mask = Mask::load(&self.context, &self.evaluator.walls, search, &*walls, local_runs);
+        let mask = &mask.await?;
+        let (basis, partial, tail) = if catalog.is_partitioned() {
+            let wall_keys = walls.iter().map(|wall| wall.key).collect();
+            self.gather_parts(search, mask, wall_keys, &mut executed, lane).boxed().await?
+        } else {
+            let weights = weigh_terms(search, &executed.snapshot, mask, async |_| Ok(Vec::new()));
+            let basis = PageBasis::new(search, &executed.snapshot, weights.await?);
+            let evaluation = self.evaluator.evaluate_part(search, mask, &basis, &mut executed);
+            let (partial, tail) = evaluation.await?;
+            (basis, partial, tail)
+        };
+        let PartialResults { has_used_servers, text_match_count, .. } = partial;
         if has_used_servers {
             self.server_search_count.fetch_add(1, Ordering::Relaxed);
         }
-        search.check_facet_indexes(&executed.snapshot.catalog)?;
-        let mut previous_step = None;
-        loop {
-            let mut step = executed.plan.scope;
-            if !executed.plan.text.is_empty() {
-                search.check_prefix_lengths(executed.snapshot.catalog.stored_document_count)?;
-                step =
-                    Box::pin(self.context.search_next_step(&mut executed, previous_step)).await?;
-            }
-            let mask = Mask::load(&self.context, &self.walls, search, &executed).await?;
-            let mut matches = self.decide_matches(&mask, search, &mut executed, step).await?;
-            check_tail_candidates(search, &mut matches.tail).await?;
-            let facets = search.facets.as_ref();
-            let facets = facets.map(|facets| collect_matches(facets, &mut matches)).transpose()?;
-            let keys = &self.context.snapshots.cluster.keys;
-            let mut results = match search.page {
-                Some(page) if let Some(query) = &search.ranked => {
-                    let ranking = Ranking::new(search, query, &executed, &mask, &matches);
-                    let ranking = &Box::pin(ranking).await?;
-                    let (limit, after) = (page.limit, search.ranked_after.as_ref());
-                    let collector =
-                        (RelevanceCollector { keys, ranking, limit, after }, CountCollector);
-                    let ((ids, scores, cursor), match_count) =
-                        collect_matches(&collector, &mut matches)?;
-                    let count = if page.skip_count { ids.len() } else { match_count };
-                    SearchResults::from_page(ids, count, cursor, take(&mut matches.trace))
-                        .with_scores(scores)
-                        .with_hits(search, keys, matches)
-                }
-                Some(page) if let Some((order, after)) = search.field_order.as_deref() => {
-                    let (limit, after) = (page.limit, after.as_ref());
-                    let collector =
-                        (FieldOrderCollector { keys, order, limit, after }, CountCollector);
-                    let ((ids, cursor), match_count) = collect_matches(&collector, &mut matches)?;
-                    let count = if page.skip_count { ids.len() } else { match_count };
-                    SearchResults::from_page(ids, count, cursor, take(&mut matches.trace))
-                        .with_hits(search, keys, matches)
-                }
-                Some(page) => {
-                    let collector =
-                        (PageCollector::new(keys, page, &executed.snapshot), CountCollector);
-                    let ((ids, cursor), match_count) = collect_matches(&collector, &mut matches)?;
-                    let count = if page.skip_count { ids.len() } else { match_count };
-                    SearchResults::from_page(ids, count, cursor, take(&mut matches.trace))
-                        .with_hits(search, keys, matches)
-                }
-                None if search.keeps_matches => SearchResults::keep_matches(matches),
-                None => SearchResults::from_matches(matches)?,
-            };
-            results.facets = facets.map(Box::new);
-            let ExecutedSearch { plan, snapshot, .. } = &executed;
-            if results.cursor().is_some() {
-                return Ok(ScopeOutcome { results, next_scope: None, has_used_servers });
-            } else if step.ends_with_scope(plan.scope) {
-                let next_scope =
-                    plan.scope.widen(results.count(), count_matches(plan, &snapshot.fetched));
-                return Ok(ScopeOutcome { results, next_scope, has_used_servers });
-            }
-            previous_step = Some(step);
-        }
+        let collector = ResultCollector::new(keys, search, &basis);
+        let results = collector.build_results(partial, &executed.snapshot, tail)?;
+        let next_scope = executed.plan.scope.widen(results.count(), text_match_count);
+        let next_scope = next_scope.filter(|_| results.cursor().is_none());
+        Ok(ScopeOutcome { results, next_scope, has_used_servers })
     }
 
-    /// Returns the matches in the runs. Only once the walls have left a document does its text get
-    /// extra steps, and the search fails if those do not suffice.
-    async fn decide_matches(
+    /// Searches the local runs and the tail, while owners search the other runs.
+    async fn gather_parts(
         &self,
+        search: &Arc<PreparedSearch>,
         mask: &Mask<'_>,
-        search: &PreparedSearch,
-        executed: &mut ExecutedSearch,
-        step: Scope,
-    ) -> Result<Matches> {
-        let (matches, undecided) = mask_matches(mask, search, executed, step).await;
-        if undecided.is_empty() {
-            return Ok(matches);
-        }
-        Box::pin(self.context.decide_texts(executed, step, undecided)).await?;
-        let (matches, undecided) = Box::pin(mask_matches(mask, search, executed, step)).await;
-        match undecided.iter().all(|run| run.ordinals.is_empty()) {
-            true => Ok(matches),
-            false => Err(Error::from_undecided_query()),
-        }
+        wall_keys: Vec<u128>,
+        ExecutedSearch { plan, snapshot, is_batched, .. }: &mut ExecutedSearch,
+        lane: Lane,
+    ) -> Result<(PageBasis, PartialResults, Vec<HashedRecord>)> {
+        let local = snapshot.take_local_part();
+        let scattered =
+            ScatteredSearch { scatter: &self.scatter, search, wall_keys, snapshot, lane };
+        let weights = weigh_terms(search, &local, mask, |bits| scattered.sum_samples(bits)).await?;
+        let basis = PageBasis::new(search, snapshot, weights);
+        let search_local_part = async {
+            let execution =
+                self.evaluator.execute_part(search, plan.scope, local, (lane, *is_batched));
+            self.evaluator.evaluate_part(search, mask, &basis, &mut execution.await?).await
+        };
+        let search_other_parts = scattered.collect_results(plan, &basis, *is_batched);
+        let (others, (partial, tail)) =
+            tokio::try_join!(biased; search_other_parts, search_local_part)?;
+        let collector = ResultCollector::new(&self.context.snapshots.cluster.keys, search, &basis);
+        let merge = |left, right| collector.merge_partials(left, right);
+        let partial = others.into_iter().fold(partial, merge);
+        Ok((basis, partial, tail))
     }
 }
 
-/// Whether the results of `executed` need little time.
-fn fits_foreground(search: &PreparedSearch, executed: &ExecutedSearch) -> bool {
-    let catalog = &executed.snapshot.catalog;
-    let sorted_count = search.page.map_or(0, |page| match page.order {
-        SortOrder::Hash => page.limit as u64,
-        SortOrder::Relevance if executed.plan.text.is_empty() => page.limit as u64,
-        SortOrder::Date | SortOrder::Relevance | SortOrder::Field => u64::MAX,
-    });
-    // Counting a match costs about as much as sorting it.
-    let sorted_count = if search.facets.is_some() { u64::MAX } else { sorted_count };
-    !executed.plan.has_many_candidates(catalog)
-        && sorted_count.min(executed.plan.estimate_candidates(catalog))
-            <= MAX_FOREGROUND_SORTED_CANDIDATES
-}
-
-async fn acquire_permit<'a>(permits: &'a Semaphore, owner: &str) -> Result<SemaphorePermit<'a>> {
-    match timeout(OPERATION_TIMEOUT, permits.acquire()).await {
-        Ok(permit) => Ok(permit?),
-        Err(_) => Err(Error::Overloaded {
-            reason: format!("{owner} has too many large searches running"),
-        }),
-    }
+/// Returns the weights of a ranked search: those in its cursor, or else see [`compute_weights`].
+async fn weigh_terms<F: Future<Output = Result<Vec<SampleSums>>>>(
+    search: &PreparedSearch,
+    local: &SnapshotView,
+    mask: &Mask<'_>,
+    sum_foreign_runs: impl Fn(u32) -> F,
+) -> Result<Option<Weights>> {
+    Ok(match (&search.ranked, &search.ranked_after) {
+        (None, _) => None,
+        (Some(_), Some(after)) => Some(after.weights.clone()),
+        (Some(query), None) => {
+            Some(Box::pin(compute_weights(search, query, local, mask, sum_foreign_runs)).await?)
+        }
+    })
 }

@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 use sealdex_protocol::SegmentId;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::cluster::SegmentReply;
 
 const PREVIEW_BYTES: usize = 64;
 
 /// What a server received and returned for one segment.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TraceMessage {
     /// Counts from 1.
     pub round: u8,

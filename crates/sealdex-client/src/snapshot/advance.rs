@@ -24,6 +24,8 @@ pub(crate) struct Snapshot {
     /// For each run, its deletion set and the ordinals that the tail supersedes.
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
     pub tail: Tail,
+    /// The puts and deletes that this and all earlier snapshots have applied.
+    pub operation_count: u64,
 }
 
 impl Snapshot {
@@ -95,6 +97,8 @@ impl Snapshot {
             }
         }
         self.tail.remove_sealed(self.count_sealed_updates(&catalog));
+        let counts = updates.iter().map(|(_, update)| update.operations.len() as u64);
+        self.operation_count += counts.sum::<u64>();
         self.tail.append_updates(updates);
         (self.index, self.catalog) = (index, catalog);
     }

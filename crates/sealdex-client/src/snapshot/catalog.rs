@@ -1,7 +1,7 @@
 //! The decrypted catalog: every run with its deletion set.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
@@ -34,11 +34,12 @@ pub(crate) struct CatalogView {
     pub leaf_depth: u8,
     pub(super) migration_state: MigrationState,
     /// The runs from which counts are estimated.
-    sample_indexes: Vec<usize>,
+    sample_runs: Arc<[RunView]>,
     sample_depth: u8,
     /// That of the [`Locality`] by which runs are local.
     pub(super) locality_generation: u64,
     is_partitioned: bool,
+    local_view: OnceLock<Arc<Self>>,
     is_loaded: AtomicBool,
     run_indexes: HashMap<RunId, usize>,
 }
@@ -131,23 +132,45 @@ impl CatalogView {
         self.is_partitioned = !self.runs.iter().all(RunView::is_local);
         self.is_loaded = self.runs.iter().all(RunView::is_loaded).into();
         self.sample_depth = if self.is_partitioned { u8::MAX } else { SAMPLE_DEPTH };
-        self.sample_indexes = Vec::from_iter((0..self.runs.len()).filter(|&index| {
-            let run = &self.runs[index].run;
+        let sampled = self.runs.iter().filter(|RunView { run, .. }| {
             run.has_segment()
                 && run.shard.prefix >> run.shard.depth.saturating_sub(self.sample_depth) == 0
-        }));
+        });
+        self.sample_runs = sampled.cloned().collect();
+    }
+
+    /// Returns a view that has only the loaded local `runs`, and the estimates of this loaded one.
+    pub fn create_subset(&self, runs: Vec<RunView>) -> Self {
+        Self {
+            run_indexes: runs.iter().map(|view| view.run.id).zip(0..).collect(),
+            runs,
+            source: self.source.clone(),
+            stored_document_count: self.stored_document_count,
+            sample_runs: self.sample_runs.clone(),
+            sample_depth: self.sample_depth,
+            is_loaded: true.into(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the subset with the local runs of this loaded view.
+    pub fn get_local_view(self: &Arc<Self>) -> &Arc<Self> {
+        let list_local = || self.runs.iter().filter(|run| run.is_local()).cloned().collect();
+        match self.is_partitioned {
+            true => self.local_view.get_or_init(|| self.create_subset(list_local()).into()),
+            false => self,
+        }
     }
 
     /// Whether some run is not local. The runs without a segment always are, and so are those whose
     /// shard has the prefix 0.
-    #[allow(dead_code)]
     pub fn is_partitioned(&self) -> bool {
         self.is_partitioned
     }
 
     /// Estimates the documents with `keyword` in all segments, which must be loaded.
     pub fn estimate_count(&self, keyword: KeywordDigest) -> u64 {
-        let runs = self.sample_indexes.iter().map(|&index| &self.runs[index]);
+        let runs = self.sample_runs.iter();
         runs.map(|run| {
             u64::from(run.get_index().resident.estimate_count(keyword))
                 << run.run.shard.depth.min(self.sample_depth)
@@ -158,8 +181,7 @@ impl CatalogView {
     /// Whether some of the sampled segments, which must be loaded, have a resident list of `keyword`,
     /// and none stores one.
     pub fn is_resident(&self, keyword: KeywordDigest) -> bool {
-        let mut indexes =
-            self.sample_indexes.iter().map(|&run| &self.runs[run].get_index().resident);
+        let mut indexes = self.sample_runs.iter().map(|run| &run.get_index().resident);
         indexes.clone().any(|index| index.has_list(keyword))
             && indexes.all(|index| index.has_list(keyword) || !index.is_stored(keyword))
     }

@@ -61,7 +61,12 @@ impl Gateways {
         client
     }
 
-    async fn start_at_url(&self, config: ClientConfig, name: &str, url: String) -> Result<Client> {
+    pub async fn start_at_url(
+        &self,
+        config: ClientConfig,
+        name: &str,
+        url: String,
+    ) -> Result<Client> {
         let head_file = self.get_head_path(name);
         let options = GatewayOptions { head_file, url, head_transport: self.network.clone() };
         let client = Client::connect_gateway(config, options).await?;

@@ -57,6 +57,7 @@ mod rows;
 mod run_formats;
 mod safe_losses;
 mod scan_limits;
+mod scatter;
 mod searches;
 mod slow_rounds;
 mod snapshot_lock;

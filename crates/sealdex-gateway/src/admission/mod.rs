@@ -9,8 +9,9 @@ mod tests;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sealdex_client::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};
-use tokio::sync::Semaphore;
+use sealdex_client::{
+    LargeSearchLimit, MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare,
+};
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::class::RequestClass;
@@ -111,10 +112,10 @@ impl UserShare {
     }
 
     /// Returns what bounds the user's expensive searches.
-    pub fn get_large_search_permits(&self) -> Arc<Semaphore> {
+    pub fn get_large_search_limit(&self) -> Arc<LargeSearchLimit> {
         let change_time = self.queues.lock().user_change_time;
         let has_others = change_time.is_some_and(|time| time.elapsed() < USER_ACTIVITY_PERIOD);
-        self.resources.large_search_permits[usize::from(has_others)].clone()
+        self.resources.large_search_limits[usize::from(has_others)].clone()
     }
 }
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sealdex_client::{MemoryAccount, MemoryBudget};
-use tokio::sync::{Semaphore, oneshot};
+use sealdex_client::{LargeSearchLimit, MemoryAccount, MemoryBudget};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::class::{CLASS_COUNT, ClassLimits, RequestClass};
@@ -34,7 +34,7 @@ pub(super) struct UserResources {
     pub name: Arc<str>,
     pub memory: MemoryAccount,
     /// For when the user is alone, and for when others are active.
-    pub large_search_permits: [Arc<Semaphore>; 2],
+    pub large_search_limits: [Arc<LargeSearchLimit>; 2],
 }
 
 struct UserEntry {
@@ -141,11 +141,11 @@ impl Queues {
         let resources = Arc::new(UserResources {
             name: name.into(),
             memory: self.memory_budget.get_account(name),
-            large_search_permits: [
+            large_search_limits: [
                 limits::MAX_LARGE_SEARCHES_OF_LONE_USER,
                 limits::MAX_LARGE_SEARCHES_PER_USER,
             ]
-            .map(|count| Arc::new(Semaphore::new(count))),
+            .map(|count| Arc::new(LargeSearchLimit::new(count))),
         });
         let entry = UserEntry {
             resources: resources.clone(),

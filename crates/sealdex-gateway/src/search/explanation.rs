@@ -59,7 +59,7 @@ impl RequiredTerms {
             skip_count: true,
             allow_outdated: search.allow_outdated,
             trace: search.trace,
-            caller_permits: search.caller_permits.clone(),
+            caller_limit: search.caller_limit.clone(),
             ..SearchRequest::default()
         }))?;
         let mut unmatched = Vec::new();

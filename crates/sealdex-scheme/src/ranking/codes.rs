@@ -4,6 +4,7 @@ use std::hash::Hash;
 
 use sealdex_text::stream::{Symbol, iter_symbols};
 use sealdex_text::term::Term;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// An *occurrence code* is a [`Location`] above a frequency class. It is 0 for a word that is not prominent.
@@ -43,7 +44,7 @@ enum Location {
 
 /// A word, its forms or a prefix of a query, which adds to the score. Several words of a text count
 /// with the highest frequency and the best location among them.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RankedTerm {
     pub words: SmallVec<[Term; 1]>,
     pub is_prefix: bool,

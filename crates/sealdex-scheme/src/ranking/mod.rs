@@ -18,5 +18,5 @@ pub use self::encode::{PartialIndex, RankingEncoder, encode_ranking_index};
 pub use self::index::RankingIndex;
 pub use self::scorer::{Score, Scorer};
 pub use self::selection::{Presence, TopSelector};
-pub use self::statistics::{MAX_RANKED_TERMS, Statistics, Weights};
+pub use self::statistics::{MAX_RANKED_TERMS, Statistics, TextSums, Weights};
 pub use self::text::TextCodes;

@@ -4,6 +4,8 @@
 //! It is a sum of integers, so it is the same in any order of the terms and on every machine.
 //! `journal/decisions/search/ranking.md` has the measurements behind the constants.
 
+use serde::{Deserialize, Serialize};
+
 use super::codes::{
     FREQUENCY_MASK, LOCATION_COUNT, MIN_FREQUENCIES, RankedTerm, decode_length, get_location,
 };
@@ -26,7 +28,7 @@ const JOINT_LOCATION_IMPACTS: [u32; LOCATION_COUNT] = [0, 896, 1536, 2048];
 const FREQUENCIES: [f32; MIN_FREQUENCIES.len()] = [1.0, 2.0, 3.0, 4.5, 7.0, 13.0, 24.0, 60.0];
 
 /// The relevance of a document in fixed point.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Score(pub u32);
 
 impl Score {
@@ -69,14 +71,6 @@ impl<'a> Scorer<'a> {
         let joint_weight: u32 = joint.map(|(_, &weight)| u32::from(weight)).sum();
         let joint_bonuses = JOINT_LOCATION_IMPACTS.map(|impact| impact * joint_weight);
         Self { terms, weights, joint_bonuses, frequency_impacts }
-    }
-
-    pub fn get_terms(&self) -> &[RankedTerm] {
-        self.terms
-    }
-
-    pub fn get_weights(&self) -> &Weights {
-        &self.weights
     }
 
     /// Returns the score of a document with `text`, to which the terms at the ascending

@@ -1,13 +1,14 @@
 //! A query over keyword digests, and the order in which every run considers its parts.
 
 use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::terms::Terms;
 use crate::keys::KeywordDigest;
 
 /// A condition on a document. `C` is a condition that the caller evaluates, such as a date.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Formula<C> {
     /// The document has any of these keywords.
     Terms(Terms),

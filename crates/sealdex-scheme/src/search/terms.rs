@@ -1,5 +1,6 @@
 //! Alternative keywords, and what a resident index knows of them.
 
+use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::keys::{KeywordDigest, LookupKeys};
@@ -17,7 +18,7 @@ const MIN_LIST_TESTS: usize = 32;
 const MIN_ORDINALS_PER_LISTED_LABEL: usize = 16;
 
 /// Matches a document that has any of some keywords: labels of one field, or keywords of none.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Terms {
     /// Ascending by [`KeywordDigest::to_integer`], which is an order that servers cannot interpret.
     pub(super) digests: SmallVec<[KeywordDigest; 1]>,

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::ops::{Range, RangeInclusive};
 
 use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
 
 use super::nested_proximity::NestedProximity;
 use super::pattern::Pattern;
@@ -16,11 +17,11 @@ use crate::stream::{Symbol, iter_selected_symbols};
 use crate::term::WORD_BREAK;
 
 /// A condition that no keyword decides.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Check(pub Condition);
 
 /// What a [`Check`] requires.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Condition {
     /// The text has a match.
     Pattern(Pattern),

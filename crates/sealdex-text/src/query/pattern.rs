@@ -1,5 +1,7 @@
 //! Conditions on the positions of words.
 
+use serde::{Deserialize, Serialize};
+
 use super::lexer::Syntax;
 use crate::amount::is_amount_symbol;
 use crate::fold::{Rules, fold_for_tokenizer, is_letter};
@@ -11,7 +13,7 @@ use crate::tokenizer::{Token, iter_groups, join_group, visit_token_spans};
 pub(super) const MIN_JOINED_CHARACTERS: usize = 3;
 
 /// Matches spans of a document's tokens.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the other names are those of the query syntax")]
 pub enum Pattern {
     Word(Term),

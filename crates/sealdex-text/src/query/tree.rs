@@ -2,6 +2,8 @@
 
 use std::ops::{Not, RangeInclusive};
 
+use serde::{Deserialize, Serialize};
+
 use super::check::Check;
 use crate::field_values::FieldTest;
 use crate::fields::is_date_field;
@@ -9,7 +11,7 @@ use crate::fold::is_unspaced;
 use crate::term::{Term, is_extracted, is_range_term};
 
 /// A condition on a document.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Query {
     /// The document has this index term.
     Term(Term),

@@ -7,9 +7,9 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use sealdex_text::fields::{parse_field_name, split_field_label};
 use sealdex_text::term::Term;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Collector;
 use crate::error::{Error, Result, check_limit};
 use crate::limits::{MAX_COUNTED_VALUES, MAX_FACET_FIELDS, MAX_FACET_LIMIT};
 use crate::search::matches::Matches;
@@ -44,6 +44,7 @@ pub struct Facets {
 }
 
 /// A validated [`FacetRequest`].
+#[derive(Serialize, Deserialize)]
 pub(in crate::search) struct FacetCollector {
     /// Normalized and distinct.
     field_names: Vec<Term>,
@@ -56,9 +57,19 @@ pub(in crate::search) struct FacetCollector {
 type Counts = HashMap<SmallVec<[u8; 16]>, u64>;
 
 /// Has every value of its matches, because one that is rare in each part may be the commonest.
+#[derive(Serialize, Deserialize)]
 pub(in crate::search) struct PartialFacets {
     /// For each field, and then of the fields themselves.
     counts: Vec<Counts>,
+}
+
+impl PartialFacets {
+    pub fn merge_counts(mut self, other: Self) -> Self {
+        for (sums, added) in self.counts.iter_mut().zip(other.counts) {
+            added.into_iter().for_each(|(name, count)| *sums.entry(name).or_default() += count);
+        }
+        self
+    }
 }
 
 impl FacetCollector {
@@ -115,13 +126,12 @@ impl FacetCollector {
             ),
         ))
     }
-}
 
-impl Collector for FacetCollector {
-    type Partial = PartialFacets;
-    type Output = Facets;
-
-    fn collect_sources(&self, matches: &Matches, sources: Range<usize>) -> Result<PartialFacets> {
+    pub fn collect_sources(
+        &self,
+        matches: &Matches,
+        sources: Range<usize>,
+    ) -> Result<PartialFacets> {
         let mut counts = vec![Counts::default(); self.field_names.len() + 1];
         for source in sources {
             let Some(run) = matches.get_run(source) else {
@@ -144,14 +154,7 @@ impl Collector for FacetCollector {
         Ok(PartialFacets { counts })
     }
 
-    fn merge_partials(&self, mut left: PartialFacets, right: PartialFacets) -> PartialFacets {
-        for (sums, added) in left.counts.iter_mut().zip(right.counts) {
-            added.into_iter().for_each(|(name, count)| *sums.entry(name).or_default() += count);
-        }
-        left
-    }
-
-    fn build_output(&self, PartialFacets { counts }: PartialFacets) -> Result<Facets> {
+    pub fn build_output(&self, PartialFacets { counts }: PartialFacets) -> Result<Facets> {
         self.check_value_count(counts.iter().map(HashMap::len).sum())?;
         let values = self.field_indexes.iter();
         Ok(Facets {

@@ -9,8 +9,8 @@ use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::DocumentDate;
 use sealdex_text::field_values::SortValue;
 use sealdex_text::fields::split_field_label;
+use serde::{Deserialize, Serialize};
 
-use super::Collector;
 use super::hits::{TopHits, check_sorted_count};
 use crate::Result;
 use crate::search::cursor::{FieldOrder, FieldPosition};
@@ -21,12 +21,15 @@ use crate::search::results::IdBatch;
 const DATE_FIELD: &str = "date";
 
 /// The first of a document's values in the order of the page.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::search) enum FieldKey {
     Ascending(SortValue),
     Descending(Reverse<SortValue>),
     Missing,
 }
+
+/// By key and hash prefix.
+pub(super) type FieldHits = TopHits<(FieldKey, u32)>;
 
 pub(in crate::search) struct FieldOrderCollector<'a> {
     pub keys: &'a LookupKeys,
@@ -80,15 +83,8 @@ impl FieldOrderCollector<'_> {
             }),
         })
     }
-}
 
-impl Collector for FieldOrderCollector<'_> {
-    /// By key and hash prefix.
-    type Partial = TopHits<(FieldKey, u32)>;
-    /// The IDs, and the cursor of the next page.
-    type Output = (IdBatch, Option<String>);
-
-    fn collect_sources(&self, matches: &Matches, sources: Range<usize>) -> Result<Self::Partial> {
+    pub fn collect_sources(&self, matches: &Matches, sources: Range<usize>) -> Result<FieldHits> {
         if self.limit == 0 {
             return Ok(TopHits::default());
         }
@@ -110,11 +106,12 @@ impl Collector for FieldOrderCollector<'_> {
         TopHits::from_sorted_sources(self.keys, matches, sorted_sources.into_iter(), max_count)
     }
 
-    fn merge_partials(&self, left: Self::Partial, right: Self::Partial) -> Self::Partial {
+    pub fn merge_partials(&self, left: FieldHits, right: FieldHits) -> FieldHits {
         left.merge_hits(right, self.keys, self.get_max_hit_count())
     }
 
-    fn build_output(&self, mut hits: Self::Partial) -> Result<Self::Output> {
+    /// Returns the IDs, and the cursor of the next page.
+    pub fn build_output(&self, mut hits: FieldHits) -> Result<(IdBatch, Option<String>)> {
         let has_next_page = hits.truncate_hits(self.limit);
         check_sorted_count(hits.keys.len())?;
         let last = has_next_page.then(|| hits.keys.pop().zip(hits.ids.iter().last())).flatten();

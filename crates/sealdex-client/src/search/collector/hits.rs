@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use sealdex_protocol::limits::MAX_PAGE_IDS;
 use sealdex_scheme::keys::LookupKeys;
+use serde::{Deserialize, Serialize};
 
 use crate::search::matches::{Candidate, Matches};
 use crate::search::results::IdBatch;
@@ -18,6 +19,7 @@ pub(super) fn check_sorted_count(id_count: usize) -> Result<()> {
 }
 
 /// Documents in ascending order of a key `K`, and then of their hashes.
+#[derive(Serialize, Deserialize)]
 pub(in crate::search) struct TopHits<K> {
     pub keys: Vec<K>,
     pub ids: IdBatch,

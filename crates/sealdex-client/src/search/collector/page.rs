@@ -8,8 +8,8 @@ use itertools::Itertools;
 use sealdex_protocol::limits::MAX_PAGE_IDS;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::DocumentDate;
+use serde::{Deserialize, Serialize};
 
-use super::Collector;
 use super::hits::{TopHits, check_sorted_count};
 use crate::Result;
 use crate::search::batch::SnapshotView;
@@ -17,22 +17,19 @@ use crate::search::cursor::{Position, Progress, SortOrder};
 use crate::search::matches::{Candidate, Matches};
 use crate::search::request::Page;
 use crate::search::results::IdBatch;
-use crate::snapshot::UpdatedDates;
 
 /// The part of a [`Position`] that needs no hashing: the date and the hash prefix.
 type SortKey = (Reverse<Option<DocumentDate>>, u32);
 type Checksum = Wrapping<u64>;
 
 pub(in crate::search) struct PageCollector<'a> {
-    keys: &'a LookupKeys,
-    page: Page,
-    progress: Progress,
-    /// Only for a page in date order.
-    tail_dates: Option<&'a UpdatedDates>,
+    pub keys: &'a LookupKeys,
+    pub page: Page,
+    pub progress: Progress,
 }
 
 /// Has one hit more than the page, which shows whether another page follows.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(in crate::search) struct PartialPage {
     hits: TopHits<SortKey>,
     /// The matches after the cursor that an earlier page may have listed, because they got their
@@ -42,17 +39,7 @@ pub(in crate::search) struct PartialPage {
     checksums: [Checksum; 3],
 }
 
-impl<'a> PageCollector<'a> {
-    pub fn new(keys: &'a LookupKeys, page: Page, snapshot: &'a SnapshotView) -> Self {
-        let first_progress = Progress {
-            first_index: snapshot.index,
-            first_version: snapshot.catalog.source.version,
-            ..Progress::default()
-        };
-        let progress = page.after.map_or(first_progress, |after| after.progress);
-        Self { keys, page, progress, tail_dates: snapshot.tail_dates.as_ref() }
-    }
-
+impl PageCollector<'_> {
     fn get_max_hit_count(&self) -> usize {
         self.page.limit.saturating_add(1)
     }
@@ -71,7 +58,7 @@ impl<'a> PageCollector<'a> {
         &self,
         matches: &Matches,
         sources: Range<usize>,
-        tail_dates: &UpdatedDates,
+        snapshot: &SnapshotView,
     ) -> Result<PartialPage> {
         check_sorted_count(self.page.limit.min(matches.count_in_sources(sources.clone())))?;
         let max_count = self.page.limit.min(MAX_PAGE_IDS) + 1;
@@ -90,8 +77,7 @@ impl<'a> PageCollector<'a> {
                     return false;
                 }
                 later_sum += get_summand(key);
-                let is_moved =
-                    cursor.is_some() && self.has_new_date(matches, candidate, tail_dates);
+                let is_moved = cursor.is_some() && self.has_new_date(matches, candidate, snapshot);
                 if is_moved {
                     moved_sum += get_summand(key);
                     moved.push((key, candidate));
@@ -116,13 +102,15 @@ impl<'a> PageCollector<'a> {
         &self,
         matches: &Matches,
         Candidate { source, ordinal }: Candidate,
-        tail_dates: &UpdatedDates,
+        snapshot: &SnapshotView,
     ) -> bool {
         let stamp = match matches.get_run(source) {
             Some(run) => run.get_date_stamp(ordinal),
             None => {
                 let hashed = &matches.tail[ordinal as usize];
-                matches.catalog.find_date_stamp(self.keys, hashed, tail_dates)
+                let (catalog, dates) =
+                    &**snapshot.tail_dates.as_ref().expect("the page is by date");
+                catalog.find_date_stamp(self.keys, hashed, dates)
             }
         };
         stamp.follows_snapshot(self.progress.first_index, self.progress.first_version)
@@ -132,22 +120,25 @@ impl<'a> PageCollector<'a> {
     fn find_later_hash(&self, matches: &Matches, source: usize) -> u32 {
         self.page.after.map_or(0, |after| matches.find_later_hash(self.keys, source, after.hash))
     }
-}
 
-impl Collector for PageCollector<'_> {
-    type Partial = PartialPage;
-    /// The IDs, and the cursor of the next page.
-    type Output = (IdBatch, Option<String>);
-
-    fn collect_sources(&self, matches: &Matches, sources: Range<usize>) -> Result<PartialPage> {
-        match self.tail_dates {
+    pub fn collect_sources(
+        &self,
+        matches: &Matches,
+        sources: Range<usize>,
+        snapshot: &SnapshotView,
+    ) -> Result<PartialPage> {
+        match self.page.order {
             _ if self.page.limit == 0 => Ok(PartialPage::default()),
-            Some(tail_dates) => self.collect_by_date(matches, sources, tail_dates),
-            None => self.collect_by_hash(matches, sources),
+            SortOrder::Date => self.collect_by_date(matches, sources, snapshot),
+            _ => self.collect_by_hash(matches, sources),
         }
     }
 
-    fn merge_partials(&self, left: PartialPage, right: PartialPage) -> PartialPage {
+    pub fn has_next_page(&self, partial: &PartialPage) -> bool {
+        partial.hits.keys.len() > self.page.limit
+    }
+
+    pub fn merge_partials(&self, left: PartialPage, right: PartialPage) -> PartialPage {
         let max_count = self.get_max_hit_count();
         PartialPage {
             hits: left.hits.merge_hits(right.hits, self.keys, max_count),
@@ -156,7 +147,8 @@ impl Collector for PageCollector<'_> {
         }
     }
 
-    fn build_output(&self, partial: PartialPage) -> Result<Self::Output> {
+    /// Returns the IDs, and the cursor of the next page.
+    pub fn build_output(&self, partial: PartialPage) -> Result<(IdBatch, Option<String>)> {
         let PartialPage { mut hits, moved_hits, checksums: [earlier_sum, later_sum, moved_sum] } =
             partial;
         let mut progress = self.progress;

@@ -11,4 +11,5 @@ mod sample;
 mod scores;
 
 pub(super) use query::RankedQuery;
+pub(super) use sample::{SampleSums, compute_weights, sum_run_sample};
 pub(super) use scores::Ranking;

@@ -11,6 +11,7 @@ use sealdex_text::extract_words;
 use sealdex_text::query::{Pattern, Query};
 use sealdex_text::term::{Term, can_be_word, is_internal, strip_title_tag};
 use sealdex_text::word_forms::count_leading_forms;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::requirement::Requirement;
@@ -22,7 +23,7 @@ const MIN_RANKED_PREFIX_BYTES: usize = 4;
 
 type TermIndexes = SmallVec<[usize; 4]>;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(in crate::search) struct RankedQuery {
     pub terms: Vec<RankedTerm>,
     /// The terms of each leaf that has any.
@@ -34,7 +35,7 @@ pub(in crate::search) struct RankedQuery {
 }
 
 /// A conjunction, reduced to what has terms.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Clause {
     pub term_indexes: Vec<usize>,
     /// The terms of its disjunctions in which only one alternative has any. So is a phrase lowered,

@@ -11,15 +11,17 @@ use sealdex_text::fields::{is_date_field, split_field_label};
 use sealdex_text::query::Query;
 use sealdex_text::remove_label_quotes;
 use sealdex_text::term::Term;
+use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
 use crate::snapshot::RunView;
 use crate::{Restriction, Result};
 
 /// A text satisfies it if it has a label of each group.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Requirement(Vec<LabelGroup>);
 
+#[derive(Serialize, Deserialize)]
 struct LabelGroup {
     labels: HashSet<Term>,
     /// The same labels, by field.

@@ -3,8 +3,9 @@
 //! The sample is the visible texts whose hash prefix is below the least power of two that admits
 //! [`MIN_SAMPLE_TEXTS`]. So it follows from those texts alone, and not from their runs or from hidden
 //! documents. Ordinals ascend with the hash, so it is the start of the first shard's runs.
+//! For a caller who sees few texts it extends to other shards, whose owners send their sums.
 
-use sealdex_scheme::ranking::{RankingIndex, Statistics, Weights};
+use sealdex_scheme::ranking::{RankingIndex, Statistics, TextSums, Weights};
 
 use super::query::RankedQuery;
 use crate::Result;
@@ -21,36 +22,49 @@ const MIN_SAMPLE_TEXTS: u64 = if cfg!(test) { 64 } else { 4096 };
 /// Some ascending ordinals of a run.
 type RunTexts<'a> = (&'a RunTable, &'a RankingIndex, Vec<u32>);
 
+/// For each number of significant bits, the sums of the visible texts with such a hash prefix.
+pub(in crate::search) type SampleSums = Vec<TextSums>;
+
 /// The visible texts whose hash prefixes have at most `bit_count` significant bits.
 struct Sample<'a> {
     bit_count: u32,
     runs: Vec<RunTexts<'a>>,
+    /// Of the runs that are not local.
+    foreign: Vec<SampleSums>,
     /// With ascending hash prefixes.
     tail: Vec<(u32, &'a TailText)>,
 }
 
-pub(super) fn compute_weights(
+/// `snapshot` has the local runs. `sum_foreign_runs` gives [`sum_run_sample`] of all the others.
+pub(in crate::search) async fn compute_weights<F: Future<Output = Result<Vec<SampleSums>>>>(
     search: &PreparedSearch,
     query: &RankedQuery,
-    (snapshot, tail): (&SnapshotView, &TailTexts),
-    mask: &Mask,
+    snapshot: &SnapshotView,
+    mask: &Mask<'_>,
+    sum_foreign_runs: impl Fn(u32) -> F,
 ) -> Result<Weights> {
     let mut statistics = Statistics::new(&query.terms);
     if query.terms.is_empty() {
         return Ok(statistics.compute_weights());
     }
-    let take_sample = |bit_count| -> Result<_> {
-        let runs = list_run_texts(query, snapshot, mask, bit_count)?;
-        Ok(Sample { bit_count, runs, tail: list_tail_texts(search, query, tail, bit_count) })
+    let tail = snapshot.tail_texts.as_ref().expect("the search is ranked");
+    let take_sample = |bit_count| {
+        let foreign = sum_foreign_runs(bit_count);
+        async move {
+            let (foreign, runs) =
+                (foreign.await?, list_run_texts(query, snapshot, mask, bit_count)?);
+            let tail = list_tail_texts(search, query, tail, bit_count);
+            Result::<_>::Ok(Sample { bit_count, runs, foreign, tail })
+        }
     };
     // The first guess affects only the time.
     let excess = snapshot.catalog.stored_document_count / MIN_SAMPLE_TEXTS;
-    let mut sample = take_sample(u32::BITS.saturating_sub(excess.max(1).ilog2()))?;
+    let mut sample = take_sample(u32::BITS.saturating_sub(excess.max(1).ilog2())).await?;
     while sample.bit_count < u32::BITS
         && let text_count @ ..MIN_SAMPLE_TEXTS = sample.count_texts(sample.bit_count)
     {
         let shortfall = MIN_SAMPLE_TEXTS / (text_count + 1);
-        sample = take_sample(u32::BITS.min(sample.bit_count + shortfall.ilog2() + 1))?;
+        sample = take_sample(u32::BITS.min(sample.bit_count + shortfall.ilog2() + 1)).await?;
     }
     while sample.bit_count > 0 && sample.count_texts(sample.bit_count - 1) >= MIN_SAMPLE_TEXTS {
         sample.bit_count -= 1;
@@ -61,7 +75,29 @@ pub(super) fn compute_weights(
     for (_, text) in sample.select_tail(sample.bit_count) {
         statistics.add_text(text.get_codes());
     }
+    sample.select_foreign(sample.bit_count).for_each(|sums| statistics.add_sums(sums));
     Ok(statistics.compute_weights())
+}
+
+/// Sums the visible texts in the runs of `snapshot` whose hash prefixes have at most `bit_count` bits.
+pub(in crate::search) fn sum_run_sample(
+    query: &RankedQuery,
+    snapshot: &SnapshotView,
+    mask: &Mask,
+    bit_count: u32,
+) -> Result<SampleSums> {
+    let mut levels = Vec::from_iter((0..=bit_count).map(|_| Statistics::new(&query.terms)));
+    for (table, index, ordinals) in list_run_texts(query, snapshot, mask, bit_count)? {
+        let mut rest = &ordinals[..];
+        for (level_bit_count, statistics) in (0..).zip(&mut levels) {
+            let level;
+            (level, rest) = rest.split_at(select_ordinals(table, rest, level_bit_count).len());
+            if !level.is_empty() {
+                statistics.add_run(index, level);
+            }
+        }
+    }
+    Ok(levels.into_iter().map(Statistics::into_sums).collect())
 }
 
 impl Sample<'_> {
@@ -70,7 +106,12 @@ impl Sample<'_> {
         let runs = self.runs.iter();
         let counts =
             runs.map(|(table, _, ordinals)| select_ordinals(table, ordinals, bit_count).len());
-        (counts.sum::<usize>() + self.select_tail(bit_count).len()) as u64
+        let foreign_count: u64 = self.select_foreign(bit_count).map(|sums| sums.text_count).sum();
+        (counts.sum::<usize>() + self.select_tail(bit_count).len()) as u64 + foreign_count
+    }
+
+    fn select_foreign(&self, bit_count: u32) -> impl Iterator<Item = &TextSums> {
+        self.foreign.iter().flat_map(move |levels| &levels[..=bit_count as usize])
     }
 
     fn select_tail(&self, bit_count: u32) -> &[(u32, &TailText)] {
@@ -96,7 +137,7 @@ fn list_run_texts<'a>(
         let mut texts = index.list_texts(scope.locate_documents(table).end);
         query.requirement.retain_satisfying(run, &mut texts)?;
         texts.remove_bits(&snapshot.hidden[run_index]);
-        mask.remove_walled(run_index, run, &mut texts, false);
+        mask.remove_walled(run_index, run, &mut texts, &[]);
         let mut ordinals = Vec::new();
         texts.copy_ordinals(0, usize::MAX, &mut ordinals);
         sampled.extend((!ordinals.is_empty()).then_some((table, index, ordinals)));

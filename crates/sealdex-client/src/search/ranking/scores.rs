@@ -5,14 +5,12 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_scheme::ranking::{Score, Scorer, TextCodes, TopSelector};
+use sealdex_scheme::ranking::{Score, Scorer, TextCodes, TopSelector, Weights};
 
 use super::presence::list_presences;
 use super::query::RankedQuery;
-use super::sample::compute_weights;
 use crate::Result;
 use crate::search::batch::ExecutedSearch;
-use crate::search::mask::Mask;
 use crate::search::matches::{Matches, RunMatches};
 use crate::search::request::PreparedSearch;
 use crate::search::tail::map_tail_records;
@@ -25,13 +23,12 @@ pub(in crate::search) struct Ranking<'a> {
 }
 
 impl<'a> Ranking<'a> {
-    /// Weighs the terms of `query`, unless the cursor of `search` has their weights, and scores the
-    /// `matches` in the tail.
+    /// Scores the `matches` in the tail.
     pub async fn new(
         search: &Arc<PreparedSearch>,
         query: &'a Arc<RankedQuery>,
         executed: &'a ExecutedSearch,
-        mask: &Mask<'_>,
+        weights: Weights,
         matches: &Matches,
     ) -> Result<Self> {
         let snapshot = &executed.snapshot;
@@ -39,11 +36,6 @@ impl<'a> Ranking<'a> {
         for run in &snapshot.catalog.runs {
             run.get_index().get_ranking_index()?;
         }
-        let texts = snapshot.tail_texts.as_ref().expect("the search is ranked");
-        let weights = match &search.ranked_after {
-            Some(after) => after.weights.clone(),
-            None => compute_weights(search, query, (snapshot, texts), mask)?,
-        };
         let scorer = Scorer::new(&query.terms, weights);
         let shared_query = query.clone();
         let matched_terms = map_tail_records(search, matches.tail.clone(), move |hashed, steps| {
@@ -53,6 +45,7 @@ impl<'a> Ranking<'a> {
         });
         let no_text = TextCodes::default();
         let tail_scores = matched_terms.await?.into_iter().map(|(hash, term_indexes)| {
+            let texts = snapshot.tail_texts.as_ref().expect("the search is ranked");
             let codes = texts.find_text(hash).map_or(&no_text, |text| text.get_codes());
             (hash, scorer.score_text(codes, &term_indexes))
         });
@@ -66,10 +59,10 @@ impl<'a> Ranking<'a> {
         RunMatches { run_index, ordinals }: &RunMatches,
         start: (Reverse<Score>, u32),
     ) -> Vec<(Reverse<Score>, u32)> {
-        let ExecutedSearch { plan, snapshot, .. } = self.executed;
+        let ExecutedSearch { plan, snapshot, fetched, .. } = self.executed;
         let run = &snapshot.catalog.runs[*run_index];
         let index = run.get_index().get_ranking_index().expect("`new` has checked every run");
-        let fetched = snapshot.fetched.get(*run_index);
+        let fetched = fetched.get(*run_index);
         let presences = list_presences(self.query, plan, (run, fetched), ordinals);
         selector.select_in_run(index, ordinals, &presences, start)
     }

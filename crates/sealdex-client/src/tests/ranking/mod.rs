@@ -1,6 +1,6 @@
 //! Ranked searches equal a plaintext scorer, wherever the documents are stored and whatever is hidden.
 
-mod reference;
+pub(super) mod reference;
 
 use std::ops::Range;
 

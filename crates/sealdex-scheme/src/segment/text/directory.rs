@@ -8,7 +8,7 @@ use crate::ordinals::OrdinalSet;
 use crate::segment::ciphers::Keyword;
 
 /// Some of a document's dates, besides the one that it is sorted by.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum DateKind {
     /// Its own dates, if it has several.
     Own,

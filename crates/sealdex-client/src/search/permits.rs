@@ -1,0 +1,39 @@
+//! Bounds the work of the large searches that run at once.
+//!
+//! A search waits for servers most of its time. So it counts by its estimated work, since a bound on
+//! their number leaves cores idle (`journal/decisions/search/large-search-weights.md`).
+
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use crate::cluster::OPERATION_TIMEOUT;
+use crate::{Error, Result};
+
+/// Of the largest searches, a gateway runs this many for its callers, and as many for other gateways.
+pub(super) const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
+/// A weight of 1 is the most work that a small search may have.
+pub(super) const MAX_WEIGHT: u32 = 16;
+
+/// Bounds the expensive searches that run at once.
+#[derive(Debug)]
+pub struct LargeSearchLimit(Semaphore);
+
+impl LargeSearchLimit {
+    /// Admits `search_count` of the most expensive searches, or up to 16 times as many cheaper ones.
+    pub fn new(search_count: usize) -> Self {
+        Self(Semaphore::new(search_count * MAX_WEIGHT as usize))
+    }
+
+    pub(crate) async fn acquire_permit(
+        &self,
+        weight: u32,
+        subject: &str,
+    ) -> Result<SemaphorePermit<'_>> {
+        match timeout(OPERATION_TIMEOUT, self.0.acquire_many(weight)).await {
+            Ok(permit) => Ok(permit?),
+            Err(_) => Err(Error::Overloaded {
+                reason: format!("{subject} has too many large searches running"),
+            }),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The tasks that a coordinator gives to the owners of its foreign runs.
+
+use std::sync::Arc;
+
+use sealdex_protocol::{RunId, codec};
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_transport::Lane;
+
+use super::call::EncodedTask;
+use super::hidden_sets::HiddenSnapshot;
+use super::message::{Goal, Output, Task};
+use super::parts::Scatter;
+use crate::Result;
+use crate::search::batch::SnapshotView;
+use crate::search::collector::{PageBasis, PartialResults};
+use crate::search::plan::SearchPlan;
+use crate::search::ranking::SampleSums;
+use crate::search::request::PreparedSearch;
+use crate::search::scope::Scope;
+use crate::snapshot::CatalogView;
+
+/// One search in the foreign runs of `snapshot`.
+pub(in crate::search) struct ScatteredSearch<'a> {
+    pub scatter: &'a Scatter,
+    pub search: &'a Arc<PreparedSearch>,
+    /// The keys of all walls of the search's restriction.
+    pub wall_keys: Vec<u128>,
+    pub snapshot: &'a SnapshotView,
+    pub lane: Lane,
+}
+
+impl ScatteredSearch<'_> {
+    pub async fn collect_results(
+        &self,
+        plan: &SearchPlan,
+        basis: &PageBasis,
+        is_batched: bool,
+    ) -> Result<Vec<PartialResults>> {
+        let goal = Goal::Results { scope: plan.scope, basis: basis.clone(), is_batched };
+        // A text may take many rounds.
+        let outputs = self.run_task(goal, plan.scope, plan.text.is_empty()).await?;
+        let partials = outputs.into_iter().map(|output| match output {
+            Output::Results(partial) => *partial,
+            _ => unreachable!("the output is that of the goal"),
+        });
+        Ok(partials.collect())
+    }
+
+    /// Sums the visible texts whose hash prefixes have at most `bit_count` bits.
+    pub async fn sum_samples(&self, bit_count: u32) -> Result<Vec<SampleSums>> {
+        let scope = Scope::from_end(1 << bit_count);
+        let mut runs = self.snapshot.catalog.runs.iter();
+        if runs.all(|view| view.is_local() || !scope.overlaps_shard(view.run.shard)) {
+            return Ok(Vec::new());
+        }
+        let outputs = self.run_task(Goal::SampleSums { bit_count }, scope, true).await?;
+        let sums = outputs.into_iter().map(|output| match output {
+            Output::SampleSums(sums) => sums,
+            _ => unreachable!("the output is that of the goal"),
+        });
+        Ok(sums.collect())
+    }
+
+    async fn run_task(
+        &self,
+        goal: Goal,
+        scope: Scope,
+        has_few_rounds: bool,
+    ) -> Result<Vec<Output>> {
+        let Self { scatter, search, ref wall_keys, snapshot, lane } = *self;
+        let task = Task { search: search.clone(), wall_keys: wall_keys.clone(), goal };
+        let task = Arc::new(EncodedTask {
+            bytes: codec::encode(&task).into(),
+            search: task.search,
+            catalog: snapshot.catalog.clone(),
+            hidden: Some(HiddenSnapshot {
+                sets: snapshot.hidden.clone(),
+                operation_count: snapshot.operation_count,
+            }),
+            lane,
+            is_small: lane == Lane::Interactive && has_few_rounds,
+        });
+        scatter.run_task(&scatter.get_division(&snapshot.catalog).0, &task, scope).await
+    }
+}
+
+impl Scatter {
+    /// Returns the candidates of `search` in each of the foreign runs at `run_indexes`.
+    pub async fn list_candidates(
+        &self,
+        search: &Arc<PreparedSearch>,
+        catalog: &Arc<CatalogView>,
+        run_indexes: Vec<usize>,
+    ) -> Result<Vec<(RunId, OrdinalSet)>> {
+        let task = Task { search: search.clone(), wall_keys: Vec::new(), goal: Goal::Candidates };
+        let task = Arc::new(EncodedTask {
+            bytes: codec::encode(&task).into(),
+            search: task.search,
+            catalog: catalog.clone(),
+            hidden: None,
+            lane: Lane::Large,
+            is_small: false,
+        });
+        let division = self.divide_runs(catalog, &run_indexes, &[]);
+        let outputs = self.run_task(&division, &task, Scope::ALL).await?;
+        let sets = outputs.into_iter().flat_map(|output| match output {
+            Output::Candidates(sets) => sets,
+            _ => unreachable!("the output is that of the goal"),
+        });
+        Ok(sets.collect())
+    }
+}

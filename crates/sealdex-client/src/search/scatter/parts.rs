@@ -1,0 +1,200 @@
+//! Divides runs among their owners, and takes each run from exactly one of them.
+
+use std::pin::pin;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select, try_join_all};
+use parking_lot::Mutex;
+use sealdex_protocol::KeyFingerprint;
+use smallvec::{SmallVec, smallvec};
+use tokio::time::{Instant, sleep};
+
+use super::call::{EncodedTask, PartCaller};
+use super::message::Output;
+use super::owner::Owner;
+use crate::cluster::{OPERATION_TIMEOUT, POLL_INTERVAL};
+use crate::search::scope::Scope;
+use crate::snapshot::{CatalogView, Snapshots};
+use crate::{Error, Result};
+
+/// A small task is hedged after this long although its owner answers pings. That owner may be cut off
+/// from the servers.
+const MAX_SMALL_TASK_TIME: Duration = Duration::from_secs(1);
+
+type Outputs = SmallVec<[Output; 1]>;
+
+/// Disjoint parts.
+pub(super) struct Division {
+    parts: Vec<Part>,
+    /// The runs for which no owner remains.
+    orphaned_indexes: Vec<usize>,
+}
+
+struct Part {
+    caller: Arc<PartCaller>,
+    /// Its owner, and those that were asked for its runs before.
+    asked_owners: Vec<KeyFingerprint>,
+    /// The same runs among their other owners.
+    fallback: OnceLock<Division>,
+}
+
+/// The division of all foreign runs, which searches share so that their tasks share calls.
+struct CachedDivision {
+    catalog: Weak<CatalogView>,
+    /// Ownership and the health of owners may have changed by then.
+    expiry_time: Instant,
+    division: Arc<Division>,
+    max_document_count: u64,
+}
+
+pub(in crate::search) struct Scatter {
+    snapshots: Arc<Snapshots>,
+    owners: Mutex<HashMap<KeyFingerprint, Arc<Owner>>>,
+    cached: Mutex<Option<CachedDivision>>,
+}
+
+impl Scatter {
+    pub fn new(snapshots: Arc<Snapshots>) -> Self {
+        Self { snapshots, owners: Mutex::default(), cached: Mutex::default() }
+    }
+
+    /// Returns the most documents of `catalog` that one gateway searches.
+    pub fn count_largest_part(&self, catalog: &Arc<CatalogView>) -> u64 {
+        match catalog.is_partitioned() {
+            true => self.get_division(catalog).1,
+            false => catalog.stored_document_count,
+        }
+    }
+
+    /// Returns the division of the foreign runs of `catalog`, and [`Self::count_largest_part`].
+    pub(super) fn get_division(&self, catalog: &Arc<CatalogView>) -> (Arc<Division>, u64) {
+        let (mut cached, now) = (self.cached.lock(), Instant::now());
+        cached.take_if(|old| old.catalog.as_ptr() != Arc::as_ptr(catalog) || old.expiry_time < now);
+        let cached = cached.get_or_insert_with(|| {
+            let (local, foreign): (Vec<_>, Vec<_>) =
+                (0..catalog.runs.len()).partition(|&index| catalog.runs[index].is_local());
+            let division = self.divide_runs(catalog, &foreign, &[]);
+            let parts = division.parts.iter().map(|part| &part.caller.run_indexes).chain([&local]);
+            let count_run =
+                |&index: &usize| u64::from(catalog.runs[index].descriptor.document_count);
+            let counts = parts.map(|indexes| indexes.iter().map(count_run).sum());
+            CachedDivision {
+                catalog: Arc::downgrade(catalog),
+                expiry_time: now + POLL_INTERVAL,
+                max_document_count: counts.max().unwrap_or(0),
+                division: division.into(),
+            }
+        });
+        (cached.division.clone(), cached.max_document_count)
+    }
+
+    /// Gives each run at `run_indexes` to its first owner that is not among `asked_owners`, and if
+    /// possible not avoided.
+    pub(super) fn divide_runs(
+        &self,
+        catalog: &CatalogView,
+        run_indexes: &[usize],
+        asked_owners: &[KeyFingerprint],
+    ) -> Division {
+        let mut owners = self.owners.lock();
+        let (mut indexes_by_owner, mut orphaned_indexes) = (HashMap::default(), Vec::new());
+        for &index in run_indexes {
+            let keys = self.snapshots.list_owners(&catalog.runs[index].run).into_iter();
+            let is_avoided = |key: &_| owners.get(key).is_some_and(|owner| owner.is_avoided());
+            match keys.filter(|key| !asked_owners.contains(key)).min_by_key(is_avoided) {
+                Some(key) => indexes_by_owner.entry(key).or_insert_with(Vec::new).push(index),
+                None => orphaned_indexes.push(index),
+            }
+        }
+        let parts = indexes_by_owner.into_iter().map(|(key, run_indexes)| {
+            let create_owner = || Arc::new(Owner::new(self.snapshots.cluster.clone(), key));
+            let owner = owners.entry(key).or_insert_with(create_owner).clone();
+            Part {
+                caller: PartCaller::new(owner, run_indexes),
+                asked_owners: [asked_owners, &[key]].concat(),
+                fallback: OnceLock::new(),
+            }
+        });
+        Division { parts: parts.collect(), orphaned_indexes }
+    }
+
+    /// Returns outputs that together have each run of `division` that overlaps `scope` exactly once.
+    pub(super) fn run_task<'a>(
+        &'a self,
+        division: &'a Division,
+        task: &'a Arc<EncodedTask>,
+        scope: Scope,
+    ) -> BoxFuture<'a, Result<Vec<Output>>> {
+        let is_needed =
+            move |&index: &usize| scope.overlaps_shard(task.catalog.runs[index].run.shard);
+        let gathering = async move {
+            if division.orphaned_indexes.iter().any(is_needed) {
+                let reason = "no gateway that holds a part of the index is available";
+                return Err(Error::Unavailable { reason: reason.into() });
+            }
+            let parts = division.parts.iter();
+            let needed = parts.filter(|part| part.caller.run_indexes.iter().any(is_needed));
+            let outputs = try_join_all(needed.map(|part| self.run_in_part(part, task, scope)));
+            Ok(outputs.await?.into_iter().flatten().collect())
+        };
+        gathering.boxed()
+    }
+
+    /// Returns the output of the part's owner, or else those of its whole fallback.
+    async fn run_in_part(
+        &self,
+        part: &Part,
+        task: &Arc<EncodedTask>,
+        scope: Scope,
+    ) -> Result<Outputs> {
+        let owner = &part.caller.owner;
+        let mut call = pin!(part.caller.run_task(task));
+        let wait_for_stall = async {
+            tokio::select! {
+                () = owner.wait_for_silence(owner.get_hedge_delay()) => owner.avoid_owner(),
+                () = sleep(MAX_SMALL_TASK_TIME), if task.is_small => {}
+            }
+        };
+        let run_fallback = || {
+            let divide =
+                || self.divide_runs(&task.catalog, &part.caller.run_indexes, &part.asked_owners);
+            let outputs = self.run_task(part.fallback.get_or_init(divide), task, scope);
+            outputs.map(|outputs| outputs.map(Outputs::from_vec).inspect(|_| owner.avoid_owner()))
+        };
+        let early_result = tokio::select! {
+            biased;
+            result = &mut call => Some(result),
+            () = wait_for_stall => None,
+        };
+        let (error, fallback) = match early_result {
+            Some(result) => match result {
+                Ok(output) => return Ok(smallvec![output]),
+                Err(error) => (error, None),
+            },
+            None => match select(call, run_fallback()).await {
+                Either::Left((Ok(output), _)) => return Ok(smallvec![output]),
+                Either::Left((Err(error), fallback)) => (error, Some(fallback)),
+                Either::Right((result @ (Ok(_) | Err(Error::InvalidInput { .. })), _)) => {
+                    return result;
+                }
+                Either::Right((Err(error), call)) => {
+                    return tokio::select! {
+                        result = call => result.map(|output| smallvec![output]),
+                        () = owner.wait_for_silence(OPERATION_TIMEOUT / 2) => Err(error),
+                    };
+                }
+            },
+        };
+        if let Error::InvalidInput { .. } = error {
+            return Err(error);
+        }
+        match fallback.unwrap_or_else(run_fallback).await {
+            // The first error has the cause, and the last one may only say that no owner is left.
+            Err(Error::Unavailable { .. }) => Err(error),
+            result => result,
+        }
+    }
+}
