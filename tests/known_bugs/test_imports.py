@@ -7,7 +7,7 @@ import re
 import time
 
 import pytest
-from harness import MIB, check_behavior, encode_lines, known_bug, wait_until, write_file
+from harness import MIB, check_behavior, encode_lines, wait_until, write_file
 from proxies import ServerRelays, start_http_proxy
 
 
@@ -127,7 +127,6 @@ def test_import_stores_nothing_after_its_gateway_was_cut_off_for_14_seconds(clus
     check_behavior(status != 200, status)
 
 
-@known_bug("disk-replacements-fail-import")
 def test_import_continues_while_disks_are_replaced_one_at_a_time(cluster):
     def wait_for_tolerated_losses(count):
         assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == count)

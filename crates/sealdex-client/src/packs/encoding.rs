@@ -83,8 +83,8 @@ impl EncodedContent {
     }
 
     /// Returns the content whose frames are stored from `address` on.
-    pub(super) fn locate_at(self, address: Address) -> PackedContent {
-        PackedContent { address, ..self.content }
+    pub(super) fn locate_at(&self, address: Address) -> PackedContent {
+        PackedContent { address, ..self.content.clone() }
     }
 }
 

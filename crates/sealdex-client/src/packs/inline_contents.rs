@@ -27,13 +27,13 @@ impl InlineContents {
 
     /// Makes the encoded `records` refer to the frames, which are stored from `address` on.
     pub fn set_locations<'a>(
-        self,
+        &self,
         records: impl IntoIterator<Item = &'a mut Record>,
         mut address: Address,
     ) {
-        for (record, encoded) in records.into_iter().zip(self.0) {
-            let [body, text] = encoded.map(|content| {
-                let content = content?.locate_at(address);
+        for (record, encoded) in records.into_iter().zip(&self.0) {
+            let [body, text] = encoded.each_ref().map(|content| {
+                let content = content.as_ref()?.locate_at(address);
                 address = content.get_addresses().end;
                 Some(ContentLocation::Packed(content))
             });

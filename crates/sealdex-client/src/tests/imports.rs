@@ -40,7 +40,10 @@ async fn last_version_wins_across_spills_and_chunks_and_without_a_disk() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn contents_are_stored_once_while_they_are_received_and_not_for_a_finished_job() {
-    let (_servers, client) = start_cluster(1).await;
+    let servers = InProcessCluster::start(1).await;
+    // An upload window then has 640 KiB.
+    let config = ClientConfig { memory_budget_bytes: Some(128 << 20), ..create_config(&servers) };
+    let client = Client::connect(config).await.unwrap();
     let count_bytes = || client.0.cluster.read_state(|state| state.added.packs.uploaded_bytes);
     let create_text = |number: u8| {
         let mut bytes = [0; 20_000];
@@ -58,8 +61,12 @@ async fn contents_are_stored_once_while_they_are_received_and_not_for_a_finished
             encoded.push(Document { body, ..create_document(&id, "all") }).unwrap();
             importer.add_documents(encoded).await.unwrap();
         }
-        client.synchronize().await.unwrap();
-        assert!(count_bytes() - start_bytes >= min_new_bytes && !importer.may_have_published());
+        wait_until(async || {
+            client.synchronize().await.unwrap();
+            count_bytes() - start_bytes >= min_new_bytes
+        })
+        .await;
+        assert!(!importer.may_have_published());
         importer.finish().await.unwrap();
         assert!((32 * 20_000..32 * 24_000).contains(&count_bytes()), "{}", count_bytes());
     }

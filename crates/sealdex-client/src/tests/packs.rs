@@ -64,6 +64,22 @@ async fn imports_label_changes_and_merges_write_a_content_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn addresses_of_imported_contents_do_not_follow_the_input() {
+    let (_servers, client) = start_cluster(1).await;
+    let ids = Vec::from_iter((0..40).map(|number| format!("f{number}")));
+    import_documents(&client, ids.iter().map(|id| create_unique_file(id, 1000)).collect()).await;
+    let mut addresses = Vec::new();
+    for id in &ids {
+        let document = client.get_document(id).await.unwrap().unwrap();
+        addresses.push(document.record.iter_addresses().next().unwrap().start);
+        assert_content(&client, id, 1000).await;
+    }
+    // A random order has 19.5 on average, with a standard deviation of 1.8.
+    let descent_count = addresses.windows(2).filter(|pair| pair[0] > pair[1]).count();
+    assert!((8..=31).contains(&descent_count), "{descent_count}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn small_uploads_are_concatenated_but_not_across_an_open_session() {
     let (servers, client) = start_cluster(1).await;
     let cluster = &client.0.cluster;

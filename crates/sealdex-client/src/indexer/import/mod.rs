@@ -187,14 +187,14 @@ impl Importer {
         for (record, contents, input_hash) in izip!(records, contents, hashes.chunks(32)) {
             match self.import.add_line(input_hash, record.get_header().id)? {
                 LineState::New => {
-                    receiver.add_record(record, contents.filter(|_| !self.was_finished)).await?;
+                    receiver.window.add_record(record, contents.filter(|_| !self.was_finished));
                 }
                 state => self.import.skip_done_line(state, &record.get_id(), || Ok(record)).await?,
             }
         }
         self.streamed.extend(streamed);
         // Each streamed content keeps a session open until it is published.
-        if self.streamed.len() >= MAX_STREAMED_CONTENTS || !receiver.spill_records().await? {
+        if self.streamed.len() >= MAX_STREAMED_CONTENTS || !receiver.flush_window().await? {
             return self.publish_chunk(receiver, false).await;
         }
         self.receiver = Some(receiver);
@@ -203,8 +203,7 @@ impl Importer {
 
     /// Returns the bytes of records and packs that the import keeps in memory while it receives them.
     pub fn get_buffer_bytes(&self) -> usize {
-        // Two spills, and four packs that have the size of a full spill.
-        6 * self.indexer.get_spill_bytes() as usize
+        self.indexer.get_receiver_bytes() as usize
     }
 
     /// For a request that changes more than documents, returns the steps of those changes. They must
