@@ -128,8 +128,6 @@ def test_stored_document_of_200000_words_stays_near_a_lowered_memory_budget(star
     merge_table_under_a_lowered_budget(start_cluster, 200_000)
 
 
-# The peak is about a tenth above the limit, and depends on when the allocator returns memory.
-@known_bug("memory-budget-is-not-enforced", is_race=True)
 def test_stored_document_of_fewer_distinct_words_stays_near_a_lowered_memory_budget(start_cluster):
     merge_table_under_a_lowered_budget(start_cluster, 458_752)
 

@@ -14,7 +14,7 @@ use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::CHUNK_BYTES;
 
 /// The chunks by which the builder may be ahead of the thread that stores them.
-const MAX_QUEUED_CHUNKS: usize = 8;
+const MAX_QUEUED_CHUNKS: u64 = 8;
 
 /// The bytes of a segment with its trailer, in chunks of [`CHUNK_BYTES`].
 #[derive(Default)]
@@ -44,7 +44,8 @@ impl SegmentFile {
         write_segment: impl FnOnce(&mut SegmentSink),
         create_trailer: impl FnOnce(Digest) -> SegmentTrailer,
     ) -> Self {
-        let (full_chunks, receiver) = sync_channel(MAX_QUEUED_CHUNKS);
+        let queue_length = MAX_QUEUED_CHUNKS.min(max_memory_bytes / CHUNK_BYTES);
+        let (full_chunks, receiver) = sync_channel(queue_length as usize);
         let ((mut segment, mut hasher), mut rest) = std::thread::scope(|scope| {
             let storing = scope.spawn(move || store_chunks(receiver, directory, max_memory_bytes));
             let mut sink = SegmentSink { buffer: Vec::new(), full_chunks };

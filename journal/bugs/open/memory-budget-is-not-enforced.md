@@ -7,7 +7,7 @@ Found by a model tester. **One part is still open:** see "What remains". Walls a
 | Cause | Fix |
 |---|---|
 | A run could always take 448 MB to build, and builds of up to 112 MB reserved nothing | Both bounds follow the budget |
-| One document is the smallest unit of a build | A new one whose distinct words and pairs exceed the share of builds gets 413. The count is exact, so a retry gets the same reply, and prose of any length passes |
+| One document is the smallest unit of a build | A new one whose distinct words and pairs exceed the share of builds gets 413. The count is exact, so a retry gets the same reply |
 | Runs that were split for memory stayed without segments, so their words filled every gateway | They get segments, even below `min_segment_pairs` |
 | A rebuild kept its run whole | A run that is too heavy is merged into several |
 | A merge held all its records, and an import those of a whole leaf | A merge above two builds reads its inputs once for each shard. An import's parts have that size |
@@ -62,6 +62,17 @@ Charges also stay estimates: at the least budget the peak is up to twice the bud
 and `test_document_of_distinct_words_stays_near_the_memory_budget` in `tests/known_bugs/test_limits.py`. The next test there shows what remains, and is marked as expected to fail. Its text grew from 458,752 to 900,000 words, because the smaller one now stays below its 192 MiB.
 `tests/build_memory.rs` in `sealdex-scheme` counts the bytes that a build allocates beside its file (495 for each word before, 228 now), and `tests/small_memory_budget.rs` in `sealdex-process` shows the allocator's change.
 
-**A regression with segment format 9.** The text of 458,752 words exceeds its 192 MiB again, so that test is expected to fail, and one of 200,000 words keeps the limit. The gateway's peak was 171 MiB with `d5e956bc`,
-and 228 to 236 MiB with the new text lists. Three changes took the builder's live heap before it writes from 166 to 103 MiB, but the peak only to 207 to 221 MiB (ten runs each): entries are placed in more groups, rare words are
-encoded 16,384 at a time, and a word of the prefixes is smaller. The rest was not traced. A model tester also measured 30 to 67 bytes a token for the merge of one text of 6.3 million tokens, where its admission counts about 11.
+**A regression with segment format 9, now fixed.** The gateway's peak for the text of 458,752 words was 171 MiB with `d5e956bc`, and 228 to 236 MiB with the new text lists. Taking the builder's live heap from 166 to 103 MiB
+lowered it only to 207 to 221. The resident size at each step of the build showed the rest:
+
+| Cause | MiB | Fix |
+|---|--:|---|
+| The allocator kept the dictionary's chunks of 64 KiB after they were freed, even into the next build | 40 | They and the placed entries are mappings |
+| Each of 32 threads had its own buffers and pages, and placed a group at the same time | 20 to 40 | A build has one thread for each 16 MiB of the background share |
+| The heap was generated 16 MiB at a time, and 32 MiB of the file could wait for the disk | up to 45 | These follow the threads and the budget |
+
+The peak is now 150 to 152 MiB (three runs of a debug build). The three fixes were not measured one by one.
+
+**One very long text.** A model tester measured 30 to 67 bytes a token for the merge of 6.3 million tokens, where admission counted about 11. That figure holds for a large run, in which most pairs of adjacent words repeat
+and the tokens are inverted in 16 passes. Admission now charges 56 bytes for each pair that the text can have: one for two bytes of its token stream, and at most the square of its words. A pass has at least 2 million postings instead of 8 million,
+which took the peak for 6.3 million tokens of 60 words from 151 to 102 MiB.

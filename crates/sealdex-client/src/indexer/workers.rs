@@ -19,6 +19,8 @@ const MAX_WEIGHT_IN_MEMORY: u64 = 128_000_000;
 const _: () = assert!(MAX_WEIGHT_IN_MEMORY <= 16 * MAX_DOCUMENT_COUNT as u64);
 
 const MAX_LARGE_UPLOADS: usize = 8;
+/// Each thread of a build has buffers and pages of the allocator, so a small budget allows fewer.
+const BACKGROUND_BYTES_PER_THREAD: usize = 16 << 20;
 
 pub(super) struct BuildWorkers {
     small_pool: ThreadPool,
@@ -61,9 +63,11 @@ impl BuildWorkers {
     pub fn new(budget: &MemoryBudget) -> Result<Self> {
         let max_weight = compute_max_build_weight(budget);
         let core_count = get_core_count();
+        let max_thread_count =
+            (budget.get_share_bytes(MemoryShare::Background) / BACKGROUND_BYTES_PER_THREAD).max(1);
         let create_pool = |thread_count: usize| {
             ThreadPoolBuilder::new()
-                .num_threads(thread_count)
+                .num_threads(thread_count.min(max_thread_count))
                 .thread_name(|_| "segment-build".into())
                 .start_handler(|_| set_thread_priority(ThreadPriority::Bulk))
                 .panic_handler(|_| tracing::error!("a segment build panicked"))

@@ -19,8 +19,8 @@ use crate::segment::random::{Domain, RandomStream};
 
 /// A task generates this much of the heap, and the rest of its last list.
 const TASK_BYTES: usize = 128 << 10;
-/// Only the output of this many tasks is in memory.
-const BATCH_TASKS: usize = 128;
+/// Only the output of this many tasks for each thread is in memory.
+const BATCH_TASKS_PER_THREAD: usize = 16;
 
 #[derive(Clone, Copy)]
 struct PlacedList {
@@ -86,7 +86,8 @@ impl<'a> Heap<'a> {
         writer.write_payload(&head)?;
         drop(head);
         let mut buffer = Vec::new();
-        for tasks in self.divide_heap().chunks(BATCH_TASKS) {
+        let batch_task_count = BATCH_TASKS_PER_THREAD * rayon::current_num_threads();
+        for tasks in self.divide_heap().chunks(batch_task_count) {
             let lengths = tasks.iter().map(|task| task.range.len());
             buffer.resize(lengths.clone().sum(), 0);
             (tasks, split_slice(&mut buffer, lengths)).into_par_iter().for_each_init(

@@ -20,7 +20,7 @@ use crate::segment::text::postings::Posting;
 
 /// The words are inverted in about this many passes over the tokens, which bounds the memory.
 const PASS_COUNT: usize = 16;
-const MIN_PASS_POSTINGS: usize = 1 << 23;
+const MIN_PASS_POSTINGS: usize = 1 << 21;
 /// An irregular posting takes the memory of this many others.
 const IRREGULAR_POSTING_WEIGHT: usize = 8;
 /// Smaller tasks would spend their time on their buffers.

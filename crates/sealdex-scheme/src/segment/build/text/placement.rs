@@ -1,10 +1,12 @@
 //! Assigns each entry of the dictionary to one of its two blocks, or to the stash.
 
+use crate::segment::build::mapped_array::MappedArray;
 use crate::segment::text::dictionary::{
     DictionaryShape, EntryKey, EntryValue, HEAP_BYTES_PER_BLOCK, count_entry_bytes,
 };
 
-const CHUNK_BYTES: usize = 64 << 10;
+/// Only the written pages of a chunk are resident.
+const CHUNK_BYTES: usize = 1 << 20;
 const HASH_BYTES: usize = size_of::<u32>();
 /// The times that each entry chooses its block. An early choice does not know the later entries.
 const PASS_COUNT: usize = 6;
@@ -12,8 +14,9 @@ const PASS_COUNT: usize = 6;
 /// The entries of some adjacent stripes, each after its hash.
 #[derive(Default)]
 pub(super) struct EntryGroup {
-    /// No growth copies them.
-    chunks: Vec<Vec<u8>>,
+    /// Each with its used length. No growth copies them, and the allocator would keep smaller ones
+    /// that other threads have filled.
+    chunks: Vec<(MappedArray<u8>, usize)>,
     /// Excludes the hashes.
     pub entry_bytes: usize,
 }
@@ -22,7 +25,7 @@ pub(super) struct EntryGroup {
 pub(super) struct PlacedGroup {
     /// The start in `entries` of each of the group's blocks, then their length.
     offsets: Vec<u32>,
-    entries: Vec<u8>,
+    entries: MappedArray<u8>,
     /// The hash and the bytes of each entry that fits neither of its blocks.
     pub stash: Vec<(u32, Vec<u8>)>,
 }
@@ -78,13 +81,12 @@ impl EntryGroup {
 
     pub fn add_entries(&mut self, entries: &[u8]) {
         self.entry_bytes += iter_entries(entries).map(|(_, entry)| entry.len()).sum::<usize>();
-        match self.chunks.last_mut() {
-            Some(chunk) if chunk.len() + entries.len() <= CHUNK_BYTES => chunk.extend(entries),
-            _ => {
-                self.chunks.push(Vec::with_capacity(CHUNK_BYTES));
-                self.chunks.last_mut().expect("a chunk was added").extend(entries);
-            }
+        if self.chunks.last().is_none_or(|(_, length)| length + entries.len() > CHUNK_BYTES) {
+            self.chunks.push((MappedArray::zeroed(CHUNK_BYTES), 0));
         }
+        let (chunk, length) = self.chunks.last_mut().expect("a chunk has room");
+        chunk[*length..][..entries.len()].copy_from_slice(entries);
+        *length += entries.len();
     }
 
     /// Places the entries of this group, which is at `group_index`, beside the heap's `piece_bytes`.
@@ -94,7 +96,8 @@ impl EntryGroup {
         group_index: usize,
         piece_bytes: &[u16],
     ) -> PlacedGroup {
-        let entries = || self.chunks.iter().flat_map(|chunk| iter_entries(chunk));
+        let entries =
+            || self.chunks.iter().flat_map(|(chunk, length)| iter_entries(&chunk[..*length]));
         let mut items = Vec::from_iter(entries().map(|(hash, entry)| {
             let (rows, stripe) = (layout.shape.select_rows(hash), layout.shape.get_stripe(hash));
             Item {
@@ -120,7 +123,7 @@ impl EntryGroup {
         }));
         let mut cursors = offsets.clone();
         let mut placed = PlacedGroup {
-            entries: vec![0; offsets[capacities.len()] as usize],
+            entries: MappedArray::zeroed(offsets[capacities.len()] as usize),
             offsets,
             stash: Vec::new(),
         };
