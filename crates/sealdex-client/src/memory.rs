@@ -31,8 +31,8 @@ pub enum MemoryShare {
     Tables = 30,
     /// Bodies, replies, parser processes and extracted text.
     Requests = 25,
-    /// Seals, merges and import builds, which requests may be waiting for. With 32 GiB it holds two
-    /// of the largest builds, so that one is built while the other is uploaded.
+    /// Seals, merges and import builds, which requests may be waiting for. With 32 GiB it holds the
+    /// build of one leaf, and the upload of another.
     Background = 36,
     /// tesseract processes.
     Ocr = 6,
@@ -311,6 +311,13 @@ impl MemoryReservation {
     /// Returns the size of the reservation.
     pub fn get_bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Moves all but `kept_bytes` to a new reservation.
+    pub(crate) fn split_off(&mut self, kept_bytes: usize) -> Self {
+        let bytes = self.bytes.saturating_sub(kept_bytes);
+        self.bytes -= bytes;
+        Self { account: self.account.clone(), bytes }
     }
 
     /// Changes the size to `bytes`. Growing fails with [`Error::Overloaded`], or with

@@ -1,9 +1,12 @@
 //! Builds runs: uploads their records, then builds and uploads their segments.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::izip;
 use rand::seq::SliceRandom;
+use rayon::prelude::*;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
@@ -12,18 +15,19 @@ use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{
     BuildOptions, LabelBound, PreparedSegment, SegmentSource, SourceText, SpillOptions, Vocabulary,
 };
-use sealdex_text::ANALYZER_VERSION;
+use sealdex_storage::SegmentFile;
 use sealdex_text::DocumentDate;
+use tokio::sync::SemaphorePermit;
 
-use super::run_data::serialize_records;
-use super::vocabulary::{WeighedShard, count_pairs, split_into_shards};
+use super::run_data::{RunData, serialize_records};
+use super::vocabulary::{MIN_TASK_RECORDS, WeighedShard, split_into_shards};
 use super::{Indexer, policy};
-use crate::Result;
-use crate::cluster::{ObjectWriter, retry_operation, run_blocking};
+use crate::cluster::{Extents, ObjectWriter, retry_operation, run_blocking};
 use crate::snapshot::{
     CatalogView, DateStamp, HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat,
-    RunTable, UpdatedDates, encode_content_table,
+    RunTable, UpdatedDates,
 };
+use crate::{MemoryReservation, Result};
 
 const MAX_CONCURRENT_RUNS: usize = 10;
 /// Below the root, runs stay without a segment only up to this many times `min_segment_pairs` in all.
@@ -48,11 +52,28 @@ pub(super) struct BuiltRun {
 }
 
 /// The least depth of the runs of a build.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct BuildTarget {
     pub depth: u8,
     /// The weight of the whole seal, merge or import, of which the build may be one pass or part.
     pub task_weight: u64,
+    /// Released when only the uploads of the segments remain.
+    pub build_memory: Option<Arc<MemoryReservation>>,
+}
+
+impl BuildTarget {
+    pub fn new(depth: u8, task_weight: u64) -> Self {
+        Self { depth, task_weight, build_memory: None }
+    }
+}
+
+/// A segment that awaits its upload.
+struct BuiltSegment<'a> {
+    id: SegmentId,
+    weight: u64,
+    file: SegmentFile,
+    /// Covers the part of `file` that is in memory.
+    _memory: Option<SemaphorePermit<'a>>,
 }
 
 /// The records of a run with their locations, by ordinal.
@@ -119,16 +140,18 @@ impl Indexer {
         &self,
         session: SessionId,
         (mut records, updated): (Vec<HashedRecord>, &UpdatedDates),
-        BuildTarget { depth, task_weight }: BuildTarget,
+        BuildTarget { depth, task_weight, build_memory }: BuildTarget,
         purged: PurgePoint,
     ) -> Result<Vec<BuiltRun>> {
         let max_weight = self.workers.get_max_build_weight();
-        let runs = run_blocking(usize::MAX, move || {
-            records.iter_mut().for_each(|hashed| hashed.record = hashed.record.upgrade());
+        let runs = self.workers.run_build(task_weight, self.is_throttled(), move || {
+            let upgrades = records.par_iter_mut().with_min_len(MIN_TASK_RECORDS);
+            upgrades.for_each(|hashed| hashed.record = hashed.record.upgrade());
             let record_bytes: usize = records.iter().map(|hashed| hashed.record.0.len()).sum();
-            let size = count_pairs(&records)
-                .max((records.len() + record_bytes / RECORD_BYTES_PER_PAIR) as u64);
             let shards = split_into_shards(&records, depth, max_weight);
+            let pair_count: u64 = shards.iter().map(|(shard, _)| shard.pair_count).sum();
+            let size =
+                pair_count.max((records.len() + record_bytes / RECORD_BYTES_PER_PAIR) as u64);
             let runs = shards.iter().map(|(_, records)| records.to_vec());
             (Vec::from_iter(runs), Vec::from_iter(shards.iter().map(|(shard, _)| *shard)), size)
         });
@@ -140,8 +163,9 @@ impl Indexer {
         let mut runs = Vec::from_iter(shards.into_iter().zip(runs));
         // In shard order, concurrent imports would all upload to the same servers at once.
         runs.shuffle(&mut rand::rng());
-        let builds = runs.into_iter().map(|(shard, run)| {
-            self.build_run(session, shard, (run, updated), purged, needs_segments)
+        let builds = runs.into_iter().map(move |(shard, run)| {
+            let build_memory = build_memory.clone();
+            self.build_run(session, shard, (run, updated), purged, needs_segments, build_memory)
         });
         // Unordered, so that one slow replica group does not hold up the builds behind it.
         futures::stream::iter(Vec::from_iter(builds))
@@ -166,10 +190,11 @@ impl Indexer {
     async fn build_run(
         &self,
         session: SessionId,
-        WeighedShard { shard, weighted_pair_count }: WeighedShard,
+        WeighedShard { shard, pair_count, weighted_pair_count }: WeighedShard,
         (records, updated): (Vec<HashedRecord>, &UpdatedDates),
         purged: PurgePoint,
         needs_segment: bool,
+        build_memory: Option<Arc<MemoryReservation>>,
     ) -> Result<BuiltRun> {
         let (id, document_count) = (RunId::generate(), records.len() as u32);
         let key_epoch = self.cluster.keys.get_data_keys().current.get_epoch();
@@ -182,49 +207,39 @@ impl Indexer {
         .await?;
         let stamps = (date_stamps.clone(), max_stamp);
         let weight = policy::get_weight(document_count.into(), weighted_pair_count);
-        let (pair_count, mut objects, content_table, (data, sections, located)) = self
-            .workers
-            .run_build(weight, self.is_throttled(), move || {
-                let extents =
-                    records.iter().flat_map(|hashed| hashed.record.get_content_extents().0);
-                let objects =
-                    std::collections::BTreeSet::from_iter(extents.map(|extent| extent.object));
-                (
-                    count_pairs(&records),
-                    Vec::from_iter(objects),
-                    encode_content_table(&records),
-                    serialize_records(records, stamps, key_epoch, weighted_pair_count),
-                )
-            })
-            .await?;
+        let serialize = move || serialize_records(records, stamps, key_epoch, weighted_pair_count);
+        let RunData { parts, content_table, sections, located, min_analyzer_version, mut objects } =
+            self.workers.run_build(weight, self.is_throttled(), serialize).await?;
         let located = LocatedRecords(located);
         let records = Vec::from_iter(located.0.iter().map(|(record, _)| record.clone()));
         let record_bytes = records.iter().map(|hashed| hashed.record.0.len() as u64).sum();
-        let outdated = records.iter().filter(|hashed| hashed.record.is_outdated());
-        let min_analyzer_version = outdated
-            .map(|hashed| hashed.record.get_analyzer_version())
-            .fold(ANALYZER_VERSION, u8::min);
         let locations = located.0.iter().map(|&(_, location)| location);
         let table_entries = locations.zip(date_stamps).collect();
         let write_data = async move {
             let mut writer = ObjectWriter::new(&self.cluster.servers, session);
-            let data = writer.append_bytes(&data).await?;
+            let mut data = Extents::default();
+            for part in parts {
+                data.append_extents(writer.append_bytes(&part).await?);
+                tokio::task::yield_now().await;
+            }
             Ok((data, writer.append_bytes(&content_table).await?, writer.finish_uploads().await?))
         };
+        let build_segment = async move {
+            if !needs_segment {
+                return Ok(None);
+            }
+            let run = (id, key_epoch);
+            self.build_segment(session, run, shard, located, weighted_pair_count).await.map(Some)
+        };
+        // The memory is released when both of these have been dropped.
+        let (data_memory, segment_memory) = (build_memory.clone(), build_memory);
+        let write_data = write_data.inspect(|_: &Result<_>| drop(data_memory));
         let write_segment = async move {
-            match needs_segment {
-                true => {
-                    self.write_segment(
-                        session,
-                        (id, key_epoch),
-                        shard,
-                        located,
-                        sections.weighted_pair_count,
-                        SEGMENT_REPLICAS,
-                    )
-                    .await
-                }
-                false => Ok(SegmentLayout::ABSENT),
+            let built = build_segment.await?;
+            drop(segment_memory);
+            match built {
+                Some(built) => self.upload_segment(session, shard, built, SEGMENT_REPLICAS).await,
+                None => Ok(SegmentLayout::ABSENT),
             }
         };
         let ((data, content_table, uploads), segment) =
@@ -287,14 +302,25 @@ impl Indexer {
     pub(super) async fn write_segment(
         &self,
         session: SessionId,
-        (run, key_epoch): (RunId, u32),
+        run: (RunId, u32),
         shard: Shard,
         records: LocatedRecords,
         weighted_pair_count: u64,
         replica_count: usize,
     ) -> Result<SegmentLayout> {
-        let weight = policy::get_weight(records.0.len() as u64, weighted_pair_count);
+        let built = self.build_segment(session, run, shard, records, weighted_pair_count).await?;
+        self.upload_segment(session, shard, built, replica_count).await
+    }
 
+    async fn build_segment(
+        &self,
+        session: SessionId,
+        (run, key_epoch): (RunId, u32),
+        shard: Shard,
+        records: LocatedRecords,
+        weighted_pair_count: u64,
+    ) -> Result<BuiltSegment<'_>> {
+        let weight = policy::get_weight(records.0.len() as u64, weighted_pair_count);
         let id = SegmentId::generate();
         let keys = self.cluster.keys.derive_run_keys(run, key_epoch)?;
         let options = self.config.get_build_options();
@@ -321,6 +347,16 @@ impl Indexer {
         };
         let file = self.workers.run_build(weight, self.is_throttled(), build).await??;
         super::workers::release_build_memory(&mut memory, buffer_bytes.min(file.get_length()));
+        Ok(BuiltSegment { id, weight, file, _memory: memory })
+    }
+
+    async fn upload_segment(
+        &self,
+        session: SessionId,
+        shard: Shard,
+        BuiltSegment { id, weight, file, _memory }: BuiltSegment<'_>,
+        replica_count: usize,
+    ) -> Result<SegmentLayout> {
         let _upload = self.workers.reserve_upload(weight).await?;
         Ok(self.cluster.servers.upload_segment(session, id, shard, file, replica_count).await?)
     }

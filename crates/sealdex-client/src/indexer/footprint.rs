@@ -10,6 +10,8 @@ pub(super) const BUILD_BYTES_PER_WEIGHT: u64 = 56;
 const FILE_BYTES_PER_WEIGHT: u64 = 74;
 /// Bytes of the vectors that refer to one record.
 const BYTES_PER_DOCUMENT: u64 = 256;
+/// The allocator returns freed memory after a second, in which a build allocates about this much.
+const MAX_LINGERING_BYTES: u64 = 256 << 20;
 /// The objects that a task is reading, filling, encoding or sending.
 const MAX_CONTENT_BYTES: u64 = 24 * OBJECT_BYTES as u64;
 
@@ -37,17 +39,31 @@ impl InputSize {
 
     /// Records exist twice while they are joined after a read, or laid out for a write.
     pub fn estimate_record_memory(self) -> u64 {
-        2 * self.record_bytes + BYTES_PER_DOCUMENT * self.document_count
+        self.estimate_resident_memory() + self.record_bytes
     }
 
-    /// The phases of a build add up, because the allocator returns their memory late. At most
-    /// `buffer_bytes` of a segment's file are in memory.
+    /// A build first holds two more copies of its records, then its index, and then its file, of
+    /// which at most `buffer_bytes` are in memory.
     pub fn estimate_build_memory(self, buffer_bytes: u64) -> u64 {
-        self.estimate_record_memory()
-            + self.record_bytes
-            + BUILD_BYTES_PER_WEIGHT * self.weight
-            + buffer_bytes.min(FILE_BYTES_PER_WEIGHT * self.weight)
+        let index_bytes = BUILD_BYTES_PER_WEIGHT * self.weight;
+        let other_bytes = 2 * self.record_bytes + self.estimate_buffer_memory(buffer_bytes);
+        self.estimate_resident_memory()
+            + index_bytes.max(other_bytes)
+            + index_bytes.min(other_bytes).min(MAX_LINGERING_BYTES)
             + MAX_CONTENT_BYTES.min(3 * self.content_bytes)
+    }
+
+    /// Returns what an import's part holds from the end of its builds until its publication.
+    pub fn estimate_upload_memory(self, buffer_bytes: u64) -> u64 {
+        self.estimate_resident_memory() + self.estimate_buffer_memory(buffer_bytes)
+    }
+
+    fn estimate_resident_memory(self) -> u64 {
+        self.record_bytes + BYTES_PER_DOCUMENT * self.document_count
+    }
+
+    fn estimate_buffer_memory(self, buffer_bytes: u64) -> u64 {
+        buffer_bytes.min(FILE_BYTES_PER_WEIGHT * self.weight)
     }
 }
 
@@ -59,5 +75,24 @@ impl std::iter::Sum for InputSize {
             record_bytes: sum.record_bytes + size.record_bytes,
             content_bytes: sum.content_bytes + size.content_bytes,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryBudget, MemoryShare};
+
+    #[test]
+    fn gateway_of_32_gib_builds_a_leaf_of_texts_while_it_uploads_another() {
+        let document_count = 440_000;
+        let (weight, record_bytes) = (234 * document_count, 3600 * document_count);
+        let leaf = InputSize { document_count, weight, record_bytes, content_bytes: 0 };
+        let budget = MemoryBudget::new((32 << 30) / 100 * 85);
+        let share_bytes = budget.get_share_bytes(MemoryShare::Background) as u64;
+        let [build_bytes, upload_bytes] =
+            [InputSize::estimate_build_memory, InputSize::estimate_upload_memory]
+                .map(|estimate| estimate(leaf, share_bytes / 16));
+        assert!(build_bytes + upload_bytes <= share_bytes, "{build_bytes} + {upload_bytes}");
     }
 }

@@ -71,8 +71,7 @@ impl Indexer {
             }
             let mut live = run_blocking(usize::MAX, move || sort_live_records(live)).await?;
             writer.pack_stored_contents(&self.cluster, &mut live).await?;
-            let target =
-                BuildTarget { depth: plan.depth.max(shard.depth), task_weight: plan.weight };
+            let target = BuildTarget::new(plan.depth.max(shard.depth), plan.weight);
             for mut run in self.build_runs(session, live, target, purged).await? {
                 // The publication of a merge needs only their hashes.
                 run.records.iter_mut().for_each(|hashed| hashed.record = Record(Bytes::new()));

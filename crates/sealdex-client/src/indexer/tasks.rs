@@ -80,15 +80,20 @@ impl Indexer {
         target: Option<BuildTarget>,
     ) -> Result<PendingPublication> {
         let catalog = self.load_latest_catalog().await?;
-        let (weight, mut records) = run_blocking(records.len() * 64, move || {
-            (policy::get_weight(records.len() as u64, count_weighted_pairs(&records)), records)
-        })
-        .await?;
-        let existing_weight = policy::sum_weights(&self.summarize_runs(&catalog, 0));
-        let target = target.unwrap_or_else(|| BuildTarget {
-            depth: policy::choose_initial_depth(weight, existing_weight, self.count_servers()),
-            task_weight: weight,
-        });
+        let (target, mut records) = match target {
+            Some(target) => (target, records),
+            None => {
+                let (pair_count, records) = run_blocking(records.len() * 64, move || {
+                    (count_weighted_pairs(&records), records)
+                })
+                .await?;
+                let weight = policy::get_weight(records.len() as u64, pair_count);
+                let existing_weight = policy::sum_weights(&self.summarize_runs(&catalog, 0));
+                let depth =
+                    policy::choose_initial_depth(weight, existing_weight, self.count_servers());
+                (BuildTarget::new(depth, weight), records)
+            }
+        };
         let purged = get_purge_point(&catalog);
         // Released contents are left to a merge, so that a seal is quick.
         let mut writer = PackWriter::new(&self.cluster, session.id);
@@ -148,7 +153,7 @@ impl Indexer {
         })
         .await?;
         writer.pack_stored_contents(&self.cluster, &mut live).await?;
-        let target = BuildTarget { depth: plan.depth, task_weight: plan.weight };
+        let target = BuildTarget::new(plan.depth, plan.weight);
         Ok((inputs, self.build_runs(session, live, target, purged).await?))
     }
 

@@ -101,6 +101,10 @@ async fn document_whose_build_exceeds_the_memory_is_refused_but_restored() {
     check_refusal(client.begin_import().await.unwrap().add_documents(documents).await);
     assert!(search_ids(&client, "all").await.is_empty());
 
+    // Nearly each of these pairs of adjacent words is distinct, and has its own list.
+    let pairs = (0..1_000_000_u64).map(|index| format!("w{} ", index * (index / 3001 + 1) % 3001));
+    check_refusal(client.put_document(create_text_document("pairs", pairs.collect())).await);
+
     client.put_document(create_table("small", 85_000)).await.unwrap();
     let prose = "the lease of the premises ".repeat(200_000);
     client.put_document(create_text_document("prose", prose)).await.unwrap();

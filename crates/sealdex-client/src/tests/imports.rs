@@ -1,5 +1,7 @@
 //! Imports that exceed the memory, the spool or the disk.
 
+use std::sync::Arc;
+
 use sealdex_protocol::command::{Command, Task};
 
 use super::*;
@@ -192,6 +194,23 @@ async fn concurrent_imports_build_only_the_parts_that_fit_in_the_memory_budget()
     assert_eq!((max_build_count, document_counts), (1, vec![1; 4]));
     assert_eq!(search_ids(&client, "all").await, ["a", "b", "c", "d"]);
     assert_eq!(client.0.cluster.memory.get_reserved_bytes(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn part_releases_the_memory_of_its_build_before_its_publication() {
+    let (_servers, client) = start_cluster(1).await;
+    let importer = client.begin_import().await.unwrap();
+    let samples = Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let (memory, recorded) = (client.0.cluster.memory.clone(), samples.clone());
+    // This is called before the build, and again after the upload.
+    importer.keep_labels(move || {
+        recorded.lock().push(memory.get_reserved_bytes());
+        Ok(sealdex_text::LabelSelection::default())
+    });
+    finish_import(importer, create_corpus(1000)).await;
+    let samples = samples.lock();
+    let (before, after) = (samples[0], samples[samples.len() - 1]);
+    assert!(0 < after && after < before * 3 / 4, "{before}, {after}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,6 +15,7 @@ use super::plan::{Part, plan_parts};
 use super::spool::Spool;
 use crate::cluster::run_blocking;
 use crate::indexer::Indexer;
+use crate::indexer::build::BuildTarget;
 use crate::packs::select_uploads;
 use crate::snapshot::HashedRecord;
 use crate::update::Uploaded;
@@ -58,10 +59,15 @@ impl Chunk {
     }
 
     async fn import_part(&self, part: &Part) -> Result<()> {
-        let _memory = self.indexer.reserve_build_memory(part.size).await;
+        let upload_bytes =
+            part.size.estimate_upload_memory(self.indexer.get_segment_buffer_bytes());
         let mut attempt = 1;
         loop {
-            let build = self.build_and_publish(part, attempt == MAX_PART_ATTEMPTS);
+            let mut memory = self.indexer.reserve_build_memory(part.size).await;
+            // The next part is built while this one is uploaded.
+            let build_memory = Some(Arc::new(memory.split_off(upload_bytes as usize)));
+            let target = BuildTarget { build_memory, ..part.target.clone() };
+            let build = self.build_and_publish(part, target, attempt == MAX_PART_ATTEMPTS);
             match self.indexer.watch_task("import", build).await {
                 Err(Error::Unavailable { reason }) if attempt < MAX_PART_ATTEMPTS => {
                     tracing::warn!(reason, attempt, "failed to import a part");
@@ -72,7 +78,12 @@ impl Chunk {
         }
     }
 
-    async fn build_and_publish(&self, part: &Part, is_last_attempt: bool) -> Result<()> {
+    async fn build_and_publish(
+        &self,
+        part: &Part,
+        target: BuildTarget,
+        is_last_attempt: bool,
+    ) -> Result<()> {
         let cluster = &self.indexer.cluster;
         cluster.run_barrier().await?;
         if self.import.fence.is_superseded().await? {
@@ -117,20 +128,18 @@ impl Chunk {
         self.import.load_holds()?.keep_held_analyses(cluster, &catalog, &mut records).await?;
         drop(catalog);
         let (line_versions, records) = run_blocking(64 * records.len(), move || {
-            let changed =
-                lines.iter().zip(&records).filter(|(line, new)| line.record.0 != new.record.0);
+            // Most records are the same allocation, which is then not read.
+            let changed = lines.iter().zip(&records).filter(|(line, new)| {
+                let [line_bytes, new_bytes] = [line, new].map(|hashed| &hashed.record.0[..]);
+                !std::ptr::eq(line_bytes, new_bytes) && line_bytes != new_bytes
+            });
             let versions = changed.map(|(line, _)| (line.hash, line.record.compute_version_id()));
             (versions.collect(), records)
         })
         .await?;
         let mut pending = self
             .indexer
-            .prepare_new_versions(
-                session,
-                hashes,
-                (records, &Default::default()),
-                Some(part.target),
-            )
+            .prepare_new_versions(session, hashes, (records, &Default::default()), Some(target))
             .await?;
         let records = pending.runs.iter().flat_map(|run| &run.records).map(|new| &new.record);
         let streamed = self.streamed.iter().flat_map(|stored| &stored.packs);

@@ -52,7 +52,7 @@ pub(super) fn plan_parts(
             last.buckets.end = buckets.end;
             last.size = joined;
         } else if size.document_count > 0 {
-            parts.push(Part { buckets, target: BuildTarget { depth, task_weight: weight }, size });
+            parts.push(Part { buckets, target: BuildTarget::new(depth, weight), size });
         }
     }
     parts

@@ -87,6 +87,20 @@ pub fn build_segment(
         .into_bytes()
 }
 
+/// Returns the resident index followed by the overflow list, the size of that list, and the cross-tags.
+fn build_resident_section(
+    ciphers: &SegmentCiphers,
+    index: &InvertedIndex,
+) -> (Vec<u8>, usize, CrossTagTable) {
+    let resident = Bytes::from(index.encode_resident_index());
+    let table_shape = dimensions::choose_table_shape(index);
+    let (cross_tags, overflow_list) =
+        CrossTagTable::new(ciphers, index, &ResidentIndex::open(&resident), table_shape);
+    let mut resident = replace_samples(&resident, &[]);
+    resident.extend_from_slice(&overflow_list);
+    (resident, overflow_list.len(), cross_tags)
+}
+
 /// The plaintext of a segment without its padding and columns, which is much smaller than its file.
 pub struct PreparedSegment {
     keys: Keys,
@@ -116,29 +130,30 @@ impl PreparedSegment {
         let document_count = source.document_count();
         let ciphers = &SegmentCiphers::new(keys, &segment_id);
         let text_ciphers = &TextCiphers::new(keys, &segment_id);
-        let ranking = ranking::encode_section(source, &vocabulary);
-        let index = InvertedIndex::new(&vocabulary, resident_set);
-        let (text_directory, text_lists) = text::build_text_lists(
-            text_ciphers,
-            source,
-            &index,
-            options.min_common_phrase_count,
-            options.spill.clone(),
-        );
-        let resident = Bytes::from(index.encode_resident_index());
-        let table_shape = dimensions::choose_table_shape(&index);
-        let (cross_tags, overflow_list) =
-            CrossTagTable::new(ciphers, &index, &ResidentIndex::open(&resident), table_shape);
-        let overflow_bytes = overflow_list.len();
-        let mut stored_resident = replace_samples(&resident, &[]);
-        drop(resident);
-        stored_resident.extend(overflow_list);
-        let facets = encode_facet_section(document_count, |ordinal, visit| {
-            source.visit_field_labels(ordinal, visit);
-        });
+        // Each of these sections is encoded by one thread, so they are built beside the text lists.
+        let encode_facets = || {
+            encode_facet_section(document_count, |ordinal, visit| {
+                source.visit_field_labels(ordinal, visit);
+            })
+        };
+        let build_index = || {
+            let (index, ranking) = rayon::join(
+                || InvertedIndex::new(&vocabulary, resident_set),
+                || ranking::encode_section(source, &vocabulary),
+            );
+            let (min_count, spill) = (options.min_common_phrase_count, options.spill.clone());
+            let (resident, text) = rayon::join(
+                || build_resident_section(ciphers, &index),
+                || text::build_text_lists(text_ciphers, source, &index, min_count, spill),
+            );
+            (index, ranking, resident, text)
+        };
+        let ((index, ranking, resident, (text_directory, text_lists)), facets) =
+            rayon::join(build_index, encode_facets);
+        let (resident, overflow_bytes, cross_tags) = resident;
         let samples = index.encode_sample_section(&facets);
         let (attachment, section_ends) =
-            join_sections([stored_resident, text_directory, ranking, facets, samples]);
+            join_sections([resident, text_directory, ranking, facets, samples]);
 
         let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
         let heap_bytes_per_pair =
