@@ -16,6 +16,7 @@ use crate::containers::BacklogCache;
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
+use crate::ownership::{self, Controller};
 use crate::packs::PackReader;
 use crate::search::Searcher;
 use crate::settings::{Setting, get_setting};
@@ -94,7 +95,11 @@ impl StartingGateway {
         cluster.spawn_task(cluster.log.clone().store_members(head_file.with_extension("members")));
         cluster.spawn_task(cluster.log.clone().run_registration(url));
         cluster.spawn_task(cluster.log.clone().publish_heads());
-        Client::follow_cluster(cluster, Some(head_file.with_file_name(".")), indexer, shutdown)
+        let snapshots = Arc::new(Snapshots::new(cluster, Some(head_file.with_file_name("."))));
+        ownership::register_handlers(&snapshots);
+        Controller::start(snapshots.clone(), indexer.partition_threshold_bytes)?;
+        snapshots.start_following();
+        Client::assemble(snapshots, indexer, shutdown)
     }
 }
 
@@ -103,7 +108,9 @@ impl Client {
     pub async fn connect(config: ClientConfig) -> Result<Self> {
         let (cluster, shutdown) = Cluster::start(&config, HeadFile::default())?;
         cluster.run_barrier().await?;
-        Self::follow_cluster(cluster, None, config.indexer, shutdown)
+        let snapshots = Arc::new(Snapshots::new(cluster, None));
+        snapshots.start_following();
+        Self::assemble(snapshots, config.indexer, shutdown)
     }
 
     /// Like [`Self::connect`], for a gateway.
@@ -116,17 +123,6 @@ impl Client {
     /// Returns the operations that work while the servers have no leader.
     pub fn get_recovery(&self) -> Recovery {
         Recovery::new(self.0.cluster.log.clone())
-    }
-
-    fn follow_cluster(
-        cluster: Arc<Cluster>,
-        table_directory: Option<PathBuf>,
-        indexer: IndexerConfig,
-        shutdown: DropGuard,
-    ) -> Result<Self> {
-        let snapshots = Arc::new(Snapshots::new(cluster, table_directory));
-        snapshots.start_following();
-        Self::assemble(snapshots, indexer, shutdown)
     }
 
     pub(crate) fn assemble(

@@ -47,6 +47,10 @@ pub struct IndexerConfig {
     pub job_expiry_seconds: u64,
     /// The bytes that this client reads and writes to give replaced disks and added servers their fragments.
     pub rebalancing_bytes_per_second: u64,
+    /// For tests: gateways divide the indexes above this size, instead of above their share of the
+    /// memory budget.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partition_threshold_bytes: Option<u64>,
     /// For tests: makes the whole cluster remember only this many commands, until a client sets
     /// another number. Under load, a small one refuses many updates.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -64,6 +68,7 @@ impl Default for IndexerConfig {
             max_stored_list_documents: BuildOptions::default().max_stored_list_documents,
             job_expiry_seconds: 24 * 3600,
             rebalancing_bytes_per_second: 100_000_000,
+            partition_threshold_bytes: None,
             deduplication_window: None,
         }
     }

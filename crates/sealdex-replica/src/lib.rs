@@ -27,8 +27,8 @@ pub use log::{
     WaitingServer, read_member_file,
 };
 pub use proposal::{
-    COLLECTION_SETTING, FencedProposal, Maintenance, PURGE_TIME_SETTING, REFUSALS_SETTING,
-    RESIDENT_SET_SETTING, Reorganization, format_audit_setting_name,
+    COLLECTION_SETTING, FencedProposal, Maintenance, OWNERS_SETTING, PURGE_TIME_SETTING,
+    REFUSALS_SETTING, RESIDENT_SET_SETTING, Reorganization, format_audit_setting_name,
 };
 pub use servers::{
     Assignment, Extent, Extents, FailedServers, Fanout, Layouts, ObjectWriter, Payload,

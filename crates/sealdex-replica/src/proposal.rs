@@ -24,6 +24,8 @@ pub const REFUSALS_SETTING: &str = "refused-updates";
 pub const PURGE_TIME_SETTING: &str = "purge-time";
 /// The setting that lists the keywords whose lists new segments leave to the clients.
 pub const RESIDENT_SET_SETTING: &str = "resident-set";
+/// Assigns the indexes of runs to gateways.
+pub const OWNERS_SETTING: &str = "index-owners";
 /// Holds when the last periodic collection of packs began, and the dead bytes that remain.
 pub const COLLECTION_SETTING: &str = "collection";
 
@@ -70,6 +72,11 @@ pub enum Maintenance {
     },
     /// Writes [`RESIDENT_SET_SETTING`].
     RecordResidentSet {
+        expected_version: u64,
+        value: Envelope,
+    },
+    /// Writes [`OWNERS_SETTING`].
+    RecordOwners {
         expected_version: u64,
         value: Envelope,
     },
@@ -162,6 +169,9 @@ impl FencedProposal {
             }
             Maintenance::RecordResidentSet { expected_version, value } => {
                 Command::PutSetting { name: RESIDENT_SET_SETTING.into(), expected_version, value }
+            }
+            Maintenance::RecordOwners { expected_version, value } => {
+                Command::PutSetting { name: OWNERS_SETTING.into(), expected_version, value }
             }
             Maintenance::RecordAuditState { gateway, expected_version, value } => {
                 let name = format_audit_setting_name(gateway);

@@ -23,6 +23,7 @@ use crate::cluster::{
 };
 use crate::containers::ContainerVersions;
 use crate::holds::ImportHoldCheck;
+use crate::ownership::preload_runs;
 use crate::packs::check_addresses;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{DateStamp, encode_run_identity, find_ordinals};
@@ -68,6 +69,15 @@ impl PendingPublication {
         }
     }
 
+    /// Returns each run without a version and a descriptor, with the epoch of its keys.
+    fn list_unpublished_runs(&self) -> Vec<(Arc<Run>, u32)> {
+        Vec::from_iter(self.runs.iter().map(|built| {
+            let (id, shard, segment) = (built.id, built.shard, built.segment.clone());
+            let run = Run { id, shard, version: 0, descriptor: Default::default(), segment };
+            (Arc::new(run), built.descriptor.get_key_epoch())
+        }))
+    }
+
     /// Returns the records of an import in ascending order of hash, and none of a seal or merge.
     fn list_imported_records(&self) -> Vec<HashedRecord> {
         let mut runs = Vec::from_iter(self.runs.iter().filter(|_| self.import.is_some()));
@@ -87,6 +97,7 @@ impl Indexer {
             &pending.contents,
             &Default::default(),
         )?;
+        preload_runs(&self.snapshots, pending.list_unpublished_runs()).await;
         loop {
             let catalog = self.load_latest_catalog().await?;
             let holds = pending.import.as_ref().map(|(job, _)| job.load_holds()).transpose()?;

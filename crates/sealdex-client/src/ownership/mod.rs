@@ -1,12 +1,30 @@
 //! Divides the indexes of runs among gateways, once they exceed a gateway's memory.
 //!
 //! An owner is a pure function of immutable runs, so ownership needs no lease and affects no answer.
-#![allow(dead_code)]
+//! A [`setting`] holds the [`table`] of owners. Each gateway's [`controller`] follows it, and changes
+//! it by the [`liveness`] that its [`probes`] find. Searches read it through [`routing`].
 
+mod controller;
+mod liveness;
+mod preload;
+mod probes;
 mod routing;
+mod setting;
 mod table;
 
+use std::sync::Arc;
+
+pub(crate) use controller::Controller;
+pub(crate) use preload::preload_runs;
 pub(crate) use routing::Routing;
-#[allow(unused_imports)]
+#[cfg(test)]
 pub(crate) use table::OwnerTable;
 pub(crate) use table::{SAMPLE_SLOT, get_slot_index};
+
+use crate::snapshot::Snapshots;
+
+/// Answers the calls of other gateways about ownership.
+pub(crate) fn register_handlers(snapshots: &Arc<Snapshots>) {
+    preload::register_handler(snapshots);
+    probes::register_handler(snapshots);
+}

@@ -5,23 +5,35 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use sealdex_protocol::{KeyFingerprint, Shard};
 
+use super::liveness::Liveness;
 use super::table::{OwnerTable, get_slot_index};
 
-/// The last table that this gateway has read. A stale one costs a retry, and changes no answer.
+/// What this gateway has last learned. Stale values cost a retry, and change no answer.
 #[derive(Default)]
-pub(crate) struct Routing(RwLock<Option<Arc<OwnerTable>>>);
+pub(crate) struct Routing {
+    table: RwLock<Option<Arc<OwnerTable>>>,
+    liveness: RwLock<Arc<Liveness>>,
+}
 
 impl Routing {
     pub fn get_table(&self) -> Option<Arc<OwnerTable>> {
-        self.0.read().clone()
+        self.table.read().clone()
     }
 
     pub fn set_table(&self, table: Arc<OwnerTable>) {
-        *self.0.write() = Some(table);
+        *self.table.write() = Some(table);
+    }
+
+    pub(super) fn get_liveness(&self) -> Arc<Liveness> {
+        self.liveness.read().clone()
+    }
+
+    pub(super) fn set_liveness(&self, liveness: Liveness) {
+        *self.liveness.write() = Arc::new(liveness);
     }
 
     /// Returns the gateways that hold the runs of `shard`, in the order in which `caller` asks them.
-    /// Half of the other gateways prefer each owner. `caller` itself is omitted.
+    /// Half of the other gateways prefer each owner, if it is reachable. `caller` itself is omitted.
     pub fn list_owners(&self, shard: Shard, caller: KeyFingerprint) -> Vec<KeyFingerprint> {
         let Some(table) = self.get_table() else { return Vec::new() };
         let index = get_slot_index(shard, table.count_slots());
@@ -31,6 +43,8 @@ impl Routing {
         if (rank + index) % 2 == 1 {
             owners.reverse();
         }
+        let liveness = self.liveness.read();
+        owners.sort_by_key(|&owner| liveness.get_outage(owner).is_some());
         owners
     }
 }

@@ -56,13 +56,13 @@ impl OwnerTable {
         self.iter_keys(self.slots[index].owners)
     }
 
-    /// Whether `member` has yet to load the slot at `index`, and then becomes an owner.
-    pub fn is_incoming(&self, index: usize, member: KeyFingerprint) -> bool {
-        self.iter_keys(self.slots[index].targets).any(|key| key == member)
-            && self.iter_owners(index).all(|key| key != member)
+    /// Iterates over the members that own the slot at `index` once its moves are complete.
+    pub fn iter_targets(&self, index: usize) -> impl Iterator<Item = KeyFingerprint> {
+        self.iter_keys(self.slots[index].targets)
     }
 
     /// Returns the number of indexes that a member has yet to load.
+    #[cfg(test)]
     pub fn count_pending_moves(&self) -> usize {
         let pairs = self.slots.iter().flat_map(|slot| slot.owners.iter().zip(&slot.targets));
         pairs.filter(|(owner, target)| owner != target).count()
@@ -156,4 +156,76 @@ impl OwnerTable {
 fn break_tie(slot_index: usize, member: u16) -> u64 {
     use std::hash::BuildHasher;
     foldhash::quality::FixedState::default().hash_one((slot_index, member))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_keys(numbers: impl IntoIterator<Item = u8>) -> Vec<KeyFingerprint> {
+        numbers.into_iter().map(|number| KeyFingerprint([number; _])).collect()
+    }
+
+    /// Completes the moves one at a time. No slot loses an owner meanwhile, and the result is balanced.
+    fn complete_moves(table: &mut OwnerTable) {
+        let mut loads = Vec::new();
+        for member in table.members.clone() {
+            for index in 0..table.count_slots() {
+                let owner_count = table.iter_owners(index).count();
+                table.complete_move(index, member);
+                let owners = std::collections::BTreeSet::from_iter(table.iter_owners(index));
+                assert!(owners.len() >= owner_count);
+            }
+        }
+        for member in &table.members {
+            let slots = (0..table.count_slots()).flat_map(|index| table.iter_owners(index));
+            loads.push(slots.filter(|owner| owner == member).count());
+        }
+        assert_eq!(table.count_pending_moves(), 0);
+        assert_eq!(loads.iter().sum::<usize>(), (table.count_slots() - 1) * OWNER_COUNT);
+        assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1, "{loads:?}");
+        let depth = table.count_slots().ilog2() as u8;
+        assert_eq!(table.plan_moves(table.members.clone(), depth), *table);
+    }
+
+    #[test]
+    fn a_join_or_a_removal_moves_only_the_share_of_that_member() {
+        let mut table = OwnerTable::new(list_keys(0..3), 8);
+        for member_count in 4..=9 {
+            table = table.plan_moves(list_keys(0..member_count), 8);
+            assert_eq!(table.count_pending_moves(), 510 / usize::from(member_count));
+            complete_moves(&mut table);
+        }
+        table = table.plan_moves(list_keys(1..9), 8);
+        assert!(table.count_pending_moves() <= 510 / 9 + 3, "{}", table.count_pending_moves());
+        complete_moves(&mut table);
+    }
+
+    #[test]
+    fn changes_during_moves_keep_each_remaining_owner() {
+        use rand::prelude::*;
+        let mut random = StdRng::seed_from_u64(1);
+        let mut table = OwnerTable::new(list_keys(0..3), 2);
+        for _ in 0..2000 {
+            let mut members = list_keys((2..9).filter(|_| random.random_bool(0.7)));
+            members.extend(list_keys(0..2));
+            let next = table.plan_moves(members.clone(), random.random_range(2..7));
+            for index in (0..next.count_slots()).filter(|index| index % table.count_slots() != 0) {
+                let kept = table.iter_owners(index % table.count_slots());
+                assert!(kept.filter(|key| members.contains(key)).eq(next.iter_owners(index)));
+            }
+            table = next;
+            complete_moves(&mut table.clone());
+            for index in 0..table.count_slots() {
+                table.complete_move(index, *members.choose(&mut random).unwrap());
+            }
+        }
+    }
+
+    #[test]
+    fn a_shard_keeps_the_slot_of_its_first_hash() {
+        let get_slot = |depth, prefix| get_slot_index(Shard { depth, prefix }, 8);
+        assert_eq!([get_slot(0, 0), get_slot(1, 1), get_slot(3, 4), get_slot(5, 19)], [0, 1, 1, 1]);
+        assert_eq!([get_slot(2, 1), get_slot(3, 1), get_slot(3, 7)], [2, 4, 7]);
+    }
 }

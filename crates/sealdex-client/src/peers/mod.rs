@@ -5,7 +5,7 @@ mod service;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::stream;
@@ -38,6 +38,7 @@ pub(crate) struct Peers {
     connections: Connections,
     service: Arc<Service>,
     accepted_sockets: mpsc::UnboundedSender<(TcpStream, SocketAddr)>,
+    has_accepted: AtomicBool,
     /// Starts at a random value, so that a restart repeats no ID.
     next_call_number: AtomicU64,
 }
@@ -72,6 +73,7 @@ impl Peers {
             connections,
             service,
             accepted_sockets,
+            has_accepted: false.into(),
             next_call_number: rand::random::<u64>().into(),
         }))
     }
@@ -93,7 +95,13 @@ impl Peers {
     }
 
     pub fn accept_connection(&self, socket: TcpStream, address: SocketAddr) {
+        self.has_accepted.store(true, Ordering::Relaxed);
         _ = self.accepted_sockets.send((socket, address));
+    }
+
+    /// Whether another gateway has connected to this one.
+    pub fn is_accepting(&self) -> bool {
+        self.has_accepted.load(Ordering::Relaxed)
     }
 
     /// Sends `request` to `gateway`, which may be this one, at most once. Dropping the future cancels the handler.

@@ -73,7 +73,6 @@ impl CatalogView {
         let run_indexes = runs.iter().map(|view| view.run.id).zip(0..).collect();
         let stored_document_count =
             runs.iter().map(|run| u64::from(run.descriptor.document_count)).sum();
-        table_store.trim_cache(source.clone());
         let leaf_depth = source.iter_segment_runs().map(|run| run.shard.depth).max().unwrap_or(0);
         let formats = runs.iter().map(|run| run.descriptor.format);
         let migration_state = MigrationState {
@@ -184,6 +183,23 @@ impl CatalogView {
         let mut indexes = self.sample_runs.iter().map(|run| &run.get_index().resident);
         indexes.clone().any(|index| index.has_list(keyword))
             && indexes.all(|index| index.has_list(keyword) || !index.is_stored(keyword))
+    }
+
+    /// Estimates the size of all tables and indexes from the loaded ones, if there are any.
+    pub fn estimate_index_bytes(&self) -> Option<u64> {
+        let (mut table_bytes, mut pair_count) = (0, 0);
+        let (mut loaded_bytes, mut loaded_pair_count) = (0, 0);
+        for view in self.runs.iter().filter(|view| view.run.has_segment()) {
+            table_bytes += view.descriptor.format.get_table_bytes().unwrap_or(0);
+            pair_count += view.descriptor.pair_count;
+            if let Some(reader) = view.get_resident_index().and_then(|_| view.get_reader()) {
+                loaded_bytes += reader.count_resident_bytes() as u128;
+                loaded_pair_count += u128::from(view.descriptor.pair_count);
+            }
+        }
+        let index_bytes = (loaded_bytes * u128::from(pair_count)).checked_div(loaded_pair_count);
+        let index_bytes = index_bytes.or((pair_count == 0 && self.is_loaded()).then_some(0))?;
+        Some(table_bytes + index_bytes as u64)
     }
 
     pub fn get_run_index(&self, run: RunId) -> Option<usize> {

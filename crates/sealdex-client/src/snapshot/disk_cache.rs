@@ -6,7 +6,6 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use foldhash::HashSet;
-use sealdex_protocol::catalog::Catalog;
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::{Keys, Purpose};
 
@@ -43,9 +42,9 @@ impl DiskCache {
         Ok(())
     }
 
-    /// Deletes the files of the runs and segments that `catalog` lacks.
-    pub fn delete_unused_files(&self, catalog: &Catalog) {
-        let keys = catalog.runs.iter().flat_map(|run| [run.id.0, run.segment.id.0]);
+    /// Deletes all files but those of `used_keys`.
+    pub fn delete_unused_files(&self, used_keys: &[CacheKey]) {
+        let keys = used_keys.iter();
         let used_paths = HashSet::from_iter(keys.map(|key| self.directory.join(hex::encode(key))));
         for entry in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
             if !used_paths.contains(&entry.path()) {
@@ -74,7 +73,7 @@ mod tests {
         assert!(!fs::read(&path).unwrap().windows(9).any(|window| window == b"case-0001"));
         fs::copy(&path, other_path).unwrap();
         assert_eq!(cache.read_file(keys, [2; 16]), None);
-        cache.delete_unused_files(&Catalog::default());
+        cache.delete_unused_files(&[]);
         assert!(!path.exists());
     }
 }

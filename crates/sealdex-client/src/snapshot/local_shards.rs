@@ -13,11 +13,11 @@ use super::run::{IndexCell, RunView};
 use crate::ownership::{SAMPLE_SLOT, get_slot_index};
 
 /// Servers keep a replaced segment this long, so the snapshot of another gateway may still name it.
-const REPLACED_RUN_GRACE: Duration = Duration::from_secs(15);
+const REPLACED_RUN_GRACE: Duration = Duration::from_secs(if cfg!(test) { 3 } else { 15 });
 
 /// A set of slots of an [`OwnerTable`](crate::ownership::OwnerTable).
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct LocalShards(pub FixedBitSet);
+pub(crate) struct LocalShards(FixedBitSet);
 
 impl LocalShards {
     /// Returns the set of those slots among `slot_count` that satisfy `predicate`.
@@ -25,6 +25,11 @@ impl LocalShards {
         let mut slots = FixedBitSet::with_capacity(slot_count);
         slots.extend((0..slot_count).filter(|&index| index == SAMPLE_SLOT || predicate(index)));
         Self(slots)
+    }
+
+    /// `index` may be that of a later table, in which slots have split.
+    pub fn contains_slot(&self, index: usize) -> bool {
+        self.0.contains(index % self.0.len())
     }
 
     /// Every gateway indexes the runs without a segment, which are small.
@@ -80,11 +85,17 @@ impl HeldIndexes {
         self.0.lock().get(&segment)?.run.clone()
     }
 
-    pub(super) fn release_expired(&self) {
+    pub(super) fn list_segments(&self) -> Vec<SegmentId> {
+        self.0.lock().keys().copied().collect()
+    }
+
+    /// Returns whether it has released any index.
+    pub(super) fn release_expired(&self) -> bool {
         let now = Instant::now();
         let is_expired = |held: &HeldIndex| held.expiry.is_some_and(|expiry| expiry <= now);
         // They are freed after the lock is released.
-        let _expired = Vec::from_iter(self.0.lock().extract_if(|_, held| is_expired(held)));
+        let expired = Vec::from_iter(self.0.lock().extract_if(|_, held| is_expired(held)));
+        !expired.is_empty()
     }
 }
 

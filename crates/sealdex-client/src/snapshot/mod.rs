@@ -56,6 +56,7 @@ pub(crate) use run::{
 pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable, get_hash_prefix};
 pub(crate) use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
+pub(crate) use serving::PRELOAD_TIMEOUT;
 use table_store::TableStore;
 pub(crate) use tail_texts::{TailText, TailTexts};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
@@ -137,7 +138,9 @@ impl Snapshots {
                     tracing::debug!(%error, "failed to follow the log");
                 }
                 follower.own_updates.remove_expired();
-                follower.get_locality().indexes.release_expired();
+                if follower.get_locality().indexes.release_expired() {
+                    follower.trim_cache(&follower.loaded_catalog.lock().await.clone());
+                }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         });
@@ -222,8 +225,11 @@ impl Snapshots {
                 loaded.advance_to(&self.cluster, &self.table_store, source, locality).await?.into()
             }
         };
-        if locality.generation > 0 && !Arc::ptr_eq(&catalog, &loaded) {
-            locality.indexes.hold_runs(&catalog.runs);
+        if !Arc::ptr_eq(&catalog, &loaded) {
+            if locality.generation > 0 {
+                locality.indexes.hold_runs(&catalog.runs);
+            }
+            self.trim_cache(&catalog);
         }
         *loaded = catalog.clone();
         Ok(catalog)

@@ -144,7 +144,7 @@ impl RunFormat {
         }
     }
 
-    fn get_table_bytes(self) -> Option<u64> {
+    pub(super) fn get_table_bytes(self) -> Option<u64> {
         match self {
             Self::Segment5 | Self::Rows => None,
             Self::Segment6(sections) => Some(sections.table_bytes),

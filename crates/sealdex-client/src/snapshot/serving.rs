@@ -2,13 +2,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::{KeyFingerprint, SegmentId};
 
-use super::{LocalShards, RunView, Snapshots};
+use super::run_index::RunIndex;
+use super::{CatalogView, LocalShards, RunView, Snapshots, run_on_large_runtime};
 use crate::Result;
 use crate::cluster::run_concurrently;
+
+/// A publication waits at most this long for the owners of its runs.
+pub(crate) const PRELOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// Searches go on during a preload, and each load needs twice its index for a moment.
+const MAX_CONCURRENT_PRELOADS: usize = 2;
 
 #[allow(dead_code)]
 impl Snapshots {
@@ -17,20 +24,54 @@ impl Snapshots {
         self.routing.list_owners(run.shard, self.cluster.context.fingerprint)
     }
 
-    /// Makes exactly the runs in `shards` local in later snapshots. Searches wait for those that are
-    /// not loaded.
-    pub async fn set_local_shards(self: &Arc<Self>, shards: LocalShards) -> Result<()> {
-        {
-            let mut locality = self.locality.lock();
-            if locality.generation > 0 && *locality.shards == shards {
-                return Ok(());
-            }
+    pub fn get_local_shards(&self) -> Arc<LocalShards> {
+        self.get_locality().shards
+    }
+
+    /// Makes exactly the runs in `shards` local in later views. Searches wait for those that are not
+    /// loaded.
+    pub fn set_local_shards(&self, shards: LocalShards) {
+        let mut locality = self.locality.lock();
+        if locality.generation == 0 || *locality.shards != shards {
             locality.shards = shards.into();
             locality.generation += 1;
             self.locality_generation.store(locality.generation, Ordering::Relaxed);
         }
-        self.load_catalog().await?;
-        self.lock_snapshot().await.map(drop)
+    }
+
+    /// Keeps the index of `view` for a while, also if it is foreign, and returns whether it is loaded.
+    pub fn hold_index(&self, view: &RunView) -> bool {
+        match view.is_local() {
+            true => view.get_index_cell().initialized(),
+            false => self.get_locality().indexes.acquire_index(view.run.segment.id).initialized(),
+        }
+    }
+
+    /// Loads the indexes of `runs`, each with the epoch of its keys, for the views in which they will
+    /// be local. They need not be published yet. One failure does not stop the other loads.
+    pub async fn preload_indexes(&self, runs: &[(Arc<Run>, u32)]) -> Result<()> {
+        let indexes = self.get_locality().indexes;
+        let loads = Vec::from_iter(runs.iter().cloned().map(|(run, key_epoch)| {
+            // The publication may wait for slower gateways.
+            let cell = indexes.hold_index(run.segment.id, 2 * PRELOAD_TIMEOUT);
+            let (cluster, store) = (self.cluster.clone(), self.table_store.clone());
+            let load = run_on_large_runtime(async move {
+                let read_index = || RunIndex::from_segment(&cluster, &store, &run, key_epoch);
+                cell.get_or_try_init(read_index).await.map(drop)
+            });
+            async { Ok(load.await) }
+        }));
+        run_concurrently(MAX_CONCURRENT_PRELOADS, loads).await?.into_iter().collect()
+    }
+
+    /// Deletes the cached files that neither `catalog` nor a held index needs.
+    pub(super) fn trim_cache(&self, catalog: &CatalogView) {
+        let runs = catalog.runs.iter().chain(&catalog.row_runs);
+        let local = catalog.runs.iter().filter(|view| view.is_local());
+        let segments = local.map(|view| view.run.segment.id);
+        let segments = segments.chain(self.get_locality().indexes.list_segments());
+        let keys = runs.map(|view| view.run.id.0).chain(segments.map(|segment| segment.0));
+        self.table_store.trim_cache(keys.collect());
     }
 
     /// Returns the loaded run of each of `segments`, which another gateway's snapshot names, or

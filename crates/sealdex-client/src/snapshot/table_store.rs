@@ -6,11 +6,11 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use memmap2::Mmap;
 use sealdex_disk::TemporaryFile;
-use sealdex_protocol::catalog::Catalog;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -23,7 +23,9 @@ const PERMIT_BYTES: usize = 4096;
 pub(crate) struct TableStore {
     /// Where this client writes temporary files.
     pub directory: PathBuf,
+    pub max_resident_bytes: usize,
     memory: Arc<Semaphore>,
+    file_bytes: Arc<AtomicU64>,
     cache: Option<Arc<DiskCache>>,
     #[cfg(test)]
     pub written_files: parking_lot::Mutex<Vec<Bytes>>,
@@ -47,6 +49,25 @@ impl AsRef<[u8]> for ResidentTable {
     }
 }
 
+/// The fields are dropped in this order.
+struct MappedTable {
+    mapping: Mmap,
+    _file: TemporaryFile,
+    file_bytes: Arc<AtomicU64>,
+}
+
+impl AsRef<[u8]> for MappedTable {
+    fn as_ref(&self) -> &[u8] {
+        &self.mapping
+    }
+}
+
+impl Drop for MappedTable {
+    fn drop(&mut self) {
+        self.file_bytes.fetch_sub(self.mapping.len() as u64, Ordering::Relaxed);
+    }
+}
+
 impl TableStore {
     /// Without a `data_directory`, nothing is kept across a restart.
     pub fn new(data_directory: Option<PathBuf>, max_resident_bytes: usize) -> Self {
@@ -55,10 +76,18 @@ impl TableStore {
                 .as_ref()
                 .map(|parent| Arc::new(DiskCache { directory: parent.join("index-cache") })),
             directory: data_directory.unwrap_or_else(std::env::temp_dir),
+            max_resident_bytes,
+            file_bytes: Arc::default(),
             memory: Arc::new(Semaphore::new(max_resident_bytes / PERMIT_BYTES)),
             #[cfg(test)]
             written_files: Default::default(),
         }
+    }
+
+    /// Returns the bytes in memory, and those in files.
+    pub fn count_bytes(&self) -> [u64; 2] {
+        let permit_count = self.max_resident_bytes / PERMIT_BYTES - self.memory.available_permits();
+        [(permit_count * PERMIT_BYTES) as u64, self.file_bytes.load(Ordering::Relaxed)]
     }
 
     /// Makes every later table go to a file.
@@ -82,10 +111,10 @@ impl TableStore {
         }
     }
 
-    /// Deletes in the background the cached files that `catalog` does not need.
-    pub(super) fn trim_cache(&self, catalog: Arc<Catalog>) {
+    /// Deletes in the background the cached files other than those of `used_keys`.
+    pub(super) fn trim_cache(&self, used_keys: Vec<CacheKey>) {
         if let Some(cache) = self.cache.clone() {
-            get_bulk_runtime().spawn_blocking(move || cache.delete_unused_files(&catalog));
+            get_bulk_runtime().spawn_blocking(move || cache.delete_unused_files(&used_keys));
         }
     }
 
@@ -116,19 +145,12 @@ impl TableStore {
         let mapping = unsafe { Mmap::map(&*file) }?;
         // Read-ahead would multiply the I/O of each ID. Advice affects only speed.
         _ = mapping.advise(memmap2::Advice::Random);
-        Ok(Bytes::from_owner(MappedTable { mapping, _file: file }))
-    }
-}
-
-/// The fields are dropped in this order.
-struct MappedTable {
-    mapping: Mmap,
-    _file: TemporaryFile,
-}
-
-impl AsRef<[u8]> for MappedTable {
-    fn as_ref(&self) -> &[u8] {
-        &self.mapping
+        self.file_bytes.fetch_add(mapping.len() as u64, Ordering::Relaxed);
+        Ok(Bytes::from_owner(MappedTable {
+            mapping,
+            _file: file,
+            file_bytes: self.file_bytes.clone(),
+        }))
     }
 }
 

@@ -7,7 +7,7 @@ use crate::ownership::OwnerTable;
 use crate::snapshot::LocalShards;
 
 /// Divides the leaves at `leaf_depth` among `clients`, which must have distinct certificates. A
-/// client then keeps its slots, whatever fails. Every client holds the first leaf.
+/// client then keeps its slots, whatever fails, if its indexes fit its memory. Every client holds the first leaf.
 pub(super) async fn force_partitioning(clients: &[Client], leaf_depth: u8) {
     let get_key = |client: &Client| client.0.cluster.context.fingerprint;
     let table = Arc::new(OwnerTable::new(clients.iter().map(get_key).collect(), leaf_depth));
@@ -15,7 +15,8 @@ pub(super) async fn force_partitioning(clients: &[Client], leaf_depth: u8) {
         let is_owned = |index| table.iter_owners(index).any(|key| key == get_key(client));
         let snapshots = &client.0.snapshots;
         snapshots.routing.set_table(table.clone());
-        snapshots.set_local_shards(LocalShards::new(table.count_slots(), is_owned)).await.unwrap();
+        snapshots.set_local_shards(LocalShards::new(table.count_slots(), is_owned));
+        snapshots.load_catalog().await.unwrap();
         client.load_index().await.unwrap();
     }
 }

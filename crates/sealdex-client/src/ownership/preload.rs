@@ -1,0 +1,63 @@
+//! Has the owners of new runs load their indexes before the publication, so that no search waits.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use sealdex_protocol::catalog::Run;
+use sealdex_transport::Lane;
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::cluster::POLL_INTERVAL;
+use crate::peers::PeerRequest;
+use crate::snapshot::{PRELOAD_TIMEOUT, Snapshots};
+
+/// Each run with the epoch of its keys. Only its ID, shard and segment are valid.
+#[derive(Serialize, Deserialize)]
+struct Preload(Vec<(Arc<Run>, u32)>);
+
+impl PeerRequest for Preload {
+    const METHOD: &'static str = "preload-indexes";
+    type Reply = ();
+}
+
+pub(super) fn register_handler(snapshots: &Arc<Snapshots>) {
+    snapshots.cluster.peers.register_handler(snapshots, async |snapshots, _, request: Preload| {
+        load_local_runs(&snapshots, &request).await
+    });
+}
+
+async fn load_local_runs(snapshots: &Snapshots, request: &Preload) -> Result<()> {
+    let (shards, mut runs) = (snapshots.get_local_shards(), request.0.clone());
+    runs.retain(|(run, _)| shards.contains_run(run));
+    snapshots.preload_indexes(&runs).await
+}
+
+/// Returns once every reachable gateway has loaded those of `runs` that it will hold, or has failed.
+/// Runs at the root are small, so a seal waits for no other gateway.
+pub(crate) async fn preload_runs(snapshots: &Snapshots, mut runs: Vec<(Arc<Run>, u32)>) {
+    runs.retain(|(run, _)| run.has_segment() && run.shard.depth > 0);
+    let Some(table) = snapshots.routing.get_table().filter(|_| !runs.is_empty()) else { return };
+    let (cluster, request) = (&snapshots.cluster, &Preload(runs));
+    let calls = table.get_members().iter().map(|&member| async move {
+        let load = async {
+            match member == cluster.context.fingerprint {
+                true => load_local_runs(snapshots, request).await,
+                false => cluster.peers.call(member, Lane::Large, request, PRELOAD_TIMEOUT).await,
+            }
+        };
+        let wait_for_outage = async {
+            while snapshots.routing.get_liveness().get_outage(member).is_none() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_outage => {}
+            result = load => {
+                _ = result.inspect_err(|error| tracing::debug!(%member, %error, "a preload has failed"));
+            }
+        }
+    });
+    _ = tokio::time::timeout(PRELOAD_TIMEOUT, join_all(calls)).await;
+}
