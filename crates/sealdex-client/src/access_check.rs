@@ -1,8 +1,8 @@
 //! Tells whether a caller may still read some documents, cheaply enough for a page to poll it.
 
-use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 
+use crate::ownership::{TestedVersion, test_versions};
 use crate::read::TailLookup;
 use crate::record::relation::IS_DELETED;
 use crate::{Client, Restriction, Result};
@@ -26,14 +26,24 @@ impl Client {
             for (hash, record) in records {
                 allowed.extend(restriction.decide_access(&record)?.then_some(hash));
             }
-            for (hash, (run, ordinal)) in catalog.find_live_documents(cluster, sealed).await? {
-                let ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
+            let live = catalog.find_live_documents(cluster, sealed).await?;
+            let Some(test) = restriction.build_version_test(&cluster.keys) else {
+                return Ok([allowed, live.into_keys().collect()].concat());
+            };
+            let versions = Vec::from_iter(hashes.iter().map(|hash| TestedVersion {
+                location: live.get(hash).copied(),
+                kept_labels: None,
+            }));
+            let runs = Vec::from_iter(&catalog.runs);
+            let results = test_versions(&self.0.snapshots, &test, runs, &versions).await;
+            for (index, is_passed) in results.into_iter().enumerate() {
+                let Some((run, ordinal)) = versions[index].location else { continue };
                 let read_decision = async {
                     restriction.decide_access(&run.read_record(cluster, ordinal, Lane::Bulk).await?)
                 };
-                let is_allowed = restriction.certainly_allows(&cluster.keys, run, &ordinals, None)
+                let is_allowed = is_passed
                     || restriction.load_decision((run.run.id, ordinal), read_decision).await?;
-                allowed.extend(is_allowed.then_some(hash));
+                allowed.extend(is_allowed.then_some(hashes[index]));
             }
             Ok(allowed)
         };

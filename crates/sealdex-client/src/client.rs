@@ -12,7 +12,7 @@ use tokio_util::sync::DropGuard;
 use crate::arrival::{Arrival, ArrivalClock, SAMPLE_INTERVAL};
 use crate::attempt::Attempt;
 use crate::cluster::{Cluster, HeadFile, HeadTransport, read_member_file};
-use crate::containers::BacklogCache;
+use crate::containers::{MarkCache, register_marks_handler};
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
@@ -48,7 +48,7 @@ pub(crate) struct Components {
     pub pack_reader: PackReader,
     pub holds: HoldCache,
     pub wall_labels: parking_lot::Mutex<WallLabels>,
-    pub container_backlog: BacklogCache,
+    pub marks: Arc<MarkCache>,
     pub contended_documents: ContendedDocuments,
     pub tail_reserve: TailReserve,
     pub indexer: Arc<Indexer>,
@@ -97,6 +97,7 @@ impl StartingGateway {
         cluster.spawn_task(cluster.log.clone().publish_heads());
         let snapshots = Arc::new(Snapshots::new(cluster, Some(head_file.with_file_name("."))));
         ownership::register_handlers(&snapshots);
+        register_marks_handler(&snapshots);
         Controller::start(snapshots.clone(), indexer.partition_threshold_bytes)?;
         snapshots.start_following();
         Client::assemble(snapshots, indexer, shutdown)
@@ -135,7 +136,7 @@ impl Client {
             searcher: Searcher::start(snapshots.clone()),
             holds: HoldCache::default(),
             wall_labels: Default::default(),
-            container_backlog: BacklogCache::default(),
+            marks: Arc::default(),
             contended_documents: ContendedDocuments::default(),
             tail_reserve: TailReserve::default(),
             uploader: Uploader::start(cluster.clone()),

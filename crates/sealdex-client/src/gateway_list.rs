@@ -8,7 +8,8 @@ use sealdex_protocol::membership::{GatewayMember, Membership};
 use sealdex_protocol::message::{GatewayContact, ServerStatus};
 use serde::Serialize;
 
-use crate::cluster::Cluster;
+use crate::ownership::{count_owned_segments, get_held_bytes};
+use crate::snapshot::{CatalogView, Snapshots};
 
 /// A running gateway follows the log much more often than this.
 const MAX_IDLE_SECONDS: u64 = 3;
@@ -33,14 +34,20 @@ pub struct GatewaySummary {
     pub reachable: Option<bool>,
     /// Where a server last saw it.
     pub source_ip: Option<IpAddr>,
+    /// The segments whose indexes it owns. `None` unless it is among the gateways that divide them.
+    pub owned_segment_count: Option<usize>,
+    /// The tables and indexes that it holds. `None` for another gateway that was not asked or did not answer.
+    pub index_bytes: Option<u64>,
 }
 
 /// Lists the registered gateways, then other gateway certificates that `servers` have seen.
 pub(crate) fn list_gateways(
     membership: &Membership,
     servers: &[ServerStatus],
-    cluster: &Cluster,
+    snapshots: &Snapshots,
+    catalog: &CatalogView,
 ) -> Vec<GatewaySummary> {
+    let cluster = &snapshots.cluster;
     let mut latest: BTreeMap<_, &GatewayContact> = BTreeMap::new();
     for contact in
         servers.iter().flat_map(|server| server.gateway_contacts.iter().take(MAX_GATEWAYS))
@@ -62,6 +69,8 @@ pub(crate) fn list_gateways(
             revoked: member.is_some_and(|member| member.is_revoked),
             active: contact.is_some_and(|contact| contact.idle_seconds < MAX_IDLE_SECONDS),
             source_ip: contact.map(|contact| contact.source_ip),
+            owned_segment_count: count_owned_segments(snapshots, catalog, key),
+            index_bytes: get_held_bytes(snapshots, key),
         }
     }))
 }

@@ -95,6 +95,7 @@ pub use indexer::{BatchImporter, EncodedDocuments, Importer, KeptLabels, Stalled
 pub use jobs::{Job, JobKind, JobStatus, JobSummary, Progress, SingleSteps};
 pub use key_rotation::KeyStatus;
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};
+pub use ownership::GatewayIndexStatus;
 pub use peers::{PeerCall, PeerRequest};
 pub use read::StoredDocument;
 pub use record::build_source_query;

@@ -19,8 +19,8 @@ use sealdex_transport::process;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::containers::count_documents;
 use crate::gateway_list::{GatewaySummary, list_gateways};
+use crate::ownership::{GatewayIndexStatus, get_index_status};
 use crate::snapshot::CatalogView;
 use crate::{Client, Result, StalledTask, WaitingServer};
 
@@ -89,6 +89,8 @@ pub struct ClusterStatus {
     pub gateway_cpu_seconds: f64,
     /// Resident memory of this process.
     pub gateway_memory_bytes: u64,
+    /// The tables and indexes in this process.
+    pub gateway_index: GatewayIndexStatus,
     /// The members.
     pub servers: Vec<ServerSummary>,
     /// The gateway certificates that have been used or revoked.
@@ -211,8 +213,8 @@ impl Client {
             match timeout(STATUS_TIMEOUT, snapshots.lock_cached_snapshot()).await {
                 Ok(snapshot) => {
                     may_be_outdated |= snapshot.get_outdated_version().is_some();
-                    let versions = &snapshot.tail.versions.0;
-                    (Some(count_documents(&cluster.keys, &snapshot) as u64), versions.len())
+                    let tail_operations = snapshot.tail.versions.0.len();
+                    (self.count_documents(snapshot).await, tail_operations)
                 }
                 // During an outage the snapshot can be busy for long.
                 Err(_) => (None, cluster.read_state(|state| state.tail.len())),
@@ -238,7 +240,8 @@ impl Client {
                     previous_runs.map(|run| u64::from(run.descriptor.document_count)).sum();
                 Some(results.count().max(unwritten_count))
             });
-        let gateways = list_gateways(&membership, &statuses, cluster);
+        let gateways = list_gateways(&membership, &statuses, snapshots, &catalog);
+        let gateway_index = get_index_status(snapshots, &catalog);
         let unreachable_gateway_count = gateways
             .iter()
             .filter(|gateway| gateway.active && gateway.reachable == Some(false))
@@ -305,6 +308,7 @@ impl Client {
                 rebalancing: PendingRebalancing::from_state(&state),
                 gateway_cpu_seconds: process::get_cpu_seconds(),
                 gateway_memory_bytes: process::get_memory_bytes(),
+                gateway_index,
                 servers,
                 gateways,
             }

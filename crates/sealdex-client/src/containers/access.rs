@@ -4,7 +4,7 @@ use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use sealdex_transport::Lane;
 
-use super::queries::{RoleFilter, build_member_query, select_any, select_unexpanded_containers};
+use super::queries::{build_member_query, select_any, select_unexpanded_containers};
 use crate::cluster::run_concurrently;
 use crate::holds::HoldTable;
 use crate::read::TailLookup;
@@ -206,12 +206,13 @@ impl Client {
         terms: &[&str],
     ) -> Result<Vec<Record>> {
         let cluster = &self.0.cluster;
-        let (filter, query) = (RoleFilter::new(&cluster.keys, terms), select_any(terms));
+        let query = select_any(terms);
         let read_records = || async {
             let TailLookup { catalog, records, sealed, .. } =
                 self.search_cached_tail(hashes).await?;
             let mut live = catalog.find_live_documents(cluster, sealed).await?;
-            live.retain(|_, (run, ordinal)| filter.may_match(run, *ordinal));
+            let marks = self.load_marks(&catalog).await;
+            live.retain(|_, (run, ordinal)| marks.may_have_term(run, *ordinal, terms));
             let reads = live
                 .into_values()
                 .map(|(run, ordinal)| run.read_record(cluster, ordinal, Lane::Bulk));

@@ -1,16 +1,54 @@
 //! Lists the containers whose members have to be stored or changed.
 
+use std::sync::Arc;
+
 use sealdex_protocol::command::Task;
-use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_text::query::Query;
+use tokio::sync::RwLockReadGuard;
 
 use super::access::build_request;
-use super::queries::{select_stored_containers, select_unexpanded_containers};
-use crate::formula::{convert_query, retain_possible};
-use crate::record::relation::HAS_PENDING_CHANGE;
+use super::marks::Marks;
+use super::queries::{
+    select_stored_containers, select_unexpanded_containers, select_unfinished_containers,
+};
+use crate::record::relation::{HAS_PENDING_CHANGE, IS_DELETED};
+use crate::snapshot::{CatalogView, Snapshot};
 use crate::{Client, Restriction, Result, SearchRequest};
 
 impl Client {
+    /// See [`MarkCache::load_marks`](super::MarkCache::load_marks).
+    pub(crate) async fn load_marks(&self, catalog: &Arc<CatalogView>) -> Arc<Marks> {
+        self.0.marks.load_marks(&self.0.snapshots, catalog).await
+    }
+
+    /// Returns the number of records in `snapshot`, without those that stand for deleted documents.
+    /// It is unknown if the owners of a run do not answer.
+    pub(crate) async fn count_documents(
+        &self,
+        snapshot: RwLockReadGuard<'_, Snapshot>,
+    ) -> Option<u64> {
+        let mut count = snapshot.tail.versions.0.values().flat_map(|(_, record)| record).count();
+        snapshot.tail.visit_matches(&Query::from_term(IS_DELETED), |_, _| count -= 1);
+        let (catalog, hidden) = (snapshot.catalog.clone(), snapshot.hidden.clone());
+        drop(snapshot);
+
+        let marks = self.load_marks(&catalog).await;
+        for (run, hidden) in catalog.runs.iter().zip(hidden.iter()) {
+            let deleted = match marks.get_run_marks(run) {
+                Some(marks) => &marks.deleted[..],
+                None if run.is_outdated()
+                    || run.is_local() && run.get_resident_index().is_none() =>
+                {
+                    &[]
+                }
+                None => return None,
+            };
+            count += hidden.count_zeroes(..);
+            count -= deleted.iter().filter(|&&ordinal| !hidden.contains(ordinal as usize)).count();
+        }
+        Some(count as u64)
+    }
+
     /// Returns the IDs of the containers of an earlier release whose expansion has not begun.
     pub async fn list_stored_containers(&self) -> Result<Vec<String>> {
         self.list_unfinished_ids(select_stored_containers()).await
@@ -55,28 +93,20 @@ impl Client {
         &self,
         includes_outdated_runs: bool,
     ) -> Result<bool> {
-        let query = Query::any([select_stored_containers(), Query::from_term(HAS_PENDING_CHANGE)]);
         let snapshot = self.0.snapshots.lock_snapshot().await?;
         let mut is_found = false;
-        snapshot.tail.visit_matches(&query, |_, _| is_found = true);
+        snapshot.tail.visit_matches(&select_unfinished_containers(), |_, _| is_found = true);
         let (catalog, hidden) = (snapshot.catalog.clone(), snapshot.hidden.clone());
         drop(snapshot);
 
-        let formula = convert_query(&self.0.cluster.keys, &query);
-        let cache = &mut *self.0.container_backlog.0.lock();
-        cache.retain(|&id, _| catalog.get_run(id).is_some());
-        for (run, hidden) in catalog.runs.iter().zip(hidden.iter()) {
-            let Some(index) = run.get_resident_index() else {
-                is_found |= includes_outdated_runs || !run.is_outdated();
-                continue;
-            };
-            let ordinals = cache.entry(run.run.id).or_insert_with(|| {
-                let mut ordinals = OrdinalSet::from_all_documents(run.descriptor.document_count);
-                retain_possible(&formula, index, &mut ordinals, true);
-                OrdinalSet::Sparse(ordinals.iter_from(0).collect())
-            });
-            is_found |= ordinals.iter_from(0).any(|ordinal| !hidden.contains(ordinal as usize));
-        }
-        Ok(is_found)
+        let marks = self.load_marks(&catalog).await;
+        let mut runs = catalog.runs.iter().zip(hidden.iter());
+        Ok(is_found
+            || runs.any(|(run, hidden)| match marks.get_run_marks(run) {
+                Some(marks) => {
+                    marks.unfinished.iter().any(|&ordinal| !hidden.contains(ordinal as usize))
+                }
+                None => includes_outdated_runs || !run.is_outdated(),
+            }))
     }
 }

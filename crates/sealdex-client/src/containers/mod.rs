@@ -12,6 +12,7 @@ mod commit;
 mod completeness;
 mod copies;
 mod deletions;
+mod marks;
 mod moves;
 mod queries;
 mod replacement;
@@ -20,9 +21,8 @@ mod split;
 pub use access::{ContentAccess, DocumentRole};
 pub(crate) use commit::ContainerVersions;
 pub(crate) use deletions::MemberDeletions;
+pub(crate) use marks::{MarkCache, register_marks_handler};
 pub use queries::build_member_query;
-pub(crate) use queries::{
-    BacklogCache, RoleFilter, count_documents, select_hidden_documents, selects_hidden_documents,
-};
+pub(crate) use queries::{select_hidden_documents, selects_hidden_documents};
 pub(crate) use replacement::RelatedRecords;
 pub use split::{ContainerSplit, MAX_CONCURRENT_MEMBERS, SplitMember};

@@ -1,22 +1,13 @@
 //! Selects containers and members by their index terms and IDs.
 
-use fixedbitset::FixedBitSet;
-use foldhash::HashMap;
-use parking_lot::Mutex;
-use sealdex_protocol::RunId;
 use sealdex_protocol::limits::MAX_ID_BYTES;
-use sealdex_scheme::keys::LookupKeys;
-use sealdex_scheme::ordinals::OrdinalSet;
-use sealdex_scheme::search::Formula;
 use sealdex_text::query::Query;
 use sealdex_text::term::HAS_MEMBERS;
 
-use crate::formula::{Condition, convert_query, retain_possible};
 use crate::record::relation::{
-    HAS_PENDING_SPLIT, IS_CONTAINER, IS_DELETED, IS_MEMBER, MEMBER_SEPARATOR, ROLE_TERMS,
-    build_container_term,
+    HAS_PENDING_CHANGE, HAS_PENDING_SPLIT, IS_CONTAINER, IS_DELETED, IS_MEMBER, MEMBER_SEPARATOR,
+    ROLE_TERMS, build_container_term,
 };
-use crate::snapshot::{RunView, Snapshot};
 
 /// Returns the query for the members of the container `id`.
 pub fn build_member_query(id: &str) -> Query {
@@ -52,6 +43,11 @@ pub(super) fn select_stored_containers() -> Query {
     Query::all([Query::from_term(HAS_MEMBERS), !select_any(&ROLE_TERMS)])
 }
 
+/// Returns the query for the containers whose members have to be stored or changed.
+pub(super) fn select_unfinished_containers() -> Query {
+    Query::any([select_stored_containers(), Query::from_term(HAS_PENDING_CHANGE)])
+}
+
 /// Returns the query for the containers that lack members.
 pub(super) fn select_unexpanded_containers() -> Query {
     Query::any([select_stored_containers(), Query::from_term(HAS_PENDING_SPLIT)])
@@ -67,47 +63,4 @@ pub(crate) fn select_hidden_documents() -> Query {
 pub(crate) fn selects_hidden_documents(query: &Query) -> bool {
     let has_prefix = |leaf: &Query, prefixes: &[&str]| matches!(leaf, Query::Term(term) if prefixes.iter().any(|prefix| term.starts_with(prefix)));
     has_prefix(query, &["S:"]) || query.has_leaf(|leaf| has_prefix(leaf, &["R:", "Q:"]))
-}
-
-/// Returns the number of records in `snapshot`, without those that stand for deleted documents.
-pub(crate) fn count_documents(keys: &LookupKeys, snapshot: &Snapshot) -> usize {
-    let deleted = RoleFilter::new(keys, &[IS_DELETED]);
-    let runs = snapshot.catalog.runs.iter().zip(snapshot.hidden.iter());
-    let sealed =
-        runs.map(|(run, hidden)| hidden.count_zeroes(..) - deleted.count_matches(run, hidden));
-    let mut tail_count = snapshot.tail.versions.0.values().flat_map(|(_, record)| record).count();
-    snapshot.tail.visit_matches(&Query::from_term(IS_DELETED), |_, _| tail_count -= 1);
-    sealed.sum::<usize>() + tail_count
-}
-
-/// The ordinals that may be unfinished containers in each run. A run never changes.
-#[derive(Default)]
-pub(crate) struct BacklogCache(pub(super) Mutex<HashMap<RunId, OrdinalSet>>);
-
-/// Tests sealed documents for some terms without a message to the servers.
-pub(crate) struct RoleFilter(Formula<Condition>);
-
-impl RoleFilter {
-    pub fn new(keys: &LookupKeys, terms: &[&str]) -> Self {
-        Self(convert_query(keys, &select_any(terms)))
-    }
-
-    /// Returns the number of documents in `run` that are not `hidden` and certainly have a term.
-    fn count_matches(&self, run: &RunView, hidden: &FixedBitSet) -> usize {
-        let Some(index) = run.get_resident_index() else { return 0 };
-        let mut matches = OrdinalSet::from_all_documents(run.descriptor.document_count);
-        matches.remove_bits(hidden);
-        let mut others = matches.clone();
-        retain_possible(&self.0, index, &mut others, false);
-        matches.remove_set(&others);
-        matches.iter_from(0).count()
-    }
-
-    /// Whether the document at `ordinal` may have one of the terms.
-    pub fn may_match(&self, run: &RunView, ordinal: u32) -> bool {
-        let Some(index) = run.get_resident_index() else { return !run.is_outdated() };
-        let mut ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
-        retain_possible(&self.0, index, &mut ordinals, true);
-        !ordinals.is_empty()
-    }
 }

@@ -47,7 +47,7 @@ pub(crate) async fn preload_runs(snapshots: &Snapshots, mut runs: Vec<(Arc<Run>,
             }
         };
         let wait_for_outage = async {
-            while snapshots.routing.get_liveness().get_outage(member).is_none() {
+            while snapshots.routing.is_reachable(member) {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };

@@ -32,6 +32,11 @@ impl Routing {
         *self.liveness.write() = Arc::new(liveness);
     }
 
+    /// Returns `false` if the last probe of `gateway` has failed.
+    pub fn is_reachable(&self, gateway: KeyFingerprint) -> bool {
+        self.liveness.read().get_outage(gateway).is_none()
+    }
+
     /// Returns the gateways that hold the runs of `shard`, in the order in which `caller` asks them.
     /// Half of the other gateways prefer each owner, if it is reachable. `caller` itself is omitted.
     pub fn list_owners(&self, shard: Shard, caller: KeyFingerprint) -> Vec<KeyFingerprint> {
@@ -43,8 +48,7 @@ impl Routing {
         if (rank + index) % 2 == 1 {
             owners.reverse();
         }
-        let liveness = self.liveness.read();
-        owners.sort_by_key(|&owner| liveness.get_outage(owner).is_some());
+        owners.sort_by_key(|&owner| !self.is_reachable(owner));
         owners
     }
 }

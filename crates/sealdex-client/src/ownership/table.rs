@@ -62,7 +62,6 @@ impl OwnerTable {
     }
 
     /// Returns the number of indexes that a member has yet to load.
-    #[cfg(test)]
     pub fn count_pending_moves(&self) -> usize {
         let pairs = self.slots.iter().flat_map(|slot| slot.owners.iter().zip(&slot.targets));
         pairs.filter(|(owner, target)| owner != target).count()

@@ -1,6 +1,7 @@
 //! Keyword rules that limit which documents a caller may access, and which labels it may remove.
 
 mod keyword_set;
+mod version_test;
 mod wall_labels;
 
 use std::borrow::Cow;
@@ -9,8 +10,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashSet;
 use quick_cache::sync::Cache;
 use sealdex_protocol::RunId;
-use sealdex_scheme::keys::LookupKeys;
-use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::keys::{KeywordDigest, LookupKeys};
 use sealdex_scheme::search::Formula;
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::query::{ExtraSteps, Grammar, Query};
@@ -19,13 +19,12 @@ use sealdex_text::term::is_range_term;
 use self::keyword_set::build_walls;
 pub(crate) use self::keyword_set::list_denials;
 pub use self::keyword_set::{KeywordSet, SharedSets};
+pub(crate) use self::version_test::VersionTest;
 pub(crate) use self::wall_labels::WallDigest;
 pub use self::wall_labels::WallLabels;
-use self::wall_labels::is_certain;
 use crate::formula::{Condition, Wall, convert_query};
 use crate::holds::HoldTable;
 use crate::record::Record;
-use crate::snapshot::RunView;
 use crate::{Error, Result};
 
 /// Enough for the documents that one caller has on several pages.
@@ -353,30 +352,35 @@ impl Restriction {
         }
     }
 
-    /// Whether the resident index of `run` shows that [`Self::check_replacement`] has the same result without the record of
-    /// the document in `old`, unless `new` erases its protected content.
-    pub(crate) fn certainly_allows(
-        &self,
-        keys: &LookupKeys,
-        run: &RunView,
-        old: &OrdinalSet,
-        new: Option<&Record>,
-    ) -> bool {
-        let Some(rule) = &self.0 else { return true };
-        let has_terms = run.has_current_format() || !self.needs_current_runs();
-        let Some(index) = run.get_resident_index().filter(|_| has_terms) else { return false };
+    /// Returns the test of a version for which [`Self::check_replacement`] has the same result without
+    /// its record, unless the update erases its protected content. Without a rule, every version has.
+    pub(crate) fn build_version_test(&self, keys: &LookupKeys) -> Option<VersionTest> {
+        let rule = self
+            .0
+            .as_ref()
+            .filter(|_| !self.is_empty() || self.get_protected_labels().is_some())?;
+        let labels = rule.protected_labels.as_ref();
+        let mut test = labels.map(|labels| labels.build_version_test(keys)).unwrap_or_default();
+        test.needs_current_runs = self.needs_current_runs();
         let requirement =
             rule.requirement.get_or_init(|| convert_query(keys, &Query::all(self.iter_required())));
-        let required = self.get_min_analyzer().max(self.get_active_analyzer());
-        let outdated = || convert_query(keys, &Query::select_documents_before(required));
-        is_certain(requirement, index, old, true)
-            && (self.get_min_analyzer() == 0 || is_certain(&outdated(), index, old, false))
-            && self.get_walls(keys).iter().all(|wall| is_certain(&wall.formula, index, old, false))
-            && rule
-                .protected_labels
-                .as_ref()
-                .zip(new)
-                .is_none_or(|(labels, new)| labels.are_certainly_kept(keys, index, old, new))
+        test.forbidden.push(Formula::Not(Box::new(requirement.clone())));
+        if self.get_min_analyzer() > 0 {
+            let required = self.get_min_analyzer().max(self.get_active_analyzer());
+            test.forbidden.push(convert_query(keys, &Query::select_documents_before(required)));
+        }
+        test.forbidden
+            .extend(self.get_walls(keys).into_owned().into_iter().map(|wall| wall.formula));
+        Some(test)
+    }
+
+    /// See [`WallLabels::list_kept_labels`].
+    pub(crate) fn list_kept_labels(
+        &self,
+        keys: &LookupKeys,
+        new: Option<&Record>,
+    ) -> Option<Vec<KeywordDigest>> {
+        Some(self.get_protected_labels()?.list_kept_labels(keys, new?))
     }
 
     /// Fails with [`Error::Forbidden`] unless all `records` are allowed.

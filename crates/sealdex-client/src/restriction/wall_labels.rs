@@ -7,17 +7,18 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
-use sealdex_scheme::keys::LookupKeys;
-use sealdex_scheme::ordinals::OrdinalSet;
-use sealdex_scheme::resident::ResidentIndex;
-use sealdex_scheme::search::{Formula, Terms};
+use sealdex_scheme::keys::{KeywordDigest, LookupKeys};
+use sealdex_scheme::search::Terms;
 use sealdex_text::query::Query;
 use sealdex_text::{LabelSelection, list_covering_terms, list_deniable_labels};
 use serde::{Deserialize, Serialize};
 
 use super::keyword_set::KeywordSet;
-use crate::formula::{Condition, convert_query, retain_possible};
+use super::version_test::VersionTest;
+use crate::formula::convert_query;
 use crate::record::Record;
+
+const MIN_KEPT_LABELS: usize = 4;
 
 /// The labels that walls deny, each with its number of occurrences. Clones share one table.
 #[derive(Clone, Debug, Default)]
@@ -138,24 +139,30 @@ impl WallLabels {
         }
     }
 
-    /// Whether `index` shows that the documents in `old` have none of the labels that `new` lacks.
-    pub(crate) fn are_certainly_kept(
-        &self,
-        keys: &LookupKeys,
-        index: &ResidentIndex,
-        old: &OrdinalSet,
-        new: &Record,
-    ) -> bool {
-        let LabelCounts { counts, terms, compound_queries, .. } = &*self.0.read();
+    /// Returns the test that a replaced version has none of the labels that its successor lacks.
+    pub(crate) fn build_version_test(&self, keys: &LookupKeys) -> VersionTest {
+        let table = self.0.read();
         let convert_label = |label: &String| Terms::from_keyword(keys, label.as_bytes());
-        let terms = terms.get_or_init(|| Terms::group_by_field(counts.keys().map(convert_label)));
-        let kept = iter_label_meanings(new).filter(|label| counts.contains_key(&**label));
-        let kept = Vec::from_iter(kept.map(|label| keys.digest_keyword(label.as_bytes())));
-        terms.iter().all(|terms| {
-            is_certain(&Formula::Terms(terms.exclude_keywords(&kept)), index, old, false)
-        }) && compound_queries
-            .iter()
-            .all(|query| is_certain(&convert_query(keys, query), index, old, false))
+        let group_labels = || Terms::group_by_field(table.counts.keys().map(convert_label));
+        VersionTest {
+            protected_labels: table.terms.get_or_init(group_labels).clone(),
+            protected_queries: table
+                .compound_queries
+                .iter()
+                .map(|query| convert_query(keys, query))
+                .collect(),
+            ..VersionTest::default()
+        }
+    }
+
+    /// Returns the protected labels of `new`, for [`VersionTest::is_passed`]. They are padded, because
+    /// the network sees the size of a message to an owner.
+    pub(crate) fn list_kept_labels(&self, keys: &LookupKeys, new: &Record) -> Vec<KeywordDigest> {
+        let table = self.0.read();
+        let kept = iter_label_meanings(new).filter(|label| table.counts.contains_key(&**label));
+        let mut kept = Vec::from_iter(kept.map(|label| keys.digest_keyword(label.as_bytes())));
+        kept.resize(kept.len().max(MIN_KEPT_LABELS).next_power_of_two(), KeywordDigest([0; _]));
+        kept
     }
 
     /// Returns each label of `old` that has a protected meaning which `new` lacks, and that meaning.
@@ -181,18 +188,6 @@ fn build_compound_query(set: &KeywordSet) -> Option<Query> {
     });
     let queries = Vec::from_iter(queries.cloned());
     (!queries.is_empty()).then(|| Query::any(queries))
-}
-
-/// Whether `index` shows that `formula` has `value` for all `ordinals`.
-pub(super) fn is_certain(
-    formula: &Formula<Condition>,
-    index: &ResidentIndex,
-    ordinals: &OrdinalSet,
-    value: bool,
-) -> bool {
-    let mut exceptions = ordinals.clone();
-    retain_possible(formula, index, &mut exceptions, !value);
-    exceptions.is_empty()
 }
 
 fn iter_label_meanings(record: &Record) -> impl Iterator<Item = String> {

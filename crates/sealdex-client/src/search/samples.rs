@@ -27,7 +27,9 @@ impl Client {
                     index.find_sample_ordinal(keyword).is_some_and(|ordinal| {
                         let sample = OrdinalSet::from_ordinals(&[ordinal], index.document_count());
                         !hidden.contains(ordinal as usize)
-                            && restriction.certainly_allows(keys, run, &sample, None)
+                            && restriction
+                                .build_version_test(keys)
+                                .is_none_or(|test| test.is_passed(run, &sample, None))
                     })
                 })
             })

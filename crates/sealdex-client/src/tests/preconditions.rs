@@ -58,7 +58,7 @@ async fn start_firm() -> (InProcessCluster, Client) {
     (servers, client)
 }
 
-fn select_numbers(is_selected: impl Fn(&usize) -> bool) -> Vec<usize> {
+pub(super) fn select_numbers(is_selected: impl Fn(&usize) -> bool) -> Vec<usize> {
     (0..60).filter(is_selected).collect()
 }
 

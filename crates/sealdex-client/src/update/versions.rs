@@ -10,9 +10,9 @@ use sealdex_transport::Lane;
 
 use super::request::{Dependency, Records, UpdateRequest};
 use crate::cluster::run_concurrently;
-use crate::containers::RoleFilter;
 use crate::content_check::{ContentCandidates, find_content_candidates, may_have_content};
 use crate::holds::HoldTable;
+use crate::ownership::{TestedVersion, test_versions};
 use crate::read::TailLookup;
 use crate::record::relation::ROLE_TERMS;
 use crate::snapshot::{CatalogView, LoggedOperation, Resolution, RunView};
@@ -93,21 +93,38 @@ impl Client {
         {
             content = find_content_candidates(self, catalog, &content).await.unwrap_or_default();
         }
-        let related =
-            holds.requires_guards().then(|| RoleFilter::new(&self.0.cluster.keys, &ROLE_TERMS));
-        for operation in operations {
+        let marks = match holds.requires_guards() {
+            true => Some(self.load_marks(catalog).await),
+            false => None,
+        };
+        let keys = &self.0.cluster.keys;
+        let mut is_allowed = vec![true; operations.len()];
+        if let Some(test) = restriction.build_version_test(keys) {
+            let mut tested = Vec::with_capacity(operations.len());
+            for operation in operations {
+                tested.push(TestedVersion {
+                    location: versions.get(&operation.get_hash()).copied(),
+                    kept_labels: restriction.list_kept_labels(keys, operation.record.as_ref()),
+                });
+                tokio::task::coop::consume_budget().await;
+            }
+            let runs = Vec::from_iter(&catalog.runs);
+            is_allowed = test_versions(&self.0.snapshots, &test, runs, &tested).await;
+        }
+        for (operation, is_allowed) in operations.iter().zip(is_allowed) {
             let Some(&(run, ordinal)) = versions.get(&operation.get_hash()) else { continue };
-            let keys = &self.0.cluster.keys;
             let mut ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
             let new = operation.record.as_ref();
             let needs_version = !restriction.is_empty()
                 && !operation.is_imported
                 && (has_tracking_job || (has_import && new.is_none()));
             if !needs_version
-                && related.as_ref().is_none_or(|related| !related.may_match(run, ordinal))
+                && marks
+                    .as_ref()
+                    .is_none_or(|marks| !marks.may_have_term(run, ordinal, &ROLE_TERMS))
                 && !(restriction.may_erase_protected_content(new)
                     && may_have_content(&content, run, ordinal))
-                && restriction.certainly_allows(keys, run, &ordinals, new)
+                && is_allowed
             {
                 let coverage = &self.0.indexer.hold_coverage;
                 coverage

@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use sealdex_protocol::{RunId, Shard};
-use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_text::{LabelSelection, remove_label_quotes};
 use sealdex_transport::Lane;
 
 use crate::cluster::run_concurrently;
-use crate::containers::RoleFilter;
+use crate::ownership::{TestedVersion, test_versions};
 use crate::record::Record;
 use crate::record::relation::{IS_DELETED, Role};
-use crate::snapshot::{CatalogView, HashedRecord, find_replaced_versions};
+use crate::snapshot::{CatalogView, HashedRecord, RunView, find_replaced_versions};
 use crate::{Client, Error, QUARANTINE_LABEL, Result, WallLabels};
 
 const MAX_CONCURRENT_READS: usize = 64;
+const MAX_TESTED_VERSIONS: usize = 10_000;
 const MAX_COMPARISON_PASSES: usize = 8;
 
 /// Which labels the documents of a restore take from the cluster.
@@ -208,7 +208,7 @@ impl LabelKeeper {
         let hashes = Vec::from_iter(records.iter().map(|record| record.hash));
         let versions = find_replaced_versions(cluster, &runs, records, hashes).await?;
         // A deleted member or container leaves a record without labels.
-        let deleted_filter = RoleFilter::new(&cluster.keys, &[IS_DELETED]);
+        let marks = self.client.load_marks(&catalog).await;
         for run in runs {
             let (mut indexes, mut reads) = (HashMap::default(), Vec::new());
             for &(index, _, ordinal) in
@@ -217,7 +217,7 @@ impl LabelKeeper {
                 tokio::task::coop::consume_budget().await;
                 comparison.is_returning.insert(index, false);
                 indexes.insert(records[index].hash, index);
-                if !self.has_quarantine() && deleted_filter.may_match(run, ordinal) {
+                if !self.has_quarantine() && marks.may_have_term(run, ordinal, &[IS_DELETED]) {
                     reads.push(async move {
                         let record = run.read_record(cluster, ordinal, Lane::Bulk).await?;
                         Ok(HashedRecord { hash: records[index].hash, record })
@@ -311,16 +311,12 @@ impl LabelKeeper {
         let protected = &WallLabels::from_selection(&self.labels);
         let hashes = Vec::from_iter(records.iter().map(|record| record.hash));
         let mut reads = Vec::new();
-        for (index, run, ordinal) in find_replaced_versions(cluster, &runs, records, hashes).await?
-        {
-            tokio::task::coop::consume_budget().await;
+        let versions = find_replaced_versions(cluster, &runs, records, hashes).await?;
+        let are_kept = self.test_kept_labels(protected, runs, records, &versions).await;
+        for (index, run, ordinal) in versions {
             let new = &records[index].record;
             let applied = self.changes.get(&index);
-            let are_kept = |resident| {
-                let old = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
-                protected.are_certainly_kept(&cluster.keys, resident, &old, new)
-            };
-            if applied.is_none() && run.get_resident_index().is_some_and(are_kept) {
+            if applied.is_none() && are_kept.contains(&(run.run.id, ordinal)) {
                 continue;
             }
             reads.push(async move {
@@ -335,6 +331,47 @@ impl LabelKeeper {
         let mut differing = run_concurrently(MAX_CONCURRENT_READS, reads).await?;
         differing.retain(|(_, difference)| !difference.is_empty());
         Ok(differing)
+    }
+
+    /// Returns the locations of those `versions` in `runs` that certainly have no `protected` label
+    /// which their record lacks.
+    async fn test_kept_labels(
+        &self,
+        protected: &WallLabels,
+        mut runs: Vec<&RunView>,
+        records: &[HashedRecord],
+        versions: &[(usize, &RunView, u32)],
+    ) -> HashSet<(RunId, u32)> {
+        let (keys, snapshots) = (&self.client.0.cluster.keys, &self.client.0.snapshots);
+        let (test, mut kept) = (protected.build_version_test(keys), HashSet::default());
+        runs.retain(|view| {
+            self.shard.contains_shard(view.run.shard) || view.run.shard.contains_shard(self.shard)
+        });
+        let locations = HashMap::from_iter(
+            versions.iter().map(|&(index, run, ordinal)| (index, (run, ordinal))),
+        );
+        let has_foreign_run = runs.iter().any(|run| !run.is_local());
+        // Owners get every record, so that the network does not see how many have a version.
+        let indexes =
+            (0..records.len()).filter(|index| has_foreign_run || locations.contains_key(index));
+        for indexes in Vec::from_iter(indexes).chunks(MAX_TESTED_VERSIONS) {
+            let mut tested = Vec::with_capacity(indexes.len());
+            for &index in indexes {
+                tested.push(TestedVersion {
+                    location: locations.get(&index).copied(),
+                    kept_labels: Some(protected.list_kept_labels(keys, &records[index].record)),
+                });
+                tokio::task::coop::consume_budget().await;
+            }
+            let results = test_versions(snapshots, &test, runs.clone(), &tested).await;
+            let passed = tested.iter().zip(results).filter(|(_, is_passed)| *is_passed);
+            kept.extend(
+                passed
+                    .flat_map(|(version, _)| version.location)
+                    .map(|(view, ordinal)| (view.run.id, ordinal)),
+            );
+        }
+        kept
     }
 }
 

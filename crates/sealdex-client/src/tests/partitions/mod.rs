@@ -1,7 +1,13 @@
 //! Gateways that divide the indexes of runs.
 
+mod moves;
+mod rules;
+
 use std::sync::Arc;
 
+use sealdex_transport::tls::TlsIdentity;
+
+use super::gateways::Gateways;
 use super::*;
 use crate::ownership::OwnerTable;
 use crate::snapshot::LocalShards;

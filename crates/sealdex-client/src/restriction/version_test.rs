@@ -1,0 +1,48 @@
+//! What a run's resident index must show of a version, so that its record need not be read.
+
+use sealdex_scheme::keys::KeywordDigest;
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::search::{Formula, Terms};
+use serde::{Deserialize, Serialize};
+
+use crate::formula::{Condition, retain_possible};
+use crate::snapshot::RunView;
+
+/// The default passes every version of a run whose index is loaded.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct VersionTest {
+    /// A version satisfies none of these.
+    pub(super) forbidden: Vec<Formula<Condition>>,
+    /// Whether `forbidden` has a term that the runs of the previous release lack.
+    pub(super) needs_current_runs: bool,
+    /// A version that is replaced has none of these labels, except those that its successor keeps.
+    pub(super) protected_labels: Vec<Terms>,
+    /// Nor does it satisfy any of these.
+    pub(super) protected_queries: Vec<Formula<Condition>>,
+}
+
+impl VersionTest {
+    /// Whether the index of `run` is loaded here, and shows that the documents in `old` pass.
+    /// `kept_labels` is `None` unless they are replaced.
+    pub fn is_passed(
+        &self,
+        run: &RunView,
+        old: &OrdinalSet,
+        kept_labels: Option<&[KeywordDigest]>,
+    ) -> bool {
+        let has_terms = run.has_current_format() || !self.needs_current_runs;
+        let Some(index) = run.get_resident_index().filter(|_| has_terms) else { return false };
+        let is_impossible = |formula: &Formula<Condition>| {
+            let mut possible = old.clone();
+            retain_possible(formula, index, &mut possible, true);
+            possible.is_empty()
+        };
+        self.forbidden.iter().all(is_impossible)
+            && kept_labels.is_none_or(|kept| {
+                let mut removed =
+                    self.protected_labels.iter().map(|all| all.exclude_keywords(kept));
+                removed.all(|labels| is_impossible(&Formula::Terms(labels)))
+                    && self.protected_queries.iter().all(is_impossible)
+            })
+    }
+}

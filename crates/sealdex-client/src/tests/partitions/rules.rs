@@ -1,0 +1,87 @@
+//! Walls, holds and containers on a gateway that lacks the indexes of most runs.
+
+use super::*;
+use crate::tests::preconditions::{list_reads, select_numbers};
+
+/// Document `dN` has `client:N%6`. Also returns the certificate of the second gateway.
+async fn start_gateways() -> (InProcessCluster, Gateways, Vec<Client>, TlsIdentity) {
+    let servers = InProcessCluster::start(1).await;
+    let mut config = create_config(&servers);
+    config.indexer.resident_keyword_count = 1;
+    let writer = Client::connect(config).await.unwrap();
+    let create =
+        |number| create_document(&format!("d{number}"), &format!("all client:{}", number % 6));
+    import_documents(&writer, (0..600).map(create).collect()).await;
+    merge_runs(&writer, 3).await;
+    let (files, mut gateways) = (Gateways::new(), Vec::new());
+    let configs = [(); 3].map(|()| create_config(&servers));
+    for (number, config) in configs.iter().enumerate() {
+        gateways.push(files.start_peer(config.clone(), &format!("gateway{number}")).await);
+    }
+    gateways[0].synchronize().await.unwrap();
+    force_partitioning(&gateways, 3).await;
+    (servers, files, gateways, configs[1].tls.clone())
+}
+
+fn create_wall(label: &str) -> Restriction {
+    Restriction::new(&[], &split_words(label)).unwrap()
+}
+
+async fn list_allowed(client: &Client, restriction: &Restriction) -> Vec<usize> {
+    let ids = (0..60).map(|number| format!("d{number}")).collect();
+    let allowed = client.find_allowed_ids(ids, restriction).await.unwrap();
+    select_numbers(|number| allowed.contains(&format!("d{number}")))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owners_spare_the_reads_of_records_and_without_them_rules_still_bind() {
+    let (_servers, _files, mut gateways, _) = start_gateways().await;
+    let client = &gateways.remove(0);
+    client.require_guards().await.unwrap();
+    let labels = WallLabels::default();
+    let denied = KeywordSet::parse_denied(split_words("client:2 client:3"), Default::default());
+    labels.replace_wall(None, Some(&denied));
+    let (wall, mut protecting) = (create_wall("client:1"), Restriction::default());
+    protecting.protect_labels(&labels);
+    for _ in 0..2 {
+        assert_eq!(list_reads(client, &Restriction::default(), None).await, [0_usize; 0]);
+        assert_eq!(list_reads(client, &wall, None).await, select_numbers(|n| n % 6 == 1));
+        assert_eq!(
+            list_reads(client, &protecting, Some("client:2")).await,
+            select_numbers(|n| n % 6 == 3)
+        );
+        assert_eq!(list_allowed(client, &wall).await, select_numbers(|n| n % 6 != 1));
+        assert_eq!(client.get_status().await.unwrap().document_count, Some(600));
+        gateways.pop();
+    }
+    let reads = list_reads(client, &wall, None).await;
+    assert!((0..60).all(|number| number % 6 != 1 || reads.contains(&number)) && reads.len() > 10);
+    assert_eq!(
+        list_allowed(client, &create_wall("client:4")).await,
+        select_numbers(|n| n % 6 != 4)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_wall_and_a_new_hold_bind_on_an_owner_that_is_cut_off_from_the_log() {
+    let (servers, _files, mut gateways, identity) = start_gateways().await;
+    gateways.pop();
+    let (client, owner) = (&gateways[0], &gateways[1]);
+    servers.set_refused_gateway(Some(&identity));
+    client.put_document(create_document("d0", "all client:1")).await.unwrap();
+    let hold = Hold::from(["hold", "client:2", "", ""].map(String::from));
+    client.add_hold(hold, &client.begin_attempt(None, None)).await.unwrap();
+
+    let wall = create_wall("client:1");
+    let search = SearchRequest { restriction: wall.clone(), ..create_search("all") };
+    let expected = (1..600).filter(|number| number % 6 != 1).map(|number| format!("d{number}"));
+    assert_eq!(collect_matches(client, search).await, expected.collect());
+    assert_eq!(list_allowed(client, &wall).await, select_numbers(|&n| n % 6 != 1 && n != 0));
+    for number in select_numbers(|n| n % 6 == 2) {
+        let result = client.delete_document(&format!("d{number}")).await;
+        assert!(matches!(result, Err(Error::OnHold { .. })), "{result:?}");
+    }
+    let expected = select_numbers(|&n| n % 6 == 1 || n % 6 == 2 || n == 0);
+    wait_until(async || list_reads(client, &wall, None).await == expected).await;
+    assert!(owner.0.cluster.get_index() < client.0.cluster.get_index());
+}
