@@ -40,6 +40,11 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "Gateways cannot compare their logs." }
+      - alert: SealdexIndexWithoutOwner
+        expr: sealdex_gateway_index_ownerless_segment_count > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "Searches fail, because no reachable gateway holds some indexes." }
       - alert: SealdexTaskRestarted
         expr: delta(sealdex_restarted_task_count[1h]) > 0
         labels: { severity: warning }

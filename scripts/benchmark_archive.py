@@ -27,6 +27,9 @@ STEPS = {
 }
 IMPORT_REPORT_NAME = "import.json"
 MEMORY_FIELD = "largest_gateway_memory_bytes"
+# A gateway frees an index 15 s after it has lost it.
+RELEASE_SECONDS = 18
+DIVISION_TIMEOUT_SECONDS = 600
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -40,6 +43,14 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--generator", help="runs `bench`, if --binary is too old for that")
     add_option("--servers", type=int, default=1, help="number of servers")
     add_option("--gateways", type=int, default=1, help="number of gateways")
+    add_option(
+        "--more-gateways",
+        type=int,
+        nargs="*",
+        default=[],
+        help="repeat the steps with each of these numbers of gateways. Set a memory_budget_bytes"
+        " that the indexes exceed, so that the gateways divide them",
+    )
     add_option("--settings", type=json.loads, help="JSON object to merge into gateway.json")
     add_option("--steps", nargs="*", choices=STEPS, default=["searches", "updates"], help="runs")
     add_option("--rate", type=float, default=3000, help="searches a second")
@@ -53,7 +64,10 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help=f"search the cluster of SEALDEX_URL. --report-directory has its {IMPORT_REPORT_NAME}",
     )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.more_gateways and "updates" in arguments.steps:
+        parser.error("--more-gateways needs --steps without updates, which change the answers")
+    return arguments
 
 
 @contextlib.contextmanager
@@ -81,6 +95,40 @@ def merge_settings(settings: dict[str, Any], changes: dict[str, Any]) -> None:
             merge_settings(settings.setdefault(name, {}), value)
         else:
             settings[name] = value
+
+
+def configure_gateways(arguments: argparse.Namespace, directory: Path) -> int:
+    """Create the missing gateways, apply --settings, and return their memory before that."""
+    with run_cluster(arguments, directory) as process_ids:
+        memory_bytes = read_memory_bytes(process_ids, "VmRSS")
+    for path in directory.rglob("gateway.json"):
+        settings = json.loads(path.read_text())
+        merge_settings(settings, arguments.settings or {})
+        path.write_text(json.dumps(settings))
+    return memory_bytes
+
+
+def wait_for_division(arguments: argparse.Namespace) -> str:
+    """Wait until the gateways have divided the indexes, if they must, and describe their shares."""
+    deadline = time.monotonic() + DIVISION_TIMEOUT_SECONDS
+
+    def read_status() -> Any:
+        return json.loads(subprocess.check_output([arguments.binary, "status", "--json"]))
+
+    index = read_status()["gateway_index"]
+    if arguments.gateways > 2 and index["required_bytes"] > index["limit_bytes"]:
+        while (index["owner_count"], index["pending_move_count"]) != (arguments.gateways, 0):
+            if time.monotonic() > deadline:
+                sys.exit(f"the gateways have not divided the indexes: {index}")
+            time.sleep(1)
+            index = read_status()["gateway_index"]
+        time.sleep(RELEASE_SECONDS)
+    status = read_status()
+    sizes = [own["index_bytes"] >> 20 for own in status["gateways"] if own["index_bytes"]]
+    return (
+        f"{arguments.gateways} gateways, {status['segment_count']} segments: each holds "
+        f"{min(sizes)} to {max(sizes)} MiB of tables and indexes"
+    )
 
 
 def read_memory_bytes(process_ids: list[int], field: str) -> int:
@@ -154,19 +202,28 @@ def measure_cluster(arguments: argparse.Namespace, directory: Path, reports: Pat
     for name in ("SEALDEX_URL", "SEALDEX_API_KEY", "SEALDEX_CA_FILE"):
         os.environ.pop(name, None)
     os.environ["SEALDEX_CLUSTER_DIR"] = str(directory)
-    with run_cluster(arguments, directory) as process_ids:
-        empty_bytes = read_memory_bytes(process_ids, "VmRSS")
-    for path in directory.rglob("gateway.json"):
-        settings = json.loads(path.read_text())
-        merge_settings(settings, arguments.settings or {})
-        path.write_text(json.dumps(settings))
+    empty_bytes = configure_gateways(arguments, directory)
     with run_cluster(arguments, directory) as process_ids:
         command = f"load --archive --documents {arguments.documents} --wait-for-merges"
         run_bench(arguments, command, reports / IMPORT_REPORT_NAME)
         import_bytes = read_memory_bytes(process_ids, "VmHWM")
     yield summarize_import(reports / IMPORT_REPORT_NAME)
     # The restart frees what the import left in the gateways' memory.
+    yield from measure_searches(arguments, directory, reports, empty_bytes)
+    yield f"gateway memory in the import: at most {import_bytes >> 20} MiB"
+    for gateway_count in arguments.more_gateways:
+        arguments.gateways = gateway_count
+        configure_gateways(arguments, directory)
+        yield from measure_searches(arguments, directory, reports, empty_bytes)
+
+
+def measure_searches(
+    arguments: argparse.Namespace, directory: Path, reports: Path, empty_bytes: int
+) -> Iterator[str]:
+    """Start the cluster in `directory`, run the steps and yield their figures."""
     with run_cluster(arguments, directory) as process_ids:
+        if arguments.more_gateways:
+            yield wait_for_division(arguments)
         started_bytes = read_memory_bytes(process_ids, "VmRSS")
         yield from run_steps(arguments, reports)
         # The buffers of the start are returned to the system only after some requests.
@@ -176,8 +233,7 @@ def measure_cluster(arguments: argparse.Namespace, directory: Path, reports: Pat
         yield (
             f"gateway memory: {(least_bytes - empty_bytes) / arguments.documents:.0f} bytes a "
             f"text; MiB: {empty_bytes >> 20} empty, {least_bytes >> 20} to "
-            f"{read_memory_bytes(process_ids, 'VmHWM') >> 20} after a restart, at most "
-            f"{import_bytes >> 20} in the import"
+            f"{read_memory_bytes(process_ids, 'VmHWM') >> 20} after a restart"
         )
 
 

@@ -46,6 +46,9 @@ struct RunArguments {
     /// Gateways
     #[arg(long = "gateways", default_value_t = 3)]
     gateway_count: u16,
+    /// Make the gateways divide the indexes, as they do beyond their memory
+    #[arg(long = "partitioned")]
+    is_partitioned: bool,
     /// Mark a server as down after this many milliseconds. A low value makes more faults start repairs
     #[arg(long = "liveness-timeout")]
     liveness_timeout_millis: Option<u64>,
@@ -88,6 +91,7 @@ async fn run_local_campaign(
         binary,
         server_count,
         gateway_count,
+        is_partitioned,
         liveness_timeout_millis,
         server_settings,
         gateway_settings,
@@ -96,6 +100,7 @@ async fn run_local_campaign(
     let binary = binary.unwrap_or(std::env::current_exe()?.with_file_name("sealdex"));
     let options = ClusterOptions {
         gateway_count,
+        is_partitioned,
         liveness_timeout_millis,
         server_settings,
         gateway_settings,

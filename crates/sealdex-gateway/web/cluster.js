@@ -29,6 +29,8 @@ import {
  * @property {number} tolerated_server_losses
  * @property {number} segment_count
  * @property {number} index_bytes
+ * @property {Record<"owner_count" | "degraded_segment_count" | "ownerless_segment_count", number>
+ *   } [gateway_index]
  */
 
 const STATUS_INTERVAL_MS = 3000;
@@ -60,8 +62,10 @@ function renderHealth() {
 /** @param {Status} status */
 function renderStatus(status) {
   const repairCount = status.repairs.segments + status.repairs.objects;
+  const index = status.gateway_index;
   if (status.leader === null) setClusterHealth("No leader", "error");
-  else if (status.servers.some((server) => !server.reachable))
+  else if (index?.ownerless_segment_count) setClusterHealth("Loading indexes", "error");
+  else if (index?.degraded_segment_count || status.servers.some((server) => !server.reachable))
     setClusterHealth("Degraded", "warning");
   else if (repairCount) setClusterHealth("Repairing", "warning");
   else if (status.outdated_document_count) setClusterHealth("Reindexing", "warning");
@@ -83,6 +87,7 @@ function renderStatus(status) {
     ["Can lose", formatCount(status.tolerated_server_losses, "server")],
     ["Segments", formatNumber(status.segment_count)],
     ["Encrypted index", formatBytes(status.index_bytes)],
+    ...(index?.owner_count ? [["Divided among", formatCount(index.owner_count, "gateway")]] : []),
     ["Pending repairs", formatNumber(repairCount)],
   ];
   if (status.rebalancing.object_count)

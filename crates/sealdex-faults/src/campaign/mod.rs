@@ -92,6 +92,13 @@ async fn run_workloads(
     heavy_options: Option<&HeavyOptions>,
 ) -> Result<Report> {
     let founder_count = cluster_options.server_count.into();
+    let is_partitioned = cluster_options.is_partitioned;
+    if is_partitioned {
+        let settings = [("indexer.min_segment_pairs", 0), ("indexer.partition_threshold_bytes", 1)];
+        cluster_options
+            .gateway_settings
+            .extend(settings.map(|(path, value)| Setting::new(path, value)));
+    }
     let previous_binary = heavy_options.and_then(|heavy| heavy.previous_binary.as_deref());
     let upgrade =
         previous_binary.map(|path| Upgrade::prepare(&mut cluster_options, path)).transpose()?;
@@ -112,6 +119,9 @@ async fn run_workloads(
         rotator = Some(KeyRotator::new(&cluster, options.workload.seed).await?);
     }
     let workload = Workload::start(cluster.gateways.clone(), &options.workload).await?;
+    if is_partitioned {
+        cluster.wait_until_partitioned().await?;
+    }
     let matters = MatterWorkload::start(
         &cluster,
         options.matter_count,

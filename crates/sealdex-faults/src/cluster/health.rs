@@ -22,6 +22,20 @@ impl Cluster {
         Ok(())
     }
 
+    /// Waits until every gateway is an owner, and asks the others for some segments.
+    pub async fn wait_until_partitioned(&self) -> Result<()> {
+        retry_until_success("partitioned gateways", || async {
+            for gateway in &self.gateways {
+                let index = gateway.get_status().await?["gateway_index"].take();
+                let is_divided =
+                    index["partitioned"] == true && index["owner_count"] == self.gateways.len();
+                ensure!(is_divided, "`gateway_index` is {index}");
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// Returns the number of the leader.
     pub async fn find_leader(&self) -> Result<u16> {
         retry_until_success("a leader", || async {
@@ -84,13 +98,15 @@ impl Cluster {
             let is_serving =
                 |server: &Value| server["reachable"] == true && server["state"] == "active";
             let gateways = status["gateways"].as_array().into_iter().flatten();
-            let is_healthy =
-                gateways.filter(|own| own["current"] == true).all(|own| own["witness"] != false)
-                    && servers.len() == self.members.len()
-                    && servers.iter().all(is_serving)
-                    && status["membership_change_pending"] == false
-                    && status["repairs"] == json!({"segments": 0, "objects": 0})
-                    && status["tolerated_server_losses"] == (servers.len() - 1) / 2;
+            let is_healthy = gateways
+                .filter(|own| own["current"] == true)
+                .all(|own| own["witness"] != false)
+                && servers.len() == self.members.len()
+                && servers.iter().all(is_serving)
+                && status["membership_change_pending"] == false
+                && status["gateway_index"]["ownerless_segment_count"].as_u64().unwrap_or(0) == 0
+                && status["repairs"] == json!({"segments": 0, "objects": 0})
+                && status["tolerated_server_losses"] == (servers.len() - 1) / 2;
             ensure!(is_healthy, "the status is {status}");
         }
         let report =

@@ -48,6 +48,8 @@ pub struct ClusterOptions {
     pub server_settings: Vec<Setting>,
     /// Changes to each gateway's `gateway.json`. The last one for a path applies.
     pub gateway_settings: Vec<Setting>,
+    /// Whether the gateways divide the indexes however small they are. That needs 4 servers and 3 gateways.
+    pub is_partitioned: bool,
     /// Whether the relays keep everything that servers receive.
     pub is_recording: bool,
     /// Whether to try tmpfs and libfaketime, which full disks and clock jumps need.
@@ -72,6 +74,7 @@ impl ClusterOptions {
                 Setting::new("indexer.min_segment_pairs", 0),
                 Setting::new("indexer.resident_keyword_count", 2),
             ],
+            is_partitioned: false,
             is_recording: false,
             has_host_faults: false,
             tmpfs_gib: 1,

@@ -22,7 +22,7 @@ pub struct ReportArguments {
 
 #[derive(clap::Args)]
 pub struct StatusArguments {
-    /// Also fail if the cluster has no leader, a segment has no usable replica, or no more servers can be lost
+    /// Also fail if the cluster has no leader, a segment has no usable replica or owner, or no more servers can be lost
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -44,6 +44,10 @@ pub(super) async fn print_status(StatusArguments { check, report }: StatusArgume
     if check {
         ensure!(!status["leader"].is_null(), "the cluster has no leader");
         ensure!(status["unavailable_segment_count"] == 0, "a segment has no usable replica");
+        ensure!(
+            status["gateway_index"]["ownerless_segment_count"].as_u64().unwrap_or(0) == 0,
+            "no reachable gateway holds the index of a segment"
+        );
         ensure!(
             status["tolerated_server_losses"].as_u64() > Some(0),
             "no more servers can be lost"
@@ -114,6 +118,9 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
     .into_iter()
     .map(|(label, values)| [label.to_owned(), values.join(", ")])
     .collect::<Vec<_>>();
+    if let Some(index) = status.get("gateway_index") {
+        rows.extend(format_gateway_index(index));
+    }
     if let Ok(key_status) = serde_json::from_value(status["master_key"].clone()) {
         rows.push(["Master key".to_owned(), format_key_status(&key_status)]);
     }
@@ -187,6 +194,29 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
     format_table(&rows)
 }
 
+fn format_gateway_index(index: &Value) -> Vec<[String; 2]> {
+    let count = |name, noun| format_count(index[name].as_u64().unwrap_or(0), noun);
+    let [memory, limit, files] =
+        ["memory_bytes", "limit_bytes", "file_bytes"].map(|name| format_bytes(&index[name]));
+    let mut rows =
+        vec![("Gateway index", format!("{memory} of {limit} in memory, {files} in files"))];
+    if index["owner_count"] != 0 {
+        let (owners, moves) =
+            (count("owner_count", "gateway"), count("pending_move_count", "move"));
+        let local = count("local_segment_count", "segment");
+        rows.push(("Divided", format!("among {owners}, {local} here, {moves} pending")));
+    }
+    for (name, label, condition) in [
+        ("degraded_segment_count", "Warning", "with only one reachable owner"),
+        ("ownerless_segment_count", "UNAVAILABLE", "without a reachable owner"),
+    ] {
+        rows.extend(
+            (index[name] != 0).then(|| (label, format!("{} {condition}", count(name, "segment")))),
+        );
+    }
+    rows.into_iter().map(|(label, text)| [label.to_owned(), text]).collect()
+}
+
 fn format_servers(status: &Value, servers: &[Value]) -> String {
     let zone_header = if status["tolerates_zone_loss"].is_null() { "" } else { "ZONE" };
     let header = ["SERVER", "ADDRESS", "STATE", "REACHABLE", "SEGMENTS", "DISK", zone_header];
@@ -207,7 +237,9 @@ fn format_servers(status: &Value, servers: &[Value]) -> String {
 }
 
 fn format_gateways(status: &Value) -> String {
-    let mut rows = vec![["GATEWAY", "URL", "SEEN AT", "STATE"].map(str::to_owned)];
+    let is_divided = status["gateway_index"]["owner_count"].as_u64() > Some(0);
+    let share_header = if is_divided { "OWNS" } else { "" };
+    let mut rows = vec![["GATEWAY", "URL", "SEEN AT", "STATE", share_header].map(str::to_owned)];
     rows.extend(status["gateways"].as_array().into_iter().flatten().map(|gateway| {
         let state = match [&gateway["revoked"], &gateway["active"]].map(|flag| flag == true) {
             [true, true] => "revoked, still connecting",
@@ -220,7 +252,16 @@ fn format_gateways(status: &Value) -> String {
         let format_field = |name| {
             gateway[name].as_str().map_or("unknown".into(), |_| format_value(&gateway[name]))
         };
-        [format_field("id"), format_field("url"), format_field("source_ip"), state.to_owned()]
+        let share = gateway["owned_segment_count"].as_u64().map_or(String::new(), |count| {
+            format!("{}, {}", format_count(count, "segment"), format_bytes(&gateway["index_bytes"]))
+        });
+        [
+            format_field("id"),
+            format_field("url"),
+            format_field("source_ip"),
+            state.to_owned(),
+            share,
+        ]
     }));
     format_table(&rows)
 }

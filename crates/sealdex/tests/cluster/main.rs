@@ -4,6 +4,7 @@ mod availability;
 mod durability;
 mod leadership;
 mod old_disks;
+mod partitions;
 mod privacy;
 mod resources;
 mod retries;
