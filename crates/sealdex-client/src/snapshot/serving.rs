@@ -17,7 +17,6 @@ pub(crate) const PRELOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Searches go on during a preload, and each load needs twice its index for a moment.
 const MAX_CONCURRENT_PRELOADS: usize = 2;
 
-#[allow(dead_code)]
 impl Snapshots {
     /// Returns the other gateways that hold the index of `run`, in the order in which to ask them.
     pub fn list_owners(&self, run: &Run) -> Vec<KeyFingerprint> {

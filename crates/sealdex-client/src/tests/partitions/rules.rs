@@ -69,19 +69,21 @@ async fn a_new_wall_and_a_new_hold_bind_on_an_owner_that_is_cut_off_from_the_log
     let (client, owner) = (&gateways[0], &gateways[1]);
     servers.set_refused_gateway(Some(&identity));
     client.put_document(create_document("d0", "all client:1")).await.unwrap();
-    let hold = Hold::from(["hold", "client:2", "", ""].map(String::from));
-    client.add_hold(hold, &client.begin_attempt(None, None)).await.unwrap();
 
     let wall = create_wall("client:1");
     let search = SearchRequest { restriction: wall.clone(), ..create_search("all") };
     let expected = (1..600).filter(|number| number % 6 != 1).map(|number| format!("d{number}"));
     assert_eq!(collect_matches(client, search).await, expected.collect());
     assert_eq!(list_allowed(client, &wall).await, select_numbers(|&n| n % 6 != 1 && n != 0));
+    let reads = list_reads(client, &wall, None).await;
+    assert_eq!(reads, select_numbers(|&n| n % 6 == 1 || n == 0));
+
+    let hold = Hold::from(["hold", "client:2", "", ""].map(String::from));
+    client.add_hold(hold, &client.begin_attempt(None, None)).await.unwrap();
     for number in select_numbers(|n| n % 6 == 2) {
         let result = client.delete_document(&format!("d{number}")).await;
         assert!(matches!(result, Err(Error::OnHold { .. })), "{result:?}");
     }
-    let expected = select_numbers(|&n| n % 6 == 1 || n % 6 == 2 || n == 0);
-    wait_until(async || list_reads(client, &wall, None).await == expected).await;
+    client.delete_document("d3").await.unwrap();
     assert!(owner.0.cluster.get_index() < client.0.cluster.get_index());
 }
