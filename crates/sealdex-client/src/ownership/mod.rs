@@ -26,7 +26,7 @@ pub(crate) use status::{count_owned_segments, get_held_bytes, get_index_status};
 #[cfg(test)]
 pub(crate) use table::OwnerTable;
 pub(crate) use table::{OWNER_COUNT, SAMPLE_SLOT, get_slot_index};
-pub(crate) use version_tests::{TestedVersion, test_versions};
+pub(crate) use version_tests::{TestedVersion, test_version, test_versions};
 
 use crate::snapshot::Snapshots;
 

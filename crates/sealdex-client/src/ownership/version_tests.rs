@@ -86,13 +86,16 @@ async fn answer_request(snapshots: Arc<Snapshots>, request: TestVersions) -> Res
     .await
 }
 
-fn test_version(
+/// Whether the index of `run` is loaded here, and shows that the version at `ordinal` passes `test`.
+pub(crate) fn test_version(
     test: &VersionTest,
     (run, ordinal): (&RunView, u32),
     kept_labels: &Option<Vec<KeywordDigest>>,
 ) -> bool {
     let ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
-    test.is_passed(run, &ordinals, kept_labels.as_deref())
+    let index =
+        run.get_resident_index().filter(|_| run.has_current_format() || !test.needs_current_runs);
+    index.is_some_and(|index| test.is_passed(index, &ordinals, kept_labels.as_deref()))
 }
 
 /// Returns for each of `versions` whether it certainly passes `test`. It asks an owner of each of

@@ -2,19 +2,19 @@
 
 use sealdex_scheme::keys::KeywordDigest;
 use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
 use serde::{Deserialize, Serialize};
 
 use crate::formula::{Condition, retain_possible};
-use crate::snapshot::RunView;
 
-/// The default passes every version of a run whose index is loaded.
+/// The default passes every version.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct VersionTest {
     /// A version satisfies none of these.
     pub(super) forbidden: Vec<Formula<Condition>>,
     /// Whether `forbidden` has a term that the runs of the previous release lack.
-    pub(super) needs_current_runs: bool,
+    pub needs_current_runs: bool,
     /// A version that is replaced has none of these labels, except those that its successor keeps.
     pub(super) protected_labels: Vec<Terms>,
     /// Nor does it satisfy any of these.
@@ -22,16 +22,14 @@ pub(crate) struct VersionTest {
 }
 
 impl VersionTest {
-    /// Whether the index of `run` is loaded here, and shows that the documents in `old` pass.
+    /// Whether `index` shows that the documents in `old` pass.
     /// `kept_labels` is `None` unless they are replaced.
     pub fn is_passed(
         &self,
-        run: &RunView,
+        index: &ResidentIndex,
         old: &OrdinalSet,
         kept_labels: Option<&[KeywordDigest]>,
     ) -> bool {
-        let has_terms = run.has_current_format() || !self.needs_current_runs;
-        let Some(index) = run.get_resident_index().filter(|_| has_terms) else { return false };
         let is_impossible = |formula: &Formula<Condition>| {
             let mut possible = old.clone();
             retain_possible(formula, index, &mut possible, true);

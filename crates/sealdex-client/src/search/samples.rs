@@ -1,8 +1,8 @@
 //! Finds that a keyword is in use without a scan, which would show servers its token.
 
-use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_text::query::Query;
 
+use crate::ownership::test_version;
 use crate::{Client, Restriction};
 
 impl Client {
@@ -25,11 +25,10 @@ impl Client {
                 catalog.runs.iter().zip(hidden.iter()).any(|(run, hidden)| {
                     let Some(index) = run.get_resident_index() else { return false };
                     index.find_sample_ordinal(keyword).is_some_and(|ordinal| {
-                        let sample = OrdinalSet::from_ordinals(&[ordinal], index.document_count());
                         !hidden.contains(ordinal as usize)
                             && restriction
                                 .build_version_test(keys)
-                                .is_none_or(|test| test.is_passed(run, &sample, None))
+                                .is_none_or(|test| test_version(&test, (run, ordinal), &None))
                     })
                 })
             })
