@@ -17,7 +17,7 @@ use super::ranking::Ranking;
 use super::request::PreparedSearch;
 use super::scope::Scope;
 use super::tail::check_tail_candidates;
-use super::text::count_matches;
+use super::text::{count_matches, estimate_scope_bytes};
 use crate::snapshot::HashedRecord;
 use crate::{Error, MemoryShare, Result};
 
@@ -97,7 +97,9 @@ impl Evaluator {
             let mut partial =
                 collector.collect_matches(&mut matches, &executed.snapshot, ranking.as_ref())?;
             if step.ends_with_scope(executed.plan.scope) || collector.is_page_full(&partial) {
-                partial.text_match_count = count_matches(&executed.plan, &executed.fetched);
+                let ExecutedSearch { plan, snapshot, fetched, .. } = &*executed;
+                partial.text_match_count = count_matches(plan, fetched);
+                partial.text_bytes = estimate_scope_bytes(plan, &snapshot.catalog, fetched);
                 partial.has_used_servers = has_used_servers;
                 return Ok((partial, matches.tail));
             }

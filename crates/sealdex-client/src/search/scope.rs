@@ -18,6 +18,8 @@ const STEP_BYTES_PER_ID: u64 = 512;
 /// A step grows by this factor if the matches of its text would have filled the page.
 const DEFAULT_STEP_FACTOR: u64 = 4;
 const MAX_STEP_FACTOR: u64 = 16;
+/// Owners read text lists of up to this total size whole, which takes less time than another scope.
+const MAX_UNDIVIDED_TEXT_BYTES: u64 = 1 << 20;
 const PREFIX_COUNT: u64 = 1 << u32::BITS;
 
 /// A range of 32-bit hash prefixes.
@@ -82,6 +84,27 @@ impl Scope {
         };
         let page = Some(PageGoal { min_step_width: (self.end - self.start) * factor, ..page });
         Some(Self { end: end.min(PREFIX_COUNT), page, ..self })
+    }
+
+    /// Ends this scope with its first step, if the text lists of the `previous` one had
+    /// `text_match_count` matches in `text_bytes`, and are long.
+    ///
+    /// Each owner of a part takes steps until it has filled a page by itself, so together they would
+    /// read several times as much as one gateway.
+    pub fn limit_to_first_step(
+        self,
+        previous: Self,
+        text_match_count: u64,
+        text_bytes: u64,
+    ) -> Self {
+        let is_long = previous.extrapolate_count(text_bytes) > MAX_UNDIVIDED_TEXT_BYTES;
+        match self.page {
+            // Without a match, the page probably needs all hashes.
+            Some(page) if is_long && text_match_count > 0 => {
+                Self { end: self.end.min(self.start + page.min_step_width), ..self }
+            }
+            _ => self,
+        }
     }
 
     /// Returns the first step of a search that would read `total_bytes` for all hashes.

@@ -260,13 +260,18 @@ impl Searcher {
             let (partial, tail) = evaluation.await?;
             (basis, partial, tail)
         };
-        let PartialResults { has_used_servers, text_match_count, .. } = partial;
+        let PartialResults { has_used_servers, text_match_count, text_bytes, .. } = partial;
         if has_used_servers {
             self.server_search_count.fetch_add(1, Ordering::Relaxed);
         }
         let collector = ResultCollector::new(keys, search, &basis);
         let results = collector.build_results(partial, &executed.snapshot, tail)?;
-        let next_scope = executed.plan.scope.widen(results.count(), text_match_count);
+        let scope = executed.plan.scope;
+        let mut next_scope = scope.widen(results.count(), text_match_count);
+        if executed.snapshot.catalog.is_partitioned() {
+            next_scope = next_scope
+                .map(|next| next.limit_to_first_step(scope, text_match_count, text_bytes));
+        }
         let next_scope = next_scope.filter(|_| results.cursor().is_none());
         Ok(ScopeOutcome { results, next_scope, has_used_servers })
     }

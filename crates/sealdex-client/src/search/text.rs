@@ -54,6 +54,19 @@ pub(super) fn count_matches(plan: &SearchPlan, fetched: &[FetchedLists]) -> u64 
     sets.map(|set| set.count_ordinals() as u64).sum()
 }
 
+/// Returns what `plan` reads of the lists that were found, in its whole scope.
+pub(super) fn estimate_scope_bytes(
+    plan: &SearchPlan,
+    catalog: &CatalogView,
+    fetched: &[FetchedLists],
+) -> u64 {
+    let sizes = catalog.runs.iter().zip(fetched).filter_map(|(run, fetched)| {
+        let run_bytes = fetched.text.as_ref()?.estimate_bytes() as u64;
+        Some(plan.scope.scale_shard_count(run.run.shard, run_bytes))
+    });
+    sizes.sum()
+}
+
 /// Returns the step of `plan` that follows `previous`, and its lane. There is no step until the
 /// lists of all runs are found.
 pub(super) fn select_step(
@@ -62,15 +75,13 @@ pub(super) fn select_step(
     fetched: &[FetchedLists],
     previous: Option<Scope>,
 ) -> (Option<Scope>, Lane) {
-    let mut scope_bytes = 0;
     for (run, fetched) in catalog.runs.iter().zip(fetched) {
         let Some(search) = &fetched.text else { continue };
         if run.run.has_segment() && !search.has_found_lists() {
             return (None, Lane::Large);
         }
-        scope_bytes += plan.scope.scale_shard_count(run.run.shard, search.estimate_bytes() as u64);
     }
-    let total_bytes = plan.scope.extrapolate_count(scope_bytes);
+    let total_bytes = plan.scope.extrapolate_count(estimate_scope_bytes(plan, catalog, fetched));
     let step = match previous {
         Some(previous) => plan.scope.select_next_step(previous, count_matches(plan, fetched)),
         None => plan.scope.select_first_step(total_bytes),

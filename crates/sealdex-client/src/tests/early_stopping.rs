@@ -11,12 +11,12 @@ use sealdex_text::query::parse_query;
 use super::*;
 
 #[derive(Debug, Default)]
-struct Traffic {
+pub(super) struct Traffic {
     segments: BTreeSet<SegmentId>,
-    reply_bytes: usize,
+    pub reply_bytes: usize,
 }
 
-fn record_traffic(servers: &InProcessCluster) -> Arc<Mutex<Traffic>> {
+pub(super) fn record_traffic(servers: &InProcessCluster) -> Arc<Mutex<Traffic>> {
     let traffic = Arc::new(Mutex::new(Traffic::default()));
     let shared = traffic.clone();
     let interceptor: Interceptor = Arc::new(move |request| {
@@ -30,7 +30,8 @@ fn record_traffic(servers: &InProcessCluster) -> Arc<Mutex<Traffic>> {
             }
         })
     });
-    servers.set_interceptor(0, Some(interceptor));
+    (0..servers.seeds().len())
+        .for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));
     traffic
 }
 
@@ -42,19 +43,19 @@ async fn import_texts(client: &Client, count: usize, get_text: impl Fn(usize) ->
 }
 
 /// Returns in page order the IDs of the documents whose numbers are multiples of `divisor`.
-fn list_multiples(client: &Client, count: usize, divisor: usize) -> Vec<String> {
+pub(super) fn list_multiples(client: &Client, count: usize, divisor: usize) -> Vec<String> {
     let mut ids = Vec::from_iter((0..count).step_by(divisor).map(|number| format!("d{number}")));
     ids.sort_by_cached_key(|id| client.0.cluster.keys.hash_document_id(id.as_bytes()));
     ids
 }
 
-fn create_request(query: &str, limit: usize) -> SearchRequest {
+pub(super) fn create_request(query: &str, limit: usize) -> SearchRequest {
     let query = Some(parse_query(query).unwrap());
     SearchRequest { query, limit: Some(limit), skip_count: true, ..SearchRequest::default() }
 }
 
 /// Returns the page of `request`, and gives `request` the cursor of the next one.
-async fn fetch_page(client: &Client, request: &mut SearchRequest) -> Vec<String> {
+pub(super) async fn fetch_page(client: &Client, request: &mut SearchRequest) -> Vec<String> {
     let mut results = client.search(request.clone()).await.unwrap();
     let ids = results.collect_ids().await.unwrap();
     request.cursor = results.cursor().map(str::to_owned);

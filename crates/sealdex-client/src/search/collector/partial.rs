@@ -53,6 +53,8 @@ pub(in crate::search) struct PartialResults {
     trace: Vec<TraceMessage>,
     /// The matches of the prefixes and patterns, hidden documents included.
     pub text_match_count: u64,
+    /// What a search of the whole scope reads of the text lists, by their padded sizes.
+    pub text_bytes: u64,
     pub has_used_servers: bool,
 }
 
@@ -152,6 +154,7 @@ impl<'a> ResultCollector<'a> {
             },
             trace: Vec::new(),
             text_match_count: 0,
+            text_bytes: 0,
             has_used_servers: false,
         })
     }
@@ -192,6 +195,7 @@ impl<'a> ResultCollector<'a> {
             facets: left.facets.zip(right.facets).map(|(left, right)| left.merge_counts(right)),
             trace: left.trace,
             text_match_count: left.text_match_count + right.text_match_count,
+            text_bytes: left.text_bytes + right.text_bytes,
             has_used_servers: left.has_used_servers || right.has_used_servers,
         }
     }

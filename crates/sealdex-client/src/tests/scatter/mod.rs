@@ -2,6 +2,7 @@
 
 mod equivalence;
 mod faults;
+mod text_pages;
 
 use std::sync::Arc;
 
