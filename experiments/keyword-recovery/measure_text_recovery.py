@@ -26,7 +26,10 @@ READ_FRAGMENT = bytes([5, 2])
 FILE_ID_BYTES = 17
 RECORD_BLOCK_BYTES = 16_400
 # The options of a search with an exact count, and of the web page's first request.
-MODES: dict[str, dict[str, object]] = {"count": {"limit": 0}, "page": {"limit": 12, "count": False}}
+MODES: dict[str, dict[str, object]] = {
+    "count": {"limit": 0},
+    "page": {"limit": 12, "count": False},
+}
 # The servers are granted the best of these weights of shared items.
 WEIGHTS = (0.005, 0.012, 0.03, 0.07, 0.15)
 ITERATION_COUNT = 30
@@ -92,11 +95,13 @@ def record_queries(
     passages: Document,
     queries: dict[str, list[str]],
     rng: np.random.Generator,
+    half_index: int,
 ) -> dict[tuple[str, str], list[Trace]]:
     """Returns the trace of each query, by form and mode."""
     traces = {}
     settings = {"resident_keyword_count": arguments.resident_keywords}
-    with start_cluster(arguments.binary, settings) as cluster:
+    template = arguments.keys and arguments.keys / str(half_index)
+    with start_cluster(arguments.binary, settings, template) as cluster:
         documents = [{"text": " ".join(words)} for words in passages]
         cluster.import_segments(documents, arguments.segments)
         for form, texts in queries.items():
@@ -183,7 +188,10 @@ def print_recovery(
     observed, auxiliary = map(list_sizes, recordings)
     scores = frequencies + score_sizes(observed, np.hstack([auxiliary, np.log1p(lengths)]))
     similarities = [
-        (compute_similarities(recordings[0], kind), compute_similarities(recordings[1], kind))
+        (
+            compute_similarities(recordings[0], kind),
+            compute_similarities(recordings[1], kind),
+        )
         for kind in sorted({kind for trace in recordings[0] for kind in trace.items})
         if all(any(trace.items[kind] for trace in traces) for traces in recordings)
     ]
@@ -218,6 +226,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--searches", type=int, default=30_000)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--transcript", type=Path, help="keeps the recording for the next run")
+    parser.add_argument("--keys", type=Path, help="keeps the keys, and so the padding, likewise")
     return parser.parse_args()
 
 
@@ -232,7 +241,10 @@ def main() -> None:
     if arguments.transcript and arguments.transcript.exists():
         recordings = pickle.loads(arguments.transcript.read_bytes())
     else:
-        recordings = [record_queries(arguments, half, queries, rng) for half in halves]
+        recordings = [
+            record_queries(arguments, half, queries, rng, index)
+            for index, half in enumerate(halves)
+        ]
         if arguments.transcript:
             arguments.transcript.write_bytes(pickle.dumps(recordings))
     print("recovered searches / recovered distinct queries")

@@ -7,6 +7,7 @@ import contextlib
 import http.client
 import json
 import random
+import shutil
 import socket
 import ssl
 import struct
@@ -79,7 +80,10 @@ class RecordedCluster:
             if response and (request := requests.pop(call_id, b"")):
                 self.calls.append((request, response))
 
-        with contextlib.closing(writer), contextlib.suppress(IncompleteReadError, OSError):
+        with (
+            contextlib.closing(writer),
+            contextlib.suppress(IncompleteReadError, OSError),
+        ):
             server_reader, server_writer = await open_connection(
                 HOST, self.server_port, ssl=self.gateway_context
             )
@@ -138,20 +142,38 @@ def find_free_port() -> int:
         return int(listener.getsockname()[1])
 
 
+def create_deployment(
+    binary: Path, directory: Path, ports: list[int], template: Path | None
+) -> None:
+    """Uses the keys of the deployment `template`, which it creates if necessary.
+
+    `ports` are those of the server and of the gateway.
+    """
+    source = template or directory
+    if not (source / "deployment.json").exists():
+        addresses = [f"--servers={HOST}:1", f"--gateways={HOST}:2"]
+        subprocess.run(
+            [binary.resolve(), "init", source, *addresses],
+            check=True,
+            capture_output=True,
+        )
+    if template:
+        shutil.copytree(template, directory, dirs_exist_ok=True)
+    for path in directory.rglob("*.json"):
+        for placeholder, port in enumerate(ports, 1):
+            path.write_text(path.read_text().replace(f'"{HOST}:{placeholder}"', f'"{HOST}:{port}"'))
+
+
 @contextlib.contextmanager
-def start_cluster(binary: Path, indexer_settings: dict[str, int]) -> Iterator[RecordedCluster]:
+def start_cluster(
+    binary: Path, indexer_settings: dict[str, int], template: Path | None = None
+) -> Iterator[RecordedCluster]:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         listener = socket.create_server((HOST, 0))
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         server_port, gateway_port = find_free_port(), find_free_port()
-        addresses = [
-            f"--servers={HOST}:{listener.getsockname()[1]}",
-            f"--gateways={HOST}:{gateway_port}",
-        ]
-        subprocess.run(
-            [binary.resolve(), "init", directory, *addresses], check=True, capture_output=True
-        )
+        create_deployment(binary, directory, [listener.getsockname()[1], gateway_port], template)
         settings_path = directory / "gateway-1/gateway.json"
         # Without merges, each import stays a segment of its own.
         indexer = {"enabled": False, "min_segment_pairs": 0} | indexer_settings

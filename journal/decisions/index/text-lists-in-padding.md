@@ -96,7 +96,7 @@ A count in that segment, mean KB and CPU ms of both sides. The page of 100 IDs i
 | `the w/5 WORD`, five seeds | 1 | 48 to 56 | 53 to 56 |
 | `WORD (the w/5 of)` | 1; 16 | 54; 52 | 54; 50 |
 
-**Three words in 16 small segments are an open question.** The ranges overlap, but from sizes alone every new run is higher: 63 to 66, against 59 to 63.
+**Three words in 16 small segments were an open question,** which [later runs answered](one-size-for-each-text-list.md#phrases-of-three-words). The ranges overlap, but from sizes alone every new run is higher: 63 to 66, against 59 to 63.
 In one segment the figure fell. The same lists are read, in coarser blocks and with the same padding, so I guess that the estimator's sums of
 blocks suit the new format better, and that the old figure was too low. I did not show that. An estimator that sees each read's size would decide it.
 
