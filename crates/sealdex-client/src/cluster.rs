@@ -17,6 +17,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::memory::MemoryBudget;
 use crate::peers::Peers;
+use crate::update_cache::UpdateCache;
 use crate::{ClientConfig, Error, Result};
 
 /// Its methods abbreviate the commonest calls of its parts, and return the client's errors.
@@ -27,6 +28,7 @@ pub(crate) struct Cluster {
     pub log: Arc<Log>,
     pub servers: Arc<Servers>,
     pub peers: Arc<Peers>,
+    pub update_cache: Arc<UpdateCache>,
 }
 
 impl Cluster {
@@ -56,7 +58,8 @@ impl Cluster {
         let log = Log::start(context.clone(), head_file, stored_members);
         let servers = Servers::start(&context, log.clone());
         let peers = Peers::start(&config.tls, &keys, &context, &log).map_err(describe_error)?;
-        Ok((Arc::new(Self { keys, memory, context, log, servers, peers }), guard))
+        let update_cache = UpdateCache::start(&peers);
+        Ok((Arc::new(Self { keys, memory, context, log, servers, peers, update_cache }), guard))
     }
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -71,6 +71,7 @@ mod tests;
 mod time_zone;
 mod tombstones;
 mod update;
+mod update_cache;
 mod verify;
 
 pub use arrival::Arrival;

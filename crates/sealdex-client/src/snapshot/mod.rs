@@ -12,7 +12,6 @@ mod keyword_counts;
 mod local_shards;
 mod lookup;
 mod migration;
-mod own_updates;
 mod refusals;
 mod row_table;
 mod rows;
@@ -45,7 +44,6 @@ use local_shards::Locality;
 pub(crate) use lookup::{Resolution, find_ordinals, find_replaced_versions};
 use migration::MigrationTracker;
 pub(crate) use migration::{MigrationEpoch, MigrationState};
-use own_updates::OwnUpdates;
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use row_table::{Row, RowTable, RowTerm, RowVersion, hash_row_key, retain_latest_rows};
 pub(crate) use rows::{RowView, TailRows};
@@ -77,7 +75,6 @@ pub(crate) struct Snapshots {
     pub cluster: Arc<Cluster>,
     /// When a batch last succeeded. Failed searches do not count, because they may need a rebuild.
     last_search: parking_lot::Mutex<Option<Instant>>,
-    pub own_updates: OwnUpdates,
     pub table_store: Arc<TableStore>,
     pub routing: Routing,
     locality: parking_lot::Mutex<Locality>,
@@ -112,7 +109,6 @@ impl Snapshots {
             table_store: Arc::new(TableStore::new(table_directory, max_table_bytes)),
             cluster,
             last_search: parking_lot::Mutex::default(),
-            own_updates: OwnUpdates::default(),
             routing: Routing::default(),
             locality: parking_lot::Mutex::default(),
             locality_generation: AtomicU64::new(0),
@@ -137,7 +133,7 @@ impl Snapshots {
                 if let Err(error) = follower.follow_log().await {
                     tracing::debug!(%error, "failed to follow the log");
                 }
-                follower.own_updates.remove_expired();
+                follower.cluster.update_cache.remove_expired();
                 if follower.get_locality().indexes.release_expired() {
                     follower.trim_cache(&follower.loaded_catalog.lock().await.clone());
                 }
@@ -296,14 +292,9 @@ impl Snapshots {
         }
         let Some((index, entries)) = changes else { return Ok(()) };
         let catalog = catalog.apply_locality(&self.get_locality());
-        let mut updates = load_updates(
-            &self.cluster,
-            &entries,
-            |entry| self.own_updates.take_update(&entry.records),
-            &Default::default(),
-            Lane::Large,
-        )
-        .await?;
+        let mut updates =
+            load_updates(&self.cluster, &entries, |_| None, &Default::default(), Lane::Large)
+                .await?;
         let superseded = self.current.read().await.prepare_updates(&catalog, &mut updates);
         let superseded = superseded.resolve_ordinals(&self.cluster, &catalog).await?;
         let mut snapshot = self.current.write().await;

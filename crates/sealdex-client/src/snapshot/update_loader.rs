@@ -1,7 +1,7 @@
 //! Decrypts the updates of the tail, and reads those that are in objects.
 //!
-//! With many servers most texts are too large for the log, and a search waits for their reads. The
-//! concurrent updates of a gateway share an object, which is therefore read once.
+//! With many servers most texts are too large for the log, and a search waits for those that are not
+//! cached. The concurrent updates of a gateway share an object, which is therefore read once.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -37,7 +37,13 @@ pub(crate) async fn load_updates(
             updates.push((entry.index, update));
             continue;
         }
-        match cluster.servers.decrypt_envelope(Purpose::Update, &[], &entry.records)? {
+        let mut payload = cluster.servers.decrypt_envelope(Purpose::Update, &[], &entry.records)?;
+        if let Payload::Stored(extents) = &payload
+            && let Some(bytes) = cluster.update_cache.take_update(extents)
+        {
+            payload = Payload::Inline(bytes);
+        }
+        match payload {
             Payload::Stored(Extents(extents)) if extents.len() == 1 => {
                 in_one_object.push((extents[0].object, (entry.index, extents[0].range.clone())));
             }

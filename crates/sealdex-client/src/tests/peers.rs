@@ -107,3 +107,23 @@ async fn gateway_with_only_the_previous_master_key_is_refused() {
     let error = call_peer(&without_next_key, &callee, TestRequest::Describe).await.unwrap_err();
     assert!(error.to_string().contains("under the current key"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writer_and_gateway_search_a_large_update_without_reading_its_object() {
+    let (servers, gateways) = (InProcessCluster::start(1).await, Gateways::new());
+    let gateway = gateways.start_peer(create_config(&servers), "gateway").await;
+    let writer = create_passive_client(&servers);
+    writer.synchronize().await.unwrap();
+    let paused_snapshots = gateway.0.snapshots.advancing.lock().await;
+    let keywords = (0..5000).map(|index| format!("label-{index}")).collect();
+    writer.put_document(Document { keywords, ..create_document("large", "") }).await.unwrap();
+    wait_until(async || gateway.0.cluster.update_cache.count_bytes() > 0).await;
+    for file in servers.data_directory(0).join("files").read_dir().unwrap() {
+        std::fs::write(file.unwrap().path(), "").unwrap();
+    }
+    drop(paused_snapshots);
+    for client in [&writer, &gateway] {
+        assert_eq!(search_ids(client, "label-7").await, ["large"]);
+        assert_eq!(client.0.cluster.update_cache.count_bytes(), 0);
+    }
+}

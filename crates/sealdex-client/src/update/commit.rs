@@ -13,7 +13,7 @@ use sealdex_scheme::keys::{DocumentHash, Purpose};
 
 use super::uploader::{NewUpdate, StoredUpdate};
 use crate::attempt::{Guard, RequestDigest};
-use crate::cluster::{Payload, retry_operation, run_blocking};
+use crate::cluster::{retry_operation, run_blocking};
 use crate::holds::HoldTable;
 use crate::packs::{InlineContents, Uploaded, check_addresses, select_uploads};
 use crate::record::Record;
@@ -122,9 +122,7 @@ impl Client {
         let mut objects = BTreeSet::from_iter(extents.map(|extent| extent.object));
         objects.extend(uploads.iter().map(|upload| upload.object));
         let records = cluster.servers.encrypt_envelope(Purpose::Update, &[], &payload, objects);
-        if let Payload::Stored(_) = payload {
-            self.0.snapshots.own_updates.add_update(&records, logged_update);
-        }
+        drop(logged_update);
         // For an inline payload, a second rounding of its length would reveal more than the first.
         let record_bytes = pad_length(byte_count).max(records.ciphertext.len()) as u64;
         let update = Update { records, record_bytes, uploads, read_index };

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
-use sealdex_protocol::codec;
 use sealdex_protocol::command::{Task, Upload};
+use sealdex_protocol::{KeyFingerprint, codec};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -17,6 +17,7 @@ use crate::error::check_limit;
 use crate::packs::{InlineContents, PackWriter, Uploaded};
 use crate::record::Record;
 use crate::snapshot::LoggedUpdate;
+use crate::update_cache::EncodedUpdates;
 use crate::{Error, Result};
 
 const MAX_QUEUED_UPLOADS: usize = 2048;
@@ -201,7 +202,7 @@ async fn store_updates(
     // A pack must have no record, because it outlives the keys in those.
     let mut pack_writer = PackWriter::new(cluster, session.id);
     let mut record_writer = ObjectWriter::new(&cluster.servers, session.id);
-    let mut results = Vec::new();
+    let (mut results, mut in_objects) = (Vec::new(), EncodedUpdates::default());
     for NewUpdate { mut update, contents, max_inline_bytes, max_bytes } in updates {
         let has_contents = contents.is_some();
         if let Some(contents) = contents {
@@ -209,16 +210,19 @@ async fn store_updates(
             let records = update.operations.iter_mut().flat_map(|operation| &mut operation.record);
             contents.set_locations(records, pack_writer.append_frames(&frames).await?);
         }
-        let bytes = codec::encode(&update);
+        let bytes = Bytes::from(codec::encode(&update));
         let byte_count = bytes.len();
         if let Err(error) = check_limit("the IDs and keywords of the batch", byte_count, max_bytes)
         {
             results.push(Err(error));
             continue;
         }
-        let payload = match byte_count <= max_inline_bytes {
-            true => Payload::Inline(bytes.into()),
-            false => Payload::Stored(record_writer.append_bytes(&bytes).await?),
+        let payload = if byte_count <= max_inline_bytes {
+            Payload::Inline(bytes)
+        } else {
+            let extents = record_writer.append_bytes(&bytes).await?;
+            in_objects.0.push((extents.clone(), bytes));
+            Payload::Stored(extents)
         };
         let uploads = Vec::new();
         results.push(Ok((
@@ -226,8 +230,12 @@ async fn store_updates(
             has_contents,
         )));
     }
+    cluster.spawn_task(
+        in_objects.clone().send_to_gateways(cluster.peers.clone(), list_other_gateways(cluster)),
+    );
     let (packs, uploads) =
         tokio::try_join!(pack_writer.finish_uploads(), record_writer.finish_uploads().err_into())?;
+    cluster.update_cache.add_updates(in_objects);
     let add_uploads = |(mut stored, has_contents): (StoredUpdate, bool)| {
         // The packs in the command of a label change would show that its content is recent.
         let packs = if has_contents { packs.clone() } else { Vec::new() };
@@ -238,4 +246,11 @@ async fn store_updates(
         stored
     };
     Ok(results.into_iter().map(|result| result.map(add_uploads)).collect())
+}
+
+fn list_other_gateways(cluster: &Cluster) -> Vec<KeyFingerprint> {
+    let membership = cluster.get_membership();
+    let keys =
+        membership.gateways.iter().filter(|member| member.is_witness()).map(|member| member.key);
+    keys.filter(|&key| key != cluster.context.fingerprint).collect()
 }
