@@ -17,6 +17,7 @@ from typing import Any
 
 WARMUP_SECONDS = 2
 TRACE_SECONDS = 4
+SAMPLE_SECONDS = 10
 TRACED_CALLS = "openat,write,pwrite64,pread64,preadv2,fsync,fdatasync,unlink"
 SMALL_FRAGMENT_BYTES = 64 << 10
 # The first pattern that a path matches names its cause.
@@ -44,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--update-rate", type=int, default=500, help="updates a second")
     add_option("--delay", type=int, default=30, help="seconds of load until files are deleted")
     add_option("--duration", type=int, default=20, help="measured seconds after --delay")
+    add_option("--idle-duration", type=int, default=0, help="seconds of searches alone, first")
     add_option("--directory", type=Path, help="parent of the cluster's temporary directory")
     add_option("--trace", action="store_true", help="count file operations afterwards")
     return parser.parse_args()
@@ -87,18 +89,56 @@ def trace_server(process_id: int, directory: Path) -> Counter[tuple[str, str]]:
     return counts
 
 
+def sample_backlog(binary: str, seconds: int) -> list[str]:
+    """Wait for `seconds`, and return the unsealed updates, segments and due merges meanwhile."""
+    samples, deadline = [], time.monotonic() + seconds
+    while deadline - time.monotonic() > SAMPLE_SECONDS + 1:
+        time.sleep(SAMPLE_SECONDS)
+        status = json.loads(
+            subprocess.run([binary, "status", "--json"], capture_output=True).stdout
+        )
+        samples.append("{tail_operations}/{segment_count}/{pending_merges}".format(**status))
+    time.sleep(max(0, deadline - time.monotonic()))
+    return samples
+
+
+def print_latencies(report_path: Path) -> None:
+    """Print the latencies, errors and wrong answers in a report of `bench run`."""
+    report = json.loads(report_path.read_text())
+    measurements = report["steps"][0]["measurements"]
+    for kind, times in measurements["latencies"].items():
+        if kind in ("search", "update"):
+            print(f"{kind} p50 / p99: {times['p50_ms']:.1f} / {times['p99_ms']:.1f} ms", end=", ")
+    errors = sum(group["count"] for group in measurements["errors"].values())
+    print(errors, "errors, {wrong_answers} of {checked_answers} wrong".format(**report["check"]))
+
+
+def print_task_times(manifest: dict[str, Any]) -> None:
+    """Print how long the seals and merges in the gateways' logs took."""
+    logs = "".join(Path(gateway["log_file"]).read_text() for gateway in manifest["gateways"])
+    tasks = re.findall(r'finished.*task="(seal|merge)".*elapsed=([\d.]+)(m?)s', logs)
+    for name in ("seal", "merge"):
+        times = [float(value) / 1000 ** len(unit) for task, value, unit in tasks if task == name]
+        print(f"{len(times)} {name}s: {sum(times):.1f} s, longest {max(times, default=0):.1f}")
+
+
 def measure_cluster(arguments: argparse.Namespace, directory: Path) -> None:
     """Load the running cluster in `directory`, and print the figures."""
     manifest = json.loads((directory / "cluster.json").read_text())
-    environment = {**os.environ, "SEALDEX_CLUSTER_DIR": str(directory)}
-    bench = [arguments.binary, "bench"]
+    os.environ["SEALDEX_CLUSTER_DIR"] = str(directory)
+    bench, report_path = [arguments.binary, "bench"], directory / "run.json"
     load = f"load --archive --documents {arguments.documents} --wait-for-merges"
-    subprocess.run([*bench, *load.split()], env=environment, check=True, capture_output=True)
+    subprocess.run([*bench, *load.split()], check=True, capture_output=True)
+    bench += f"run --mix archive --rate {arguments.rate} --connections 2048".split()
+    bench += [f"--report={report_path}"]
+    if arguments.idle_duration:
+        options = ["--update-rate=0", f"--duration={arguments.idle_duration}"]
+        subprocess.run([*bench, *options], check=True, capture_output=True)
+        print_latencies(report_path)
     duration = arguments.delay + arguments.duration + (TRACE_SECONDS + 1) * arguments.trace
-    run = f"run --mix archive --rate {arguments.rate} --update-rate {arguments.update_rate}"
-    run += f" --duration {duration} --connections 2048 --report {directory / 'run.json'}"
-    with subprocess.Popen([*bench, *run.split()], env=environment, stdout=subprocess.DEVNULL):
-        time.sleep(WARMUP_SECONDS + arguments.delay)
+    options = [f"--update-rate={arguments.update_rate}", f"--duration={duration}"]
+    with subprocess.Popen([*bench, *options], stdout=subprocess.DEVNULL):
+        samples = sample_backlog(arguments.binary, WARMUP_SECONDS + arguments.delay)
         start = read_counters(manifest, directory)
         time.sleep(arguments.duration)
         end = read_counters(manifest, directory)
@@ -109,22 +149,9 @@ def measure_cluster(arguments: argparse.Namespace, directory: Path) -> None:
     update_count = arguments.update_rate * arguments.duration
     costs = [f"{name} {(end[name] - start[name]) / update_count:.1f}" for name in end]
     print("for each update:", ", ".join(costs))
-    report = json.loads((directory / "run.json").read_text())
-    measurements = report["steps"][0]["measurements"]
-    for kind, times in measurements["latencies"].items():
-        if kind in ("search", "update"):
-            print(f"{kind} p50 / p99: {times['p50_ms']:.1f} / {times['p99_ms']:.1f} ms")
-    error_count = sum(group["count"] for group in measurements["errors"].values())
-    print(
-        error_count, "errors, {wrong_answers} of {checked_answers} wrong".format(**report["check"])
-    )
-    logs = "".join(Path(gateway["log_file"]).read_text() for gateway in manifest["gateways"])
-    tasks = re.findall(r'finished.*task="(seal|merge)".*elapsed=([\d.]+)(m?)s', logs)
-    for name in ("seal", "merge"):
-        seconds = [float(value) / 1000 ** len(unit) for task, value, unit in tasks if task == name]
-        print(
-            f"{len(seconds)} {name}s: {sum(seconds):.1f} s, longest {max(seconds, default=0):.1f}"
-        )
+    print("tail/segments/due merges:", *samples)
+    print_latencies(report_path)
+    print_task_times(manifest)
 
 
 def main() -> None:
