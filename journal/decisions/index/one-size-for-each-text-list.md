@@ -54,3 +54,5 @@ lookup, or coarser blocks, suit the estimator; leaving out each of its features 
 
 Keyword recovery (`measure_recovery.py --passage-words 500 --resident-keywords 768`, seeds 1 to 3) is 12.9%, 14.6% and 17.8%, where guessing gets 7.6% to 8.7%.
 It is unchanged, as expected of a change to text lists, and **misses** the goal of 10%. Servers saw 48% to 56% of those searches.
+
+With seeds 1 to 3, prefixes give 56% to 59% of the searches. That is format 8's 57% again, and above the 52% to 56% without resident words. Proximities give 71% to 78%, as before.
