@@ -148,3 +148,4 @@ end with their process, which that test restarts. That cause is inferred from th
 | `an_uncommitted_upload_survives_a_restart_until_its_session_closes` | Looks for the bytes of a small and of a large fragment, because a small one in the [page file](../decisions/storage/page-file.md) has no name | None |
 | `find_stored_keys` of the collection tests | Also decrypts the objects in the page file | None |
 | `contents_are_stored_once_while_they_are_received_and_not_for_a_finished_job` | Gets a small [upload window](../bugs/fixed/updates/disk-replacements-fail-import.md) from a memory budget instead of a constant for tests, and waits for the upload, which runs in the background | None |
+| `part_of_a_background_job_has_one_worker_at_a_time` | Uses the [workers](../decisions/storage/backup-jobs.md) that replace `begin_background_job`. The first session expires instead of closing, and its late commit must fail | None |

@@ -157,6 +157,15 @@ def test_conditions_labels_holds_and_changes_by_query(client: Client, tmp_path: 
         client.cancel_job(0)
 
 
+def test_background_jobs(client: Client) -> None:
+    job = client.wait_for_job(client.start_verification().id)
+    assert job.result is not None
+    assert job.result["problems"] == []
+    for start_job in (client.start_backup, client.start_restore):
+        with pytest.raises(SealdexError, match='lacks "nas"'):
+            start_job("nas", "sunday")
+
+
 def test_audit_log(client: Client) -> None:
     client.set_audit_retention(None)
     records = list(client.read_audit_log(since="2020-01-01"))

@@ -62,6 +62,7 @@ mod record;
 mod reindex;
 mod restore;
 mod restriction;
+mod scan;
 mod search;
 mod settings;
 mod snapshot;
@@ -93,7 +94,9 @@ pub use file_entry::EntryAttribute;
 pub use gateway_list::GatewaySummary;
 pub use holds::{Format1Hold, Format3Hold, Hold, HoldExemption, RESTORED_SUFFIX, RestoredHolds};
 pub use indexer::{BatchImporter, EncodedDocuments, Importer, KeptLabels, StalledTask};
-pub use jobs::{Job, JobKind, JobStatus, JobSummary, Progress, SingleSteps};
+pub use jobs::{
+    BackgroundJob, Job, JobKind, JobStatus, JobSummary, JobTask, JobWorker, Progress, SingleSteps,
+};
 pub use key_rotation::KeyStatus;
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};
 pub use ownership::GatewayIndexStatus;
@@ -103,6 +106,7 @@ pub use record::build_source_query;
 pub use record::relation::MAX_CONTAINER_ID_BYTES;
 pub use reindex::Reindexing;
 pub use restriction::{KeywordSet, Restriction, SharedSets, WallLabels};
+pub use scan::{Scan, ScanPart, ScannedRecords};
 pub use sealdex_replica::{AcceptedLoss, Error as ReplicaError, Recovery, WaitingServer};
 pub use sealdex_scheme::keys::MasterKey;
 pub use search::{

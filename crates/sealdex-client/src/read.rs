@@ -3,24 +3,19 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use sealdex_protocol::command::{Rejection, Task};
+use sealdex_protocol::command::Rejection;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use sealdex_text::term::is_internal;
 use sealdex_text::{DocumentDate, ExtractedText, FileFields};
 use sealdex_transport::Lane;
 
-use crate::cluster::{
-    Cluster, Layouts, SessionGuard, retry_operation, run_blocking, run_concurrently,
-};
+use crate::cluster::{Cluster, Layouts, SessionGuard, run_concurrently};
 use crate::document::validate_id;
-use crate::drives::EntrySource;
 use crate::record::relation::IS_DELETED;
 use crate::record::{MAX_RECORD_EXPANSION, Record};
 use crate::snapshot::CatalogView;
-use crate::{BodyKind, Client, Restriction, Result, SettingsSnapshot, StoredAnalysis};
+use crate::{BodyKind, Client, Restriction, Result, StoredAnalysis};
 
 /// One version of a stored document, without its content.
 #[derive(Clone)]
@@ -61,6 +56,11 @@ impl StoredDocument {
     /// Returns a hash that changes whenever the document does. Incremental backups compare it.
     pub fn compute_version_hash(&self) -> [u8; 16] {
         self.record.compute_version_hash()
+    }
+
+    /// Like [`Self::compute_version_hash`], but no change of labels changes it.
+    pub fn compute_body_hash(&self) -> [u8; 16] {
+        self.record.compute_body_hash()
     }
 
     /// Whether this version matches `query`.
@@ -174,73 +174,6 @@ impl Client {
         let read_documents =
             || async { self.read_records(&hashes).await?.into_iter().map(decode_record).collect() };
         self.0.snapshots.retry_read(read_documents).await
-    }
-
-    /// Streams every document of one snapshot. The servers keep its contents until the stream and
-    /// its documents are dropped.
-    pub fn scan_documents(&self) -> BoxStream<'static, Result<StoredDocument>> {
-        let client = self.clone();
-        async move { Ok(client.open_scan().await?.2) }.try_flatten_stream().boxed()
-    }
-
-    /// Like [`Client::scan_documents`], and also returns the settings and the file entries of the same snapshot.
-    pub async fn open_scan(
-        &self,
-    ) -> Result<(SettingsSnapshot, EntrySource, BoxStream<'static, Result<StoredDocument>>)> {
-        let client = self.clone();
-        let open_scan = async move {
-            let cluster = client.0.cluster.clone();
-            let session = Arc::new(cluster.open_session(Task::Scan).await?);
-            let (settings, snapshot) = retry_operation(|| async {
-                cluster.run_barrier().await?;
-                // The session does not keep the objects of runs that were replaced before it.
-                client.0.snapshots.require_latest_catalog();
-                loop {
-                    let settings = SettingsSnapshot::capture(&cluster);
-                    let snapshot = client.0.snapshots.lock_snapshot().await?;
-                    if settings.is_current() {
-                        return Ok((settings, snapshot));
-                    }
-                }
-            })
-            .await?;
-            let versions = snapshot.tail.versions.0.values();
-            let tail: Vec<_> = versions.filter_map(|(_, record)| record.clone().map(Ok)).collect();
-            let runs: Vec<_> =
-                snapshot.catalog.runs.iter().cloned().zip(snapshot.hidden.to_vec()).collect();
-            let entries = EntrySource::capture(&cluster, &snapshot);
-            drop(snapshot);
-            cluster.log.fix_scan(&session).await?;
-            let sealed = stream::iter(runs).then(move |(run, hidden)| {
-                let cluster = cluster.clone();
-                async move {
-                    let records = retry_operation(|| run.read_records(&cluster)).await?;
-                    let live =
-                        (0..).zip(records).filter(move |(ordinal, _)| !hidden.contains(*ordinal));
-                    let mut live = Vec::from_iter(live.map(|(_, (hashed, _))| hashed.record));
-                    // Reading contents by ordinal would show the servers the order of their hashes.
-                    let sort_by_content = move || {
-                        live.sort_by_cached_key(|record| {
-                            let extents = record.get_content_extents();
-                            let extent = extents.0.first().map(|at| (at.object, at.range.start));
-                            (record.iter_addresses().next().map(|range| range.start), extent)
-                        });
-                        stream::iter(live).map(Ok)
-                    };
-                    run_blocking(usize::MAX, sort_by_content).await
-                }
-            });
-            let documents = stream::iter(tail).chain(sealed.try_flatten()).map_ok(move |record| {
-                StoredDocument::decode_pinned(&client.0.cluster, record, session.clone())
-            });
-            Ok((settings, entries, documents.boxed()))
-        };
-        self.0.cluster.run_in_foreground(open_scan).await
-    }
-
-    /// Returns about how much memory [`Client::scan_documents`] needs, without the contents.
-    pub fn estimate_scan_memory(&self) -> usize {
-        self.0.indexer.estimate_scan_memory()
     }
 
     /// Returns those of `ids` that no document has. Servers see none of the lookups.

@@ -24,6 +24,7 @@ pub struct Setting {
 }
 
 /// All settings at one index of the log.
+#[derive(Clone)]
 pub struct SettingsSnapshot {
     cluster: Arc<Cluster>,
     pub(crate) stored: BTreeMap<String, StoredSetting>,

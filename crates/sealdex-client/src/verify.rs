@@ -1,6 +1,7 @@
 //! Checks every stored object and segment.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -12,7 +13,7 @@ use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::Lane;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::run_blocking;
@@ -23,7 +24,7 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The result of [`Client::verify`].
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct VerifyReport {
     /// Fragments and segment replicas whose checksums the servers checked.
     pub file_count: u64,
@@ -39,12 +40,27 @@ impl Client {
     /// Makes every server check its files and start repairs, and authenticates every fragment.
     /// It pins no object, so a disk that hangs cannot delay the purge on other servers.
     pub async fn verify(&self) -> Result<VerifyReport> {
+        let mut report = self.verify_part(0, 1).await?;
+        self.finish_verification(&mut report).await?;
+        Ok(report)
+    }
+
+    /// Like [`Self::verify`], for one of `part_count` equal ranges of the files' IDs. Call
+    /// [`Self::finish_verification`] with the sum of all parts.
+    pub async fn verify_part(&self, part_index: u32, part_count: u32) -> Result<VerifyReport> {
+        let width = u128::MAX / u128::from(part_count);
+        let first = width * u128::from(part_index);
+        let last = if part_index + 1 == part_count { u128::MAX } else { first + width - 1 };
+        let ids = first.to_be_bytes()..=last.to_be_bytes();
         let cluster = &self.0.cluster;
         cluster.run_barrier().await?;
         let state = cluster.read_state(Clone::clone);
         let mut report = VerifyReport::default();
 
-        let request = Request::Storage(StorageRequest::Verify);
+        let request = Request::Storage(match part_count {
+            1 => StorageRequest::Verify,
+            _ => StorageRequest::VerifyRange(ids.clone()),
+        });
         let members = &state.membership.members;
         let calls = members.iter().map(|member| {
             cluster.context.connections.call(&member.address, Lane::Bulk, &request, SERVER_TIMEOUT)
@@ -68,20 +84,21 @@ impl Client {
                 .problems
                 .extend(problems.iter().map(|problem| format!("server {number}: {problem}")));
         }
-        for run in state.catalog.iter_segment_runs() {
+        for run in state.catalog.iter_segment_runs().filter(|run| ids.contains(&run.segment.id.0)) {
             if run.segment.replicas.iter().all(|&id| state.membership.get_member(id).is_none()) {
                 report.problems.push(format!("segment {} has no replica", run.segment.id));
             }
         }
 
-        report.problems.extend(self.replace_forged_replicas().await?);
+        report.problems.extend(self.replace_forged_replicas(&ids).await?);
 
         let get_checks = |member: &Member| cluster.context.get_failed_checks(member.id.number);
         let earlier_counts = Vec::from_iter(
             members.iter().map(|member| get_checks(member).map(|checks| checks.count)),
         );
         let objects = cluster.read_state(|state| state.objects.clone());
-        let objects = Vec::from_iter(objects.iter_ids(..));
+        let objects =
+            Vec::from_iter(objects.iter_ids(ObjectId(*ids.start())..=ObjectId(*ids.end())));
         let mut checks = futures::stream::iter(objects)
             .map(|object| async move { (object, self.verify_listed_object(object).await) })
             .buffer_unordered(8);
@@ -105,10 +122,15 @@ impl Client {
             };
             report.problems.push(format!("server {number}: {problem}"));
         }
+        Ok(report)
+    }
+
+    /// Unless `report` has a problem, adds the repairs that do not finish soon.
+    pub async fn finish_verification(&self, report: &mut VerifyReport) -> Result<()> {
         if report.problems.is_empty() {
             report.problems.extend(self.wait_for_repairs().await?);
         }
-        Ok(report)
+        Ok(())
     }
 
     /// Returns the holders of wrong fragments, and none if a merge has removed `object` meanwhile.
@@ -154,7 +176,7 @@ impl Client {
     }
 
     /// Finds the replicas that pass their servers' checks although no gateway wrote them, and starts their repair.
-    async fn replace_forged_replicas(&self) -> Result<Vec<String>> {
+    async fn replace_forged_replicas(&self, ids: &RangeInclusive<[u8; 16]>) -> Result<Vec<String>> {
         let cluster = &self.0.cluster;
         let catalog = self.0.indexer.load_latest_catalog().await?;
         let membership = cluster.get_membership();
@@ -162,7 +184,10 @@ impl Client {
             let mut problems = Vec::new();
             for run in &catalog.runs {
                 let segment = &run.run.segment;
-                if run.is_outdated() || !segment.replicas.contains(&member.id) {
+                if run.is_outdated()
+                    || !ids.contains(&segment.id.0)
+                    || !segment.replicas.contains(&member.id)
+                {
                     continue;
                 }
                 let prefix = format!("server {}: segment {}", member.id.number, segment.id);

@@ -1,5 +1,6 @@
 //! The configuration of a gateway, and the reasons why one fails to start.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -9,6 +10,7 @@ use sealdex_client::ClientConfig;
 use sealdex_extract::ExtractOptions;
 use serde::{Deserialize, Serialize};
 
+use crate::backup::stores::BackupStoreConfig;
 use crate::key_files::KeyFiles;
 use crate::limits::MIN_API_KEY_BYTES;
 
@@ -36,6 +38,8 @@ pub struct GatewayConfig {
     pub https: Option<HttpsConfig>,
     /// How text is extracted from uploaded files.
     pub extract_options: ExtractOptions,
+    /// Where backup jobs may write and restore jobs may read, by name.
+    pub backup_stores: BTreeMap<String, BackupStoreConfig>,
 }
 
 /// The TLS identity of the HTTP API.
@@ -62,6 +66,9 @@ pub enum GatewayError {
     /// `admin_api_key` is short enough to guess.
     #[error("admin_api_key must have at least {MIN_API_KEY_BYTES} bytes")]
     AdminApiKeyTooShort,
+    /// An entry of `backup_stores` is incomplete.
+    #[error("the backup store {0:?} is invalid: {1}")]
+    InvalidBackupStore(String, String),
     /// `data_directory` is not writable.
     #[error("cannot create the directory {0}: {1}")]
     DataDirectory(PathBuf, io::Error),

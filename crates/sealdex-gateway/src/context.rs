@@ -16,6 +16,7 @@ use serde::Serialize;
 use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
 use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
 use crate::audit::{AuditLog, AuditRecord, PendingWrite, register_peer_handlers};
+use crate::backup::stores::BackupStores;
 use crate::config::{GatewayConfig, GatewayError};
 use crate::containers::locks::ContainerLocks;
 use crate::data_directory::{create_subdirectory, recreate_directory};
@@ -41,12 +42,15 @@ pub(crate) struct GatewayState {
     pub key_files: KeyFiles,
     /// Identifies this cluster in its backups.
     pub backup_origin: sealdex_client::Tombstone,
+    pub backup_stores: BackupStores,
     spool_directory: PathBuf,
     pub extract_options: ExtractOptions,
 }
 
 impl GatewayState {
     pub async fn new(client: Client, config: &GatewayConfig) -> Result<Self, GatewayError> {
+        let backup_stores = BackupStores::new(&config.backup_stores)
+            .map_err(|(name, cause)| GatewayError::InvalidBackupStore(name, cause))?;
         // Removes the plaintext of uploads that a crash interrupted.
         let _ = std::fs::remove_dir_all(config.data_directory.join("upload-spool"));
         let spool_directory = create_subdirectory(config, "upload-spool")?;
@@ -64,6 +68,7 @@ impl GatewayState {
             metrics: Metrics::new(),
             key_files: config.key_files.clone(),
             backup_origin: sealdex_client::Tombstone::new("origin", &config.client.cluster_id),
+            backup_stores,
             spool_directory,
             extract_options,
         })

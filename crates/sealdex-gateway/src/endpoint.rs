@@ -37,6 +37,6 @@ impl Endpoint {
         matches!(
             self.path,
             "/v1/import" | "/v1/restore" | "/v1/update-by-query" | "/v1/delete-by-query"
-        )
+        ) || self.path.ends_with("-jobs")
     }
 }

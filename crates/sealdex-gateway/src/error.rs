@@ -78,6 +78,11 @@ impl ApiError {
         self
     }
 
+    /// For an error that another gateway, or a later attempt, may not get.
+    pub fn into_unavailable(self) -> Self {
+        Self { code: ErrorCode::Unavailable, ..self }
+    }
+
     /// With `may_have_applied`, replaces a code that promises that nothing was applied.
     pub fn qualify(mut self, may_have_applied: bool) -> Self {
         if may_have_applied

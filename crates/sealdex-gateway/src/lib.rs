@@ -25,6 +25,7 @@ mod export;
 mod extraction;
 mod head_exchange;
 mod import;
+mod jobs;
 mod key_files;
 pub mod limits;
 mod metadata;
@@ -44,6 +45,7 @@ mod startup_listener;
 mod upload;
 
 pub use access::generate_api_key;
+pub use backup::stores::{BackupStoreConfig, Credential, S3Config};
 pub use config::{GatewayConfig, GatewayError, HttpsConfig};
 pub use key_files::KeyFiles;
 pub use server::{Gateway, run_gateway};

@@ -159,3 +159,12 @@ pub const MAX_DIRECTORY_RANGE_TERMS: usize = 500_000;
 pub const MAX_AUDIT_BUFFER_BYTES: usize = 64 << 20;
 /// Bytes in a message with the head of another gateway.
 pub(crate) const MAX_HEAD_MESSAGE_BYTES: usize = 1024;
+
+/// The name of a backup in a store is one segment of a path.
+pub(crate) const MAX_BACKUP_NAME_BYTES: usize = 128;
+
+/// Returns the size of a job's part for `total_bytes`: enough parts for all gateways, each of which
+/// takes about a minute at most to repeat.
+pub(crate) fn choose_part_bytes(total_bytes: u64) -> u64 {
+    (total_bytes / 64).clamp(4 << 20, 8 << 30)
+}

@@ -3,6 +3,7 @@
 mod surrogates;
 
 use std::borrow::Cow;
+use std::error::Error as _;
 
 use axum::RequestExt;
 use axum::body::{Body, HttpBody};
@@ -117,7 +118,12 @@ pub(crate) async fn read_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiErro
         Ok(Some(Ok(frame))) => Ok(frame.into_data().ok()),
         Ok(None) => Ok(None),
         Ok(Some(Err(error))) => {
-            Err(ApiError::invalid_input(format!("the request body is incomplete: {error}")))
+            // The body of a stored backup has the errors of its store.
+            let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+            Err(match causes.find_map(|cause| cause.downcast_ref::<ApiError>()) {
+                Some(cause) => ApiError::new(cause.code, cause),
+                None => ApiError::invalid_input(format!("the request body is incomplete: {error}")),
+            })
         }
         Err(_) => Err(ApiError::new(
             ErrorCode::RequestTimeout,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use sealdex_client::{Arrival, Client, GatewayOptions, StartingGateway};
-use sealdex_transport::runtimes::get_large_runtime;
+use sealdex_transport::runtimes::{get_bulk_runtime, get_large_runtime};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -24,6 +24,7 @@ use crate::data_directory::create_subdirectory;
 use crate::extraction::redating::run_redating;
 use crate::extraction::reindexer::run_reindexer;
 use crate::head_exchange::HttpHeadTransport;
+use crate::jobs::run_jobs;
 use crate::limits::{INDEX_LOAD_TIMEOUT, MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::public_url::build_public_url;
 use crate::router::Dispatcher;
@@ -112,6 +113,8 @@ impl Gateway {
         let GatewayState { client, audit_log, .. } = &*self.state;
         let audit_upkeep = get_large_runtime().spawn(run_upkeep(client.clone(), audit_log.clone()));
         let audit_upkeep = AbortOnDropHandle::new(audit_upkeep);
+        let jobs = shutdown.clone().run_until_cancelled_owned(run_jobs(self.state.clone()));
+        let _jobs = AbortOnDropHandle::new(get_bulk_runtime().spawn(jobs));
         let budget_bytes = self.state.client.get_memory_budget().get_total_bytes();
         let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, budget_bytes, shutdown.clone());
         tokio::select! {

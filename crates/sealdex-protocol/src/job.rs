@@ -58,6 +58,8 @@ pub struct Job {
     pub sessions: BTreeSet<SessionId>,
     /// The parts that have had a step. An ended job has none.
     pub parts: BTreeMap<u32, JobPart>,
+    /// The scan whose session stays open until the job's end, without renewals.
+    pub scan: Option<SessionId>,
     /// `None` while it is open.
     pub outcome: Option<JobOutcome>,
     /// What the retry of a finished request answers.
@@ -125,6 +127,8 @@ pub enum JobCommand {
     RecordWrites { writes: SealedWrites, uploads: Vec<Upload> },
     /// Replaces the first envelope of each pair with the second, if the table still has all of them.
     Reencrypt { envelopes: Vec<(Envelope, Envelope)>, uploads: Vec<Upload> },
+    /// Sets [`Job::scan`], once.
+    KeepScan { job: JobId, scan: SessionId },
 }
 
 impl JobCommand {
@@ -135,7 +139,11 @@ impl JobCommand {
             Self::Finish { result, .. } => vec![result],
             Self::RecordWrites { writes, .. } => vec![&writes.writes],
             Self::Reencrypt { envelopes, .. } => envelopes.iter().map(|(_, new)| new).collect(),
-            Self::Join { .. } | Self::Cancel(_) | Self::Expire { .. } | Self::Discard(_) => vec![],
+            Self::Join { .. }
+            | Self::Cancel(_)
+            | Self::Expire { .. }
+            | Self::Discard(_)
+            | Self::KeepScan { .. } => vec![],
         }
     }
 }

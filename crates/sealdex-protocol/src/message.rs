@@ -90,6 +90,7 @@ impl Request {
                 StorageRequest::ListGarbage { .. }
                 | StorageRequest::DeleteFiles(_)
                 | StorageRequest::Verify
+                | StorageRequest::VerifyRange(_)
                 | StorageRequest::ScrubSegment { .. }
                 | StorageRequest::KeepReplicas(_)
                 | StorageRequest::WriteChunk { .. }

@@ -1,6 +1,6 @@
 //! Storage requests and their responses.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,16 @@ pub enum StorageRequest {
     /// Makes the server hold a replica of these segments for the next minute, because the gateway
     /// does not reach their other holders.
     KeepReplicas(Vec<SegmentId>),
+    /// Like `Verify`, for the objects and segments whose IDs are in this range. The first range includes the log's files.
+    VerifyRange(RangeInclusive<[u8; 16]>),
+}
+
+impl StorageRequest {
+    /// Whether the server also checks the files of its log.
+    pub fn verifies_log(&self) -> bool {
+        matches!(self, Self::Verify)
+            || matches!(self, Self::VerifyRange(ids) if ids.contains(&[0; 16]))
+    }
 }
 
 /// The successful response to a [`StorageRequest`].

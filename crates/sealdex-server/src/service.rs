@@ -121,9 +121,9 @@ impl Service {
     }
 
     /// Adds the log's files to the storage's report.
-    async fn verify_files(&self) -> Result<StorageResponse, ServerError> {
+    async fn verify_files(&self, request: StorageRequest) -> Result<StorageResponse, ServerError> {
         let log_result = self.log.scrub_files(CheckDepth::Checksums).await;
-        let mut response = self.get_storage()?.handle(StorageRequest::Verify).await?;
+        let mut response = self.get_storage()?.handle(request).await?;
         if let StorageResponse::Verified { problems, .. } = &mut response {
             problems.extend(log_result.err().map(|damage| damage.to_string()));
         }
@@ -245,8 +245,8 @@ impl Handler for Service {
                 self.log.get_handle()?.purge_history(index).await?;
                 Response::Purged
             }
-            Request::Storage(StorageRequest::Verify) => {
-                Response::Storage(Box::pin(self.verify_files()).await?)
+            Request::Storage(request) if request.verifies_log() => {
+                Response::Storage(Box::pin(self.verify_files(request)).await?)
             }
             Request::Storage(request) => {
                 Response::Storage(self.get_storage()?.handle(request).await?)

@@ -38,6 +38,7 @@ pub async fn run_gateway(
         admin_api_key: read_api_key(bundle)?,
         admin_api_key_time: key_edit.as_ref().map_or(write_time, |edit| edit.time),
         is_admin_api_key_edited: key_edit.is_some(),
+        backup_stores: settings.backup_stores,
         https: read_https_config(bundle)?,
         extract_options: ExtractOptions {
             worker_program: Some(std::env::current_exe()?),

@@ -4,6 +4,7 @@ import dataclasses
 import os
 import struct
 import tempfile
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import IO, Any, Literal, TypeVar
@@ -28,6 +29,7 @@ from sealdex._types import (
 
 Reply = TypeVar("Reply", Document, FacetValue, Hit, Hold, Job, SearchResult, Upload)
 
+JOB_POLL_SECONDS = 0.5
 # The ZIP64 locator, which only a large archive has, and the end record without a comment.
 ZIP_END = struct.Struct("<4s4xQ4x4s8xII2x")
 ZIP_END_RECORD_BYTES = 22
@@ -205,6 +207,36 @@ class Client:
         """Return the open jobs and then the recently ended ones, latest first."""
         reply = self._transport.send_request("GET", "/v1/jobs")
         return [decode_reply(Job, job) for job in reply["jobs"]]
+
+    def get_job(self, job_id: int) -> Job:
+        """Return a job, with its progress or its result."""
+        return decode_reply(Job, self._transport.send_request("GET", f"/v1/jobs/{job_id:d}"))
+
+    def wait_for_job(self, job_id: int) -> Job:
+        """Return a job once it is finished. Raise the code "job_ended" if it ends otherwise."""
+        while (job := self.get_job(job_id)).status in ("running", "interrupted"):
+            time.sleep(JOB_POLL_SECONDS)
+        if job.status != "finished":
+            cause = f": {job.error}" if job.error else ""
+            raise SealdexError("job_ended", f"job {job_id} has the status {job.status}{cause}")
+        return job
+
+    def start_backup(self, store: str, name: str, *, since: str | None = None) -> Job:
+        """Start a backup into one of the gateways' stores, without what the backup `since` has."""
+        return self._start_job("backup", {"store": store, "name": name, "since": since})
+
+    def start_restore(self, store: str, name: str, *, trust_labels: bool = False) -> Job:
+        """Start the restore of a backup in one of the gateways' stores."""
+        body = {"store": store, "name": name, "trust_labels": trust_labels}
+        return self._start_job("restore", body)
+
+    def start_verification(self) -> Job:
+        """Start a check of every stored file. The job's result has a list of "problems"."""
+        return self._start_job("verify", {})
+
+    def _start_job(self, kind: str, body: dict[str, Any]) -> Job:
+        reply = self._transport.send_request("POST", f"/v1/{kind}-jobs", json=body)
+        return decode_reply(Job, reply)
 
     def cancel_job(self, job_id: int) -> Job:
         """Stop a job for good. What it has applied stays, and a finished one stays finished."""

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal
 
 
 class SealdexError(Exception):
@@ -98,10 +98,11 @@ class Text(str):
 
 @dataclass(frozen=True)
 class Job:
-    """An import, a restore or a change by query.
+    """An import, a backup, a restore, a verification or a change by query.
 
     `status` is "running", "interrupted", "finished", "canceled", "expired" or "failed".
-    `document_count` is None once it has ended without finishing.
+    `document_count` is None once it has ended without finishing. The later fields belong to the
+    jobs that the gateways run by themselves. `error` of a running job says why a part is repeated.
     """
 
     id: int
@@ -110,6 +111,10 @@ class Job:
     created_by: str
     created_at: str
     document_count: int | None = None
+    part_count: int | None = None
+    finished_part_count: int | None = None
+    error: str | None = None
+    result: dict[str, Any] | None = None
 
 
 @dataclass(frozen=True)

@@ -78,6 +78,7 @@ impl Client {
     /// Whether an import or a restore is in progress, as of the last read barrier.
     pub fn is_importing(&self) -> bool {
         self.0.cluster.read_state(|state| state.has_task(&Task::Import))
+            || self.has_background_restore()
     }
 
     async fn list_unfinished_ids(&self, query: Query) -> Result<Vec<String>> {

@@ -25,7 +25,8 @@ const MAX_STORED_VERSIONS: usize = 50_000;
 /// The versions that each of some holds covered just before a restore placed them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HoldExemption {
-    pub(super) hold_ids: Vec<Tombstone>,
+    /// The holds.
+    pub hold_ids: Vec<Tombstone>,
     versions: BTreeSet<Tombstone>,
 }
 
@@ -70,9 +71,9 @@ impl Client {
         Ok(exemptions)
     }
 
-    /// Returns the stored exemptions from any of `holds`.
-    pub(super) fn load_exemptions(&self, holds: &[Hold]) -> Result<Vec<HoldExemption>> {
-        let hold_ids = BTreeSet::from_iter(holds.iter().map(Hold::get_tombstone));
+    /// Returns the stored exemptions from any of the holds with `hold_ids`.
+    pub fn load_hold_exemptions(&self, hold_ids: &[Tombstone]) -> Result<Vec<HoldExemption>> {
+        let hold_ids = BTreeSet::from_iter(hold_ids);
         let (_, mut exemptions) = self.read_exemptions()?;
         exemptions.retain_mut(|exemption| {
             exemption.hold_ids.retain(|id| hold_ids.contains(id));

@@ -62,7 +62,8 @@ impl Client {
                     continue;
                 }
             }
-            restored.exemptions.extend(self.load_exemptions(holds)?);
+            let hold_ids = Vec::from_iter(holds.iter().map(Hold::get_tombstone));
+            restored.exemptions.extend(self.load_hold_exemptions(&hold_ids)?);
             return Ok(restored);
         }
     }

@@ -162,6 +162,10 @@ impl Indexer {
         )
     }
 
+    pub fn get_job_expiry_seconds(&self) -> u64 {
+        self.config.job_expiry_seconds
+    }
+
     pub async fn load_latest_catalog(&self) -> Result<Arc<CatalogView>> {
         retry_operation(|| async {
             self.cluster.run_barrier().await?;

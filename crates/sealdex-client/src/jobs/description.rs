@@ -1,6 +1,7 @@
 //! The plaintexts that say what a job is, and how it has finished.
 
-use sealdex_protocol::job::Job as StoredJob;
+use bytes::Bytes;
+use sealdex_protocol::job::{Job as StoredJob, JobId};
 use sealdex_scheme::keys::Purpose;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,12 @@ pub enum JobKind {
     Restore,
     UpdateByQuery,
     DeleteByQuery,
+    Backup,
+    Verify,
+    /// The import of one part of the background restore `parent`. No list shows it.
+    RestorePart {
+        parent: u64,
+    },
 }
 
 impl JobKind {
@@ -21,7 +28,9 @@ impl JobKind {
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Import => "import",
-            Self::Restore => "restore",
+            Self::Restore | Self::RestorePart { .. } => "restore",
+            Self::Backup => "backup",
+            Self::Verify => "verify",
             Self::UpdateByQuery => "update_by_query",
             Self::DeleteByQuery => "delete_by_query",
         }
@@ -29,10 +38,15 @@ impl JobKind {
 
     /// Whether the job stores the documents of an input.
     pub(super) fn is_import(self) -> bool {
-        matches!(self, Self::Import | Self::Restore)
+        matches!(self, Self::Import | Self::Restore | Self::RestorePart { .. })
     }
 
-    /// Whether a retry must know the documents that were written since the job began.
+    /// Returns the job since whose start this one keeps what was written.
+    pub(super) fn get_parent(self) -> Option<JobId> {
+        if let Self::RestorePart { parent } = self { Some(JobId(parent)) } else { None }
+    }
+
+    /// Whether a retry or a part must know the documents that were written since the job began.
     pub(super) fn tracks_writes(self) -> bool {
         matches!(self, Self::Import | Self::Restore | Self::UpdateByQuery | Self::DeleteByQuery)
     }
@@ -46,6 +60,12 @@ pub(super) struct JobDescription {
     pub user: String,
     pub owner: String,
     pub unix_seconds: u64,
+    /// What the workers of a background job need to know.
+    pub arguments: Bytes,
+}
+
+pub(super) fn get_unix_seconds() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! A job's *progress* is an encrypted value for each of its *parts*. A *step* replaces it by
 //! compare-and-swap, in the command that has the step's effect. So no two attempts do the same step.
 
+mod background;
 mod concurrent_writes;
 mod description;
 mod expiry;
@@ -12,9 +13,11 @@ mod reencryption;
 mod sealed_writes;
 mod single_steps;
 mod start;
+mod worker;
 
 use std::sync::Arc;
 
+pub use background::{BackgroundJob, JobTask};
 pub(crate) use concurrent_writes::{ConcurrentWrites, LineVersions};
 pub use description::JobKind;
 use description::JobResult;
@@ -33,6 +36,7 @@ pub(crate) use sealed_writes::record_sealed_writes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use single_steps::SingleSteps;
+pub use worker::JobWorker;
 
 use crate::attempt::Guard;
 use crate::cluster::SessionGuard;

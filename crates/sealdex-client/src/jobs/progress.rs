@@ -26,6 +26,11 @@ pub struct Progress<T> {
 }
 
 impl<T: Serialize> Progress<T> {
+    /// Whether the handle that has loaded it has claimed the part.
+    pub(super) fn is_claimed(&self) -> bool {
+        self.claim.is_some()
+    }
+
     /// Returns the step to `document_count` and `value`, which applies only directly after this progress.
     pub fn advance(&self, document_count: u64, value: &T) -> NextStep {
         NextStep {

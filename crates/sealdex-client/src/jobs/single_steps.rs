@@ -6,7 +6,7 @@ use super::Job;
 use crate::{Attempt, Error, RequestDigest, Result};
 
 /// Part 0 belongs to the job's documents.
-const PART: u32 = 1;
+pub(super) const SINGLE_STEPS_PART: u32 = 1;
 
 /// A sequence of commands that is equal in all attempts.
 pub struct SingleSteps {
@@ -30,7 +30,7 @@ impl SingleSteps {
     /// Returns the step for the next command, or `None` if an attempt has applied it or a later one.
     pub async fn begin_next_step(&mut self) -> Result<Option<Attempt>> {
         self.begun_count += 1;
-        let progress = self.job.load_progress::<(u64, [u8; 32])>(PART).await?;
+        let progress = self.job.load_progress::<(u64, [u8; 32])>(SINGLE_STEPS_PART).await?;
         let (done_count, digest) = progress.value;
         if done_count > 0 && digest != self.digest {
             return Err(Error::IdempotencyKeyReused);

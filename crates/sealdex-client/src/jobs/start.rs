@@ -1,16 +1,17 @@
 //! Creates the job of a request, or joins the one that an earlier attempt has created.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use sealdex_protocol::SessionId;
+use bytes::Bytes;
 use sealdex_protocol::command::{Rejection, Task};
 use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::job::{Job as StoredJob, JobCommand, JobDefinition, JobId, JobLifetime};
+use sealdex_protocol::{SessionId, codec};
 use sealdex_replica::Maintenance;
 use sealdex_scheme::keys::Purpose;
+use serde::Serialize;
 
-use super::description::JobDescription;
+use super::description::{JobDescription, get_unix_seconds};
 use super::{ConcurrentWrites, EarlierWrites, Job, JobKind};
 use crate::attempt::check_job_outcome;
 use crate::cluster::{Cluster, retry_operation};
@@ -34,11 +35,22 @@ impl Client {
         Box::pin(begin).await.map_err(Error::into_unapplied)
     }
 
-    /// Like [`Self::begin_job`] for work without a request, which never expires. Every client that
-    /// passes the same `name` joins the same job, and finds it finished until the table evicts it.
-    pub async fn begin_background_job(&self, name: &str, kind: JobKind) -> Result<Job> {
-        let attempt = self.begin_attempt(Some(&format!("background job {name}")), None);
-        self.open_job(&attempt, kind, attempt.hash_request(&[]), JobLifetime::Background).await
+    /// Creates a job that the gateways work on without a request, and returns its ID. With the
+    /// idempotency key of an earlier `attempt`, returns that job.
+    pub async fn start_background_job(
+        &self,
+        attempt: &Attempt,
+        kind: JobKind,
+        arguments: &impl Serialize,
+    ) -> Result<u64> {
+        let arguments = codec::encode(arguments);
+        let digest = attempt.hash_request(&arguments);
+        attempt.check_no_long_pause()?;
+        let description = describe_job(attempt, kind, digest, arguments.into());
+        let session = self.0.cluster.open_session(Task::Job).await?;
+        let enter = || enter_job(attempt, &description, JobLifetime::Background, session.id);
+        let (id, _) = retry_operation(enter).await?;
+        attempt.acknowledge_index(id.0).await.map(|()| id.0)
     }
 
     async fn open_job(
@@ -56,23 +68,25 @@ impl Client {
         let task = if kind.is_import() { Task::Import } else { Task::Job };
         let session = cluster.open_session(task).await?;
         attempt.check_no_earlier_release(digest)?;
-        let description = JobDescription {
-            kind,
-            digest: digest.into_bytes(),
-            user: attempt.get_user().to_owned(),
-            owner: attempt.get_owner().to_owned(),
-            unix_seconds: SystemTime::now()
-                .duration_since(UNIX_EPOCH)
-                .unwrap_or_default()
-                .as_secs(),
-        };
+        let description = describe_job(attempt, kind, digest, Bytes::new());
         let enter = || enter_job(attempt, &description, lifetime, session.id);
         let (id, is_resumed) = retry_operation(enter).await?;
         let attempt = attempt.bind_to_job(id, !is_resumed);
         let mut earlier = None;
-        if is_resumed && kind.tracks_writes() && !attempt.is_applied().await? {
+        if let Some(parent) = kind.get_parent()
+            && cluster
+                .read_state(|state| state.added.jobs.iter_open_jobs().all(|job| job.id != parent))
+        {
+            // Its cancellation may have missed this job.
+            attempt.discard_unstarted_job().await;
+            return Err(Error::JobEnded { id: parent.0, is_canceled: true });
+        }
+        let tracking_job = kind.get_parent().or((is_resumed && kind.tracks_writes()).then_some(id));
+        if let Some(tracking_job) = tracking_job
+            && !attempt.is_applied().await?
+        {
             self.seal().await?;
-            earlier = Some(retry_operation(|| EarlierWrites::load(cluster, id)).await?);
+            earlier = Some(retry_operation(|| EarlierWrites::load(cluster, tracking_job)).await?);
         }
         let writes = (kind.is_import() || earlier.is_some()).then(|| {
             ConcurrentWrites::start(
@@ -84,6 +98,22 @@ impl Client {
             )
         });
         Ok(Job { client: self.clone(), id, attempt, session, is_resumed, writes })
+    }
+}
+
+fn describe_job(
+    attempt: &Attempt,
+    kind: JobKind,
+    digest: RequestDigest,
+    arguments: Bytes,
+) -> JobDescription {
+    JobDescription {
+        kind,
+        digest: digest.into_bytes(),
+        user: attempt.get_user().to_owned(),
+        owner: attempt.get_owner().to_owned(),
+        unix_seconds: get_unix_seconds(),
+        arguments,
     }
 }
 
@@ -110,7 +140,8 @@ async fn enter_job(
                 let definition = JobDefinition {
                     request_id: attempt.get_request_id().unwrap_or_else(RequestId::generate),
                     lifetime,
-                    tracks_writes: attempt.has_key() && description.kind.tracks_writes(),
+                    tracks_writes: lifetime != JobLifetime::Attempt
+                        && description.kind.tracks_writes(),
                     description: cluster.servers.encrypt_envelope(
                         Purpose::Job,
                         &[],

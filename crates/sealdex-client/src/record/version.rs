@@ -4,7 +4,7 @@ use sealdex_protocol::codec;
 
 use super::contents::ContentLocation;
 use super::layout::Record;
-use crate::document::BodyKind;
+use crate::document::{BodyKind, StoredAnalysis};
 
 /// Identifies the labels, the source and the content of a document.
 pub(crate) type VersionId = [u8; 16];
@@ -26,6 +26,18 @@ impl Record {
         let source = self.get_details().and_then(|details| details.source);
         let hash = blake3::hash(&codec::encode(&(labels, source, self.hash_content())));
         *hash.as_bytes().first_chunk().expect("32 bytes")
+    }
+
+    /// Returns a hash of all that a backup has of the document, except for its labels.
+    pub fn compute_body_hash(&self) -> [u8; 16] {
+        let record = self.upgrade();
+        let details = record.get_details().unwrap_or_default();
+        let identity =
+            (record.get_header().id, record.get_kind(), details.source, record.hash_content());
+        let mut hasher = blake3::Hasher::new_derive_key("sealdex backup body");
+        hasher.update(&codec::encode(&identity));
+        hasher.update(&StoredAnalysis::encode(record.list_words(), details).0);
+        *hasher.finalize().as_bytes().first_chunk().expect("32 bytes")
     }
 
     /// Returns a hash of the content and its file name.

@@ -234,7 +234,7 @@ pub(crate) fn encode_run_identity(id: RunId, shard: Shard, version: u64) -> Vec<
 impl RunView {
     /// Opens `run`, reusing what is still valid of its view at an earlier catalog version. A new
     /// segment is not local yet.
-    pub(super) fn open(
+    pub fn open(
         cluster: &Cluster,
         table_store: &Arc<TableStore>,
         run: &Arc<Run>,

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use sealdex_protocol::command::Command;
+use sealdex_protocol::job::JobId;
 use sealdex_protocol::job::JobOutcome;
 use sealdex_protocol::limits::{MAX_ENDED_JOBS, MAX_MATCH_BATCH_DOCUMENTS};
 use sealdex_protocol::message::Request;
@@ -307,19 +308,33 @@ async fn unknown_key_is_refused_if_its_first_attempt_precedes_an_eviction() {
 async fn part_of_a_background_job_has_one_worker_at_a_time() {
     let (servers, client) = start_cluster(1).await;
     let other = connect_client(&servers).await;
-    let first = client.begin_background_job("name", JobKind::UpdateByQuery).await.unwrap();
-    let second = other.begin_background_job("name", JobKind::UpdateByQuery).await.unwrap();
-    assert_eq!(first.get_id(), second.get_id());
-    assert!(first.claim_part(7).await.unwrap());
-    assert!(!second.claim_part(7).await.unwrap() && second.claim_part(8).await.unwrap());
-    first.commit_step(first.load_progress(7).await.unwrap().advance(1, &5_u8)).await.unwrap();
-    other.synchronize().await.unwrap();
-    let unclaimed = second.load_progress(7).await.unwrap().advance(2, &6_u8);
-    assert!(second.commit_step(unclaimed).await.is_err());
+    let attempt = client.begin_attempt(None, None);
+    let id = client.start_background_job(&attempt, JobKind::Verify, &()).await.unwrap();
+    let claim_task = async |client: &Client, task| client.claim_job_task(id, task).await.unwrap();
+    assert!(claim_task(&other, JobTask::Completion).await.is_none());
+    claim_task(&client, JobTask::Plan).await.unwrap().commit_plan(2, &(), None).await.unwrap();
+    let first = claim_task(&client, JobTask::Part(0)).await.unwrap();
+    assert!(claim_task(&other, JobTask::Part(0)).await.is_none());
+    claim_task(&other, JobTask::Part(1)).await.unwrap().commit_part(1, &5_u8).await.unwrap();
 
-    drop(first);
-    wait_until(async || second.claim_part(7).await.unwrap()).await;
-    assert_eq!(second.load_progress::<u8>(7).await.unwrap().value, 5);
+    // The first worker's session expires, as in a pause.
+    let cluster = &client.0.cluster;
+    let session =
+        cluster.read_state(|state| state.added.jobs.get_job(JobId(id)).unwrap().parts[&2].claim);
+    cluster.propose_command(Command::CloseSession(session.unwrap())).await.unwrap().unwrap();
+    first.wait_until_fenced().await;
+    let second = claim_task(&other, JobTask::Part(0)).await.unwrap();
+    assert!(first.commit_part(1, &3_u8).await.is_err());
+    second.commit_part(1, &4_u8).await.unwrap();
+    drop(second);
+    let mut last = None;
+    wait_until(async || {
+        last = claim_task(&client, JobTask::Completion).await;
+        last.is_some()
+    })
+    .await;
+    assert!(claim_task(&client, JobTask::Part(0)).await.is_none());
+    assert_eq!(last.unwrap().job.decode_part_outputs::<u8>().unwrap(), [4, 5]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

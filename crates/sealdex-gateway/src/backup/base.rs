@@ -10,7 +10,7 @@ use crate::error::{ApiError, ErrorCode};
 pub(crate) struct BackupBase {
     /// That of the base, with the latest `snapshot_time` of the backups that may stand for it.
     pub position: ChainPosition,
-    /// The sorted versions that all of them have.
+    /// The sorted versions and bodies that all of them have.
     pub versions: VersionSet,
 }
 
@@ -24,7 +24,9 @@ impl BackupBase {
                 position.apply_entry(&entry);
                 match entry {
                     Entry::Generation(_) => has_manifest = true,
-                    Entry::Manifest(listed) => versions.add_versions(&listed).await?,
+                    Entry::Manifest(listed) | Entry::ManifestBodies(listed) => {
+                        versions.add_versions(&listed).await?
+                    }
                     _ => {}
                 }
             }
@@ -80,7 +82,7 @@ impl BackupBase {
         while let Some(entries) = reader.read_entries().await? {
             for entry in entries {
                 position.apply_entry(&entry);
-                if let Entry::Manifest(mut listed) = entry
+                if let Entry::Manifest(mut listed) | Entry::ManifestBodies(mut listed) = entry
                     && position.generation < self.position.generation
                 {
                     listed.retain(|&version| self.versions.remove_version(version));

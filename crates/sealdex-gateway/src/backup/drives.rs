@@ -1,63 +1,16 @@
-//! The drives and the file entries in a backup.
+//! Restores the drives and the file entries of a backup.
 
 use std::io::{BufReader, Read, Seek, Write};
 
-use sealdex_client::{Attempt, Client, FileEntries, RecordedFile, SettingsSnapshot};
+use sealdex_client::{Attempt, Client, RecordedFile};
 use tempfile::SpooledTempFile;
 
-use super::format::{BackupWriter, Entry, FRAME_BYTES};
-use crate::admission::UserShare;
+use super::format::{Entry, FRAME_BYTES};
 use crate::context::GatewayState;
 use crate::error::ApiError;
-use crate::response::BodyWriter;
 
-/// The files or fingerprints in one [`Entry`].
-const ITEMS_PER_ENTRY: usize = 256;
 /// The files or fingerprints that a restore commits at once.
 const ITEMS_PER_UPDATE: usize = 10_000;
-
-/// Writes `entries`, and the fingerprints in the `settings` of the same scan.
-pub(crate) async fn write_drives(
-    (client, user): (&Client, &UserShare),
-    (settings, entries): (&SettingsSnapshot, &FileEntries),
-    backup: &mut BackupWriter,
-    writer: &mut BodyWriter,
-) -> Result<(), ApiError> {
-    let mut write_entry = async |entry: Entry| {
-        backup.write_entry(&entry, &mut writer.buffer);
-        writer.flush_if_full().await
-    };
-    for drive in Vec::from_iter(entries.iter_drives()) {
-        write_entry(Entry::Drive(drive)).await?;
-    }
-    for bucket in 0..=u8::MAX {
-        let fingerprints = client.list_unconverted_fingerprints(settings, entries, bucket).await?;
-        for chunk in fingerprints.chunks(ITEMS_PER_ENTRY) {
-            write_entry(Entry::AddedFiles(bucket, chunk.to_vec())).await?;
-        }
-    }
-    let (mut last_fingerprint, mut last_key) = (None, None);
-    loop {
-        let (entries, after) = (entries.clone(), last_key.clone());
-        let list_page = move || {
-            let fingerprints = entries.iter_fingerprints(last_fingerprint).take(ITEMS_PER_UPDATE);
-            let files = entries.iter_subtree(&[], after.as_ref()).take(ITEMS_PER_UPDATE);
-            (Vec::from_iter(fingerprints), Vec::from_iter(files))
-        };
-        let (fingerprints, files) = user.run_blocking(list_page).await?;
-        if fingerprints.is_empty() && files.is_empty() {
-            return Ok(());
-        }
-        last_fingerprint = fingerprints.last().copied().or(last_fingerprint);
-        last_key = files.last().map(|file| file.entry.key.clone()).or(last_key);
-        for chunk in fingerprints.chunks(ITEMS_PER_ENTRY) {
-            write_entry(Entry::AddedFiles(u8::MAX, chunk.to_vec())).await?;
-        }
-        for chunk in files.chunks(ITEMS_PER_ENTRY) {
-            write_entry(Entry::Files(chunk.to_vec())).await?;
-        }
-    }
-}
 
 /// The entries about drives that a restore has read. They wait for their documents, whose files would
 /// otherwise count as deleted.

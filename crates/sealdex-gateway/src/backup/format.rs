@@ -35,7 +35,7 @@ const BACKUP_ID_BYTES: usize = 16;
 /// A frame is closed once its entries have this size, just below a padded length.
 pub(crate) const FRAME_BYTES: usize = 252 << 10;
 
-const RESTORE_KEY_ERROR: &str = "the backup has another master key, or its header is damaged. If \
+pub(crate) const RESTORE_KEY_ERROR: &str = "the backup has another master key, or its header is damaged. If \
     it precedes a key rotation, install its key as next-master.key and restart the gateway";
 pub(crate) const BASE_KEY_ERROR: &str = "the earlier backup has another master key than the one \
     in use, or its header is damaged; take a full backup";
@@ -84,6 +84,21 @@ pub(crate) enum Entry {
     Files(Vec<sealdex_client::RecordedFile>),
     /// The next bytes of the text that was extracted from the next `Document`. It may be empty.
     ReadableText(Bytes),
+    /// Follows the `Version` of a document with content. See
+    /// [`sealdex_client::StoredDocument::compute_body_hash`].
+    Body(VersionHash),
+    /// Some bodies of the snapshot, each of which has a `Body` in this file or in a base.
+    ManifestBodies(Vec<VersionHash>),
+    /// A version that differs only in its labels from the `Document` with this `Body` in a base.
+    Relabeled {
+        version: VersionHash,
+        body: VersionHash,
+        keywords: Vec<String>,
+    },
+    /// Begins each of the [files](super::stored_files) of a backup in a store.
+    StoreFile {
+        is_index: bool,
+    },
 }
 
 /// The relation of a backup to its bases.
@@ -198,8 +213,13 @@ pub(crate) struct BackupWriter {
 }
 
 impl BackupWriter {
-    pub fn start(master_key: &MasterKey, output: &mut Vec<u8>) -> Self {
-        let frames = FrameSequence::new(master_key, FORMAT_VERSION, rand::random());
+    /// `backup_id` must be random.
+    pub fn start(
+        master_key: &MasterKey,
+        backup_id: [u8; BACKUP_ID_BYTES],
+        output: &mut Vec<u8>,
+    ) -> Self {
+        let frames = FrameSequence::new(master_key, FORMAT_VERSION, backup_id);
         let mut writer = Self { frames, plaintext: Vec::new(), section_bytes: 0 };
         writer.write_header(output);
         writer
@@ -260,6 +280,8 @@ pub(crate) struct BackupReader {
     frames: FrameSequence,
     section: Section,
     max_entry_bytes: usize,
+    /// Precedes the message of each error in the file.
+    location: Option<String>,
 }
 
 impl BackupReader {
@@ -324,6 +346,24 @@ impl BackupReader {
         Self::open_input(vec![master_key.clone()], BASE_KEY_ERROR, body, account).await
     }
 
+    /// Opens the file of a store that is at `location`.
+    pub async fn open_part(
+        master_keys: Vec<MasterKey>,
+        wrong_key_message: &'static str,
+        body: Body,
+        account: &MemoryAccount,
+        location: String,
+    ) -> Result<Self, ApiError> {
+        let reader = Self::open_input(master_keys, wrong_key_message, body, account).await;
+        let reader = reader.map_err(|error| error.with_location(&location))?;
+        Ok(Self { location: Some(location), ..reader })
+    }
+
+    /// Returns the key of the frames so far.
+    pub fn get_master_key(&self) -> &MasterKey {
+        &self.master_keys[0]
+    }
+
     async fn open_input(
         master_keys: Vec<MasterKey>,
         wrong_key_message: &'static str,
@@ -334,8 +374,15 @@ impl BackupReader {
         let mut input = Input { body, buffer: BytesMut::new(), offset: 0, reservation };
         let (frames, section) = input.read_header(&master_keys[0]).await?;
         let max_entry_bytes = account.get_max_bytes() / 3;
-        let mut reader =
-            Self { master_keys, wrong_key_message, input, frames, section, max_entry_bytes };
+        let mut reader = Self {
+            master_keys,
+            wrong_key_message,
+            input,
+            frames,
+            section,
+            max_entry_bytes,
+            location: None,
+        };
         reader.read_entries().await?;
         Ok(reader)
     }
@@ -380,6 +427,11 @@ impl BackupReader {
     /// Returns the entries of the next frame, or `None` once the whole file is authenticated. Their
     /// memory is reserved until the next call.
     pub async fn read_entries(&mut self) -> Result<Option<Vec<Entry>>, ApiError> {
+        let result = self.read_frame().await;
+        result.map_err(|error| self.location.iter().fold(error, ApiError::with_location))
+    }
+
+    async fn read_frame(&mut self) -> Result<Option<Vec<Entry>>, ApiError> {
         if self.section == Section::Ended {
             return Ok(None);
         }
@@ -524,7 +576,7 @@ mod tests {
     /// Returns the header with the key check, two frames of content and the rest.
     fn write_parts(master_key: &MasterKey) -> [Vec<u8>; 4] {
         let mut parts: [Vec<u8>; 4] = Default::default();
-        let mut writer = BackupWriter::start(master_key, &mut parts[0]);
+        let mut writer = BackupWriter::start(master_key, rand::random(), &mut parts[0]);
         for (content, part) in ["first", "second"].into_iter().zip(&mut parts[1..]) {
             writer.write_entry(&Entry::Content(content.into()), part);
             writer.write_frame(part);
@@ -560,7 +612,7 @@ mod tests {
             }
             // As the plaintext of an authentic frame, the input reaches the decoder of entries.
             let mut file = Vec::new();
-            let mut writer = BackupWriter::start(&key, &mut file);
+            let mut writer = BackupWriter::start(&key, rand::random(), &mut file);
             writer.plaintext = input.to_vec();
             writer.write_frame(&mut file);
             assert!(runtime.block_on(read_file(&key, file)).is_err());

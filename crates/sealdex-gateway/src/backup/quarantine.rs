@@ -50,6 +50,16 @@ impl Quarantine {
         Ok(())
     }
 
+    /// Whether this cluster has had the backup's documents, as the entries so far show.
+    pub fn is_known(&self) -> bool {
+        self.is_known.load(Relaxed)
+    }
+
+    /// Adopts what [`Self::is_known`] was at the start of the restore.
+    pub fn set_known(&self, is_known: bool) {
+        self.is_known.store(is_known, Relaxed);
+    }
+
     /// Returns the argument of [`sealdex_client::Importer::keep_labels`].
     pub fn build_label_source(&self) -> impl Fn() -> sealdex_client::Result<KeptLabels> + use<> {
         let (state, is_known) = (self.state.clone(), self.is_known.clone());

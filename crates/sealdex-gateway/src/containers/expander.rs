@@ -16,6 +16,7 @@ use sealdex_protocol::job::JobOutcome;
 use tokio::time::{Instant, sleep};
 
 use super::splitting::Splitter;
+use crate::admission::UserShare;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
 
@@ -100,6 +101,7 @@ async fn finish_containers(splitter: &Splitter<'_>, ids: Vec<String>) -> Result<
 
 /// The containers of an earlier release that awaited their expansion before an import or a restore,
 /// which need not wait for them: searches find each as one document.
+#[derive(Default)]
 pub(crate) struct ContainerBacklog(Option<HashSet<String>>);
 
 impl ContainerBacklog {
@@ -110,14 +112,23 @@ impl ContainerBacklog {
 
     /// Finishes all other containers, since an earlier attempt may have stored any of them.
     pub async fn finish_new_containers(self, context: &RequestContext) -> Result<(), ApiError> {
-        let client = &context.state.client;
+        self.finish_containers(&context.state, context.get_user_share()).await
+    }
+
+    /// Like [`Self::finish_new_containers`], without a request. The default finishes only the changing ones.
+    pub async fn finish_containers(
+        self,
+        state: &GatewayState,
+        user: UserShare,
+    ) -> Result<(), ApiError> {
+        let client = &state.client;
         let finish = async {
             let mut ids = client.list_changing_containers().await?;
             if let Some(earlier_ids) = self.0 {
                 let stored_ids = client.list_stored_containers().await?;
                 ids.extend(stored_ids.into_iter().filter(|id| !earlier_ids.contains(id)));
             }
-            let splitter = Splitter::for_user(&context.state, context.get_user_share());
+            let splitter = Splitter::for_user(state, user);
             finish_containers(&splitter, ids).await
         };
         finish.await.map_err(|error| error.qualify(true))

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use sealdex_client::{Client, EntrySource, Error, SettingsSnapshot, StoredDocument};
+use sealdex_client::{Client, EntrySource, Error, MemoryAccount, SettingsSnapshot, StoredDocument};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,31 +20,53 @@ pub(crate) type ContentStream = BoxStream<'static, Result<Bytes, Error>>;
 /// A scan that runs in its own task. A slow HTTP client therefore pauses it only between two
 /// reads, never within one, where it would run into a timeout.
 pub(crate) struct DocumentScan<T> {
-    /// Those of the same snapshot.
-    pub entries: EntrySource,
     documents: mpsc::Receiver<(StoredDocument, Option<T>)>,
     task: AbortOnDropHandle<Result<(), Error>>,
 }
 
-impl<T: Send + 'static> DocumentScan<T> {
-    /// Scans all documents, and calls `start_reads` for each ahead of the caller. The memory is
-    /// charged to `permit`. Also returns the settings of the same snapshot.
-    pub async fn start(
-        client: Client,
-        mut start_reads: impl FnMut(&Client, &StoredDocument) -> Option<T> + Send + 'static,
-        permit: &mut RequestPermit,
-    ) -> Result<(Self, SettingsSnapshot), ApiError> {
-        let max_bytes = permit.get_memory_account().get_max_bytes();
+/// What a [`DocumentScan`] may hold.
+#[derive(Clone, Copy)]
+pub(crate) struct ScanMemory {
+    prefetch_count: usize,
+    pub byte_count: usize,
+}
+
+impl ScanMemory {
+    pub fn estimate(client: &Client, account: &MemoryAccount) -> Self {
+        let max_bytes = account.get_max_bytes();
         let prefetch_count = (max_bytes / 32 / MAX_PREFETCHED_CONTENT_BYTES as usize)
             .clamp(1, MAX_PREFETCHED_DOCUMENTS);
         let prefetched_bytes = prefetch_count * MAX_PREFETCHED_CONTENT_BYTES as usize;
-        let memory_bytes =
+        let byte_count =
             client.estimate_scan_memory() + prefetched_bytes + MAX_CONTENT_READ_MEMORY_BYTES;
         // A small budget allows fewer scans at once, but must never make a backup impossible.
         // An eighth is half of what remains beside a user who holds its whole share.
-        permit.reserve_memory(memory_bytes.min(max_bytes / 8))?;
-        let (sender, documents) = mpsc::channel(prefetch_count);
-        let (settings, entries, mut scan) = client.open_scan().await?;
+        Self { prefetch_count, byte_count: byte_count.min(max_bytes / 8) }
+    }
+}
+
+impl<T: Send + 'static> DocumentScan<T> {
+    /// Scans all documents, and calls `start_reads` for each ahead of the caller. The memory is
+    /// charged to `permit`. Also returns the settings and the file entries of the same snapshot.
+    pub async fn start(
+        client: Client,
+        start_reads: impl FnMut(&Client, &StoredDocument) -> Option<T> + Send + 'static,
+        permit: &mut RequestPermit,
+    ) -> Result<(Self, (SettingsSnapshot, EntrySource)), ApiError> {
+        let memory = ScanMemory::estimate(&client, permit.get_memory_account());
+        permit.reserve_memory(memory.byte_count)?;
+        let (settings, entries, scan) = client.open_scan().await?;
+        Ok((Self::from_stream(client, scan, start_reads, memory), (settings, entries)))
+    }
+
+    /// Like [`Self::start`], for the documents of `scan`. The caller has reserved `memory`.
+    pub fn from_stream(
+        client: Client,
+        mut scan: BoxStream<'static, Result<StoredDocument, Error>>,
+        mut start_reads: impl FnMut(&Client, &StoredDocument) -> Option<T> + Send + 'static,
+        memory: ScanMemory,
+    ) -> Self {
+        let (sender, documents) = mpsc::channel(memory.prefetch_count);
         let task = tokio::spawn(async move {
             while let Some(document) = scan.try_next().await? {
                 let reads = start_reads(&client, &document);
@@ -52,7 +74,7 @@ impl<T: Send + 'static> DocumentScan<T> {
             }
             Ok(())
         });
-        Ok((Self { entries, documents, task: AbortOnDropHandle::new(task) }, settings))
+        Self { documents, task: AbortOnDropHandle::new(task) }
     }
 
     /// Returns `None` only if the whole snapshot was read. Do not call it again after that.

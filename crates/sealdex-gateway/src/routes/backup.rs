@@ -1,26 +1,52 @@
-//! `GET /v1/backup` and `POST /v1/backup`: full and incremental backups.
+//! `GET /v1/backup` and `POST /v1/backup`: full and incremental backups as one file.
 
 use axum::extract::Request;
-use bytes::Bytes;
-use futures::TryStreamExt;
 use sealdex_client::{BodyKind, Client, StoredDocument};
 use sealdex_scheme::keys::MasterKey;
 
-use crate::access::{DirectoryEntry, DirectoryStore, list_snapshot_entries};
 use crate::backup::base::BackupBase;
-use crate::backup::drives::write_drives;
 use crate::backup::format::{
-    BASE_KEY_ERROR, BackupReader, BackupWriter, ChainPosition, Entry, EntryKind, FRAME_BYTES,
-    build_error,
+    BASE_KEY_ERROR, BackupReader, ChainPosition, Entry, VersionHash, build_error,
+};
+use crate::backup::output::{
+    BackupOutput, DocumentReads, get_unix_microseconds, start_document_reads,
 };
 use crate::backup::version_set::VersionSet;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
-use crate::error::ApiError;
-use crate::export::scan::{ContentStream, DocumentScan, start_content_read, start_text_read};
+use crate::export::scan::DocumentScan;
 use crate::response::{BodyWriter, respond_with_body, stream_body};
 
 const VERSIONS_PER_ENTRY: usize = 128;
+
+/// What a backup has of one document.
+struct PlannedDocument {
+    version: VersionHash,
+    /// Set if this backup or its bases have an [`Entry::Body`] with it.
+    body: Option<VersionHash>,
+    change: Change,
+}
+
+/// How a document differs from the base.
+enum Change {
+    None,
+    Labels(VersionHash),
+    Whole(DocumentReads),
+}
+
+impl PlannedDocument {
+    fn new(client: &Client, document: &StoredDocument, base: &mut VersionSet) -> Self {
+        let version = document.compute_version_hash();
+        let body = (document.kind != BodyKind::Empty).then(|| document.compute_body_hash());
+        let base_body = body.filter(|&body| base.remove_version(body));
+        let (body, change) = match (base.remove_version(version), base_body) {
+            (true, _) => (base_body, Change::None),
+            (false, Some(body)) => (base_body, Change::Labels(body)),
+            (false, None) => (body, Change::Whole(start_document_reads(client, document))),
+        };
+        Self { version, body, change }
+    }
+}
 
 /// Get an encrypted backup of one snapshot, with the API keys
 #[utoipa::path(get, path = "/v1/backup", responses(
@@ -53,109 +79,58 @@ pub(crate) async fn create_incremental_backup(
     stream_backup(context, position, versions, Some(base_key)).await
 }
 
-fn get_unix_microseconds() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
-}
-
 async fn stream_backup(
     context: &mut RequestContext,
-    ChainPosition { chain_id, generation, snapshot_time }: ChainPosition,
+    position: ChainPosition,
     mut base_versions: VersionSet,
     base_key: Option<MasterKey>,
 ) -> HandlerResult {
     let state = context.state.clone();
-    let mut manifest = VersionSet::new(context.get_permit().get_memory_account())?;
-    let read_if_changed = move |client: &Client, document: &StoredDocument| {
-        (generation == 0 || !base_versions.remove_version(document.compute_version_hash()))
-            .then(|| (start_content_read(client, document), start_text_read(client, document)))
+    let account = context.get_permit().get_memory_account();
+    let (mut versions, mut bodies) = (VersionSet::new(account)?, VersionSet::new(account)?);
+    let plan_document = move |client: &Client, document: &StoredDocument| {
+        Some(PlannedDocument::new(client, document, &mut base_versions))
     };
-    let (mut scan, settings) =
-        DocumentScan::start(state.client.clone(), read_if_changed, context.get_permit()).await?;
+    let (mut scan, snapshot) =
+        DocumentScan::start(state.client.clone(), plan_document, context.get_permit()).await?;
     // The key is read after the snapshot, so that a replaced key encrypts no later document.
     let master_key = state.client.list_master_keys().swap_remove(0);
     if base_key.is_some_and(|base_key| base_key.as_bytes() != master_key.as_bytes()) {
         return Err(build_error(BASE_KEY_ERROR));
     }
     let user = context.get_user_share();
-    let produce = async move |mut writer: BodyWriter| {
-        let mut backup = BackupWriter::start(&master_key, &mut writer.buffer);
-        backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
-        backup.write_entry(&Entry::SnapshotTime(snapshot_time), &mut writer.buffer);
-        backup.write_entry(&Entry::Origin(state.backup_origin), &mut writer.buffer);
-        let mut tombstones = settings.list_tombstones()?;
-        if state.access.directory.is_upgraded()? {
-            tombstones.push(DirectoryStore::get_unrecorded_tombstone());
-        }
-        backup.write_entry(&Entry::Tombstones(tombstones), &mut writer.buffer);
-        if let Some(time_zone) = settings.get_time_zone()? {
-            backup.write_entry(&Entry::TimeZone(time_zone), &mut writer.buffer);
-        }
-        for hold in settings.list_holds()? {
-            backup.write_entry(&Entry::Hold(hold), &mut writer.buffer);
-        }
-        for entry in list_snapshot_entries(&settings)? {
-            let entry = DirectoryEntry::clone(&entry).add_missing_times();
-            let json = serde_json::to_string(&entry).expect("an entry serializes");
-            backup.write_entry(&Entry::Directory(json), &mut writer.buffer);
-            writer.flush_if_full().await?;
-        }
-        let entries = scan.entries.clone().load_entries().await?;
-        write_drives((&state.client, &user), (&settings, &entries), &mut backup, &mut writer)
-            .await?;
-        drop(entries);
-        while let Some((document, reads)) = scan.next_document().await? {
-            let version = document.compute_version_hash();
-            manifest.add_versions(&[version]).await?;
-            let Some((content, text)) = reads else { continue };
-            backup.write_entry(&Entry::Version(version), &mut writer.buffer);
-            write_content(content, Entry::Content, &mut backup, &mut writer).await?;
-            if let Some(text) = text {
-                backup.write_entry(&Entry::ReadableText(Bytes::new()), &mut writer.buffer);
-                write_content(text, Entry::ReadableText, &mut backup, &mut writer).await?;
+    let produce = async move |writer: BodyWriter| {
+        let mut output = BackupOutput::start(&master_key, rand::random(), writer);
+        output.write_settings((&state, &user), position, snapshot).await?;
+        while let Some((document, Some(planned))) = scan.next_document().await? {
+            let PlannedDocument { version, body, change } = planned;
+            versions.add_versions(&[version]).await?;
+            bodies.add_versions(body.as_slice()).await?;
+            match change {
+                Change::None => {}
+                Change::Labels(body) => {
+                    let keywords = document.keywords;
+                    output.write_entry(&Entry::Relabeled { version, body, keywords }).await?
+                }
+                Change::Whole(reads) => {
+                    output.write_document(document, (version, body), reads).await?
+                }
             }
-            backup.write_entry(&build_document_entry(document), &mut writer.buffer);
-            writer.flush_if_full().await?;
         }
-        backup.begin_manifest(&mut writer.buffer);
-        backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
-        backup.write_entry(&Entry::SnapshotTime(snapshot_time), &mut writer.buffer);
-        if let Some(chain_id) = chain_id {
-            backup.write_entry(&Entry::ChainId(chain_id), &mut writer.buffer);
+        output.begin_manifest();
+        output.write_entry(&Entry::Generation(position.generation)).await?;
+        output.write_entry(&Entry::SnapshotTime(position.snapshot_time)).await?;
+        if let Some(chain_id) = position.chain_id {
+            output.write_entry(&Entry::ChainId(chain_id)).await?;
         }
-        while let Some(versions) = manifest.pop_versions(VERSIONS_PER_ENTRY) {
-            backup.write_entry(&Entry::Manifest(versions), &mut writer.buffer);
-            writer.flush_if_full().await?;
+        while let Some(hashes) = versions.pop_versions(VERSIONS_PER_ENTRY) {
+            output.write_entry(&Entry::Manifest(hashes)).await?;
         }
-        backup.finish(&mut writer.buffer);
-        Ok(writer)
+        while let Some(hashes) = bodies.pop_versions(VERSIONS_PER_ENTRY) {
+            output.write_entry(&Entry::ManifestBodies(hashes)).await?;
+        }
+        Ok(output.finish())
     };
     let body = stream_body(context.permit.take(), produce).await?;
     Ok(respond_with_body("application/octet-stream", body))
-}
-
-async fn write_content(
-    mut content: ContentStream,
-    create_entry: fn(Bytes) -> Entry,
-    backup: &mut BackupWriter,
-    writer: &mut BodyWriter,
-) -> Result<(), ApiError> {
-    while let Some(chunk) = content.try_next().await? {
-        for part in chunk.chunks(FRAME_BYTES) {
-            backup.write_entry(&create_entry(chunk.slice_ref(part)), &mut writer.buffer);
-            writer.flush_if_full().await?;
-        }
-    }
-    Ok(())
-}
-
-fn build_document_entry(document: StoredDocument) -> Entry {
-    let analysis = document.get_stored_analysis();
-    let StoredDocument { id, keywords, kind, source, .. } = document;
-    let kind = match (kind, analysis) {
-        (kind, Some(analysis)) => EntryKind::Analyzed { kind, source, analysis },
-        (BodyKind::Empty, None) => EntryKind::Empty,
-        (BodyKind::Text, None) => EntryKind::Text,
-        (BodyKind::File { .. }, None) => unreachable!("every file has a stored analysis"),
-    };
-    Entry::Document { id, keywords, kind }
 }

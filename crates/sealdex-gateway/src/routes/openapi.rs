@@ -44,6 +44,10 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         import::import_documents,
         import::get_import_buckets,
         jobs::list_jobs,
+        jobs::get_job,
+        jobs::start_backup,
+        jobs::start_restore,
+        jobs::start_verification,
         jobs::cancel_job,
         drives::list_directory_rules,
         drives::create_directory_rule,
@@ -90,7 +94,7 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         membership::set_node_zone,
         membership::revoke_gateway,
     ),
-    components(schemas(ErrorResponse)),
+    components(schemas(ErrorResponse, sealdex_api::BackupJobResult)),
     security(("api_key" = []))
 )]
 struct ApiDescription;

@@ -57,6 +57,7 @@ impl TestSystem {
             is_admin_api_key_edited: true,
             https: None,
             extract_options: Default::default(),
+            backup_stores: Default::default(),
         }
     }
 

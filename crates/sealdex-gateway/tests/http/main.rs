@@ -5,6 +5,7 @@
 mod access;
 mod archives;
 mod audit;
+mod backup_jobs;
 mod connections;
 mod containers;
 mod copies;

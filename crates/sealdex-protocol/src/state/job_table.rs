@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::SessionId;
 use crate::catalog::Envelope;
 use crate::command::Rejection;
 use crate::ids::RequestId;
@@ -67,6 +68,11 @@ impl JobTable {
     pub fn find_first_tracking_job(&self) -> Option<JobId> {
         let mut jobs = self.open.values().filter(|job| job.definition.tracks_writes);
         jobs.find(|job| job.id.0 >= self.dropped_writes_index).map(|job| job.id)
+    }
+
+    /// Whether `session` is the [`Job::scan`] of an open job.
+    pub fn keeps_scan(&self, session: SessionId) -> bool {
+        self.open.values().any(|job| job.scan == Some(session))
     }
 
     /// Whether `job` tracks writes, and a limit has dropped some of them.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::{ClusterState, JobTable};
 use crate::SessionId;
 use crate::catalog::{Envelope, FileId};
-use crate::command::{Command, Rejection, Upload};
+use crate::command::{Command, Rejection, Task, Upload};
 use crate::job::{
     Job, JobCommand, JobCondition, JobDefinition, JobId, JobLifetime, JobOutcome, JobPart, JobStep,
     SealedWrites,
@@ -99,7 +99,7 @@ impl ClusterState {
             }
             JobCommand::Finish { job, session, ref result } => {
                 self.added.jobs.get_open_job(job)?;
-                self.check_session(session)?;
+                self.check_closable(session)?;
                 self.commit_objects(&[], &[result])?;
                 self.end_job(job, JobOutcome::Finished, Some(result.clone()), removed);
                 self.close_session(session, removed)?
@@ -129,6 +129,16 @@ impl ClusterState {
             JobCommand::Reencrypt { ref envelopes, ref uploads } => {
                 self.replace_job_envelopes(envelopes, uploads, removed)?
             }
+            JobCommand::KeepScan { job, scan } => {
+                let is_free = self.check_session(scan)?.task == Task::Scan
+                    && !self.added.jobs.keeps_scan(scan);
+                let job = self.added.jobs.open.get_mut(&job).ok_or(Rejection::JobChanged)?;
+                if !is_free || job.scan.is_some() {
+                    return Err(Rejection::Conflict);
+                }
+                let job = Arc::make_mut(job);
+                (job.scan, job.last_index) = (Some(scan), self.index + 1);
+            }
         }
         Ok(())
     }
@@ -157,6 +167,7 @@ impl ClusterState {
             last_index: id.0,
             sessions: [session].into(),
             parts: BTreeMap::new(),
+            scan: None,
             outcome: None,
             result: None,
         };
@@ -188,6 +199,9 @@ impl ClusterState {
             Arc::unwrap_or_clone(self.added.jobs.open.remove(&id).expect("the job is open"));
         for part in std::mem::take(&mut job.parts).into_values() {
             self.objects.release_references(&part.progress.objects, removed);
+        }
+        if let Some(scan) = job.scan.take() {
+            self.close_session(scan, removed).expect("only the end of its job closes a kept scan");
         }
         job.sessions.clear();
         (job.last_index, job.outcome, job.result) = (self.index + 1, Some(outcome), result);
@@ -275,7 +289,6 @@ impl ClusterState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::command::Task;
     use crate::ids::RequestId;
 
     fn open_session(state: &mut ClusterState) -> SessionId {
@@ -314,6 +327,18 @@ mod tests {
         assert_eq!(put_setting(0, 0), (Ok(()), 1, 4));
         assert_eq!(put_setting(1, 0), (Err(Rejection::JobChanged), 1, 4));
         assert_eq!(put_setting(1, 4), (Ok(()), 2, 5));
+    }
+
+    #[test]
+    fn kept_scan_is_closed_only_by_the_end_of_its_job() {
+        let mut state = ClusterState::default();
+        let job = create_interrupted_job(&mut state);
+        state.apply(&Command::OpenSession(Task::Scan)).unwrap();
+        let scan = SessionId(state.index);
+        state.apply(&Command::Job(JobCommand::KeepScan { job, scan })).unwrap();
+        assert_eq!(state.apply(&Command::CloseSession(scan)), Err(Rejection::Conflict));
+        state.apply(&Command::Job(JobCommand::Cancel(job))).unwrap();
+        assert!(state.is_session_closed(scan));
     }
 
     #[test]

@@ -28,6 +28,15 @@ impl ClusterState {
         self.sessions.get(&session).ok_or(Rejection::SessionClosed(session))
     }
 
+    /// Fails unless `session` is open, and no job keeps it so.
+    pub(super) fn check_closable(&self, session: SessionId) -> Result<(), Rejection> {
+        match self.check_session(session)?.task == Task::Scan && self.added.jobs.keeps_scan(session)
+        {
+            true => Err(Rejection::Conflict),
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn open_session(&mut self, index: u64, task: &Task) -> Result<(), Rejection> {
         // Maintenance is exempt from the limit, so that overload cannot block recovery.
         let is_for_user = matches!(
@@ -85,7 +94,8 @@ impl ClusterState {
         id: SessionId,
         removed: &mut Vec<FileId>,
     ) -> Result<(), Rejection> {
-        let session = self.sessions.remove(&id).ok_or(Rejection::SessionClosed(id))?;
+        self.check_closable(id)?;
+        let session = self.sessions.remove(&id).expect("the session is open");
         self.objects.release_references(&session.pinned_objects, removed);
         self.added.fixed_scans.remove(&id);
         self.leave_jobs(id, removed);

@@ -1,7 +1,7 @@
 //! Finds the missing and corrupt files of this server and removes them from the catalog, which
 //! starts their repair.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,14 +35,22 @@ impl Storage {
         }
     }
 
-    /// Verifies every file that the catalog assigns to this server, at full speed.
+    /// Verifies every file among `ids` that the catalog assigns to this server, at full speed.
     pub(super) async fn verify_assigned_files(
         self: &Arc<Self>,
+        ids: RangeInclusive<[u8; 16]>,
     ) -> Result<StorageResponse, ServerError> {
         let (mut file_count, mut byte_count, mut problems) = (0, 0, Vec::new());
-        let mut cursor = Some(Bound::Unbounded);
-        while let Some(keys) = self.list_assigned_files(&mut cursor) {
-            for key in keys {
+        let mut cursor = Some(Bound::Included(ObjectId(*ids.start())));
+        let mut keys = self.list_assigned_segments();
+        while let Some(fragments) = self.list_assigned_fragments(&mut cursor, ObjectId(*ids.end()))
+        {
+            keys.extend(fragments);
+            for key in keys.drain(..) {
+                let (FileId::Object(ObjectId(id)) | FileId::Segment(SegmentId(id))) = key.id;
+                if !ids.contains(&id) {
+                    continue;
+                }
                 file_count += 1;
                 match self.scrub_file(key).await {
                     Ok(disk_bytes) => byte_count += disk_bytes,
@@ -143,15 +151,30 @@ impl Storage {
     /// Returns the next page of the files that the catalog assigns to this server, and advances
     /// `cursor`. The first page, at `Bound::Unbounded`, includes the segments.
     fn list_assigned_files(&self, cursor: &mut Option<Bound<ObjectId>>) -> Option<Vec<FileKey>> {
+        let segments = (*cursor == Some(Bound::Unbounded)).then(|| self.list_assigned_segments());
+        let fragments = self.list_assigned_fragments(cursor, ObjectId([u8::MAX; 16]))?;
+        Some([segments.unwrap_or_default(), fragments].concat())
+    }
+
+    fn list_assigned_segments(&self) -> Vec<FileKey> {
+        let server = self.log.server_id();
+        self.log.read_state(|state| {
+            let segments = state.catalog.runs.iter().map(|run| &run.segment);
+            let assigned = segments.filter(|segment| segment.replicas.contains(&server));
+            assigned.map(|segment| FileKey::for_segment(segment.id)).collect()
+        })
+    }
+
+    /// Like [`Self::list_assigned_files`], for the objects up to `last`.
+    fn list_assigned_fragments(
+        &self,
+        cursor: &mut Option<Bound<ObjectId>>,
+        last: ObjectId,
+    ) -> Option<Vec<FileKey>> {
         let (start, server) = (cursor.take()?, self.log.server_id());
         let mut keys = Vec::new();
         self.log.read_state(|state| {
-            if start == Bound::Unbounded {
-                let segments = state.catalog.runs.iter().map(|run| &run.segment);
-                let assigned = segments.filter(|segment| segment.replicas.contains(&server));
-                keys.extend(assigned.map(|segment| FileKey::for_segment(segment.id)));
-            }
-            let objects = state.objects.iter_range((start, Bound::Unbounded));
+            let objects = state.objects.iter_range((start, Bound::Included(last)));
             for (object, layout) in objects.take(PAGE_OBJECT_COUNT) {
                 *cursor = Some(Bound::Excluded(object));
                 if layout.holders.contains(&Some(server)) {

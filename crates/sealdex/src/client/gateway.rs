@@ -111,6 +111,11 @@ impl GatewayClient {
         self.urls.iter().any(|url| !url.starts_with("http:"))
     }
 
+    /// Whether any gateway has answered, so that the URLs are right.
+    pub(super) fn has_connected(&self) -> bool {
+        self.has_connected.load(Relaxed)
+    }
+
     pub(super) fn gateway_count(&self) -> usize {
         self.urls.len()
     }

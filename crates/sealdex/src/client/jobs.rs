@@ -6,6 +6,7 @@ use sealdex_api::{JobListResponse, JobResponse};
 use serde_json::json;
 
 use super::ConnectionArguments;
+use super::background_job::{JobOutput, format_parts, wait_for_job};
 use super::output::{escape_text, format_table, print_json, write_output};
 
 #[derive(clap::Args)]
@@ -27,6 +28,8 @@ enum JobCommand {
         #[arg(long)]
         all: bool,
     },
+    /// Wait until a job has ended, and fail unless it has finished
+    Wait { id: u64 },
     /// Stop a job for good. What it has applied stays
     Cancel { id: u64 },
 }
@@ -40,13 +43,21 @@ pub(super) async fn run_job_command(arguments: JobArguments) -> Result<()> {
             if arguments.json {
                 return print_json(&json!(list));
             }
-            let header = ["ID", "KIND", "STATUS", "DOCUMENTS", "CREATED", "BY"].map(String::from);
+            let header =
+                ["ID", "KIND", "STATUS", "DOCUMENTS", "CREATED", "BY", ""].map(String::from);
             let rows = list.jobs.into_iter().map(|job| {
                 let count = job.document_count.map_or("-".into(), |count| count.to_string());
                 let user = escape_text(&job.created_by).into_owned();
-                [job.id.to_string(), job.kind, job.status, count, job.created_at, user]
+                let parts = job.part_count.map(|_| format_parts(&job));
+                let error = job.error.map(|error| escape_text(&error).into_owned());
+                let details = Vec::from_iter(parts.into_iter().chain(error)).join("; ");
+                [job.id.to_string(), job.kind, job.status, count, job.created_at, user, details]
             });
             write_output(format_table(&Vec::from_iter([header].into_iter().chain(rows))))
+        }
+        JobCommand::Wait { id } => {
+            let output = if arguments.json { JobOutput::Json } else { JobOutput::Summary };
+            wait_for_job(&gateway, id, output).await
         }
         JobCommand::Cancel { id } => {
             let path = format!("/v1/jobs/{id}/cancel");

@@ -3,6 +3,7 @@
 mod access;
 mod archive;
 mod audit;
+mod background_job;
 mod by_query;
 mod documents;
 mod download;
@@ -56,7 +57,7 @@ pub enum ClientCommand {
     Rule(rules::RuleArguments),
     /// Place, list and release legal holds
     Hold(holds::HoldArguments),
-    /// List and cancel imports, restores and changes by query
+    /// List, await and cancel imports, backups, restores, verifications and changes by query
     Job(jobs::JobArguments),
     /// Release a container's members from the walls and holds that they inherited in an upgrade
     ReleaseContainer(documents::ReleaseArguments),

@@ -6,6 +6,7 @@ use reqwest::Method;
 use serde_json::Value;
 
 use super::ConnectionArguments;
+use super::background_job::{JobOutput, run_job};
 use super::key_rotation::format_key_status;
 use super::output::{
     format_count, format_table, format_value, print_json, start_spinner, write_output,
@@ -272,23 +273,8 @@ fn format_bytes(value: &Value) -> String {
 
 pub(super) async fn verify_cluster(arguments: ReportArguments) -> Result<()> {
     let gateway = arguments.connection.connect()?;
-    let spinner = start_spinner("Verifying");
-    let report = gateway.request_json(Method::POST, "/v1/verify", None).await?;
-    spinner.finish_and_clear();
-    let problems = report["problems"].as_array().context("the report has no `problems`")?;
-    let output_result = if arguments.json {
-        print_json(&report)
-    } else if problems.is_empty() {
-        write_output(format!("No problems found in {:.1?}.\n", spinner.elapsed()))
-    } else {
-        problems.iter().try_for_each(|problem| write_output(format_value(problem) + "\n"))
-    };
-    ensure!(
-        problems.is_empty(),
-        "found {}\nhint: `sealdex status` shows the repairs; verify again when they are finished",
-        format_count(problems.len() as u64, "problem")
-    );
-    output_result
+    let output = if arguments.json { JobOutput::Json } else { JobOutput::Summary };
+    run_job(&gateway, "/v1/verify-jobs", &Value::Object(Default::default()), output).await
 }
 
 pub(super) async fn compact_cluster(connection: ConnectionArguments) -> Result<()> {

@@ -12,17 +12,21 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use reqwest::{Body, Method, RequestBuilder, Response};
-use sealdex_api::{BACKUP_TRAILER_BYTES, BackupTrailer, RestoreResponse, decode_backup_trailer};
+use sealdex_api::{
+    BACKUP_TRAILER_BYTES, BackupJobBody, BackupTrailer, RestoreJobBody, RestoreResponse,
+    decode_backup_trailer,
+};
 use tokio_util::io::ReaderStream;
 
 use super::ConnectionArguments;
 use super::archive::export_matches;
+use super::background_job::{JobOutput, print_restore, run_job};
 use super::by_query::check_query_option;
 use super::download::{
     Download, EndMarker, FileSuffix, READ_BUFFER_BYTES, RequestBody, stream_suffixes,
     write_download,
 };
-use super::output::{format_count, start_progress, write_output};
+use super::output::start_progress;
 
 /// Copies of a chain that are made together can differ by this much in their modification times.
 const MAX_COPY_DURATION: Duration = Duration::from_secs(600);
@@ -30,12 +34,35 @@ const MAX_COPY_DURATION: Duration = Duration::from_secs(600);
 const UNTIMED_MANIFEST_HEADERS: [[u8; 9]; 2] = [*b"SEALDEXM\x02", *b"SEALDEXM\x03"];
 
 #[derive(clap::Args)]
+struct StoreArguments {
+    /// Use this one of the gateways' backup_stores instead of files. All gateways then share the
+    /// work, which continues after a crash
+    #[arg(long)]
+    store: Option<String>,
+    /// Print the job's ID instead of waiting for its end
+    #[arg(long, requires = "store")]
+    no_wait: bool,
+}
+
+impl StoreArguments {
+    fn get_job_output(&self) -> JobOutput {
+        if self.no_wait { JobOutput::Id } else { JobOutput::Summary }
+    }
+}
+
+fn get_backup_name(argument: &Path) -> String {
+    argument.to_string_lossy().into_owned()
+}
+
+#[derive(clap::Args)]
 pub struct BackupArguments {
-    /// The file to write; `-` is standard output
+    /// The file to write; `-` is standard output. With --store, the backup's name
     file: PathBuf,
     /// Omit the documents that are unchanged since this earlier backup
     #[arg(long, value_name = "BACKUP")]
     since: Option<PathBuf>,
+    #[command(flatten)]
+    store: StoreArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -54,7 +81,8 @@ pub struct ExportArguments {
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
-    /// A full backup, then its incremental backups, oldest first; `-` is standard input
+    /// A full backup, then its incremental backups, oldest first; `-` is standard input. With
+    /// --store, the name of one backup
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// Confirm that the last file is the newest, if the files are of a release that recorded no time
@@ -65,10 +93,19 @@ pub struct RestoreArguments {
     #[arg(long)]
     trust_labels: bool,
     #[command(flatten)]
+    store: StoreArguments,
+    #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
+    if let Some(store) = arguments.store.store.clone() {
+        let (name, since) =
+            (get_backup_name(&arguments.file), arguments.since.as_deref().map(get_backup_name));
+        let (gateway, body) =
+            (arguments.connection.connect()?, BackupJobBody { store, name, since });
+        return run_job(&gateway, "/v1/backup-jobs", &body, arguments.store.get_job_output()).await;
+    }
     let mut body = None;
     if let Some(base) = arguments.since {
         let manifest = find_manifest(&base)
@@ -161,6 +198,20 @@ pub(super) async fn export_documents(arguments: ExportArguments) -> Result<()> {
 
 pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let gateway = arguments.connection.connect()?;
+    if let Some(store) = arguments.store.store.clone() {
+        let [name] = &arguments.files[..] else {
+            anyhow::bail!(
+                "--store takes the name of one backup\nhint: name only the newest, which finds its bases"
+            );
+        };
+        let body = RestoreJobBody {
+            store,
+            name: get_backup_name(name),
+            trust_labels: arguments.trust_labels,
+        };
+        return run_job(&gateway, "/v1/restore-jobs", &body, arguments.store.get_job_output())
+            .await;
+    }
     let inputs = arguments.files.iter().rev().map(|file| inspect_input(file));
     let (paths, lengths): (Vec<_>, Vec<_>) = inputs.collect::<Result<_>>()?;
     let length: Option<u64> = lengths.into_iter().sum();
@@ -194,15 +245,7 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let reply: RestoreResponse =
         gateway.send_request(0, Method::POST, route, attach_body, Response::json).await?;
     progress.finish_and_clear();
-    for warning in &reply.warnings {
-        eprintln!("warning: {warning}");
-    }
-    write_output(format!(
-        "Restored {} and {} in {:.1?}.\n",
-        format_count(reply.restored, "document"),
-        format_count(reply.api_keys.len() as u64, "API key"),
-        progress.elapsed()
-    ))
+    print_restore(&reply, progress.elapsed())
 }
 
 /// Returns the path, or `None` for standard input, and the length of a readable regular file.

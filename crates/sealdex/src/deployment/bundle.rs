@@ -45,6 +45,8 @@ pub struct GatewaySettings {
     pub indexer: IndexerConfig,
     #[serde(default, skip_serializing)]
     pub memory_budget_bytes: Option<usize>,
+    #[serde(default, skip_serializing)]
+    pub backup_stores: std::collections::BTreeMap<String, sealdex_gateway::BackupStoreConfig>,
     /// The edit that produced the admin key. It is ignored if `api.key` holds another key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub admin_key_edit: Option<KeyEdit>,

@@ -172,6 +172,7 @@ impl Deployment {
             memory_budget_bytes: None,
             public_address: Some(address.clone()).filter(|address| !address.is_loopback()),
             indexer: Default::default(),
+            backup_stores: Default::default(),
             admin_key_edit: self.find_key_edit(&api_key),
             seeds: servers.clone(),
             tls: authority.issue_gateway()?,

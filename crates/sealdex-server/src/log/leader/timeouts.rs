@@ -48,6 +48,7 @@ fn expire_sessions(replica: &Replica, start_time: Instant) -> Vec<Command> {
         state.has_task(&Task::ConditionalUpdate) && state.has_task(&Task::PublishImport);
     let expired = state.sessions.iter().filter(|(id, session)| {
         let timeout = match session.task {
+            Task::Scan if state.added.jobs.keeps_scan(**id) => return false,
             Task::ConditionalUpdate => BLOCKING_SESSION_TIMEOUT,
             Task::PublishImport | Task::Seal if has_waiting_update => BLOCKING_SESSION_TIMEOUT,
             _ => SESSION_TIMEOUT,
