@@ -102,7 +102,8 @@ fn refusals_give_the_position_and_the_problem() {
         ("1.5..10", 1, InexactRange),
         ("year:1950 .. 2000", 11, InvalidRange),
         ("leas!/5 b", 1, UnsupportedWildcard),
-        ("licen?e", 1, UnsupportedWildcard),
+        ("l?c?n?e", 1, UnsupportedWildcard),
+        ("who is liable?", 8, QuestionMark),
         ("a *tion", 3, UnsupportedWildcard),
         ("wom*n", 1, UnsupportedWildcard),
         ("from:*", 1, UnsupportedWildcard),
@@ -116,7 +117,9 @@ fn refusals_give_the_position_and_the_problem() {
         ("year:[1950 TO 2000]", 1, InexactLabel),
         ("a w/0 b", 3, InvalidDistance),
         ("a w/ 5 b", 3, InvalidDistance),
-        ("a NOT w/5 b", 7, MissingOperand),
+        ("a AND NOT w/5 b", 11, MissingOperand),
+        ("a w/2 b NOT w/5 c", 13, InvalidNegatedProximity),
+        ("a NOT w/5 b w/2 c", 13, InvalidNegatedProximity),
         ("a w/5 client:b", 3, InvalidProximityOperand),
         ("(a b) w/5 c", 7, InvalidProximityOperand),
         ("9..1", 1, InvalidRange),
@@ -225,7 +228,7 @@ fn a_query_argument_of_only_words_is_refused_with_both_readings() {
 #[test]
 fn text_that_resembles_an_operator_gets_a_hint() {
     for (query, expected) in [
-        ("\"licen?e fee\"", &[QueryHint::QuotedWildcard][..]),
+        ("\"licen*e fee\"", &[QueryHint::QuotedWildcard][..]),
         ("‘force majeure’", &[QueryHint::UnsupportedQuotes]),
         ("a OR \"b or c\" OR \"forc! maj\"* OR '90s", &[]),
     ] {

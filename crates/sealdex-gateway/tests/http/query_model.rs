@@ -30,7 +30,7 @@ struct Phrase {
 
 enum Expression {
     Phrase(Phrase),
-    Near { left: Vec<Phrase>, right: Phrase, distance: usize, is_ordered: bool },
+    Near { left: Vec<Phrase>, right: Phrase, distance: usize, is_ordered: bool, is_negated: bool },
     Years(u32, u32),
     Days(u32, u32),
     Sender(&'static str),
@@ -41,6 +41,11 @@ enum Expression {
 
 fn draw_word(random: &mut StdRng) -> &'static str {
     WORDS[(random.random::<f64>().powi(2) * WORDS.len() as f64) as usize]
+}
+
+fn matches_word(pattern: &str, word: &str) -> bool {
+    pattern.len() == word.len()
+        && pattern.bytes().zip(word.bytes()).all(|(left, right)| left == right || left == b'?')
 }
 
 impl ModelDocument {
@@ -98,8 +103,8 @@ impl Phrase {
         let (last, others) = self.words.split_last().unwrap();
         let windows = text.windows(self.words.len()).enumerate().filter(|(_, window)| {
             let word = window[others.len()];
-            window.starts_with(others)
-                && (word == *last || self.is_prefix && word.starts_with(last))
+            others.iter().zip(*window).all(|(pattern, word)| matches_word(pattern, word))
+                && (matches_word(last, word) || self.is_prefix && word.starts_with(last))
         });
         windows.map(|(start, window)| (start, start + window.len())).collect()
     }
@@ -117,6 +122,7 @@ impl Expression {
                 right: Phrase::generate(random),
                 distance: random.random_range(1..6),
                 is_ordered: random.random_bool(0.3),
+                is_negated: false,
             },
             5 => Self::Years(1990 + first, 1990 + first + random.random_range(0..60)),
             6 => Self::Days(1 + 2 * first, 1 + 2 * first + random.random_range(0..12)),
@@ -127,14 +133,33 @@ impl Expression {
         }
     }
 
+    /// Negates most proximities, and gives some phrases a word with `?`.
+    fn add_review_operators(&mut self, random: &mut StdRng) {
+        let phrase = match self {
+            Self::Phrase(phrase) => phrase,
+            Self::Near { right, is_negated, .. } => {
+                *is_negated = random.random_bool(0.8);
+                right
+            }
+            Self::And(pair) | Self::Or(pair) | Self::Not(pair) => {
+                return pair.iter_mut().for_each(|part| part.add_review_operators(random));
+            }
+            Self::Years(..) | Self::Days(..) | Self::Sender(_) => return,
+        };
+        if !phrase.is_prefix && random.random_bool(0.3) {
+            phrase.words[0] = ["l?ase", "1?0", "t?e", "r?re"].choose(random).unwrap();
+        }
+    }
+
     fn format(&self, random: &mut StdRng) -> String {
         let (pair, operators) = match self {
             Self::Phrase(phrase) => return phrase.format(random),
-            Self::Near { left, right, distance, is_ordered } => {
+            Self::Near { left, right, distance, is_ordered, is_negated } => {
+                let not = if *is_negated { "NOT " } else { "" };
                 let left = Vec::from_iter(left.iter().map(|phrase| phrase.format(random)));
                 let name = if *is_ordered { "pre" } else { ["w", ""].choose(random).unwrap() };
                 return format!(
-                    "(({}) {name}/{distance} {})",
+                    "(({}) {not}{name}/{distance} {})",
                     left.join(" OR "),
                     right.format(random)
                 );
@@ -154,15 +179,23 @@ impl Expression {
         match self {
             Self::Phrase(phrase) => {
                 !phrase.list_spans(&document.words).is_empty()
-                    || !phrase.is_prefix && document.labels.contains(&phrase.words.join(" "))
+                    || !phrase.is_prefix
+                        && document
+                            .labels
+                            .iter()
+                            .any(|label| matches_word(&phrase.words.join(" "), label))
             }
-            Self::Near { left, right, distance, is_ordered } => {
+            Self::Near { left, right, distance, is_ordered, is_negated } => {
                 let precedes = |(_, end): (usize, usize), (start, _): (usize, usize)| {
                     (end..end + distance).contains(&start)
                 };
                 left.iter().flat_map(|phrase| phrase.list_spans(&document.words)).any(|left| {
                     let mut spans = right.list_spans(&document.words).into_iter();
-                    spans.any(|right| precedes(left, right) || !is_ordered && precedes(right, left))
+                    let is_near = spans.any(|right| {
+                        let overlaps = *is_negated && left.0 < right.1 && right.0 < left.1;
+                        precedes(left, right) || !is_ordered && (precedes(right, left) || overlaps)
+                    });
+                    is_near != *is_negated
                 })
             }
             Self::Years(first, last) => {
@@ -194,7 +227,7 @@ async fn collect_pages(api: &Api, mut body: Value, expected_count: usize) -> Vec
     }
 }
 
-async fn compare_with_model(seed: u64, min_segment_pairs: u64) {
+async fn compare_with_model(seed: u64, min_segment_pairs: u64, has_review_operators: bool) {
     let system = TestSystem::start(1).await;
     let mut config = system.build_config("gateway");
     config.client.indexer.min_segment_pairs = min_segment_pairs;
@@ -222,7 +255,10 @@ async fn compare_with_model(seed: u64, min_segment_pairs: u64) {
             admin.request("POST /v1/compact").expect_json().await;
         }
         for query_index in 0..80 {
-            let expression = Expression::generate(random, query_index % 4);
+            let mut expression = Expression::generate(random, query_index % 4);
+            if has_review_operators {
+                expression.add_review_operators(random);
+            }
             let is_walled = random.random_bool(0.2);
             let expected = Vec::from_iter(model.iter().filter_map(|(id, document)| {
                 let is_denied =
@@ -249,10 +285,15 @@ async fn compare_with_model(seed: u64, min_segment_pairs: u64) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn queries_equal_the_model_in_segments() {
-    compare_with_model(1, 0).await;
+    compare_with_model(1, 0, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn queries_equal_the_model_in_small_runs() {
-    compare_with_model(2, u64::MAX).await;
+    compare_with_model(2, u64::MAX, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wildcards_and_negated_proximities_equal_the_model() {
+    compare_with_model(3, 0, true).await;
 }

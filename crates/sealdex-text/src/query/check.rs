@@ -179,7 +179,9 @@ impl<'a> Occurrences<'a> {
                 self.register_word(word.as_bytes());
             }
             Pattern::Prefix(prefix) => self.prefixes.push(prefix.as_bytes()),
-            Pattern::Near { .. } => _ = self.register_word(WORD_BREAK.as_bytes()),
+            Pattern::Near { .. } | Pattern::NotNear { .. } => {
+                _ = self.register_word(WORD_BREAK.as_bytes())
+            }
             Pattern::Sequence(_) | Pattern::Any(_) => {}
         }
         pattern.get_parts().iter().for_each(|part| self.register_pattern(part));
@@ -240,6 +242,11 @@ impl<'a> Occurrences<'a> {
             }
             Pattern::Any(parts) => return self.find_alternatives(parts).into(),
             Pattern::Sequence(parts) => self.find_sequence(parts),
+            Pattern::NotNear { operands, .. } => {
+                let [spans, others] = operands.each_ref().map(|operand| self.find_spans(operand));
+                let proximity = Proximity::new(pattern, self.get_word_spans(WORD_BREAK));
+                proximity.select_distant_spans(&spans, &others).collect()
+            }
             Pattern::Near { .. } if pattern.get_proximity_depth() > 1 => {
                 self.find_nested_spans(pattern, false)
             }

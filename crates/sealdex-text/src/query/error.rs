@@ -114,10 +114,15 @@ pub enum SyntaxProblem {
     #[error("this operator is not supported; use AND, OR, NOT, w/5 or pre/5, or put it in quotes")]
     UnsupportedOperator,
     #[error(
-        "the only wildcard is `*` or `!` at the end of a word; write `licen*` or \
-         `licence|license`, or put the text in quotes"
+        "the wildcards are `*` or `!` at the end of a word, and up to two `?` in a Latin, Greek or \
+         Cyrillic word; write `licen*`, `licen?e` or `licence|license`, or put the text in quotes"
     )]
     UnsupportedWildcard,
+    #[error(
+        "a final ? stands for one character, but may end a question; remove it, or write AND before \
+         that word"
+    )]
+    QuestionMark,
     #[error("the prefix is too long; shorten it to 200 bytes, or write the whole word")]
     LongPrefix,
     #[error(
@@ -163,6 +168,11 @@ pub enum SyntaxProblem {
     InvalidDistance,
     #[error("proximity joins words, phrases, prefixes and their alternatives; use AND otherwise")]
     InvalidProximityOperand,
+    #[error(
+        "NOT w/5 joins two words, phrases, prefixes or alternatives of those, and no other proximity; \
+         write `a NOT w/5 (b OR c)`, or join several with AND"
+    )]
+    InvalidNegatedProximity,
     #[error("more than {MAX_PROXIMITY_DEPTH} proximity operators are chained; join some with AND")]
     ProximityTooDeep,
     #[error(

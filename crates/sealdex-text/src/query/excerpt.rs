@@ -229,7 +229,7 @@ fn collect_words(
     phrase_pairs: &mut HashSet<(usize, usize)>,
 ) -> Option<usize> {
     let mut previous_index = None;
-    for part in pattern.get_parts() {
+    for part in pattern.get_matched_parts() {
         let index = collect_words(part, words, phrase_pairs);
         if matches!(pattern, Pattern::Sequence(_)) {
             phrase_pairs.extend(previous_index.zip(index));
@@ -245,7 +245,9 @@ fn count_max_tokens(pattern: &Pattern) -> usize {
     let part_counts = pattern.get_parts().iter().map(count_max_tokens);
     match pattern {
         Pattern::Any(_) => part_counts.max().unwrap_or(0),
-        Pattern::Near { distance, .. } => *distance as usize + part_counts.sum::<usize>(),
+        Pattern::Near { distance, .. } | Pattern::NotNear { distance, .. } => {
+            *distance as usize + part_counts.sum::<usize>()
+        }
         _ => part_counts.sum::<usize>().max(1),
     }
 }

@@ -9,7 +9,7 @@ use crate::label::QUOTES;
 use crate::range_terms::{list_date_terms, list_terms_within};
 use crate::term::{Field, HAS_OCR};
 
-type Lowered = Result<Operand, SyntaxProblem>;
+pub(super) type Lowered = Result<Operand, SyntaxProblem>;
 
 /// Gets an operand as it was typed and its meaning so far, and returns its meaning.
 pub(super) type Extension<'a> = &'a dyn Fn(&str, Lowered) -> Lowered;

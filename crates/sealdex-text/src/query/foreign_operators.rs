@@ -24,7 +24,8 @@ pub(super) fn check_lexemes(query: &str, lexemes: &[Lexeme]) -> Result<(), Query
         let problem = match split_typed_label(source, Syntax::Current) {
             Some((name, value)) if Grammar::V5.has_field(name) => find_symbol(value),
             Some((name, value)) => find_field(name, value),
-            None => find_connector(words)
+            None => find_question_mark(&lexemes[..index], words)
+                .or_else(|| find_connector(words))
                 .or_else(|| find_symbol(source))
                 .or_else(|| find_function(source, &query[span.end..])),
         };
@@ -33,6 +34,18 @@ pub(super) fn check_lexemes(query: &str, lexemes: &[Lexeme]) -> Result<(), Query
         }
     }
     Ok(())
+}
+
+/// Finds the `?` of `who is liable?`, with which the query would miss that word.
+fn find_question_mark(
+    preceding: &[Lexeme],
+    [previous, word, _]: [&str; 3],
+) -> Option<SyntaxProblem> {
+    let follows_word = preceding.last().is_some_and(|last| last.kind == LexemeKind::Operand)
+        && !previous.contains(':');
+    let stem = word.trim_end_matches('?');
+    (follows_word && stem.len() < word.len() && stem.ends_with(is_letter_or_digit))
+        .then_some(SyntaxProblem::QuestionMark)
 }
 
 /// Finds a symbol of `source` at a position where text does not have it.

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::character_wildcard::add_character_wildcards;
 use super::extensions::{Extension, add_finer_labels, add_mail_fields};
 
 /// The version of the query language that a stored query was written in. Holds store the index of
@@ -18,7 +19,7 @@ pub enum Grammar {
     V2,
     /// That of the fourth release, and of the access rules of every release until then.
     V4,
-    /// It adds `subject:`, `cc:`, `bcc:`, `has:ocr`, and decimals and timestamps in ranges.
+    /// It adds `subject:`, `cc:`, `bcc:`, `has:ocr`, `?`, `NOT w/5`, and decimals and periods in ranges.
     #[default]
     V5,
 }
@@ -27,7 +28,7 @@ impl Grammar {
     pub(super) fn list_extensions(self) -> &'static [Extension<'static>] {
         match self {
             Self::V2 | Self::V3 | Self::V4 => &[],
-            Self::V5 => &[&add_finer_labels, &add_mail_fields],
+            Self::V5 => &[&add_finer_labels, &add_mail_fields, &add_character_wildcards],
         }
     }
 

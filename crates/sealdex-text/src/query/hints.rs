@@ -10,7 +10,7 @@ use crate::label::QUOTES;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum QueryHint {
-    #[error("* and ? inside a word are not wildcards; write \"licen* fee\"")]
+    #[error("* inside a word is not a wildcard; write \"licen* fee\"")]
     QuotedWildcard,
     #[error("only double quotes make a phrase, as in \"force majeure\"")]
     UnsupportedQuotes,
@@ -39,5 +39,5 @@ pub fn list_hints(query: &str) -> Vec<QueryHint> {
 }
 
 fn has_inner_wildcard(word: &str) -> bool {
-    word.split(['*', '?']).skip(1).any(|rest| rest.starts_with(is_letter)) && !word.contains("://")
+    word.split('*').skip(1).any(|rest| rest.starts_with(is_letter)) && !word.contains("://")
 }

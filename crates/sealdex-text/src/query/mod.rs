@@ -4,6 +4,7 @@
 //! planner, the tail and the check of a single record.
 
 mod arguments;
+mod character_wildcard;
 mod check;
 mod denied_terms;
 mod error;

@@ -11,6 +11,7 @@
 
 use std::ops::Range;
 
+use super::character_wildcard::add_character_wildcards;
 use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
 use super::existence::add_existence;
 use super::extensions::{Extension, add_finer_labels};
@@ -79,7 +80,7 @@ pub fn parse_label_meaning(query: &str) -> Option<Query> {
     parse_with_extensions(
         query,
         Syntax::Current,
-        &[&add_finer_labels, &add_existence, &add_word_forms],
+        &[&add_finer_labels, &add_character_wildcards, &add_existence, &add_word_forms],
     )
     .ok()
 }
@@ -285,6 +286,32 @@ impl<'a> Parser<'a> {
             }
             left = lower_pattern(&pattern).into();
             left.pattern = Some(pattern);
+        }
+        // The frozen grammars, which have no extension, refuse this.
+        if let Some([not, near, ..]) = self.lexemes.get(self.next_index..)
+            && let (LexemeKind::Not, LexemeKind::Near { distance, is_ordered }) =
+                (not.kind, near.kind)
+            && !self.extensions.is_empty()
+        {
+            let operator_index = self.next_index + 1;
+            self.next_index += 2;
+            let operands = left.pattern.zip(self.parse_alternatives()?.pattern).map(<[_; 2]>::from);
+            let operands =
+                operands.filter(|both| both.iter().all(|next| next.get_proximity_depth() == 0));
+            let operands = operands.ok_or_else(|| {
+                self.build_error(operator_index, SyntaxProblem::InvalidNegatedProximity)
+            })?;
+            left = lower_pattern(&Pattern::NotNear {
+                operands: operands.into(),
+                distance,
+                is_ordered,
+            })
+            .into();
+            if let Some(LexemeKind::Near { .. }) = self.peek_kind() {
+                return Err(
+                    self.build_error(self.next_index, SyntaxProblem::InvalidNegatedProximity)
+                );
+            }
         }
         Ok(left)
     }

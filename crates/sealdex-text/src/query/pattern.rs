@@ -33,6 +33,13 @@ pub enum Pattern {
         /// As in earlier releases, one word may serve a nested proximity and the other operand.
         can_reuse_words: bool,
     },
+    /// A match of the first operand that is near no match of the second, and overlaps none unless it
+    /// `is_ordered`. It contains no proximity, and is inside no other pattern.
+    NotNear {
+        operands: Box<[Pattern; 2]>,
+        distance: u32,
+        is_ordered: bool,
+    },
 }
 
 impl Pattern {
@@ -92,9 +99,35 @@ impl Pattern {
     pub fn get_parts(&self) -> &[Self] {
         match self {
             Self::Sequence(parts) | Self::Any(parts) => parts,
-            Self::Near { operands, .. } => &operands[..],
+            Self::Near { operands, .. } | Self::NotNear { operands, .. } => &operands[..],
             _ => &[],
         }
+    }
+
+    /// Returns those of [`Self::get_parts`] of which a match can consist.
+    pub fn get_matched_parts(&self) -> &[Self] {
+        if let Self::NotNear { operands, .. } = self { &operands[..1] } else { self.get_parts() }
+    }
+
+    /// Calls `visit` for each word and prefix.
+    pub(super) fn visit_leaves<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        if self.get_term().is_some() {
+            visit(self);
+        }
+        self.get_parts().iter().for_each(|part| part.visit_leaves(visit));
+    }
+
+    /// Applies `replace_leaf` to each word and prefix.
+    pub(super) fn replace_leaves(mut self, replace_leaf: &impl Fn(Self) -> Self) -> Self {
+        let parts = match &mut self {
+            Self::Sequence(parts) | Self::Any(parts) => &mut parts[..],
+            Self::Near { operands, .. } | Self::NotNear { operands, .. } => &mut operands[..],
+            _ => return replace_leaf(self),
+        };
+        for part in parts {
+            *part = std::mem::replace(part, Self::Any(Vec::new())).replace_leaves(replace_leaf);
+        }
+        self
     }
 
     /// Returns the word or prefix of a pattern without parts.
@@ -108,7 +141,8 @@ impl Pattern {
     /// Returns the most proximity operators on one path from the root.
     pub fn get_proximity_depth(&self) -> usize {
         let nested_depth = self.get_parts().iter().map(Self::get_proximity_depth).max();
-        usize::from(matches!(self, Self::Near { .. })) + nested_depth.unwrap_or(0)
+        usize::from(matches!(self, Self::Near { .. } | Self::NotNear { .. }))
+            + nested_depth.unwrap_or(0)
     }
 
     /// Whether `predicate` holds for any pattern without parts.

@@ -65,7 +65,9 @@ pub(super) struct Proximity<'a> {
 
 impl<'a> Proximity<'a> {
     pub fn new(pattern: &Pattern, breaks: &'a [Span]) -> Self {
-        let &Pattern::Near { distance, is_ordered, .. } = pattern else {
+        let (&Pattern::Near { distance, is_ordered, .. }
+        | &Pattern::NotNear { distance, is_ordered, .. }) = pattern
+        else {
             unreachable!("the pattern is a proximity")
         };
         let allows_overlap = pattern.get_proximity_depth() > 1;
@@ -105,6 +107,28 @@ impl<'a> Proximity<'a> {
                     },
                 )
             })
+        })
+    }
+
+    /// Returns those of `spans` that none of `others` is near or overlaps, or if ordered, follows
+    /// closely. Both ascend.
+    pub fn select_distant_spans(
+        &self,
+        spans: &[Span],
+        others: &[Span],
+    ) -> impl Iterator<Item = Span> {
+        // Of the `others` that start before some position, this one reaches the farthest.
+        let farthest =
+            Vec::from_iter(others.iter().scan(None, |best: &mut Option<Span>, &next| {
+                *best = best.filter(|best| best.end > next.end).or(Some(next));
+                *best
+            }));
+        spans.iter().copied().filter(move |&span| {
+            let index = others.partition_point(|other| other.start < span.end);
+            let is_followed = others.get(index).is_some_and(|&next| self.reaches_span(span, next));
+            let is_preceded =
+                farthest[..index].last().is_some_and(|&last| self.reaches_span(last, span));
+            !is_followed && (self.is_ordered || !is_preceded)
         })
     }
 

@@ -87,7 +87,7 @@ fn collect_proximities<'a>(
     is_nested: bool,
     proximities: &mut HashSet<(&'a Pattern, bool)>,
 ) {
-    let is_proximity = matches!(pattern, Pattern::Near { .. });
+    let is_proximity = matches!(pattern, Pattern::Near { .. } | Pattern::NotNear { .. });
     proximities.extend(is_proximity.then_some((pattern, is_nested)));
     for part in pattern.get_parts() {
         collect_proximities(part, is_nested || is_proximity, proximities);
@@ -128,6 +128,8 @@ fn select_charged_operand<'a>(pattern: &'a Pattern, counts: &OperandCounts) -> O
     match pattern {
         Pattern::Any(_) => operands.max_by_key(get_rank),
         Pattern::Near { .. } => operands.min_by_key(get_rank),
+        // Every occurrence of the first operand is tested.
+        Pattern::NotNear { operands, .. } => select_charged_operand(&operands[0], counts),
         operand => Some(operand),
     }
 }
@@ -135,7 +137,7 @@ fn select_charged_operand<'a>(pattern: &'a Pattern, counts: &OperandCounts) -> O
 /// Adds the words and whole phrases of the proximities and alternatives in `pattern` to `operands`.
 fn collect_operands<'a>(pattern: &'a Pattern, operands: &mut HashSet<&'a Pattern>) {
     match pattern {
-        Pattern::Any(_) | Pattern::Near { .. } => {
+        Pattern::Any(_) | Pattern::Near { .. } | Pattern::NotNear { .. } => {
             pattern.get_parts().iter().for_each(|part| collect_operands(part, operands));
         }
         operand => _ = operands.insert(operand),

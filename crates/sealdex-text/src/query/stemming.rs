@@ -115,7 +115,9 @@ impl FormTable {
         query.visit_leaves(&mut |leaf| match leaf {
             Query::Term(term) => terms.push(term),
             Query::Check(check) if let Condition::Pattern(pattern) = &check.0 => {
-                collect_words(pattern, &mut terms);
+                pattern.visit_leaves(&mut |leaf| {
+                    terms.extend(leaf.get_term().filter(|_| matches!(leaf, Pattern::Word(_))));
+                });
             }
             _ => {}
         });
@@ -154,27 +156,14 @@ impl FormTable {
         })
     }
 
-    fn expand_pattern(&self, mut pattern: Pattern) -> Pattern {
-        let parts = match &mut pattern {
+    fn expand_pattern(&self, pattern: Pattern) -> Pattern {
+        pattern.replace_leaves(&|leaf| match &leaf {
             Pattern::Word(word)
                 if let Some(forms @ [_, _, ..]) = self.0.get(word).map(Vec::as_slice) =>
             {
-                return Pattern::Any(forms.iter().cloned().map(Pattern::Word).collect());
+                Pattern::Any(forms.iter().cloned().map(Pattern::Word).collect())
             }
-            Pattern::Sequence(parts) | Pattern::Any(parts) => &mut parts[..],
-            Pattern::Near { operands, .. } => &mut operands[..],
-            _ => &mut [],
-        };
-        for part in parts {
-            *part = self.expand_pattern(std::mem::replace(part, Pattern::Any(Vec::new())));
-        }
-        pattern
+            _ => leaf,
+        })
     }
-}
-
-fn collect_words<'a>(pattern: &'a Pattern, words: &mut Vec<&'a Term>) {
-    if let Pattern::Word(word) = pattern {
-        words.push(word);
-    }
-    pattern.get_parts().iter().for_each(|part| collect_words(part, words));
 }

@@ -168,8 +168,8 @@ fn select_candidates(pattern: &Pattern) -> Query {
         // A prefix by itself finds no compound, but it finds the token that has the soft hyphens.
         Pattern::Prefix(prefix) => Query::Prefix(prefix.replace('-', "").into()),
         Pattern::Any(parts) => Query::any(parts.iter().map(select_candidates)),
-        Pattern::Sequence(_) | Pattern::Near { .. } => {
-            let parts = pattern.get_parts().iter().map(select_candidates);
+        Pattern::Sequence(_) | Pattern::Near { .. } | Pattern::NotNear { .. } => {
+            let parts = pattern.get_matched_parts().iter().map(select_candidates);
             let mut parts: indexmap::IndexSet<_, foldhash::fast::RandomState> = parts.collect();
             parts.sort_by_cached_key(|part| match part {
                 Query::Term(term) => std::cmp::Reverse(term.len()),

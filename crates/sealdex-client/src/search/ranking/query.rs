@@ -207,7 +207,7 @@ fn iter_words(parts: &[Query]) -> impl Iterator<Item = &str> + Clone {
 fn collect_pattern_terms(pattern: &Pattern, is_alternative: bool, terms: &mut Vec<RankedTerm>) {
     let is_prefix = matches!(pattern, Pattern::Prefix(_));
     terms.extend(create_term(pattern.get_term().map(Term::as_str), is_prefix, is_alternative));
-    let (parts, is_any) = (pattern.get_parts(), matches!(pattern, Pattern::Any(_)));
+    let (parts, is_any) = (pattern.get_matched_parts(), matches!(pattern, Pattern::Any(_)));
     let words = parts.iter().map_while(|part| part.get_term()).map(Term::as_str);
     if is_any && parts.len() > 1 && count_leading_forms(words.clone()) == parts.len() {
         return terms.extend(create_term(words, false, is_alternative));

@@ -153,6 +153,17 @@ impl OperandFinder<'_> {
                 join_polls(parts.iter().map(|part| self.find_selection(part, is_sufficient)))
                     .map(|parts| parts.into_iter().flatten().collect())
             }
+            Selection::Unless(parts) => {
+                let [selecting, others] =
+                    parts.each_ref().map(|part| self.find_selection(part, false));
+                let (mut operands, others) = (ready!(selecting), ready!(others));
+                if !operands.is_empty() {
+                    operands.extend(
+                        others.into_iter().map(|other| Operand { role: Role::Confirming, ..other }),
+                    );
+                }
+                Poll::Ready(operands)
+            }
         }
     }
 

@@ -20,6 +20,8 @@ pub(super) enum Selection {
     Phrase(Vec<Pattern>),
     All(Vec<Selection>),
     Any(Vec<Selection>),
+    /// The first. Whether it is a match depends on where the second occurs, if at all.
+    Unless(Box<[Selection; 2]>),
 }
 
 impl TextQuery {
@@ -40,6 +42,9 @@ impl Selection {
         let parts = pattern.get_parts().iter().map(Self::new);
         match pattern {
             Pattern::Near { .. } => Self::All(parts.collect()),
+            Pattern::NotNear { operands, .. } => {
+                Self::Unless(operands.each_ref().map(Self::new).into())
+            }
             Pattern::Any(_) => Self::Any(parts.collect()),
             Pattern::Sequence(_) => Self::concatenate_parts(parts),
             leaf => Self::Phrase(vec![leaf.clone()]),
@@ -83,7 +88,7 @@ impl Selection {
                 true
             }
             Self::Any(parts) => parts.iter().all(|part| part.collect_phrases(phrases)),
-            Self::All(_) => false,
+            Self::All(_) | Self::Unless(_) => false,
         }
     }
 }

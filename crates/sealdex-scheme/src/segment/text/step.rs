@@ -246,7 +246,7 @@ fn count_max_tokens(pattern: &Pattern, word_tokens: u32, broken_tokens: u32) -> 
     match *pattern {
         Pattern::Any(_) => counts.max().unwrap_or(0),
         Pattern::Sequence(_) => counts.fold(0, u32::saturating_add),
-        Pattern::Near { distance, .. } => {
+        Pattern::Near { distance, .. } | Pattern::NotNear { distance, .. } => {
             counts.fold(distance.saturating_mul(broken_tokens), u32::saturating_add)
         }
         _ => word_tokens,
