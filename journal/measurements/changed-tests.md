@@ -149,3 +149,5 @@ end with their process, which that test restarts. That cause is inferred from th
 | `find_stored_keys` of the collection tests | Also decrypts the objects in the page file | None |
 | `contents_are_stored_once_while_they_are_received_and_not_for_a_finished_job` | Gets a small [upload window](../bugs/fixed/updates/disk-replacements-fail-import.md) from a memory budget instead of a constant for tests, and waits for the upload, which runs in the background | None |
 | `part_of_a_background_job_has_one_worker_at_a_time` | Uses the [workers](../decisions/storage/backup-jobs.md) that replace `begin_background_job`. The first session expires instead of closing, and its late commit must fail | None |
+| The refusals and hints in `sealdex-text/tests/query.rs` | `licen?e` and `a NOT w/5 b` [are now valid](../decisions/queries/term-reports.md), so the cases have three `?` or a `*` | None |
+| `export_by_query_writes_files_and_a_manifest` | The manifest has [`family_id` and `parent_id`](../decisions/files/families.md) | None |

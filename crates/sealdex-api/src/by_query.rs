@@ -12,6 +12,9 @@ pub struct UpdateByQueryBody {
     pub query: String,
     pub add_keywords: Option<Vec<String>>,
     pub remove_keywords: Option<Vec<String>>,
+    /// Also selects each document that is in the family of a match.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_family: bool,
     /// Changes nothing, and returns a `DryRunResponse`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dry_run: bool,
@@ -66,6 +69,9 @@ pub struct ExportByQueryBody {
     /// Exports only these matches. If one of them is no match, nothing is exported.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ids: Option<Vec<String>>,
+    /// Also selects each document that is in the family of a match.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_family: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -69,6 +69,12 @@ pub struct HitMetadata {
     /// Only for a message of a mailbox or a member of an archive: the ID of that container.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub container_id: Option<String>,
+    /// Only for a message whose attachments are documents, and for those: the ID of that message.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub family_id: Option<String>,
+    /// Only for such an attachment: the ID of the message that has it, which may be attached itself.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent_id: Option<String>,
     /// Why its text is missing or incomplete in the index.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,

@@ -21,6 +21,8 @@ mod jobs;
 mod key_status;
 mod parse;
 mod search;
+mod spreadsheet;
+mod term_report;
 mod time_zone;
 mod transfer;
 
@@ -39,6 +41,8 @@ pub use jobs::*;
 pub use key_status::KeyStatusResponse;
 pub use parse::ReplyParser;
 pub use search::*;
+pub use spreadsheet::escape_formulas;
+pub use term_report::*;
 pub use time_zone::{TimeZoneBody, TimeZoneResponse};
 pub use transfer::{
     BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer, encode_backup_trailer,

@@ -113,6 +113,13 @@ impl Body {
         self.set_relation(Relation::for_new_container());
     }
 
+    /// Makes each attachment in a container a member of its own.
+    pub fn expand_attachments(&mut self) {
+        if let Self::File { content, .. } = self {
+            content.relation.iter_mut().for_each(|relation| relation.expands_attachments = true);
+        }
+    }
+
     /// Makes each new member of a container inherit the protected labels of equal files and members.
     /// With `skips_deleted`, one is omitted if an equal one was deleted.
     pub fn apply_copy_rules(&mut self, skips_deleted: bool) {

@@ -137,7 +137,10 @@ impl StoredEntry {
 /// message has its day and the hash of its identity, from a key such as `2031-03-04-9f2c41d07a3b5e68 (2).eml`.
 pub(crate) fn digest_member_path(key: &str, sha256: &str) -> PathDigest {
     const MESSAGE_HASH_DIGITS: usize = 16;
-    let name = key.rsplit('/').next().and_then(|name| name.strip_suffix(".eml"));
+    let name = key
+        .rsplit('/')
+        .next()
+        .and_then(|name| name.strip_suffix(".eml").or(name.strip_suffix(".msg")));
     let message = name.and_then(|name| name.split(" (").next()).filter(|name| {
         name.rsplit_once('-').is_some_and(|(_, hash)| {
             hash.len() == MESSAGE_HASH_DIGITS && hash.bytes().all(|byte| byte.is_ascii_hexdigit())

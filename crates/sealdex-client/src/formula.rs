@@ -1,14 +1,16 @@
 //! Converts queries and walls to formulas over keyword digests.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use sealdex_scheme::keys::LookupKeys;
+use itertools::Itertools;
+use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
 use sealdex_scheme::segment::DateKind;
 use sealdex_text::field_values::FieldTest;
-use sealdex_text::query::{self, Pattern, Query};
+use sealdex_text::query::{self, Pattern, Query, Term};
 use serde::{Deserialize, Serialize};
 
 /// A part of a query that no keyword decides.
@@ -19,6 +21,8 @@ pub(crate) enum Condition {
     FurtherDays(Box<Query>, DateKind, RangeInclusive<i32>),
     /// The document has a label that passes this test.
     Field(Box<FieldTest>),
+    /// The ID is one of these. They ascend with their hashes.
+    Ids(Arc<[(DocumentHash, Term)]>),
     /// A prefix or a pattern. A plan sets `query_index` and `is_positive`.
     Text {
         leaf: Box<Query>,
@@ -59,6 +63,10 @@ pub(crate) fn convert_query(keys: &LookupKeys, query: &Query) -> Formula<Conditi
             }
         }),
         Query::Exists(Some(test)) => Formula::Condition(Condition::Field(test.clone())),
+        Query::Ids(ids) => {
+            let add_hash = |id: &Term| (keys.hash_document_id(id.as_bytes()), id.clone());
+            Formula::Condition(Condition::Ids(ids.iter().map(add_hash).sorted_unstable().collect()))
+        }
         Query::Exists(None) => Formula::All(Vec::new()),
         Query::Not(part) => Formula::Not(Box::new(convert_query(keys, part))),
         Query::All(parts) => {

@@ -21,3 +21,6 @@ pub(crate) const MAX_FACET_LIMIT: usize = 10_000;
 /// Distinct values of all counted fields among the matches of a search. They take up to 35 MB,
 /// and the length of those above 16 bytes.
 pub(crate) const MAX_COUNTED_VALUES: usize = 500_000;
+
+/// Values of the field by which a report is grouped.
+pub(crate) const MAX_REPORT_GROUPS: usize = 1000;

@@ -111,8 +111,13 @@ impl Format {
         Ok((file, Self::detect(&head, file_name)))
     }
 
-    pub(super) fn may_be_container(self) -> bool {
+    pub(super) fn may_be_container(self, expands_attachments: bool) -> bool {
         matches!(self, Self::Mbox | Self::EmailOrMbox | Self::Zip | Self::Gzip)
+            || expands_attachments && self.may_be_message()
+    }
+
+    pub(super) fn may_be_message(self) -> bool {
+        matches!(self, Self::Email | Self::EmailOrMbox | Self::Compound)
     }
 
     /// Judges by signature first, because files are often misnamed, and then by extension.

@@ -65,7 +65,7 @@ pub use options::ExtractOptions;
 pub use process::WORKER_SUBCOMMAND;
 use process::{Task, WorkerInput};
 pub use split::{
-    ContainerMember, SplitInterruption, SplitSummary, find_original_key, is_container,
+    ContainerMember, FamilyLink, SplitInterruption, SplitSummary, find_original_key, is_container,
     may_be_container, split_container,
 };
 pub use worker::run_extraction_worker;

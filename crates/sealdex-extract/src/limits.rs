@@ -34,3 +34,5 @@ pub(super) const PARSER_TIME_PER_IMAGE: std::time::Duration = std::time::Duratio
 pub(super) const MAX_CONTAINER_MEMBERS: usize = 1_000_000;
 /// What each member of a container, and each chunk of one, adds to the timeout of splitting it.
 pub(super) const SPLIT_TIME_PER_EVENT: std::time::Duration = std::time::Duration::from_millis(5);
+/// Labels of Gmail that one message keeps.
+pub(super) const MAX_MEMBER_FOLDERS: usize = 100;

@@ -27,6 +27,8 @@ pub struct ExtractOptions {
     pub max_text_bytes: usize,
     /// With `false`, the parser process is stopped at `max_text_bytes` instead.
     pub keeps_overflow: bool,
+    /// Whether a split makes each attachment a member of its own.
+    pub expands_attachments: bool,
     /// Limits the OCR processes of all files together.
     pub acquire_ocr_permit: AcquireOcrPermit,
     /// Returns the zone of the dates that state none. It is called after parsing, which can be long.
@@ -42,6 +44,7 @@ impl Default for ExtractOptions {
             reads_redline_versions: true,
             max_text_bytes: sealdex_text::limits::MAX_TEXT_BYTES,
             keeps_overflow: true,
+            expands_attachments: false,
             acquire_ocr_permit: Arc::new(|| Some(Box::new(()))),
             get_time_zone: Arc::new(TimeZone::default),
         }

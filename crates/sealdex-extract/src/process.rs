@@ -49,7 +49,7 @@ pub(super) enum Task {
     /// Parse standard input, and write one event a line as JSON.
     Parse { format: Format, has_ocr: bool },
     /// Like `Parse`, with the events of the members of a container. Standard input must be a file.
-    Split { format: Format },
+    Split { format: Format, expands_attachments: bool },
     /// Become `program`, with access to `readable_paths` only.
     Execute { program: PathBuf, arguments: Vec<String>, readable_paths: Vec<PathBuf> },
 }

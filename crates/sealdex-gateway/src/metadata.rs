@@ -25,6 +25,7 @@ pub(crate) fn describe_document(document: &StoredDocument) -> DocumentResponse {
         BodyKind::Text => (DocumentKind::Text, None, None),
         BodyKind::File { name, media_type } => (DocumentKind::File, Some(name), Some(media_type)),
     };
+    let family_role = document.get_family_role();
     DocumentResponse {
         id: document.id.clone(),
         keywords: document.keywords.clone(),
@@ -38,6 +39,8 @@ pub(crate) fn describe_document(document: &StoredDocument) -> DocumentResponse {
         source: document.source.clone(),
         container_id,
         container,
+        family_id: family_role.map(|role| role.get_family_id(&document.id).into()),
+        parent_id: family_role.and_then(|role| role.get_parent_id(&document.id)).map(Into::into),
         warning: document.warning.clone(),
         date: document.date.map(|date| date.to_string()),
         utc_date: utc_date.map(|date| date.to_string()),
@@ -71,6 +74,8 @@ pub(crate) fn describe_hit(document: &StoredDocument) -> HitMetadata {
         content_length: described.content_length,
         etag: described.etag,
         container_id: described.container_id,
+        family_id: described.family_id,
+        parent_id: described.parent_id,
         warning: described.warning,
     }
 }

@@ -177,6 +177,52 @@ impl ExtractedText {
         self.zoneless_dates.apply_time_zone(&mut self.fields.dates, time_zone);
     }
 
+    /// Gives an attachment the senders, recipients, subject and date of its `message`, so that the
+    /// searches, walls and holds on those cover it.
+    pub fn inherit_envelope(&mut self, message: &Self) {
+        fn append_missing(values: &mut Vec<String>, added: &[String]) -> Vec<u32> {
+            let mut all = indexmap::IndexSet::<_>::from_iter(std::mem::take(values));
+            let indexes =
+                added.iter().map(|value| all.insert_full(value.clone()).0 as u32).collect();
+            values.extend(all);
+            indexes
+        }
+        if self.members.is_empty() {
+            let list_indexes = |values: &[String]| (0..values.len() as u32).collect();
+            self.members.push(Member {
+                parts: 0..self.text.split(crate::PART_SEPARATOR).count() as u32,
+                from: list_indexes(&self.fields.from),
+                to: list_indexes(&self.fields.to),
+                date: (!self.fields.dates.is_empty()).then_some(0),
+            });
+        }
+        let senders = append_missing(&mut self.fields.from, &message.fields.from);
+        let recipients = append_missing(&mut self.fields.to, &message.fields.to);
+        append_missing(&mut self.mail.subjects, &message.mail.subjects);
+        append_missing(&mut self.mail.cc, &message.mail.cc);
+        append_missing(&mut self.mail.bcc, &message.mail.bcc);
+        let source = message.members.first().map_or(Some(0), |member| member.date);
+        let date = source.and_then(|source| {
+            let index = self.fields.dates.len() as u32;
+            self.fields.dates.push(*message.fields.dates.get(source as usize)?);
+            let (own, other) = (&mut self.zoneless_dates, &message.zoneless_dates);
+            own.instants.extend(other.instants.contains(&source).then_some(index));
+            own.local_times.extend(other.local_times.contains(&source).then_some(index));
+            if !other.is_empty() {
+                self.zoneless_dates.apply_time_zone(&mut self.fields.dates, &other.time_zone);
+            }
+            Some(index)
+        });
+        for member in &mut self.members {
+            for (indexes, added) in [(&mut member.from, &senders), (&mut member.to, &recipients)] {
+                indexes.extend(added);
+                indexes.sort_unstable();
+                indexes.dedup();
+            }
+            member.date = date.or(member.date);
+        }
+    }
+
     /// Analyzes the text within the limits of a file. The warning also names what those left out.
     pub fn analyze_text(&self) -> (Analyzer, Option<String>) {
         let mut analyzer = Analyzer::with_limits(MAX_FILE_WORDS, MAX_FILE_WORD_BYTES);

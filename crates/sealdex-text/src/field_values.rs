@@ -30,6 +30,8 @@ pub enum ValueRange {
     Numbers(Term, RangeInclusive<i128>),
     /// The years, months, days and timestamps that lie within these days.
     Days(RangeInclusive<i32>),
+    /// Only this value. No typed query has it.
+    Equal(Term),
 }
 
 impl ValueRange {
@@ -56,6 +58,7 @@ impl ValueRange {
     /// Whether the normalized `value` of a label is in the range.
     pub fn contains_value(&self, value: &str) -> bool {
         match self {
+            Self::Equal(expected) => expected == value,
             Self::Days(days) => parse_dated_value(value)
                 .is_some_and(|own| days.contains(own.start()) && days.contains(own.end())),
             Self::Numbers(prefix, numbers) => {

@@ -17,12 +17,15 @@ from sealdex._types import (
     Document,
     FacetValue,
     Hit,
+    HitCounts,
     Hold,
     Job,
     Put,
     SealdexError,
     Search,
     SearchResult,
+    TermReport,
+    TermRow,
     Text,
     Upload,
 )
@@ -131,13 +134,15 @@ class Client:
         remove_keywords: Iterable[str] = (),
         *,
         dry_run: bool = False,
+        include_family: bool = False,
     ) -> int:
         """Change the labels of every match, and return the number of changed documents.
 
-        With `dry_run`, change nothing and return the number of matches.
+        With `dry_run`, change nothing and return the number of matches. `include_family` adds the
+        message and all attachments of each match.
         """
         change = encode_label_change(add_keywords, remove_keywords)
-        body = {"query": query, "dry_run": dry_run, **change}
+        body = {"query": query, "dry_run": dry_run, **change, **encode_family(include_family)}
         reply = self._transport.send_request("POST", "/v1/update-by-query", json=body)
         return int(reply["count" if dry_run else "updated"])
 
@@ -153,11 +158,16 @@ class Client:
         reply = self._transport.send_request("POST", "/v1/delete-by-query", json=body)
         return int(reply["count" if dry_run else "deleted"])
 
-    def export_by_query(self, query: str, path: str | os.PathLike[str]) -> None:
-        """Write the contents of all matches and manifest.csv to the ZIP archive at `path`."""
+    def export_by_query(
+        self, query: str, path: str | os.PathLike[str], *, include_family: bool = False
+    ) -> None:
+        """Write the contents of all matches and manifest.csv to the ZIP archive at `path`.
+
+        `include_family` adds the message and all attachments of each match.
+        """
         with tempfile.TemporaryDirectory(dir=Path(path).parent) as directory:
             with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:
-                body = {"query": query}
+                body = {"query": query, **encode_family(include_family)}
                 self._transport.send_request("POST", "/v1/export-by-query", json=body, output=file)
                 check_archive(file)
                 os.fsync(file.fileno())
@@ -274,13 +284,18 @@ class Client:
         *,
         if_match: str | None = None,
         if_none_match: str | None = None,
+        expand_attachments: bool = False,
     ) -> Upload:
-        """Stream the file at `path` to the gateway, which stores it and indexes its words."""
+        """Stream the file at `path` to the gateway, which stores it and indexes its words.
+
+        With `expand_attachments`, each attachment of a message becomes a document of its own.
+        """
         name = Path(path).name.replace("\\", "_")
         # httpx writes these characters of a part's file name ambiguously, and "=?" starts an
         # encoded word of mail.
         is_ambiguous = set(name) & set('%"\r\n') or name.startswith("=?")
         exact_name = {"file_name": name} if is_ambiguous else {}
+        expansion = {"expand_attachments": "true"} if expand_attachments else {}
         with open(path, "rb") as file:
             if not file.seekable():
                 raise ValueError(f"{path} is not seekable, so a retry could not read it again")
@@ -288,7 +303,7 @@ class Client:
                 "PUT",
                 build_document_path(document_id),
                 headers=encode_condition(if_match, if_none_match),
-                data={"keyword": list_keywords(keywords), **exact_name},
+                data={"keyword": list_keywords(keywords), **exact_name, **expansion},
                 files={"file": (name, file)},
             )
         return decode_reply(Upload, reply)
@@ -337,6 +352,7 @@ class Client:
         list_fields: bool = False,
         stemming: bool = False,
         language: str | None = None,
+        include_family: bool = False,
     ) -> SearchResult:
         """Find documents with all `keywords`, one of each `any_of` group, and none of `exclude`.
 
@@ -344,7 +360,8 @@ class Client:
         `count=False` skips the total, and `explain` names the terms that match nothing. `sort` is
         "relevance", "date", or a label field as in "amount:desc". With `allow_outdated`, whole
         words do not wait for files that are being indexed again after an upgrade. `container_id`
-        selects the members of a mailbox or an archive.
+        selects the members of a mailbox or an archive. `include_family` adds the message and all
+        attachments of each match.
 
         `include` fills `hits`, each with up to `excerpt_count` passages. `facets` names the label
         fields, or "date.year" and "date.month", whose `facet_limit` commonest values are counted
@@ -372,6 +389,7 @@ class Client:
             list_fields=list_fields,
             stemming=stemming,
             language=language,
+            include_family=include_family,
         )
         reply = self._transport.send_request("POST", "/v1/search", json=encode_search(search))
         return decode_search_result(reply)
@@ -381,6 +399,33 @@ class Client:
         body = {"searches": [encode_search(search) for search in searches]}
         reply = self._transport.send_request("POST", "/v1/multi-search", json=body)
         return [decode_search_result(result) for result in reply["results"]]
+
+    def report_terms(
+        self,
+        terms: Iterable[str],
+        *,
+        query: str | None = None,
+        group_by: str | None = None,
+        stemming: bool = False,
+        language: str | None = None,
+    ) -> TermReport:
+        """Count the hits of up to 1,000 `terms` among the matches of `query`, in one snapshot.
+
+        `group_by` is a label field such as "custodian". An invalid term has its error in its row.
+        """
+        body = {
+            "terms": list_keywords(terms),
+            "query": query,
+            "group_by": group_by,
+            "stemming": stemming,
+            "language": language,
+        }
+        reply = self._transport.send_request("POST", "/v1/term-report", json=body)
+        rows = [
+            TermRow(row["term"], None if "error" in row else decode_counts(row), row.get("error"))
+            for row in reply["terms"]
+        ]
+        return TermReport(reply["log_index"], rows, decode_counts(reply["total"]))
 
     def get_status(self) -> dict[str, Any]:
         """Return the state of the cluster and of each server."""
@@ -428,6 +473,22 @@ def encode_label_change(added: Iterable[str], removed: Iterable[str]) -> dict[st
     return {"add_keywords": list_keywords(added), "remove_keywords": list_keywords(removed)}
 
 
+def encode_family(include_family: bool) -> dict[str, bool]:
+    # A gateway of an earlier release refuses this field even if it is false.
+    return {"include_family": True} if include_family else {}
+
+
+def decode_counts(reply: dict[str, Any]) -> HitCounts:
+    groups = {group["value"]: decode_counts(group) for group in reply.get("groups", [])}
+    return HitCounts(
+        reply["document_count"],
+        reply["hits"],
+        reply["unique_hits"],
+        reply["hits_with_families"],
+        groups,
+    )
+
+
 def encode_search(search: Search) -> dict[str, object]:
     # A gateway of an earlier release refuses these fields even if they are null.
     later_fields = {
@@ -438,6 +499,7 @@ def encode_search(search: Search) -> dict[str, object]:
         "list_fields": search.list_fields or None,
         "stemming": search.stemming or None,
         "language": search.language,
+        "include_family": search.include_family or None,
     }
     return {
         "keywords": list_keywords(search.keywords),

@@ -19,6 +19,7 @@ RETRYABLE_STATUSES = {None, 408, 428, 429, 502, 503, 504}
 READING_POST_SUFFIXES = (
     "/search",
     "/multi-search",
+    "/v1/term-report",
     "/text",
     "/export-by-query",
     "/backup",

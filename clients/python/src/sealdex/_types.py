@@ -60,13 +60,16 @@ class Search:
     list_fields: bool = False
     stemming: bool = False
     language: str | None = None
+    include_family: bool = False
 
 
 @dataclass(frozen=True)
 class Document:
     """A stored document without its content.
 
-    A mailbox or an archive has `container`, and each of its members has `container_id`.
+    A mailbox or an archive has `container`, and each of its members has `container_id`. If
+    attachments are expanded, a message and those have its ID as `family_id`, and each attachment
+    has `parent_id`.
     """
 
     id: str
@@ -83,6 +86,8 @@ class Document:
     date: str | None = None
     container_id: str | None = None
     container: Literal["expanding", "complete", "content_deleted"] | None = None
+    family_id: str | None = None
+    parent_id: str | None = None
 
 
 class Text(str):
@@ -158,6 +163,8 @@ class Hit:
     container_id: str | None = None
     warning: str | None = None
     excerpts: list[list[str]] = field(default_factory=list)
+    family_id: str | None = None
+    parent_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -198,3 +205,37 @@ class Upload:
     word_count: int
     warning: str | None = None
     member_count: int | None = None
+
+
+@dataclass(frozen=True)
+class HitCounts:
+    """What a term finds among `document_count` documents.
+
+    `unique_hits` match no other term. `hits_with_families` includes the messages and attachments
+    of the hits. `groups` has the counts for each value of the report's `group_by`, and under None
+    those of the documents without one. A term omits the groups without a hit.
+    """
+
+    document_count: int
+    hits: int
+    unique_hits: int
+    hits_with_families: int
+    groups: dict[str | None, "HitCounts"] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class TermRow:
+    """One term of a report, with either its `counts` or its `error`."""
+
+    term: str
+    counts: HitCounts | None
+    error: str | None
+
+
+@dataclass(frozen=True)
+class TermReport:
+    """The counts at `log_index`. `total` has the hits of any valid term."""
+
+    log_index: int
+    terms: list[TermRow]
+    total: HitCounts

@@ -9,7 +9,9 @@ use crate::cluster::run_concurrently;
 use crate::holds::HoldTable;
 use crate::read::TailLookup;
 use crate::record::Record;
-use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED, Role, build_container_term};
+use crate::record::relation::{
+    FamilyRole, IS_CONTAINER, IS_UNEXPANDED, Role, build_container_term,
+};
 use crate::{Client, Error, Restriction, Result, SearchRequest, StoredDocument};
 
 const MAX_CONCURRENT_READS: usize = 64;
@@ -44,6 +46,16 @@ impl StoredDocument {
             }
             _ => DocumentRole::Single,
         }
+    }
+
+    /// Returns `None` unless this is a message whose attachments are documents, or one of those.
+    pub fn get_family_role(&self) -> Option<FamilyRole> {
+        self.record.get_relation()?.family_role
+    }
+
+    /// Whether this is a container whose attachments are members.
+    pub fn expands_attachments(&self) -> bool {
+        self.record.get_relation().is_some_and(|relation| relation.expands_attachments)
     }
 }
 

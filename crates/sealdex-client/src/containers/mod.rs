@@ -12,6 +12,7 @@ mod commit;
 mod completeness;
 mod copies;
 mod deletions;
+mod families;
 mod marks;
 mod moves;
 mod queries;

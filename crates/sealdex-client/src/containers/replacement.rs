@@ -160,11 +160,13 @@ fn replace_container(
     if relation.role == Role::Unexpanded && old_relation.role != Role::Unexpanded {
         relation.role = Role::NEW_CONTAINER;
     }
-    let has_same_bytes = old.get_content_hash() == new.get_content_hash()
+    relation.expands_attachments |= old_relation.expands_attachments;
+    let has_same_members = old.get_content_hash() == new.get_content_hash()
+        && relation.expands_attachments == old_relation.expands_attachments
         && old_relation.role.get_deleted_content_hash().is_none();
     let stored_count = match relation.role.get_deleted_content_hash() {
         Some(_) => None,
-        None if has_same_bytes => old_relation.get_stored_count().or(relation.get_stored_count()),
+        None if has_same_members => old_relation.get_stored_count().or(relation.get_stored_count()),
         None => Some(0),
     };
 

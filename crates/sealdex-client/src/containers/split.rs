@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
-use sealdex_protocol::limits::MAX_MATCH_BATCH_BYTES;
+use sealdex_protocol::limits::{MAX_KEYWORD_BYTES, MAX_MATCH_BATCH_BYTES};
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_text::ExtractedText;
 use sealdex_text::query::{Grammar, Query};
+use sealdex_text::{ExtractedText, normalize_keyword};
 
 use super::change::ContainerChange;
 use super::queries::{build_member_query, hash_member_key, list_member_ids, select_members};
@@ -17,7 +17,7 @@ use crate::cluster::run_blocking;
 use crate::holds::HoldTable;
 use crate::indexer::check_build_memory;
 use crate::record::Record;
-use crate::record::relation::{IS_DELETED, IS_UNREAD, PendingChange, Relation, Role};
+use crate::record::relation::{FamilyRole, IS_DELETED, IS_UNREAD, PendingChange, Relation, Role};
 use crate::restriction::list_denials;
 use crate::snapshot::LoggedOperation;
 use crate::update::{Records, Uploaded};
@@ -26,12 +26,19 @@ use crate::{Body, BodyKind, Client, Document, Error, Restriction, Result, Stored
 /// The number of members whose [`SplitMember::body`] is awaited at once.
 pub const MAX_CONCURRENT_MEMBERS: usize = 8;
 
+const FOLDER_PREFIX: &str = "folder:";
+
 /// One member of a file.
 pub struct SplitMember<F> {
     /// Identifies the member in every version of the file.
     pub key: String,
-    /// The key of an earlier copy of this message in the file, whose labels or deletion a new copy takes.
-    pub original_key: Option<String>,
+    /// The keys whose labels or deletion it takes if it is new: that of an earlier copy in the file, and
+    /// for an attachment those of its message.
+    pub original_keys: Vec<String>,
+    /// Set for a message whose attachments are members, and for those.
+    pub family_role: Option<FamilyRole>,
+    /// The values of its labels `folder:`, if it is new.
+    pub folders: Vec<String>,
     /// The SHA-256 of its bytes.
     pub content_hash: [u8; 32],
     /// Whether some of its bytes could not be read from the file.
@@ -188,9 +195,21 @@ impl ContainerSplit {
         let encode_member = async |(seen_count, id, member): (u64, String, SplitMember<F>)| {
             let suffix_bytes = (id.len() - container_id_bytes) as u32;
             let role = Role::Member { suffix_bytes, is_unread: member.is_unread };
-            let (client, template, body) = (client.clone(), template.clone(), member.body.await?);
-            let document = Document { id, keywords: member.inherited_labels, body };
-            let encode = move || encode_member(&client, &template, document, role);
+            let (client, template, mut body) =
+                (client.clone(), template.clone(), member.body.await?);
+            let family_role = member.family_role.filter(|_| id.ends_with(&member.key));
+            if let Body::File { extracted: Some(extracted), .. } = &mut body
+                && family_role != member.family_role
+            {
+                let cause = "another document has its ID, so it is in no family";
+                extracted.warning = Some(
+                    extracted.warning.iter().fold(cause.into(), |all, next| all + "; " + next),
+                );
+            }
+            body.set_relation(Relation { role, family_role, ..Relation::default() });
+            let mut keywords = member.inherited_labels;
+            keywords.extend(member.folders.iter().filter_map(|folder| build_folder_label(folder)));
+            let encode = move || encode_member(&client, &template, Document { id, keywords, body });
             Ok::<_, E>((seen_count, run_blocking(usize::MAX, encode).await??))
         };
         let tasks = Vec::from_iter(changed.into_iter().map(encode_member));
@@ -269,7 +288,7 @@ impl ContainerSplit {
             }
             if let Some(index) = ids.iter().position(|id| self.unseen_ids.remove(id)) {
                 ids = vec![ids.swap_remove(index)];
-                member.original_key = None;
+                member.original_keys.clear();
             } else if member.is_copy_of_deleted && self.change.pending.split_options.skips_deleted
                 || self.list_original_ids(&member).iter().any(|id| self.deleted_ids.contains(id))
             {
@@ -294,7 +313,11 @@ impl ContainerSplit {
             for old in
                 originals.filter(|old| old.record.get_container_id() == Some(&self.change.id))
             {
-                member.inherited_labels.extend(old.record.subtract_labels(&self.template));
+                let mut labels = old.record.subtract_labels(&self.template);
+                // A copy is in a folder of its own.
+                labels
+                    .retain(|label| member.folders.is_empty() || !label.starts_with(FOLDER_PREFIX));
+                member.inherited_labels.extend(labels);
             }
             let is_available = |id: &String| {
                 stored.get(id).is_none_or(|old| {
@@ -320,7 +343,7 @@ impl ContainerSplit {
     }
 
     fn list_original_ids<F>(&self, member: &SplitMember<F>) -> Vec<String> {
-        member.original_key.iter().flat_map(|key| list_member_ids(&self.change.id, key)).collect()
+        member.original_keys.iter().flat_map(|key| list_member_ids(&self.change.id, key)).collect()
     }
 
     /// Commits `batch`, and records that the first `stored_count` members of the file are stored.
@@ -355,6 +378,13 @@ impl ContainerSplit {
     }
 }
 
+/// Labels grant access and outsiders write mail, so no folder becomes a label of another field.
+fn build_folder_label(folder: &str) -> Option<String> {
+    let value = normalize_keyword(&folder.replace(char::is_control, " ")).into_owned();
+    let value = &value[..value.floor_char_boundary(MAX_KEYWORD_BYTES - FOLDER_PREFIX.len())];
+    (!value.is_empty()).then(|| [FOLDER_PREFIX, value].concat())
+}
+
 /// Whether a member of `container_id` with `content_hash` may replace `old`, which has its ID. An
 /// ordinary document with the same bytes comes from an import that has dropped its analysis.
 fn may_become_member(old: &Record, container_id: &str, content_hash: [u8; 32]) -> bool {
@@ -367,10 +397,8 @@ fn encode_member(
     client: &Client,
     template: &Record,
     mut document: Document,
-    role: Role,
 ) -> Result<(Record, Option<Uploaded>)> {
     document.keywords.splice(..0, template.list_labels().into_iter().map(str::to_owned));
-    document.body.set_relation(Relation { role, ..Relation::default() });
     let mut record = Record::encode(&document)?;
     // One member must not keep all others from being stored.
     if let Err(error) = check_build_memory(&record, &client.0.cluster.memory) {

@@ -10,7 +10,7 @@ use sealdex_text::{ANALYZER_VERSION, ExtractedText};
 use super::contents::{ContentLocation, Contents};
 use super::encode::Parts;
 use super::layout::{Details, HoldId, Record};
-use super::relation::{MAX_CONTAINER_ID_BYTES, PendingChange, Relation, Role};
+use super::relation::{PendingChange, Relation, Role};
 use crate::document::{Body, BodyKind, Document};
 use crate::error::{Error, Result, check_limit};
 
@@ -109,7 +109,7 @@ impl Record {
         } else if !relation.role.keeps_members() {
             return Ok(self);
         }
-        check_limit("the ID of a container", id.len(), MAX_CONTAINER_ID_BYTES)?;
+        check_limit("the ID of a container", id.len(), relation.get_max_id_bytes())?;
         relation.pending = Some(PendingChange {
             moved_from: Some(old_id),
             added_labels: self.subtract_labels(old),

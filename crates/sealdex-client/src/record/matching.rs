@@ -109,6 +109,9 @@ impl Record {
                     extra_steps,
                 )?,
                 Query::Exists(test) => test.as_ref().is_none_or(|test| self.passes_test(test)),
+                Query::Ids(ids) => {
+                    ids.binary_search_by(|id| id.as_bytes().cmp(self.get_header().id)).is_ok()
+                }
                 Query::All(_) | Query::Any(_) | Query::Not(_) => unreachable!("it is not a leaf"),
             })
         };

@@ -1,6 +1,7 @@
 //! What a record stores about its container or its members, and the index terms derived from that.
 
 use sealdex_protocol::limits::MAX_ID_BYTES;
+use sealdex_text::query::Query;
 use sealdex_text::term::Term;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,10 @@ use crate::error::{Error, Result};
 pub const MEMBER_SEPARATOR: &str = "!/";
 /// The longest ID of a container, which leaves room for the hash of any key.
 pub const MAX_CONTAINER_ID_BYTES: usize = MAX_ID_BYTES - MEMBER_SEPARATOR.len() - 32;
+
+/// The longest ID of a container whose attachments are members. Their IDs are never hashed, because
+/// they name the family.
+pub const MAX_FAMILY_CONTAINER_ID_BYTES: usize = 300;
 
 // The roles are one label field with one value for a document, which a resident index tests at once.
 pub(crate) const IS_CONTAINER: &str = "R:container";
@@ -26,6 +31,44 @@ pub(crate) const HAS_PENDING_SPLIT: &str = "Q:split";
 /// Only the container has the bytes of this member.
 pub(crate) const IS_UNREAD: &str = "Q:unread";
 
+/// What a member is to a family: a message, and those of its attachments that are members too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FamilyRole {
+    /// The message.
+    Parent,
+    /// Its ID is that of the message, `!/`, and a path without that separator.
+    Attachment,
+}
+
+impl FamilyRole {
+    fn get_term(self) -> &'static str {
+        match self {
+            Self::Parent => "Y:parent",
+            Self::Attachment => "Y:attachment",
+        }
+    }
+
+    pub(crate) fn build_query(self) -> Query {
+        Query::from_term(self.get_term())
+    }
+
+    /// Returns the ID of the message in the family of the document `id`.
+    pub fn get_family_id(self, id: &str) -> &str {
+        match self {
+            Self::Parent => id,
+            Self::Attachment => {
+                id.rsplit_once(MEMBER_SEPARATOR).map_or(id, |(family_id, _)| family_id)
+            }
+        }
+    }
+
+    /// Returns the ID of the message that the document `id` is attached to, which may be attached itself.
+    pub fn get_parent_id(self, id: &str) -> Option<&str> {
+        let (directory, _) = id.rsplit_once('/').filter(|_| self == Self::Attachment)?;
+        Some(directory.strip_suffix('!').unwrap_or(directory))
+    }
+}
+
 /// A hash of one denied keyword.
 pub(crate) type WallId = [u8; 16];
 
@@ -35,6 +78,9 @@ pub(crate) struct Relation {
     /// The ascending IDs of the denied keywords that covered the file while it was one document.
     pub inherited_walls: Vec<WallId>,
     pub pending: Option<PendingChange>,
+    /// Whether the attachments in this container are members. Its later versions keep that.
+    pub expands_attachments: bool,
+    pub family_role: Option<FamilyRole>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -158,7 +204,7 @@ impl Relation {
     /// Returns the relation of a file that is stored for the first time, and has to be split.
     pub fn for_new_container() -> Self {
         let pending = PendingChange { stored_count: Some(0), ..PendingChange::default() };
-        Self { role: Role::NEW_CONTAINER, inherited_walls: Vec::new(), pending: Some(pending) }
+        Self { role: Role::NEW_CONTAINER, pending: Some(pending), ..Self::default() }
     }
 
     /// Returns the relation of a container of an earlier release. It may come from a backup that
@@ -167,7 +213,7 @@ impl Relation {
         let split_options = SplitOptions { inherits_own_labels: true, ..SplitOptions::default() };
         let pending =
             PendingChange { stored_count: Some(0), split_options, ..PendingChange::generate() };
-        Self { role: Role::Unexpanded, inherited_walls: Vec::new(), pending: Some(pending) }
+        Self { role: Role::Unexpanded, pending: Some(pending), ..Self::default() }
     }
 
     /// Keeps only what a writer may supply, in the analysis of an imported line.
@@ -179,6 +225,14 @@ impl Relation {
             || self.role.keeps_members() && self.get_stored_count().is_some();
         self.pending = Self::for_new_container().pending.filter(|_| needs_split);
         Ok(())
+    }
+
+    pub fn get_max_id_bytes(&self) -> usize {
+        if self.expands_attachments {
+            MAX_FAMILY_CONTAINER_ID_BYTES
+        } else {
+            MAX_CONTAINER_ID_BYTES
+        }
     }
 
     pub fn get_stored_count(&self) -> Option<u64> {
@@ -199,6 +253,7 @@ impl Relation {
             self.pending.as_ref().map(|_| HAS_PENDING_CHANGE),
             self.get_stored_count().map(|_| HAS_PENDING_SPLIT),
             matches!(self.role, Role::Member { is_unread: true, .. }).then_some(IS_UNREAD),
+            self.family_role.map(FamilyRole::get_term),
         ];
         let mut terms = Vec::from_iter(markers.into_iter().flatten().map(Term::new));
         terms.extend(self.role.get_container_id(id).map(build_container_term));

@@ -357,17 +357,27 @@ impl SearchContext {
         searches: Vec<(&PreparedSearch, Scope)>,
     ) -> Result<Vec<SnapshotView>> {
         let snapshot = self.snapshots.lock_snapshot().await?;
-        let views = searches.into_iter().map(|(search, scope)| SnapshotView {
-            index: snapshot.index,
-            operation_count: snapshot.operation_count,
-            tail_dates: search
-                .page
-                .filter(|page| page.order == SortOrder::Date)
-                .map(|_| Box::new((snapshot.catalog.clone(), snapshot.tail.list_updated_dates()))),
-            tail_texts: search.ranked.as_ref().map(|_| snapshot.tail.texts.clone()),
-            catalog: snapshot.catalog.clone(),
-            hidden: snapshot.hidden.clone(),
-            tail: find_tail_candidates(&snapshot, search, scope),
+        let views = searches.into_iter().map(|(search, scope)| match &search.pinned {
+            Some(pinned) => SnapshotView {
+                index: pinned.index,
+                operation_count: pinned.operation_count,
+                tail_dates: None,
+                tail_texts: None,
+                catalog: pinned.catalog.clone(),
+                hidden: pinned.hidden.clone(),
+                tail: pinned.tail.clone(),
+            },
+            None => SnapshotView {
+                index: snapshot.index,
+                operation_count: snapshot.operation_count,
+                tail_dates: search.page.filter(|page| page.order == SortOrder::Date).map(|_| {
+                    Box::new((snapshot.catalog.clone(), snapshot.tail.list_updated_dates()))
+                }),
+                tail_texts: search.ranked.as_ref().map(|_| snapshot.tail.texts.clone()),
+                catalog: snapshot.catalog.clone(),
+                hidden: snapshot.hidden.clone(),
+                tail: find_tail_candidates(&snapshot, search, scope),
+            },
         });
         Ok(views.collect())
     }

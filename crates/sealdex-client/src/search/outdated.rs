@@ -60,7 +60,7 @@ fn needs_current_runs(search: &PreparedSearch) -> bool {
         || search.restriction.needs_current_runs()
 }
 
-async fn wait_for_migration(client: &Client, search: &PreparedSearch) -> Result<()> {
+pub(super) async fn wait_for_migration(client: &Client, search: &PreparedSearch) -> Result<()> {
     let deadline = Instant::now() + REINDEXING_TIMEOUT;
     while let Some(reason) = Box::pin(find_obstacle(client, search)).await? {
         if Instant::now() >= deadline {

@@ -11,7 +11,7 @@ use super::request::PreparedSearch;
 use super::scope::Scope;
 use super::text_plan::TextPlan;
 use crate::formula::Condition;
-use crate::snapshot::{CatalogView, RunView};
+use crate::snapshot::{CatalogView, RunView, get_hash_prefix};
 
 /// Evaluating more candidates takes so long that it would delay small searches.
 pub(super) const MAX_FOREGROUND_CANDIDATES: u64 = 1 << 17;
@@ -146,6 +146,22 @@ fn retain_condition(
             let test_values =
                 index.convert_values(&test.name, set, |value| range.contains_value(value));
             set.retain_ordinals(|ordinal| test_values(ordinal).contains(&true));
+        }
+        Condition::Ids(ids) => {
+            let (table, document_count) = (run.get_table(), run.descriptor.document_count);
+            let mut ordinals = Vec::new();
+            let Some(last) = document_count.checked_sub(1) else { return };
+            let start =
+                ids.partition_point(|(hash, _)| get_hash_prefix(*hash) < table.get_hash_prefix(0));
+            let later_ids = ids[start..].iter().map(|(hash, id)| (get_hash_prefix(*hash), id));
+            for (prefix, id) in
+                later_ids.take_while(|&(prefix, _)| prefix <= table.get_hash_prefix(last))
+            {
+                let later = table.count_prefixes_below(u64::from(prefix))..document_count;
+                let equal = later.take_while(|&ordinal| table.get_hash_prefix(ordinal) == prefix);
+                ordinals.extend(equal.filter(|&ordinal| *table.get_id(ordinal) == *id.as_bytes()));
+            }
+            set.intersect_with(&OrdinalSet::from_ordinals(&ordinals, document_count));
         }
         Condition::Text { query_index, is_positive, .. } => {
             let text = fetched.text.as_ref().expect("the text of the run was searched");

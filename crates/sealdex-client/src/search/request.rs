@@ -1,7 +1,9 @@
 //! Stage 1: validates a search and combines its fields into one query.
 
+use std::mem::take;
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::query::{Query, Stemming};
@@ -15,7 +17,7 @@ use crate::Restriction;
 use crate::containers::selects_hidden_documents;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
-use crate::snapshot::CatalogView;
+use crate::snapshot::{CatalogView, HashedRecord};
 
 /// A query with more terms does not join a batch.
 const MAX_BATCHED_TERMS: usize = 64;
@@ -90,6 +92,9 @@ pub(super) struct PreparedSearch {
     pub is_traced: bool,
     /// Whether the results of a search without a page have the matches instead of their IDs.
     pub keeps_matches: bool,
+    /// Only for a search without a page or a ranking that joins no batch.
+    #[serde(skip)]
+    pub pinned: Option<Box<PinnedSnapshot>>,
     pub keeps_hits: bool,
     #[serde(skip)]
     pub caller_limit: Option<Arc<LargeSearchLimit>>,
@@ -104,34 +109,54 @@ pub(super) struct Page {
     pub skip_count: bool,
 }
 
-impl PreparedSearch {
-    pub fn new(keys: &LookupKeys, request: SearchRequest) -> Result<Self> {
-        let SearchRequest { keywords, any_of, exclude, restriction, limit, sort, .. } = request;
+/// The snapshot that a search uses instead of the current one.
+pub(super) struct PinnedSnapshot {
+    pub index: u64,
+    pub operation_count: u64,
+    pub catalog: Arc<CatalogView>,
+    pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
+    /// The candidates of the search.
+    pub tail: Vec<HashedRecord>,
+}
+
+impl SearchRequest {
+    /// Removes the fields that select documents, and returns them as one query.
+    pub(crate) fn take_query(&mut self) -> Result<Query> {
+        let (keywords, exclude) = (take(&mut self.keywords), take(&mut self.exclude));
+        let any_of = take(&mut self.any_of);
         let alternative_count: usize = any_of.iter().map(Vec::len).sum();
         check_limit(
             "keywords",
             keywords.len() + alternative_count + exclude.len(),
-            MAX_SEARCH_KEYWORDS / if request.stemming.is_implicit { FORMS_PER_KEYWORD } else { 1 },
+            MAX_SEARCH_KEYWORDS / if self.stemming.is_implicit { FORMS_PER_KEYWORD } else { 1 },
         )?;
-        check_limit("limit", limit.unwrap_or(0), MAX_PAGE_IDS)?;
-        let mut parts = convert_keywords("keywords", &keywords, request.stemming)?;
+        let mut parts = convert_keywords("keywords", &keywords, self.stemming)?;
         for group in &any_of {
             if group.is_empty() {
                 return Err(Error::from_input("any_of", "must not contain an empty group"));
             }
-            parts.push(Query::any(convert_keywords("any_of", group, request.stemming)?));
+            parts.push(Query::any(convert_keywords("any_of", group, self.stemming)?));
         }
         parts.extend(
-            convert_keywords("exclude", &exclude, request.stemming)?.into_iter().map(|part| !part),
+            convert_keywords("exclude", &exclude, self.stemming)?.into_iter().map(|part| !part),
         );
-        parts.extend(request.query);
-        let mut query = Query::all(parts);
+        parts.extend(self.query.take());
+        let query = Query::all(parts);
         if !query.is_bounded() {
             return Err(Error::from_input(
                 "keywords",
                 "must contain at least one keyword to match",
             ));
         }
+        Ok(query)
+    }
+}
+
+impl PreparedSearch {
+    pub fn new(keys: &LookupKeys, mut request: SearchRequest) -> Result<Self> {
+        let mut query = request.take_query()?;
+        let SearchRequest { restriction, limit, sort, .. } = request;
+        check_limit("limit", limit.unwrap_or(0), MAX_PAGE_IDS)?;
         let includes_hidden = selects_hidden_documents(&query);
         let ranked = (sort == SortOrder::Relevance).then(|| RankedQuery::new(&query));
         if restriction.get_required_set().is_some() || !restriction.get_granted_sets().is_empty() {
@@ -174,6 +199,7 @@ impl PreparedSearch {
             is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS && !request.trace,
             is_traced: request.trace,
             keeps_matches: false,
+            pinned: None,
             keeps_hits: request.keeps_hits,
             caller_limit: request.caller_limit,
             query,

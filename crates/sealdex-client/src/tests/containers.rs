@@ -42,7 +42,9 @@ async fn store_members(split: &mut ContainerSplit, keys: &[String], word: &str) 
             content_hash,
             is_unread: false,
             is_copy_of_deleted: false,
-            original_key: None,
+            original_keys: Vec::new(),
+            family_role: None,
+            folders: Vec::new(),
             inherited_labels: Vec::new(),
             body,
         }

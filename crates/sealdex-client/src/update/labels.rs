@@ -1,5 +1,7 @@
 //! Adds labels to a record, and removes others.
 
+use sealdex_text::list_deniable_labels;
+use sealdex_text::query::Query;
 use serde::Serialize;
 
 use crate::document::validate_keyword;
@@ -33,6 +35,36 @@ impl LabelChange {
             return Err(Error::from_input("add_keywords", reason));
         }
         Ok(change)
+    }
+
+    /// Whether this change can keep a document from matching `query`.
+    pub fn may_end_match(&self, query: &Query) -> bool {
+        let is_changed = |leaf: &Query, label: &String| match leaf {
+            Query::Term(term) => {
+                list_deniable_labels(label).iter().any(|meaning| meaning == term.as_str())
+            }
+            Query::Exists(Some(test)) if label.starts_with(test.name.as_str()) => true,
+            _ => {
+                label.starts_with("date")
+                    && (leaf.tests_date() || matches!(leaf, Query::Exists(Some(_))))
+            }
+        };
+        let kept = query.replace_leaves(&|leaf, is_positive| {
+            // A `date:` label replaces the date of the file, so it can end a match either way.
+            let (ending, other) = if is_positive {
+                (&self.removed, &self.added)
+            } else {
+                (&self.added, &self.removed)
+            };
+            let mut labels =
+                ending.iter().chain(other.iter().filter(|label| label.starts_with("date:")));
+            if labels.any(|label| is_changed(leaf, label)) {
+                Query::from_constant(!is_positive)
+            } else {
+                leaf.clone()
+            }
+        });
+        kept != query.replace_leaves(&|leaf, _| leaf.clone())
     }
 
     /// Returns the change that the members of a container await, if any.

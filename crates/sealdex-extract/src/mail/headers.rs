@@ -85,7 +85,7 @@ pub(crate) fn split_headers(bytes: &[u8]) -> (&[u8], &[u8]) {
 
 /// Converts raw 8-bit headers to UTF-8, and merges adjacent encoded words, which senders split even
 /// inside a character. `check_run` gets the bytes, character set and text of each merged run.
-pub(super) fn decode_headers(
+pub(crate) fn decode_headers(
     bytes: &[u8],
     mut check_run: impl FnMut(&[u8], Option<&str>, &str),
 ) -> Result<String> {
@@ -141,7 +141,7 @@ pub(super) fn decode_headers(
 }
 
 /// Leaves dates unparsed: the library's date parser can consume the next header.
-pub(super) fn parse_headers(text: &str) -> Option<Message<'_>> {
+pub(crate) fn parse_headers(text: &str) -> Option<Message<'_>> {
     static PARSER: LazyLock<MessageParser> = LazyLock::new(|| {
         let parser = MessageParser::new().with_mime_headers().with_address_headers();
         let list_headers = ["Archive", "Help", "Id", "Owner", "Post", "Subscribe", "Unsubscribe"];
@@ -199,7 +199,7 @@ pub(super) fn extract_date(message: &Message, output: &mut Output) {
 }
 
 /// Whether a MIME part only stands for content that a mail program keeps elsewhere or has deleted.
-pub(super) fn is_content_removed(part: &Message, media_type: &str, body: &[u8]) -> bool {
+pub(crate) fn is_content_removed(part: &Message, media_type: &str, body: &[u8]) -> bool {
     let stated_size = list_values(part, "X-Apple-Content-Length").next();
     let stated_size = stated_size.or_else(|| part.content_disposition()?.attribute("size"));
     ["message/external-body", "text/x-moz-deleted"].contains(&media_type)

@@ -8,15 +8,18 @@ pub(super) mod body;
 pub(super) mod calendar;
 pub(super) mod envelope;
 pub(super) mod headers;
+pub(super) mod mime;
 pub(super) mod outlook;
 pub(super) mod series;
 
 use std::borrow::Cow;
 
-use mail_parser::decoders::base64::base64_decode;
 use mail_parser::{Message, MimeHeaders};
 
 use self::envelope::{attach_envelope, unescape_sender};
+use self::mime::{
+    decode_body, find_parts, get_default_type, get_media_type, get_parameter, is_resource,
+};
 use self::series::{classify_successor, end_typed_headers, find_second_message, split_messages};
 use super::error::{ExtractError, Result};
 use super::format::Format;
@@ -237,10 +240,7 @@ fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Resu
     let legacy_text = output.decode_text(&legacy_headers, None)?;
     output.add_other_decodings(&legacy_headers, &legacy_text);
     output.is_attachment = true;
-    let media_type = match message.content_type() {
-        Some(value) => format!("{}/{}", value.ctype(), value.subtype().unwrap_or_default()),
-        None => default_type.to_owned(),
-    };
+    let media_type = get_media_type(&message, default_type);
     let name = message.attachment_name().unwrap_or_default();
     if media_type.starts_with("multipart/") {
         let content = decode_transfer_encoding(&message, body, output);
@@ -275,45 +275,23 @@ fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Resu
     Ok(())
 }
 
-fn get_parameter<'a>(message: &'a Message, name: &str) -> Option<&'a str> {
-    message.content_type()?.attribute(name)
-}
-
 fn extract_multipart(
     body: &[u8],
     media_type: &str,
     boundary: Option<&str>,
     output: &mut Output,
 ) -> Result {
-    let delimiter = format!("--{}", boundary.unwrap_or_default().trim_end());
-    let mut sections = Vec::new();
-    let mut start = 0;
-    let mut offset = 0;
-    let mut is_closed = false;
-    for line in body.split_inclusive(|&byte| byte == b'\n') {
-        if let Some(suffix @ (b"" | b"--")) = line.trim_ascii().strip_prefix(delimiter.as_bytes()) {
-            let section = &body[start..offset];
-            let section = section.strip_suffix(b"\n").unwrap_or(section);
-            sections.push(section.strip_suffix(b"\r").unwrap_or(section));
-            start = offset + line.len();
-            is_closed = !suffix.is_empty();
-        }
-        offset += line.len();
-    }
-    if sections.is_empty() {
+    let (parts, is_closed) = find_parts(body, boundary);
+    if parts.is_empty() {
         extract_undeclared_text(body, output)?;
         let error = ExtractError::damaged("EML", "the MIME boundary does not occur in the body");
         output.add_syntax_warning(error);
         return Ok(());
     }
-    // After the closing delimiter, this is the epilogue, to which relays append disclaimers.
-    sections.push(&body[start..]);
-    let default_type =
-        if media_type == "multipart/digest" { "message/rfc822" } else { "text/plain" };
-    for (index, part) in sections.iter().skip(1).enumerate() {
+    for (index, part) in parts.into_iter().enumerate() {
         output.read_nested("", |output| {
             output.is_alternative |= index > 0 && media_type == "multipart/alternative";
-            extract_entity(part, default_type, output)
+            extract_entity(&body[part], get_default_type(media_type), output)
         });
     }
     if !is_closed && !body.ends_with(b"\n") {
@@ -327,29 +305,12 @@ fn decode_transfer_encoding<'a>(
     body: &'a [u8],
     output: &mut Output,
 ) -> Cow<'a, [u8]> {
-    let encoding = message.content_transfer_encoding().unwrap_or_default().to_ascii_lowercase();
-    if encoding.contains("quoted-printable") {
-        return body::decode_quoted_printable(body).into();
-    }
-    if !encoding.contains("base64") {
-        return body.into();
-    }
-    let is_base64 = |byte: &u8| byte.is_ascii_alphanumeric() || b"+/=".contains(byte);
-    let lines = body.split_inclusive(|&byte| byte == b'\n');
-    let length = lines
-        .take_while(|line| line.trim_ascii().iter().all(is_base64))
-        .map(<[u8]>::len)
-        .sum::<usize>();
-    // Other text can follow the padding on the last line.
-    let padded_length = length + body[length..].iter().take_while(|byte| is_base64(byte)).count();
-    let is_padded = body[..padded_length].ends_with(b"=");
-    let (encoded, remainder) = body.split_at(if is_padded { padded_length } else { length });
+    let (content, remainder) = decode_body(message, body);
     if !remainder.is_empty() {
         output.add_syntax_warning("a MIME part is truncated or wrongly encoded");
         output.add_part(&decode_file(remainder).unwrap_or_default());
     }
-    // The padding flushes an incomplete last group.
-    base64_decode(&[encoded, b"="].concat()).unwrap_or_default().into()
+    content
 }
 
 /// Chooses a parser by the content, because senders mislabel parts.
@@ -361,9 +322,7 @@ fn extract_content(
 ) -> Result {
     let name = message.attachment_name().unwrap_or_default();
     let charset = get_parameter(message, "charset");
-    let is_attachment = message.content_disposition().is_some_and(|value| value.is_attachment());
-    let is_resource =
-        !is_attachment && (message.content_id().or(message.content_location())).is_some();
+    let is_resource = is_resource(message);
     let subtype = media_type.split_once('/').unwrap_or_default().1.trim_start_matches("x-");
     match (Format::detect(content, name), subtype) {
         (_, "pkcs7-signature" | "pgp-signature" | "applefile") => {}

@@ -19,7 +19,9 @@ use crate::storage::Storages;
 use crate::timestamp::WrittenDate;
 
 pub(crate) const PROPERTIES_STREAM: &str = "__properties_version1.0";
-const ATTACHED_STORAGE: &str = "__substg1.0_3701000D";
+pub(crate) const ATTACHED_STORAGE: &str = "__substg1.0_3701000D";
+/// What precedes the entries in the [`PROPERTIES_STREAM`] of a whole file.
+pub(crate) const MESSAGE_HEADER_BYTES: usize = 32;
 
 // Property identifiers. A list is in order of preference.
 const SUBJECT: &[u16] = &[0x0037, 0x0e1d];
@@ -67,14 +69,7 @@ struct Item<'a, 'file> {
 }
 
 pub(crate) fn extract_message(storages: &mut Storages, path: &Path, output: &mut Output) -> Result {
-    let fixed_properties = storages.read_stream(path, PROPERTIES_STREAM)?.unwrap_or_default();
-    let mut item = Item {
-        storages,
-        path,
-        fixed_properties,
-        other_decodings: IndexSet::new(),
-        has_guessed_strings: false,
-    };
+    let mut item = Item::open(storages, path)?;
     output.read_nested("", |output| item.extract_headers(output));
     output.is_attachment = true;
     output.read_nested("", |output| item.extract_bodies(output));
@@ -92,7 +87,35 @@ pub(crate) fn extract_message(storages: &mut Storages, path: &Path, output: &mut
     Ok(())
 }
 
-impl Item<'_, '_> {
+/// Returns the name of the file's `attachment`, and its bytes unless it is a picture of the body or has none.
+pub(crate) fn read_attachment(
+    storages: &mut Storages,
+    attachment: &Path,
+) -> Result<(String, Option<Vec<u8>>)> {
+    let mut item = Item::open(storages, Path::new("/"))?;
+    let name = item.read_string(attachment, ATTACHMENT_NAME)?;
+    match item.read_binary(attachment, ATTACHMENT_DATA)? {
+        Some(content) if !item.is_picture(attachment, &name, &content)? => {
+            Ok((name, Some(content)))
+        }
+        _ => Ok((name, None)),
+    }
+}
+
+impl<'a, 'file> Item<'a, 'file> {
+    fn open(storages: &'a mut Storages<'file>, path: &'a Path) -> Result<Self> {
+        let fixed_properties = storages.read_stream(path, PROPERTIES_STREAM)?.unwrap_or_default();
+        let (other_decodings, has_guessed_strings) = Default::default();
+        Ok(Self { storages, path, fixed_properties, other_decodings, has_guessed_strings })
+    }
+
+    /// Whether the body displays `attachment`.
+    fn is_picture(&mut self, attachment: &Path, name: &str, content: &[u8]) -> Result<bool> {
+        const CONTENT_ID: &[u16] = &[0x3712];
+        Ok(!self.read_string(attachment, CONTENT_ID)?.is_empty()
+            && Format::detect(content, name) == Format::Image)
+    }
+
     fn extract_headers(&mut self, output: &mut Output) -> Result {
         let path = self.path;
         output.add_subject(&self.read_string(path, SUBJECT)?);
@@ -175,9 +198,7 @@ impl Item<'_, '_> {
     fn extract_attachment(&mut self, attachment: &Path, name: &str, output: &mut Output) -> Result {
         let storage = attachment.join(ATTACHED_STORAGE);
         if let Some(content) = self.read_binary(attachment, ATTACHMENT_DATA)? {
-            const CONTENT_ID: &[u16] = &[0x3712];
-            let is_inline = !self.read_string(attachment, CONTENT_ID)?.is_empty();
-            if is_inline && Format::detect(&content, name) == Format::Image {
+            if self.is_picture(attachment, name, &content)? {
                 output.add_picture(&content);
                 return Ok(());
             }

@@ -11,11 +11,30 @@ pub(crate) enum SplitEvent {
     /// The next bytes of the current member.
     #[serde(serialize_with = "serialize_base64", deserialize_with = "deserialize_base64")]
     Chunk(Vec<u8>),
-    /// `path` starts with those of nested containers, and need not be unique. `guessed_path` is
-    /// the member's own path in another code page.
-    MemberEnd { path: String, guessed_path: Option<String>, warning: Option<String> },
+    MemberEnd(MemberDescription),
     /// Why a container was not read to its end.
     UnreadMembers(String),
     /// The local disk failed.
     Interruption(String),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct MemberDescription {
+    /// It starts with those of nested containers, and need not be unique. That of an attachment starts
+    /// with the names of the attached messages that contain it.
+    pub path: String,
+    /// The member's own path in another code page.
+    pub guessed_path: Option<String>,
+    pub warning: Option<String>,
+    pub family: Option<FamilyLink>,
+    pub folders: Vec<String>,
+}
+
+/// What a member is to a message whose attachments are members too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FamilyLink {
+    /// The message. It has the SHA-256 of the message with its attachments, which follow it.
+    Parent([u8; 32]),
+    /// Its key is that of the last parent, `!/`, and a path without another `!/`.
+    Attachment,
 }

@@ -7,6 +7,8 @@ use regex::Regex;
 
 /// Without the number of a duplicate.
 const MAX_PATH_BYTES: usize = 380;
+pub(super) const MAX_ATTACHMENT_PATH_BYTES: usize = 300;
+pub(super) const MAX_ATTACHMENT_NAME_BYTES: usize = 120;
 const MAX_FILE_NAME_BYTES: usize = 255;
 const HASH_DIGITS: usize = 16;
 
@@ -20,8 +22,23 @@ impl MemberKeys {
     /// Returns the key of the next member. Later members with one `path` get a
     /// number: `a.txt`, `a (2).txt`.
     pub(super) fn assign_key(&mut self, path: &str) -> String {
-        let path = normalize_path(path);
-        let shortened_path = shorten_text(&path, MAX_PATH_BYTES);
+        self.number_duplicate(shorten_text(&normalize_path(path), MAX_PATH_BYTES))
+    }
+
+    /// Like [`Self::assign_key`], for the attachment at `path` of the message with `parent_key`.
+    pub(super) fn assign_attachment_key(&mut self, parent_key: &str, path: &str) -> String {
+        let path =
+            shorten_text(&normalize_path(path).replace("!/", "_/"), MAX_ATTACHMENT_PATH_BYTES);
+        self.number_duplicate(format!("{parent_key}!/{path}"))
+    }
+
+    /// Returns one component of a path that no other attachment of the message has.
+    pub(super) fn assign_attachment_name(&mut self, name: &str) -> String {
+        let name = normalize_path(&name.replace(['/', '\\'], "_"));
+        self.number_duplicate(shorten_text(&name, MAX_ATTACHMENT_NAME_BYTES))
+    }
+
+    fn number_duplicate(&mut self, shortened_path: String) -> String {
         let name_offset = shortened_path.rfind('/').map_or(0, |offset| offset + 1);
         let extension_offset = shortened_path.rfind('.').filter(|&offset| offset > name_offset);
         let (stem, extension) =
@@ -49,9 +66,10 @@ impl MemberKeys {
 /// If `key` is that of a further copy of a message in its mailbox, returns the key of the first.
 pub fn find_original_key(key: &str) -> Option<String> {
     static COPY_KEY: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"^(.*-[0-9a-f]{16}) \([0-9]+\)\.eml$").expect("the pattern is valid")
+        Regex::new(r"^(.*-[0-9a-f]{16}) \([0-9]+\)\.(eml|msg)$").expect("the pattern is valid")
     });
-    Some(format!("{}.eml", &COPY_KEY.captures(key)?[1]))
+    let (_, [stem, extension]) = COPY_KEY.captures(key)?.extract();
+    Some(format!("{stem}.{extension}"))
 }
 
 pub(super) fn get_file_name(path: &str) -> String {

@@ -2,16 +2,17 @@
 
 use std::io::Read;
 
+use mail_parser::DateTime;
+
 use crate::error::{ExtractError, Result};
 use crate::limits::MAX_FILE_BYTES;
 use crate::mail::envelope::{attach_envelope, unescape_sender};
-use crate::mail::headers::{find_header_date, split_headers};
+use crate::mail::headers::{decode_headers, find_header_date, parse_headers, split_headers};
 use crate::mail_syntax::{
     find_headers, find_separators, get_header_name, has_content, split_lines,
     starts_with_separator, strip_envelope,
 };
 use crate::plain_text::transcode_utf16;
-use crate::timestamp::WrittenDate;
 
 const READ_BYTES: u64 = 1 << 20;
 /// What follows a `From ` line within this distance decides whether it begins a message.
@@ -115,10 +116,22 @@ pub(super) fn convert_message(section: &[u8]) -> (String, Vec<u8>) {
         let is_escaped = line[0] == b'>' && strip_quoting(line).starts_with(b"From ");
         bytes.extend(&line[usize::from(is_escaped)..]);
     }
-    let day = date.map_or("undated".to_owned(), |WrittenDate { time: date, .. }| {
+    (
+        format_message_name(date.map(|date| date.time), hash_message(header_bytes, body), "eml"),
+        bytes,
+    )
+}
+
+/// Returns the file name of the message with `date` and the `hash` of its identity.
+pub(super) fn format_message_name(
+    date: Option<DateTime>,
+    hash: blake3::Hash,
+    extension: &str,
+) -> String {
+    let day = date.map_or("undated".to_owned(), |date| {
         format!("{:04}-{:02}-{:02}", date.year, date.month, date.day)
     });
-    (format!("{day}-{}.eml", &hash_message(header_bytes, body).to_hex()[..HASH_DIGITS]), bytes)
+    format!("{day}-{}.{extension}", &hash.to_hex()[..HASH_DIGITS])
 }
 
 fn strip_quoting(line: &[u8]) -> &[u8] {
@@ -151,4 +164,26 @@ fn hash_message(header_bytes: &[u8], body: &[u8]) -> blake3::Hash {
         canonical.extend(if is_escaped { strip_quoting(line) } else { line });
     }
     blake3::hash(&canonical)
+}
+
+/// Returns the labels that Google's export has recorded for `message`.
+pub(super) fn list_gmail_labels(message: &[u8]) -> Vec<String> {
+    let lines = &mut split_lines(split_headers(message).0);
+    let is_labels = |line: &&[u8]| {
+        get_header_name(line).is_some_and(|name| name.eq_ignore_ascii_case(b"x-gmail-labels"))
+    };
+    let Some(first) = lines.find(is_labels) else { return Vec::new() };
+    let folded = lines.take_while(|line| matches!(line[0], b' ' | b'\t'));
+    let value = first.splitn(2, |&byte| byte == b':').skip(1).chain(folded);
+    let header = [&b"Subject:"[..], &Vec::from_iter(value).concat()].concat();
+    let text = decode_headers(&header, |_, _, _| {}).unwrap_or_default();
+    let list = parse_headers(&text)
+        .and_then(|parsed| Some(parsed.subject()?.to_owned()))
+        .unwrap_or_default();
+    let mut is_quoted = false;
+    let labels = list.split(|next| {
+        is_quoted ^= next == '"';
+        next == ',' && !is_quoted
+    });
+    labels.map(|label| label.trim().trim_matches('"').to_owned()).collect()
 }

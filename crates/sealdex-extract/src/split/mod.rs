@@ -3,6 +3,7 @@
 //! The worker `walk`s the container, and sends each member in chunks. This side spools them, and
 //! gives them their `keys`.
 
+mod attachments;
 mod event;
 mod keys;
 mod mailbox;
@@ -15,19 +16,20 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
-use self::event::SplitEvent;
+pub use self::event::FamilyLink;
+use self::event::{MemberDescription, SplitEvent};
 pub use self::keys::find_original_key;
 use self::keys::{MemberKeys, get_file_name};
 use crate::error::{ExtractError, Result};
 use crate::format::Format;
 use crate::limits::{
-    MAX_CONTAINER_MEMBERS, MAX_DECOMPRESSED_BYTES, MAX_FILE_BYTES, MAX_WARNINGS,
-    SPLIT_TIME_PER_EVENT,
+    MAX_CONTAINER_MEMBERS, MAX_DECOMPRESSED_BYTES, MAX_FILE_BYTES, MAX_MEMBER_FOLDERS,
+    MAX_WARNINGS, SPLIT_TIME_PER_EVENT,
 };
 use crate::options::ExtractOptions;
 use crate::process::{Task, WorkerInput, parse_event, run_worker};
 
-/// A message with its attachments, or a file of an archive.
+/// A message, an attachment, or a file of an archive.
 #[derive(Debug)]
 pub struct ContainerMember {
     /// Unique in the container, and the same in its later versions. It is the path in an archive,
@@ -41,6 +43,10 @@ pub struct ContainerMember {
     pub size_bytes: u64,
     /// Why `content` is empty or only a prefix, or `file_name` is a guess. It may quote the file, so do not log it.
     pub warning: Option<String>,
+    /// Only with [`ExtractOptions::expands_attachments`].
+    pub family: Option<FamilyLink>,
+    /// The folder of a message, or its labels in Gmail. An outsider may have chosen them.
+    pub folders: Vec<String>,
 }
 
 /// The result of [`split_container`] for a container.
@@ -61,8 +67,8 @@ pub struct SplitInterruption(pub String);
 
 /// Whether a file that starts with `head`, its first [`HEAD_BYTES`](crate::HEAD_BYTES), can be a
 /// container. It starts no process.
-pub fn may_be_container(head: &[u8], file_name: &str) -> bool {
-    Format::detect(head, file_name).may_be_container()
+pub fn may_be_container(head: &[u8], file_name: &str, expands_attachments: bool) -> bool {
+    Format::detect(head, file_name).may_be_container(expands_attachments)
 }
 
 /// Whether [`split_container`] splits the file at `path`. Blocks, and reads no member.
@@ -93,6 +99,7 @@ pub fn split_container(
         consume_member,
         is_container: false,
         keys: MemberKeys::default(),
+        parent_key: None,
         content: None,
         size_bytes: 0,
         total_bytes: 0,
@@ -122,7 +129,8 @@ fn walk_file(
 ) -> Result {
     let (file, format) =
         Format::open_file(path, file_name).map_err(ExtractError::from_interruption)?;
-    if !format.may_be_container() {
+    let expands_attachments = options.expands_attachments;
+    if !format.may_be_container(expands_attachments) {
         return Ok(());
     }
     let mut check_event = |event| match event {
@@ -130,14 +138,20 @@ fn walk_file(
         event => consume_event(event),
     };
     let Some(program) = &options.worker_program else {
-        return walk::walk_container(file, format, &mut check_event);
+        return walk::walk_container(file, format, expands_attachments, &mut check_event);
     };
     let mut timeout = options.timeout;
     let input = WorkerInput::File(file);
-    run_worker(program, Task::Split { format }, &mut timeout, input, |line, remaining| {
-        *remaining = remaining.saturating_add(SPLIT_TIME_PER_EVENT);
-        check_event(parse_event(line)?)
-    })
+    run_worker(
+        program,
+        Task::Split { format, expands_attachments },
+        &mut timeout,
+        input,
+        |line, remaining| {
+            *remaining = remaining.saturating_add(SPLIT_TIME_PER_EVENT);
+            check_event(parse_event(line)?)
+        },
+    )
     .map(drop)
 }
 
@@ -147,6 +161,8 @@ struct MemberReceiver<'a, F> {
     consume_member: F,
     is_container: bool,
     keys: MemberKeys,
+    /// That of the message whose attachments may follow.
+    parent_key: Option<String>,
     content: Option<NamedTempFile>,
     size_bytes: u64,
     total_bytes: u64,
@@ -159,9 +175,7 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
         match event {
             SplitEvent::Container => self.is_container = true,
             SplitEvent::Chunk(bytes) => self.append_chunk(&bytes)?,
-            SplitEvent::MemberEnd { path, guessed_path, warning } => {
-                self.end_member(&path, guessed_path, warning)?
-            }
+            SplitEvent::MemberEnd(description) => self.end_member(description)?,
             SplitEvent::UnreadMembers(reason) | SplitEvent::Interruption(reason) => {
                 self.warnings.extend((self.warnings.len() < MAX_WARNINGS).then_some(reason));
             }
@@ -188,20 +202,32 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
         self.content.insert(content).write_all(bytes).map_err(ExtractError::from_interruption)
     }
 
-    fn end_member(
-        &mut self,
-        path: &str,
-        guessed_path: Option<String>,
-        warning: Option<String>,
-    ) -> Result {
+    fn end_member(&mut self, description: MemberDescription) -> Result {
+        let MemberDescription { path, guessed_path, warning, family, mut folders } = description;
         if self.member_count == MAX_CONTAINER_MEMBERS {
             return Err(ExtractError::TooManyMembers);
         }
         self.member_count += 1;
-        let key = self.keys.assign_key(path);
-        let file_name = get_file_name(guessed_path.as_deref().unwrap_or(path));
+        let key = match (family, &self.parent_key) {
+            (Some(FamilyLink::Attachment), Some(parent_key)) => {
+                self.keys.assign_attachment_key(parent_key, &path)
+            }
+            (Some(FamilyLink::Attachment), None) => {
+                return Err(ExtractError::ParserFailed {
+                    reason: "an attachment has no message".into(),
+                });
+            }
+            _ => {
+                let key = self.keys.assign_key(&path);
+                self.parent_key = family.map(|_| key.clone());
+                key
+            }
+        };
+        folders.truncate(MAX_MEMBER_FOLDERS);
+        let file_name = get_file_name(guessed_path.as_deref().unwrap_or(&path));
         let (content, size_bytes) = (self.take_content()?, std::mem::take(&mut self.size_bytes));
-        let member = ContainerMember { key, file_name, content, size_bytes, warning };
+        let member =
+            ContainerMember { key, file_name, content, size_bytes, warning, family, folders };
         (self.consume_member)(member).continue_value().ok_or(ExtractError::Cancelled)
     }
 }

@@ -5,14 +5,17 @@ use std::fs::File;
 use std::io::{self, BufReader, Cursor, Read, Seek};
 
 use flate2::read::MultiGzDecoder;
+use sha2::{Digest, Sha256};
 use zip::ZipArchive;
 
-use super::event::SplitEvent;
-use super::mailbox::{convert_message, read_messages};
+use super::attachments::{Attachment, remove_attachments};
+use super::event::{FamilyLink, MemberDescription, SplitEvent};
+use super::keys::{MAX_ATTACHMENT_NAME_BYTES, MAX_ATTACHMENT_PATH_BYTES, MemberKeys};
+use super::mailbox::{convert_message, list_gmail_labels, read_messages};
 use super::zip_volumes::{SeekableInput, list_volumes};
 use crate::archive::{is_user_file, list_member_names};
 use crate::error::{ExtractError, Result};
-use crate::format::{Format, HEAD_BYTES};
+use crate::format::{COMPOUND_SIGNATURE, Format, HEAD_BYTES};
 use crate::input::MonitoredInput;
 use crate::limits::{MAX_FILE_BYTES, MAX_NESTING_DEPTH};
 use crate::mail::series::find_second_message;
@@ -29,11 +32,18 @@ const PEEKED_BYTES: u64 = 64 << 10;
 pub(crate) fn walk_container(
     file: File,
     format: Format,
+    expands_attachments: bool,
     sink: &mut dyn FnMut(SplitEvent) -> Result,
 ) -> Result {
     let mut input = BufReader::new(MonitoredInput::new(file));
-    let mut walker =
-        Walker { sink, sink_error: None, is_container: false, depth: 0, guessed_path: None };
+    let mut walker = Walker {
+        sink,
+        expands_attachments,
+        sink_error: None,
+        is_container: false,
+        depth: 0,
+        guessed_path: None,
+    };
     let result = match format {
         Format::Zip => walker.walk_zip(&mut input, "").map(drop),
         _ => walker.walk_stream(&mut input, format, ""),
@@ -47,6 +57,7 @@ pub(crate) fn walk_container(
 
 struct Walker<'a> {
     sink: &'a mut dyn FnMut(SplitEvent) -> Result,
+    expands_attachments: bool,
     /// It ends the walk.
     sink_error: Option<ExtractError>,
     is_container: bool,
@@ -83,7 +94,20 @@ impl Walker<'_> {
     }
 
     /// Sends `input` as the member at `path`, unless it is the outermost file.
-    fn send_member(&mut self, input: impl Read, path: &str, mut result: Result) -> Result {
+    fn send_member(&mut self, input: impl Read, path: &str, result: Result) -> Result {
+        self.send_content(
+            input,
+            MemberDescription { path: path.into(), ..Default::default() },
+            result,
+        )
+    }
+
+    fn send_content(
+        &mut self,
+        input: impl Read,
+        mut description: MemberDescription,
+        mut result: Result,
+    ) -> Result {
         if !self.is_container {
             return Ok(());
         }
@@ -102,11 +126,71 @@ impl Walker<'_> {
         if input.limit() == 0 && input.into_inner().read(&mut [0]).is_ok_and(|count| count > 0) {
             result = Err(ExtractError::TooLarge { limit_bytes: MAX_FILE_BYTES });
         }
-        let guessed_path = self.guessed_path.take();
-        let name_warning = guessed_path.as_ref().map(|_| LEGACY_NAME_WARNING.to_owned());
-        let warning = result.err().map(|error| error.to_string()).or(name_warning);
-        self.send_event(SplitEvent::MemberEnd { path: path.to_owned(), guessed_path, warning });
+        description.guessed_path = self.guessed_path.take();
+        let name_warning =
+            description.guessed_path.as_ref().map(|_| LEGACY_NAME_WARNING.to_owned());
+        description.warning = result.err().map(|error| error.to_string()).or(name_warning);
+        self.send_event(SplitEvent::MemberEnd(description));
         self.check_sink()
+    }
+
+    /// Sends `message`, and its attachments if those are members. With an empty `path`, it is the
+    /// outermost file, which only they make a container.
+    fn send_message(
+        &mut self,
+        message: &[u8],
+        path: &str,
+        folders: Vec<String>,
+        result: Result,
+    ) -> Result {
+        let mut description =
+            MemberDescription { path: path.into(), folders, ..Default::default() };
+        let Some((remainder, attachments)) =
+            self.expands_attachments.then(|| remove_attachments(message)).flatten()
+        else {
+            return self.send_content(message, description, result);
+        };
+        if path.is_empty() {
+            self.begin_container()?;
+            description.path = match message.starts_with(COMPOUND_SIGNATURE) {
+                true => "message.msg".into(),
+                false => convert_message(message).0,
+            };
+        }
+        description.family = Some(FamilyLink::Parent(Sha256::digest(message).into()));
+        let folders = description.folders.clone();
+        self.send_content(&*remainder, description, result)?;
+        self.send_attachments(attachments, "", &folders)
+    }
+
+    /// `directory` is the path of the attached message that has `attachments`, if any.
+    fn send_attachments(
+        &mut self,
+        attachments: Vec<Attachment>,
+        directory: &str,
+        folders: &[String],
+    ) -> Result {
+        let mut names = MemberKeys::default();
+        for Attachment { name, content } in attachments {
+            // The key of an attachment has no further `!/`.
+            let path =
+                join_path(directory, &names.assign_attachment_name(name.trim_end_matches('!')));
+            // A name can also get the number of a duplicate.
+            let has_room = path.len() + MAX_ATTACHMENT_NAME_BYTES + 16 <= MAX_ATTACHMENT_PATH_BYTES;
+            let is_message = has_room && Format::detect(&content, &name).may_be_message();
+            let split = is_message.then(|| remove_attachments(&content)).flatten();
+            let (content, nested) = split.unwrap_or((content, Vec::new()));
+            let (family, folders) = (Some(FamilyLink::Attachment), folders.to_vec());
+            let description = MemberDescription {
+                path: path.clone(),
+                family,
+                folders: folders.clone(),
+                ..Default::default()
+            };
+            self.send_content(&*content, description, Ok(()))?;
+            self.send_attachments(nested, &path, &folders)?;
+        }
+        Ok(())
     }
 
     /// Sends the file of an archive at `path`, or its members if it is a container.
@@ -116,7 +200,7 @@ impl Walker<'_> {
             return self.send_member(&*head, path, result);
         }
         let format = Format::detect(&head, path);
-        if format.may_be_container() && self.depth >= MAX_NESTING_DEPTH {
+        if format.may_be_container(false) && self.depth >= MAX_NESTING_DEPTH {
             return self.send_member(io::empty(), path, Err(ExtractError::TooDeep));
         }
         self.depth += 1;
@@ -129,17 +213,20 @@ impl Walker<'_> {
         match format {
             Format::Mbox => self.walk_mailbox(input, path),
             Format::Gzip => self.walk_gzip(input, path),
-            Format::Zip | Format::EmailOrMbox => {
+            _ if format.may_be_container(self.expands_attachments) => {
                 let mut bytes = Vec::new();
                 let result = read_limited(&mut *input, MAX_FILE_BYTES, &mut bytes);
                 if format == Format::EmailOrMbox {
                     if find_second_message(&normalize_lines(&bytes)?)?.is_some() {
                         return self.walk_mailbox(&mut &*bytes, path).and(result);
                     }
-                } else if self.walk_zip(&mut Cursor::new(&bytes), path)? {
+                } else if format == Format::Zip && self.walk_zip(&mut Cursor::new(&bytes), path)? {
                     return result;
                 }
-                self.send_member(&*bytes, path, result)
+                match format.may_be_message() {
+                    true => self.send_message(&bytes, path, Vec::new(), result),
+                    false => self.send_member(&*bytes, path, result),
+                }
             }
             _ => self.send_member(input, path, Ok(())),
         }
@@ -149,7 +236,12 @@ impl Walker<'_> {
         self.begin_container()?;
         read_messages(input, |message| {
             let (file_name, bytes) = convert_message(message);
-            self.send_member(&*bytes, &join_path(path, &file_name), Ok(()))
+            self.send_message(
+                &bytes,
+                &join_path(path, &file_name),
+                list_gmail_labels(&bytes),
+                Ok(()),
+            )
         })
     }
 
@@ -158,7 +250,7 @@ impl Walker<'_> {
         let (compressed_head, result) = read_head(input, PEEKED_BYTES);
         let (head, _) = read_head(&mut MultiGzDecoder::new(&*compressed_head), HEAD_BYTES as u64);
         let mut input = compressed_head.chain(input);
-        if result.is_err() || !Format::detect(&head, "").may_be_container() {
+        if result.is_err() || !Format::detect(&head, "").may_be_container(false) {
             return self.send_member(input, path, result);
         }
         self.walk_member(&mut MultiGzDecoder::new(&mut input), path)

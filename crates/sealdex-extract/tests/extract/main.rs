@@ -2,6 +2,7 @@
 //! ReportLab and qpdf the other PDF files. The tests build all other inputs.
 
 mod archives;
+mod attachments;
 mod charsets;
 mod chat_exports;
 mod clause_numbers;

@@ -4,9 +4,11 @@ use std::fs::File;
 use std::io::Read;
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::sync::Arc;
 
 use sealdex_extract::{
-    ContainerMember, HEAD_BYTES, SplitSummary, may_be_container, split_container,
+    ContainerMember, ExtractOptions, FamilyLink, HEAD_BYTES, SplitSummary, may_be_container,
+    split_container,
 };
 use sha2::{Digest, Sha256};
 use tempfile::{NamedTempFile, TempPath};
@@ -26,12 +28,14 @@ const UNREAD_REST_KEY: &str = "(unread members)";
 pub(crate) struct SpooledMember {
     pub key: String,
     pub file_name: String,
-    pub path: TempPath,
+    pub path: Arc<TempPath>,
     pub size_bytes: u64,
     /// SHA-256.
     pub content_hash: [u8; 32],
     /// Why its bytes are missing or incomplete.
     pub warning: Option<String>,
+    pub family: Option<FamilyLink>,
+    pub folders: Vec<String>,
 }
 
 /// Splits a file on a thread of its own, which ends when this is dropped.
@@ -45,23 +49,33 @@ pub(crate) async fn detect_container(
     state: &GatewayState,
     user: &UserShare,
     (path, name): (&Path, &str),
+    expands_attachments: bool,
 ) -> Result<Option<String>, ApiError> {
-    let mut head = Vec::new();
-    let read =
-        File::open(path).and_then(|file| file.take(HEAD_BYTES as u64).read_to_end(&mut head));
-    read.map_err(ApiError::from_spool_error)?;
-    if !may_be_container(&head, name) {
+    let head = read_head(path)?;
+    if !may_be_container(&head, name, expands_attachments) {
         return Ok(None);
     }
-    let (path, name, options) = (path.to_owned(), name.to_owned(), state.extract_options.clone());
+    let is_message =
+        !may_be_container(&head, name, false) || name.to_ascii_lowercase().ends_with(".eml");
+    let options = ExtractOptions { expands_attachments, ..state.extract_options.clone() };
+    let (path, name) = (path.to_owned(), name.to_owned());
     let test_file = move || sealdex_extract::is_container(&path, &name, &options);
     let is_container = user.run_in_slot(RequestClass::Extraction, test_file).await?;
     let media_type = match head[..] {
         [b'P', b'K', ..] => "application/zip",
         [0x1f, 0x8b, ..] => "application/gzip",
+        [0xd0, 0xcf, ..] => "application/vnd.ms-outlook",
+        _ if is_message && expands_attachments => "message/rfc822",
         _ => "application/mbox",
     };
     Ok(is_container.map_err(convert_interruption)?.then(|| media_type.into()))
+}
+
+pub(crate) fn read_head(path: &Path) -> Result<Vec<u8>, ApiError> {
+    let mut head = Vec::new();
+    let read =
+        File::open(path).and_then(|file| file.take(HEAD_BYTES as u64).read_to_end(&mut head));
+    read.map(|_| head).map_err(ApiError::from_spool_error)
 }
 
 fn convert_interruption(interruption: impl std::fmt::Display) -> ApiError {
@@ -70,9 +84,9 @@ fn convert_interruption(interruption: impl std::fmt::Display) -> ApiError {
 
 impl MemberReader {
     /// The split takes no slot of a parser, because it waits for the extraction of its members.
-    pub fn start(state: &GatewayState, path: &Path, name: &str) -> Self {
-        let (path, name, options) =
-            (path.to_owned(), name.to_owned(), state.extract_options.clone());
+    pub fn start(state: &GatewayState, path: &Path, name: &str, expands_attachments: bool) -> Self {
+        let options = ExtractOptions { expands_attachments, ..state.extract_options.clone() };
+        let (path, name) = (path.to_owned(), name.to_owned());
         let directory = state.prepare_spool_directory().to_owned();
         let (sender, groups) = mpsc::channel(1);
         let task = tokio::task::spawn_blocking(move || {
@@ -102,6 +116,8 @@ impl MemberReader {
                         content,
                         size_bytes: 0,
                         warning,
+                        family: None,
+                        folders: Vec::new(),
                     })
                 });
                 group.push(rest.map_err(ApiError::from_spool_error)?);
@@ -124,9 +140,9 @@ impl MemberReader {
 
 /// Hashes the content and closes it, because a group has more members than a process may open.
 fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
-    let ContainerMember { key, file_name, content, size_bytes, warning } = member;
+    let ContainerMember { key, file_name, content, size_bytes, warning, family, folders } = member;
     let mut hasher = Sha256::new();
     std::io::copy(&mut content.reopen()?, &mut hasher)?;
-    let (path, content_hash) = (content.into_temp_path(), hasher.finalize().into());
-    Ok(SpooledMember { key, file_name, path, size_bytes, content_hash, warning })
+    let (path, content_hash) = (content.into_temp_path().into(), hasher.finalize().into());
+    Ok(SpooledMember { key, file_name, path, size_bytes, content_hash, warning, family, folders })
 }

@@ -1,16 +1,19 @@
 //! Finishes the pending change of one container: splits its file, and extracts each new member.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use sealdex_client::{
-    Body, BodyKind, ContainerSplit, Error, MAX_CONCURRENT_MEMBERS, MAX_CONTAINER_ID_BYTES,
-    MemoryAccount, SplitMember,
+    Body, BodyKind, ContainerSplit, Error, FamilyRole, MAX_CONCURRENT_MEMBERS,
+    MAX_CONTAINER_ID_BYTES, MemoryAccount, SplitMember,
 };
+use sealdex_extract::FamilyLink;
 use sealdex_protocol::limits::{MAX_FILE_NAME_BYTES, MAX_MATCH_BATCH_BYTES};
 use sealdex_text::ExtractedText;
 use sealdex_text::limits::MAX_TEXT_BYTES;
 use tokio_util::io::ReaderStream;
 
+use super::families::{FamilyTracker, Parent};
 use super::members::{MemberReader, SpooledMember};
 use crate::admission::{RequestClass, UserShare};
 use crate::context::GatewayState;
@@ -101,7 +104,12 @@ impl<'a> Splitter<'a> {
                 spool.path()
             }
         };
-        self.store_members(split, MemberReader::start(state, path, name), name).await
+        self.store_members(
+            split,
+            MemberReader::start(state, path, name, document.expands_attachments()),
+            name,
+        )
+        .await
     }
 
     async fn store_members(
@@ -110,22 +118,30 @@ impl<'a> Splitter<'a> {
         mut reader: MemberReader,
         container_name: &str,
     ) -> Result<u64, SplitError> {
+        let mut families = FamilyTracker::default();
         while let Some(group) = reader.read_group().await {
             let memory_bytes = estimate_memory(&group).min(self.account.get_max_bytes() / 2);
             let _reservation =
                 self.account.reserve_with_timeout(memory_bytes, TRANSFER_MEMORY_TIMEOUT).await?;
             let origins = self.find_origins(&split, &group).await?;
-            let members = Vec::from_iter(group.into_iter().zip(origins).map(|(member, origin)| {
-                SplitMember {
-                    is_copy_of_deleted: origin.is_deleted,
-                    inherited_labels: origin.protected_labels,
-                    key: member.key.clone(),
-                    original_key: sealdex_extract::find_original_key(&member.key),
-                    content_hash: member.content_hash,
-                    is_unread: member.warning.is_some(),
-                    body: self.load_body(member, container_name),
-                }
-            }));
+            let members =
+                Vec::from_iter(group.into_iter().zip(origins).map(|(member, mut origin)| {
+                    let (parent, original_keys) = families.add_member(&member, &mut origin);
+                    SplitMember {
+                        is_copy_of_deleted: origin.is_deleted,
+                        inherited_labels: origin.protected_labels,
+                        key: member.key.clone(),
+                        original_keys,
+                        family_role: member.family.map(|link| match link {
+                            FamilyLink::Parent(_) => FamilyRole::Parent,
+                            FamilyLink::Attachment => FamilyRole::Attachment,
+                        }),
+                        folders: member.folders.clone(),
+                        content_hash: member.content_hash,
+                        is_unread: member.warning.is_some(),
+                        body: self.load_body(member, parent, container_name),
+                    }
+                }));
             split.store_members(members).await?;
         }
         Ok(match reader.finish().await? {
@@ -147,8 +163,16 @@ impl<'a> Splitter<'a> {
         let members =
             group.iter().map(|member| (member.key.clone(), hex::encode(member.content_hash)));
         let members = Vec::from_iter(members);
+        let links = Vec::from_iter(group.iter().map(|member| member.family));
         let find_origins = move || {
-            let origins = members.iter().map(|(key, sha256)| evidence.find_origin(key, sha256));
+            let origins = members.iter().zip(links).map(|((key, sha256), link)| {
+                let mut origin = evidence.find_origin(key, sha256);
+                // A file that equals the message has its attachments.
+                if let Some(FamilyLink::Parent(whole)) = link {
+                    origin.add_origin(&evidence.find_origin("", &hex::encode(whole)));
+                }
+                origin
+            });
             (Vec::from_iter(origins), members, evidence)
         };
         let (mut origins, members, evidence) = self.user.run_blocking(find_origins).await?;
@@ -161,15 +185,16 @@ impl<'a> Splitter<'a> {
     async fn load_body(
         &self,
         member: SpooledMember,
+        parent: Option<Arc<Parent>>,
         container_name: &str,
     ) -> Result<Body, SplitError> {
-        let SpooledMember { key, file_name: name, path, size_bytes, warning, .. } = member;
+        let SpooledMember { key, file_name: name, path, size_bytes, warning, family, .. } = member;
         // Searches, walls and holds see the names of the container and of the directories in it.
         let directories = &key[..key.rfind('/').map_or(0, |index| index + 1)];
         let full_name = format!("{container_name}/{directories}{name}");
         let start =
             full_name.ceil_char_boundary(full_name.len().saturating_sub(MAX_FILE_NAME_BYTES));
-        let file = tokio::fs::File::open(&path).await.map_err(ApiError::from_spool_error)?;
+        let file = tokio::fs::File::open(&*path).await.map_err(ApiError::from_spool_error)?;
         let buffer_bytes = READ_BUFFER_BYTES.min(size_bytes as usize + 1);
         let content =
             self.state.client.upload_content(ReaderStream::with_capacity(file, buffer_bytes));
@@ -178,18 +203,42 @@ impl<'a> Splitter<'a> {
             content.await?,
             Default::default(),
         );
-        let (mut extracted, mut media_type) = (ExtractedText::default(), None);
-        if size_bytes > 0 || warning.is_none() {
-            let (class, options) = (RequestClass::Extraction, self.state.extract_options.clone());
-            let mut extraction =
-                extract_spooled_file(&self.user, class, &path, name, options).await?;
-            media_type = Some(std::mem::take(&mut extraction.media_type));
-            extracted = extraction.into();
+        let message = match &parent {
+            Some(parent) => {
+                let extract = || self.extract_member(&parent.path, parent.file_name.clone());
+                Some(parent.extraction.get_or_try_init(extract).await?)
+            }
+            None => None,
+        };
+        let (mut extracted, media_type) = match (family, message) {
+            (Some(FamilyLink::Parent(_)), Some((extracted, media_type))) => {
+                (extracted.clone(), Some(media_type.clone()))
+            }
+            _ if size_bytes == 0 && warning.is_some() => (ExtractedText::default(), None),
+            _ => self
+                .extract_member(&path, name)
+                .await
+                .map(|(text, media_type)| (text, Some(media_type)))?,
+        };
+        if let (Some(FamilyLink::Attachment), Some((message, _))) = (family, message) {
+            extracted.inherit_envelope(message);
         }
         let warnings = warning.into_iter().chain(extracted.warning.take());
         extracted.warning = warnings.reduce(|first, second| format!("{first}; {second}"));
         body.add_extraction(extracted, media_type);
         Ok(body)
+    }
+
+    /// Returns the text and the media type of the file `name`.
+    async fn extract_member(
+        &self,
+        path: &Path,
+        name: String,
+    ) -> Result<(ExtractedText, String), ApiError> {
+        let (class, options) = (RequestClass::Extraction, self.state.extract_options.clone());
+        let mut extraction = extract_spooled_file(&self.user, class, path, name, options).await?;
+        let media_type = std::mem::take(&mut extraction.media_type);
+        Ok((extraction.into(), media_type))
     }
 }
 

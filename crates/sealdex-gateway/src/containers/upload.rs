@@ -24,19 +24,27 @@ pub(crate) struct ContainerUpload {
     name: String,
     content_hash: [u8; 32],
     spool: NamedTempFile,
+    expands_attachments: bool,
     /// Limits the number of concurrent splits.
     _permit: RequestPermit,
 }
 
 impl ContainerUpload {
     /// `spool` has the bytes of the file `body`.
-    pub fn new(id: &str, body: &Body, spool: NamedTempFile, _permit: RequestPermit) -> Self {
+    pub fn new(
+        id: &str,
+        body: &Body,
+        spool: NamedTempFile,
+        expands_attachments: bool,
+        _permit: RequestPermit,
+    ) -> Self {
         let Body::File { name, content, .. } = body else { panic!("`body` is not a file") };
         Self {
             id: id.to_owned(),
             name: name.clone(),
             content_hash: content.get_hash(),
             spool,
+            expands_attachments,
             _permit,
         }
     }
@@ -62,10 +70,13 @@ impl ContainerUpload {
                 .finish_container(&self.id, Some((self.spool.path(), self.content_hash)))
                 .await?;
         }
-        if stored.content_hash == Some(self.content_hash) || client.list_holds().await?.is_empty() {
+        let has_same_members = stored.content_hash == Some(self.content_hash)
+            && stored.expands_attachments() == self.expands_attachments;
+        if has_same_members || client.list_holds().await?.is_empty() {
             return Ok(());
         }
-        let mut reader = MemberReader::start(state, self.spool.path(), &self.name);
+        let mut reader =
+            MemberReader::start(state, self.spool.path(), &self.name, self.expands_attachments);
         let mut content_hashes = Vec::new();
         while let Some(group) = reader.read_group().await {
             content_hashes

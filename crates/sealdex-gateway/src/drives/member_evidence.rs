@@ -13,13 +13,20 @@ use crate::context::GatewayState;
 use crate::error::ApiError;
 
 /// What the entries of equal files and members say about a member.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct MemberOrigin {
     /// Whether someone has deleted an equal document.
     pub is_deleted: bool,
     pub protected_labels: Vec<String>,
     /// Those of `protected_labels` that equal members only have from their containers.
     container_labels: Vec<String>,
+}
+
+impl MemberOrigin {
+    pub fn add_origin(&mut self, other: &Self) {
+        self.is_deleted |= other.is_deleted;
+        self.protected_labels.extend_from_slice(&other.protected_labels);
+    }
 }
 
 /// The entries at one index, for the members of one container.

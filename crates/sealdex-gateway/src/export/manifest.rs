@@ -1,11 +1,23 @@
 //! The CSV file that describes an exported archive, and the paths in that archive.
 
+use sealdex_api::escape_formulas;
 use sealdex_client::{BodyKind, StoredDocument};
 
 use crate::request::UTF8_BOM;
 
-const COLUMNS: [&str; 9] =
-    ["id", "path", "file_name", "media_type", "bytes", "sha256", "date", "keywords", "warning"];
+const COLUMNS: [&str; 11] = [
+    "id",
+    "path",
+    "file_name",
+    "media_type",
+    "bytes",
+    "sha256",
+    "date",
+    "keywords",
+    "warning",
+    "family_id",
+    "parent_id",
+];
 const MAX_STEM_BYTES: usize = 120;
 const MAX_EXTENSION_BYTES: usize = 16;
 const IN_MEMORY: &str = "a Vec accepts every write";
@@ -29,7 +41,7 @@ impl Manifest {
         self.row_count += 1;
         let Some(document) = document else {
             let warning = "not exported: it was hidden from the caller during the export";
-            self.write_row([id, "", "", "", "", "", "", "", warning]);
+            self.write_row([id, "", "", "", "", "", "", "", warning, "", ""]);
             return None;
         };
         let (name, media_type) = match &document.kind {
@@ -42,6 +54,7 @@ impl Manifest {
             BodyKind::Text => Some(build_path(self.row_count, &format!("{id}.txt"))),
             BodyKind::File { .. } => Some(build_path(self.row_count, name)),
         };
+        let family_role = document.get_family_role();
         self.write_row([
             id,
             path.as_deref().unwrap_or_default(),
@@ -52,6 +65,8 @@ impl Manifest {
             &document.date.map(|date| date.to_string()).unwrap_or_default(),
             &document.keywords.join("\n"),
             document.warning.as_deref().unwrap_or_default(),
+            family_role.map_or("", |role| role.get_family_id(id)),
+            family_role.and_then(|role| role.get_parent_id(id)).unwrap_or_default(),
         ]);
         path
     }
@@ -63,33 +78,6 @@ impl Manifest {
     fn write_row(&mut self, cells: [&str; COLUMNS.len()]) {
         self.writer.write_record(cells.map(escape_formulas)).expect(IN_MEMORY);
     }
-}
-
-/// Inserts an apostrophe wherever a formula could start. A spreadsheet with another separator
-/// ignores the quotes around `cell`, so it also starts cells at separators and line breaks inside.
-/// An apostrophe at such a position gets another, which keeps distinct cells distinct.
-fn escape_formulas(cell: &str) -> String {
-    let mut escaped = String::with_capacity(cell.len());
-    let mut follows_separator = true;
-    let mut follows_space = false;
-    for (index, character) in cell.char_indices() {
-        // With spaces as separators, the dash in `Acme - Lease` is a whole cell, and no formula.
-        if "=+-@'".contains(character)
-            && (follows_separator || follows_space && !cell[index + 1..].starts_with(' '))
-        {
-            escaped.push('\'');
-        }
-        escaped.push(character);
-        if ",;|".contains(character) || character.is_control() {
-            follows_separator = true;
-        } else if character.is_whitespace() {
-            follows_space = true;
-        } else if character != '"' {
-            follows_separator = false;
-            follows_space = false;
-        }
-    }
-    escaped
 }
 
 /// Returns a path that is unique by `number`, and valid on Windows, macOS and Linux.

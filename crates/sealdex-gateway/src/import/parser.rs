@@ -241,7 +241,7 @@ async fn add_deferred_lines<T: DocumentCollection>(
                 Some(spooled) => spooled.file,
                 None => spool_bytes(state, bytes).await?,
             };
-            if detect_container(state, user, (spool.path(), name)).await?.is_some() {
+            if detect_container(state, user, (spool.path(), name), false).await?.is_some() {
                 document.body.mark_as_container(None);
             } else {
                 let (class, options) = (RequestClass::Extraction, state.extract_options.clone());

@@ -111,10 +111,11 @@ async fn list_versions(
     context: &mut RequestContext,
     body: &ExportByQueryBody,
 ) -> Result<Vec<(String, MatchedVersion)>, ApiError> {
-    let search = prepare_search(context, &body.query).await?;
+    let search = prepare_search(context, &body.query, body.include_family).await?;
     let query = search.query.as_ref().expect("a search without keywords has a query");
     context.state.client.check_expanded(query, &search.restriction).await?;
-    let (mut versions, mut memory_bytes) = (Vec::new(), MEMORY_PER_QUERY_REQUEST);
+    let (mut versions, mut memory_bytes) =
+        (Vec::new(), MEMORY_PER_QUERY_REQUEST.max(context.get_permit().get_reserved_bytes()));
     let mut missing_ids = body.ids.as_ref().map(BTreeSet::from_iter);
     for version in context.state.client.search_versions(search).await? {
         tokio::task::consume_budget().await;

@@ -15,7 +15,7 @@ use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::request::read_json;
 use crate::response::respond_with_json;
-use crate::search::matches::{check_one_meaning, find_matches};
+use crate::search::matches::{check_one_meaning, find_matches, prepare_search};
 
 /// Add labels to every match of a query, and remove others
 #[utoipa::path(post, path = "/v1/update-by-query", request_body = UpdateByQueryBody,
@@ -29,11 +29,22 @@ pub(crate) async fn update_by_query(
     context.set_audit_target(&body);
     let [added, removed] = [&body.add_keywords, &body.remove_keywords].map(Option::as_deref);
     let change = LabelChange::new(added.unwrap_or_default(), removed.unwrap_or_default())?;
+    let selection = (&*body.query, body.include_family);
+    // A retry finds the families again, from the documents that match by then.
+    if body.include_family
+        && let Some(query) = prepare_search(context, &body.query, false).await?.query
+        && change.may_end_match(&query)
+    {
+        return Err(ApiError::invalid_input(
+            "with include_family, the change must not keep a document from matching query; first give \
+             the families another label, and then change the documents with that one",
+        ));
+    }
     if body.dry_run {
-        return Ok(respond_with_json(&select_documents(context, &body.query, false).await?.1));
+        return Ok(respond_with_json(&select_documents(context, selection, false).await?.1));
     }
     Ok(respond_with_json(
-        &change_matches(context, &body, &body.query, MatchChange::Relabel(change)).await?,
+        &change_matches(context, &body, selection, MatchChange::Relabel(change)).await?,
     ))
 }
 
@@ -48,13 +59,15 @@ pub(crate) async fn delete_by_query(
     let body: DeleteByQueryBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&body);
     if body.dry_run {
-        return Ok(respond_with_json(&select_documents(context, &body.query, true).await?.1));
+        return Ok(respond_with_json(
+            &select_documents(context, (&body.query, false), true).await?.1,
+        ));
     }
     let expected_count = body.expected_count.ok_or_else(|| {
         ApiError::invalid_input("missing field `expected_count`; `dry_run` returns its value")
     })?;
     let change = MatchChange::Delete { expected_count };
-    let deleted = change_matches(context, &body, &body.query, change).await?.updated;
+    let deleted = change_matches(context, &body, (&body.query, false), change).await?.updated;
     Ok(respond_with_json(&DeleteByQueryResponse { deleted }))
 }
 
@@ -62,19 +75,21 @@ pub(crate) async fn delete_by_query(
 async fn change_matches(
     context: &mut RequestContext,
     body: &(impl Serialize + Sync),
-    query_text: &str,
+    selection @ (query_text, includes_family): (&str, bool),
     change: MatchChange,
 ) -> Result<UpdateByQueryResponse, ApiError> {
     let attempt = context.get_attempt().clone();
     attempt.synchronize().await?;
     let is_deletion = matches!(change, MatchChange::Delete { .. });
     let (query, DryRunResponse { count, ids, .. }) =
-        select_documents(context, query_text, is_deletion).await?;
+        select_documents(context, selection, is_deletion).await?;
+    // A retry must select the same documents.
+    let digest_text = &[query_text, if includes_family { "\0family" } else { "" }].concat();
     let restriction = context.caller.restriction.clone();
     let mut update = context
         .state
         .client
-        .begin_query_update((query_text, query), change, attempt, restriction)
+        .begin_query_update((digest_text, query), change, attempt, restriction)
         .await?;
     let result = update.apply_to_matches(ids, || context.check_not_revoked()).await;
     let (matched, updated) = (update.get_matched_count(), update.count_all_changes());
@@ -89,10 +104,10 @@ async fn change_matches(
 /// Returns the parsed `query_text` and the documents that a change by it applies to.
 async fn select_documents(
     context: &mut RequestContext,
-    query_text: &str,
+    selection @ (query_text, _): (&str, bool),
     is_deletion: bool,
 ) -> Result<(Query, DryRunResponse), ApiError> {
-    let (query, mut ids) = find_matches(context, query_text, |id| 64 + 2 * id.len()).await?;
+    let (query, mut ids) = find_matches(context, selection, |id| 64 + 2 * id.len()).await?;
     let mut excluded_ids = Vec::new();
     if is_deletion {
         check_one_meaning(context, query_text, &query).await?;

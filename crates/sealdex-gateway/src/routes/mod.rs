@@ -22,6 +22,7 @@ pub(crate) mod search;
 pub(crate) mod sign_in;
 pub(crate) mod sign_on;
 pub(crate) mod table;
+pub(crate) mod term_report;
 pub(crate) mod text;
 pub(crate) mod time_zone;
 pub(crate) mod updates;

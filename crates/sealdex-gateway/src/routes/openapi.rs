@@ -20,6 +20,7 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
     paths(
         search::search_documents,
         multi_search::search_many,
+        super::term_report::report_terms,
         documents::get_document,
         documents::get_content,
         documents::find_readable_documents,

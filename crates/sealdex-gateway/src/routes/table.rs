@@ -5,7 +5,8 @@ use sealdex_api::access::Permission;
 
 use super::{
     archive, backup, by_query, cluster, directory, documents, drives, export, file_entries, holds,
-    import, jobs, labels, membership, multi_search, restore, search, sign_on, text, updates,
+    import, jobs, labels, membership, multi_search, restore, search, sign_on, term_report, text,
+    updates,
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
@@ -28,6 +29,7 @@ macro_rules! endpoint {
 pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/search", Read, Read, search::search_documents),
     endpoint!(POST "/v1/multi-search", Read, Read, multi_search::search_many),
+    endpoint!(POST "/v1/term-report", Read, Read, term_report::report_terms),
     endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document, reads_query_string),
     endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content, reads_query_string),
     endpoint!(POST "/v1/documents/{id}/text", Read, Read, text::get_text, reads_query_string),

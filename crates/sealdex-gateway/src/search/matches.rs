@@ -14,14 +14,14 @@ use crate::search::request::build_search_request;
 /// request `estimate_memory` for each ID.
 pub(crate) async fn find_matches(
     context: &mut RequestContext,
-    query_text: &str,
+    (query_text, includes_family): (&str, bool),
     estimate_memory: fn(&str) -> usize,
 ) -> Result<(Query, Vec<String>), ApiError> {
-    let search = prepare_search(context, query_text).await?;
+    let search = prepare_search(context, query_text, includes_family).await?;
     let query = search.query.clone().expect("a search without keywords has a query");
     let mut results = context.state.client.search(search).await?;
     let mut ids = Vec::new();
-    let mut memory_bytes = MEMORY_PER_QUERY_REQUEST;
+    let mut memory_bytes = MEMORY_PER_QUERY_REQUEST.max(context.get_permit().get_reserved_bytes());
     while let Some(batch) = results.next_ids().await? {
         memory_bytes += batch.iter().map(estimate_memory).sum::<usize>();
         context.get_permit().reserve_memory(memory_bytes)?;
@@ -62,6 +62,7 @@ pub(crate) async fn check_one_meaning(
 pub(crate) async fn prepare_search(
     context: &mut RequestContext,
     query_text: &str,
+    includes_family: bool,
 ) -> Result<SearchRequest, ApiError> {
     let body = SearchBody { query: Some(query_text.to_owned()), ..SearchBody::default() };
     let caller = context.caller.clone();
@@ -71,5 +72,20 @@ pub(crate) async fn prepare_search(
         .await?;
     search.requires_current_runs = true;
     context.admit_search(&mut search).await?;
+    if includes_family {
+        include_families(context, &mut search).await?;
+    }
     Ok(search)
+}
+
+/// Extends the admitted `search` to the families of its matches, and charges the request for their IDs.
+pub(crate) async fn include_families(
+    context: &mut RequestContext,
+    search: &mut SearchRequest,
+) -> Result<(), ApiError> {
+    let client = context.state.client.clone();
+    let permit = context.get_permit();
+    let base_bytes = permit.get_reserved_bytes();
+    Box::pin(client.include_families(search, |bytes| permit.reserve_memory(base_bytes + bytes)))
+        .await
 }

@@ -12,6 +12,7 @@ use crate::response::BodyWriter;
 use crate::search::explanation::RequiredTerms;
 use crate::search::facets::FacetNames;
 use crate::search::hits::{HitOptions, HitReader};
+use crate::search::matches::include_families;
 use crate::search::query_parsing::QueryParser;
 use crate::search::request::{build_search_request, resolve_source};
 
@@ -47,11 +48,16 @@ pub(crate) async fn prepare_search(
     let text_bytes = body.query.as_ref().map_or(0, String::len);
     let hit_options = HitOptions::new(&body)?;
     let source = resolve_source(&context.state.client, &body).await?;
+    let includes_family = body.include_family == Some(true);
     let parse = move || parse_search(body, source, &caller);
     let (mut search, mut options) = parser
         .parse_and_charge(context, text_bytes, parse, |(search, _)| search.query.as_ref())
         .await?;
     options.hit_reader = hit_options.map(|hits| HitReader::new(context, hits, &mut search).into());
+    if includes_family {
+        context.admit_search(&mut search).await?;
+        include_families(context, &mut search).await?;
+    }
     Ok((search, options))
 }
 

@@ -7,7 +7,10 @@ use axum::body::HttpBody;
 use axum::http::{HeaderMap, header};
 use multer::{Field, Multipart};
 use sealdex_api::PutEntry;
-use sealdex_client::{Body, MAX_CONTAINER_ID_BYTES, MemoryReservation};
+use sealdex_client::{
+    Body, MAX_CONTAINER_ID_BYTES, MAX_FAMILY_CONTAINER_ID_BYTES, MemoryReservation,
+};
+use sealdex_extract::may_be_container;
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use sealdex_text::ExtractedText;
 use sealdex_text::limits::MAX_TEXT_BYTES;
@@ -17,7 +20,7 @@ use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
 use crate::admission::RequestClass;
-use crate::containers::members::detect_container;
+use crate::containers::members::{detect_container, read_head};
 use crate::containers::upload::ContainerUpload;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
@@ -45,6 +48,8 @@ pub(crate) struct UploadForm {
     file_name: Option<String>,
     /// As JSON: what `sealdex add` records about the file, in the same command.
     entry: Option<PutEntry>,
+    /// With `true`, each attachment becomes a document. Later versions of the file keep that.
+    expand_attachments: Option<bool>,
 }
 
 struct SpooledFile {
@@ -92,13 +97,26 @@ pub(crate) async fn receive_upload(
     context.synchronize_caller().await?;
     let state = &context.state;
     let account = permit.get_memory_account();
-    let UploadForm { file, keywords, source, file_name, entry } =
+    let UploadForm { file, keywords, source, file_name, entry, expand_attachments } =
         read_form(state, id, account.try_reserve(0)?, body, boundary).await?;
     let name = file_name.map_or(file.name, Ok)?;
     let keyword_bytes: usize = keywords.iter().map(|keyword| keyword.len() + 8).sum();
-    let container_type = detect_container(state, &permit.user, (file.spool.path(), &name)).await?;
-    if container_type.is_some() && id.len() > MAX_CONTAINER_ID_BYTES {
-        return Err(ApiError::too_large("the ID of a container", MAX_CONTAINER_ID_BYTES));
+    let expands_attachments = expand_attachments == Some(true)
+        || may_be_container(&read_head(file.spool.path())?, &name, true)
+            && state
+                .client
+                .get_document(id)
+                .await?
+                .is_some_and(|stored| stored.expands_attachments());
+    let container_type =
+        detect_container(state, &permit.user, (file.spool.path(), &name), expands_attachments)
+            .await?;
+    let (subject, max_id_bytes) = match expands_attachments {
+        true => ("the ID of a file whose attachments are expanded", MAX_FAMILY_CONTAINER_ID_BYTES),
+        false => ("the ID of a container", MAX_CONTAINER_ID_BYTES),
+    };
+    if container_type.is_some() && id.len() > max_id_bytes {
+        return Err(ApiError::too_large(subject, max_id_bytes));
     }
     // The text is taken to be as long as the file until it is known.
     let text_bytes = if container_type.is_some() { 0 } else { file.length.min(MAX_TEXT_BYTES) };
@@ -133,7 +151,11 @@ pub(crate) async fn receive_upload(
     if container_type.is_some() {
         let mut body = build_body(name, content.await?);
         body.mark_as_container(container_type);
-        let container = Some(ContainerUpload::new(id, &body, file.spool, permit));
+        if expands_attachments {
+            body.expand_attachments();
+        }
+        let container =
+            Some(ContainerUpload::new(id, &body, file.spool, expands_attachments, permit));
         return Ok(Upload {
             keywords,
             entry,
@@ -209,7 +231,7 @@ async fn read_form(
     let mut multipart = Multipart::new(chunks, boundary);
 
     let (mut file, mut keywords, mut source, mut file_name) = (None, Vec::new(), None, None);
-    let mut entry = None;
+    let (mut entry, mut expand_attachments) = (None, None);
     while let Some(field) = multipart.next_field().await? {
         // One chunk can hold thousands of fields, and searches share this thread.
         tokio::task::coop::consume_budget().await;
@@ -228,16 +250,22 @@ async fn read_form(
                     ApiError::invalid_input(format!("entry is invalid: {error}"))
                 })?);
             }
+            "expand_attachments" if expand_attachments.is_none() => {
+                let value = read_text_field(field, "expand_attachments").await?.parse();
+                let message = "expand_attachments must be `true` or `false`";
+                expand_attachments = Some(value.map_err(|_| ApiError::invalid_input(message))?);
+            }
             name => {
                 return Err(ApiError::invalid_input(format!(
                     "unexpected form field {name:?}; expected one `file`, any `keyword` fields \
-                     and at most one `source`, one `file_name` and one `entry`"
+                     and at most one `source`, one `file_name`, one `entry` and one \
+                     `expand_attachments`"
                 )));
             }
         }
     }
     let file = file.ok_or_else(|| ApiError::invalid_input("the form has no field `file`"))?;
-    Ok(UploadForm { file, keywords, source, file_name, entry })
+    Ok(UploadForm { file, keywords, source, file_name, entry, expand_attachments })
 }
 
 async fn read_text_field(field: Field<'_>, name: &str) -> Result<String, ApiError> {

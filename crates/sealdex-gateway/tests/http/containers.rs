@@ -56,7 +56,7 @@ fn build_stored_mailbox_line(id: &str, bodies: &[&str]) -> Value {
 }
 
 impl Api {
-    fn request_document(&self, method: &str, id: &str, suffix: &str) -> RequestBuilder {
+    pub fn request_document(&self, method: &str, id: &str, suffix: &str) -> RequestBuilder {
         let id = percent_encoding::utf8_percent_encode(id, percent_encoding::NON_ALPHANUMERIC);
         self.request(&format!("{method} /v1/documents/{id}{suffix}"))
     }
@@ -65,17 +65,17 @@ impl Api {
         self.upload_file("a.mbox", &build_mailbox(bodies), "client:acme")
     }
 
-    async fn find_only_id(&self, query: &str) -> String {
+    pub async fn find_only_id(&self, query: &str) -> String {
         let [id] = self.search_ids(query).await.try_into().unwrap();
         id
     }
 
-    fn change_labels(&self, id: &str, added: &[&str], removed: &[&str]) -> RequestBuilder {
+    pub fn change_labels(&self, id: &str, added: &[&str], removed: &[&str]) -> RequestBuilder {
         let change = json!({"add_keywords": added, "remove_keywords": removed});
         self.request_document("PATCH", id, "").json(&change)
     }
 
-    async fn place_hold(&self, query: &str) {
+    pub async fn place_hold(&self, query: &str) {
         let hold = json!({"name": "suit", "query": query});
         self.request("POST /v1/holds").json(&hold).expect_json().await;
     }

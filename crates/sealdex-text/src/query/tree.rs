@@ -1,6 +1,7 @@
 //! The query tree.
 
 use std::ops::{Not, RangeInclusive};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,8 @@ pub enum Query {
     Check(Box<Check>),
     /// It has a label that passes this test. Without a test, every document matches.
     Exists(Option<Box<FieldTest>>),
+    /// Its ID is one of these, which ascend. No typed query has this.
+    Ids(Arc<[Term]>),
     /// Every part holds. Without parts, it is true.
     All(Vec<Query>),
     /// At least one part holds. Without parts, it is false.
@@ -115,6 +118,7 @@ impl Query {
     pub(crate) fn depends_on_text(&self) -> bool {
         match self {
             Self::Exists(test) => test.as_ref().is_some_and(|test| is_date_field(&test.name)),
+            Self::Ids(_) => false,
             _ => true,
         }
     }

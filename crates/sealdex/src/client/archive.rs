@@ -22,9 +22,11 @@ use super::output::{format_count, start_progress};
 pub(super) async fn export_matches(
     gateway: &GatewayClient,
     query: String,
+    include_family: bool,
     destination: &Path,
 ) -> Result<()> {
-    let body = Some(RequestBody::Json(json!(ExportByQueryBody { query, ids: None })));
+    let body =
+        Some(RequestBody::Json(json!(ExportByQueryBody { query, ids: None, include_family })));
     let download =
         Download { gateway, path: "/v1/export-by-query", body, end_marker: EndMarker::ZipEnd };
     if destination == "-"

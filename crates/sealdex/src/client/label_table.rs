@@ -3,18 +3,17 @@
 use std::io::Read;
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{ReaderBuilder, StringRecord};
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use csv::StringRecord;
 use sealdex_protocol::limits::MAX_ID_BYTES;
-use sealdex_text::{DocumentDate, normalize_keyword};
+use sealdex_text::DocumentDate;
 
 use super::sync::parse_keyword;
+use super::table_input::{DELIMITERS, check_quotes, iter_records, list_column_names, read_text};
 
 /// The names that the column of IDs may have, the preferred one first.
 const ID_COLUMNS: [&str; 4] = ["id", "document_id", "path", "file"];
 /// The cells of these columns are whole labels.
 const LABEL_COLUMNS: [&str; 4] = ["keyword", "keywords", "label", "labels"];
-const DELIMITERS: &[u8] = b",;\t|";
 
 #[derive(Debug)]
 pub(super) struct LabelRow {
@@ -27,12 +26,7 @@ pub(super) struct LabelRow {
 /// Returns the rows that have labels, and those whose ID has a delimiter, because that may be a row
 /// in one cell. Any invalid row is an error.
 pub(super) fn read_label_table(input: impl Read) -> Result<Vec<LabelRow>> {
-    let mut text = String::new();
-    let mut decoder =
-        DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-    decoder
-        .read_to_string(&mut text)
-        .context("expected CSV in UTF-8 or UTF-16; save it as \"CSV UTF-8\"")?;
+    let text = read_text(input)?;
     let (delimiter, header_index, id_index, columns) = find_header(&text).context(
         "no row names the column `id` and another one\n\
          hint: start with a header such as `id,client,matter`",
@@ -59,41 +53,6 @@ pub(super) fn read_label_table(input: impl Read) -> Result<Vec<LabelRow>> {
         }
     }
     Ok(rows)
-}
-
-/// The parser accepts a quote that is not closed, whose cell then includes the following rows, up to
-/// the opening quote of another cell.
-fn check_quotes(source: &str, delimiter: u8) -> Result<()> {
-    let ends_cell = |character| [char::from(delimiter), '\r', '\n'].contains(&character);
-    let mut rest = source;
-    while !rest.is_empty() {
-        let is_quoted = rest.starts_with('"');
-        // A doubled quote continues the cell.
-        while let Some(quoted) = rest.strip_prefix('"') {
-            rest = quoted.split_once('"').context("it has a quote that is not closed")?.1;
-        }
-        let (unquoted, next) = rest.split_once(ends_cell).unwrap_or((rest, ""));
-        ensure!(
-            !is_quoted || unquoted.trim().is_empty(),
-            "it has a quote that is not closed before {unquoted:?}; write a quote inside a cell twice"
-        );
-        rest = next;
-    }
-    Ok(())
-}
-
-fn iter_records(text: &str, delimiter: u8) -> impl Iterator<Item = StringRecord> {
-    let mut builder = ReaderBuilder::new();
-    let reader =
-        builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
-    reader.into_records().map(|record| record.expect("a flexible reader accepts any UTF-8"))
-}
-
-fn list_column_names(record: &StringRecord) -> Vec<String> {
-    let join_words = |cell| {
-        Vec::from_iter(normalize_keyword(cell).trim_end_matches(':').split_whitespace()).join("_")
-    };
-    record.iter().map(join_words).collect()
 }
 
 /// Returns the delimiter, the indexes of the header and of its ID column, and the column names.

@@ -31,6 +31,9 @@ pub struct LabelArguments {
     /// List the documents that the query selects, and change nothing
     #[arg(long, requires = "query", conflicts_with = "ids")]
     dry_run: bool,
+    /// With --query, also select the message and all attachments of each match
+    #[arg(long, requires = "query", conflicts_with_all = ["ids", "csv"])]
+    include_family: bool,
     /// A label to add; may be repeated
     #[arg(long, group = "change", value_name = "LABEL", value_parser = sealdex_text::parse_typed_label)]
     add: Option<Vec<String>>,
@@ -49,6 +52,7 @@ pub(super) async fn change_labels(arguments: LabelArguments) -> Result<()> {
         ids,
         query,
         dry_run,
+        include_family,
         add: add_keywords,
         remove: remove_keywords,
         csv,
@@ -60,7 +64,8 @@ pub(super) async fn change_labels(arguments: LabelArguments) -> Result<()> {
     }
     if let Some(query) = query {
         check_query_option(&query)?;
-        let body = UpdateByQueryBody { query, add_keywords, remove_keywords, dry_run };
+        let body =
+            UpdateByQueryBody { query, add_keywords, remove_keywords, include_family, dry_run };
         let UpdateByQueryResponse { matched, updated } =
             match gateway.send_json(Method::POST, "/v1/update-by-query", &body).await? {
                 ChangeResponse::Applied(reply) => reply,

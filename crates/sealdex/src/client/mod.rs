@@ -28,6 +28,9 @@ mod search_output;
 mod settings;
 mod status;
 mod sync;
+mod table_input;
+mod term_list;
+mod term_report;
 mod time_zone;
 mod transfer;
 
@@ -43,6 +46,8 @@ pub enum ClientCommand {
     Import(import::ImportArguments),
     /// Print the IDs of the documents that match all terms
     Search(search::SearchArguments),
+    /// Count the hits, unique hits and hits with families of each term of a list
+    Report(term_report::ReportArguments),
     /// Write a document's stored bytes to standard output
     Get(documents::GetArguments),
     /// Delete documents, by ID or by query
@@ -93,6 +98,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Add(arguments) => sync::add_files(arguments).await,
         ClientCommand::Import(arguments) => import::import_documents(arguments).await,
         ClientCommand::Search(_) => search::search_documents(search::parse_arguments()).await,
+        ClientCommand::Report(arguments) => term_report::print_report(arguments).await,
         ClientCommand::Get(arguments) => documents::get_document(arguments).await,
         ClientCommand::Delete(arguments) => documents::delete_documents(arguments).await,
         ClientCommand::Label(arguments) => labels::change_labels(arguments).await,

@@ -43,6 +43,9 @@ pub struct SearchArguments {
     /// Search only the members of this mailbox or archive, or without terms list them
     #[arg(long, value_name = "ID")]
     container: Option<String>,
+    /// Also find the message and all attachments of each match
+    #[arg(long)]
+    include_family: bool,
     /// Print the reply as JSON, with the exact count and the cursor
     #[arg(long)]
     json: bool,
@@ -141,6 +144,7 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
         stemming: arguments.stemming.then_some(true),
         language: arguments.language,
         container_id: arguments.container,
+        include_family: arguments.include_family.then_some(true),
         limit: arguments.limit.or(default_limit),
         cursor: arguments.cursor.map(|cursor| cursor.trim().to_owned()),
         count: arguments.no_count.then_some(false),

@@ -75,6 +75,9 @@ pub struct ExportArguments {
     /// Export the matches of this query as files, with a CSV manifest
     #[arg(long, requires = "file", allow_hyphen_values = true)]
     query: Option<String>,
+    /// With --query, also select the message and all attachments of each match
+    #[arg(long, requires = "query")]
+    include_family: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -189,7 +192,7 @@ pub(super) async fn export_documents(arguments: ExportArguments) -> Result<()> {
     let gateway = &arguments.connection.connect()?;
     if let Some(query) = arguments.query {
         check_query_option(&query)?;
-        return export_matches(gateway, query, &arguments.file).await;
+        return export_matches(gateway, query, arguments.include_family, &arguments.file).await;
     }
     let path = "/v1/export?end_marker=true";
     let download = Download { gateway, path, body: None, end_marker: EndMarker::EmptyLine };

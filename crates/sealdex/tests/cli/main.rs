@@ -33,3 +33,4 @@ mod sync_moves;
 mod sync_second_ids;
 mod sync_tombstones;
 mod sync_walls;
+mod term_report;

@@ -136,6 +136,6 @@ fn export_by_query_writes_files_and_a_manifest() {
     let manifest = read_file("manifest.csv");
     let rows = Vec::from_iter(manifest.lines());
     assert!(rows[1].starts_with("'=../x,files/000001-_.._x.txt,,text/plain,5,"), "{manifest}");
-    assert_eq!(rows[4..], ["z,,,,0,,,lease,"]);
+    assert_eq!(rows[4..], ["z,,,,0,,,lease,,,"]);
     cluster.run_command("export --query lease out").assert_failure(&["exists"]);
 }

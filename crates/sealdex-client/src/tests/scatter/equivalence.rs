@@ -147,6 +147,21 @@ async fn list_candidates(client: &Client, query: &Query) -> Vec<Vec<u32>> {
     sets.iter().map(|set| set.iter_from(0).collect()).collect()
 }
 
+/// Returns the counts of a report, which has a list of IDs and the operators of reviewers.
+async fn report_terms(client: &Client) -> Vec<Vec<u64>> {
+    let mut ids = Vec::from_iter((0..DOCUMENT_COUNT).step_by(7).map(|n| format!("d{n}").into()));
+    ids.sort_unstable();
+    let terms = ["wor1 NOT w/3 wor2", "wor?1", "wor4"].map(|term| parse_query(term).unwrap());
+    let terms = [&terms[..], &[Query::Ids(ids.into())]].concat();
+    let scope =
+        SearchRequest { query: Some(parse_query("* -tag1").unwrap()), ..Default::default() };
+    let report = client.report_terms(scope, &terms, Some("client"), |_| Ok::<_, crate::Error>(()));
+    let rows = report.await.unwrap().terms.into_iter().map(Result::unwrap);
+    let rows = rows.map(|row| [&[row.all][..], &row.groups].concat());
+    rows.map(|row| row.iter().flat_map(|counts| [counts.hits, counts.unique_hits]).collect())
+        .collect()
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_form_of_search_has_the_same_answer_for_any_division_of_the_runs() {
     let rng = &mut StdRng::seed_from_u64(1);
@@ -211,6 +226,9 @@ async fn every_form_of_search_has_the_same_answer_for_any_division_of_the_runs()
             let expected = list_version_ids(reference, request).await;
             assert_eq!(list_version_ids(client, request).await, expected, "{request:?}");
         }
+        let expected = report_terms(reference).await;
+        assert!(expected.iter().all(|row| row[0] > 0), "{expected:?}");
+        assert_eq!(report_terms(client).await, expected);
         assert!(client.0.searcher.server_search_count.load(Ordering::Relaxed) > 0);
     }
     assert!(id_count > 10_000 && cursor_count > 100, "{id_count} IDs, {cursor_count} cursors");

@@ -153,7 +153,13 @@ impl Executor<'_, '_> {
             };
             let mut result = Ok(None);
             if !is_dry_run {
-                let form = UploadForm::new(labels, &file.source, &file.path, entry);
+                let form = UploadForm::new(
+                    labels,
+                    &file.source,
+                    &file.path,
+                    entry,
+                    options.expand_attachments,
+                );
                 result = send_file(gateway, index, id, etag.as_deref(), &form, file).await;
             }
             (

@@ -47,6 +47,9 @@ pub(super) struct AddOptions {
     /// lost all its files
     #[arg(long, requires = "delete", value_name = "COUNT")]
     pub expected_count: Option<usize>,
+    /// Make each attachment of a message a document of its own. Later versions of a file keep that
+    #[arg(long)]
+    pub expand_attachments: bool,
     /// List the changes, and apply none
     #[arg(long)]
     pub dry_run: bool,

@@ -26,7 +26,13 @@ pub(super) struct UploadForm {
 
 impl UploadForm {
     /// The document gets the file name of `path`.
-    pub fn new(keywords: &[String], source: &str, path: &Path, entry: &PutEntry) -> Self {
+    pub fn new(
+        keywords: &[String],
+        source: &str,
+        path: &Path,
+        entry: &PutEntry,
+        expands_attachments: bool,
+    ) -> Self {
         let boundary = format!("{:032x}", rand::random::<u128>());
         let header = format_field_header(&boundary, r#"name="keyword""#);
         let mut fields: String =
@@ -34,6 +40,10 @@ impl UploadForm {
         fields.extend([&format_field_header(&boundary, r#"name="source""#), source, "\r\n"]);
         let entry = serde_json::to_string(entry).expect("numbers and strings serialize");
         fields.extend([&format_field_header(&boundary, r#"name="entry""#), &entry, "\r\n"]);
+        if expands_attachments {
+            fields +=
+                &(format_field_header(&boundary, r#"name="expand_attachments""#) + "true\r\n");
+        }
         let is_reserved = |character: char| character.is_control() || "\\\"".contains(character);
         let name = path.file_name().unwrap_or_default().to_string_lossy().replace(is_reserved, "_");
         Self { boundary, text_fields: fields.into(), file_name: name }

@@ -1,0 +1,174 @@
+//! Takes the attachments out of a message, so that each can be labelled, hidden or withheld by itself.
+//!
+//! A part stays in the message if it is displayed there, or would be read less exactly as a file.
+
+use std::path::Path;
+
+use mail_parser::{Message, MimeHeaders};
+
+use crate::error::Result;
+use crate::format::{COMPOUND_SIGNATURE, Format};
+use crate::limits::MAX_NESTING_DEPTH;
+use crate::mail::headers::{decode_headers, is_content_removed, parse_headers, split_headers};
+use crate::mail::mime::{
+    decode_body, find_parts, get_default_type, get_media_type, get_parameter, is_resource,
+};
+use crate::mail::outlook::{
+    ATTACHED_STORAGE, MESSAGE_HEADER_BYTES, PROPERTIES_STREAM, read_attachment,
+};
+use crate::plain_text::{decode_file, decode_labeled};
+use crate::storage::{Storages, build_compound_file};
+
+/// These parts sign or encrypt the message, or describe another part.
+const STRUCTURAL_SUBTYPES: [&str; 5] =
+    ["pkcs7-signature", "pgp-signature", "applefile", "pkcs7-mime", "pgp-encrypted"];
+
+pub(super) struct Attachment {
+    /// As the sender wrote it.
+    pub name: String,
+    pub content: Vec<u8>,
+}
+
+/// Returns the EML or MSG `message` without its attachments, and those, unless it has none.
+pub(super) fn remove_attachments(message: &[u8]) -> Option<(Vec<u8>, Vec<Attachment>)> {
+    let (mut remainder, mut attachments) = (Vec::new(), Vec::new());
+    // The extraction of the whole message reports the same damage.
+    match message.starts_with(COMPOUND_SIGNATURE) {
+        true => remainder = split_outlook_item(message, &mut attachments).ok()?,
+        false => split_entity(message, "text/plain", 0, &mut remainder, &mut attachments).ok()?,
+    }
+    (!attachments.is_empty()).then_some((remainder, attachments))
+}
+
+/// Appends `entity` to `remainder`, with its name in place of each attachment.
+fn split_entity(
+    entity: &[u8],
+    default_type: &str,
+    depth: usize,
+    remainder: &mut Vec<u8>,
+    attachments: &mut Vec<Attachment>,
+) -> Result {
+    let (header_bytes, body) = split_headers(entity);
+    let header_text = decode_headers(header_bytes, |_, _, _| {})?;
+    let headers = parse_headers(&header_text).unwrap_or_default();
+    if headers.parts.is_empty() {
+        remainder.extend(entity);
+        return Ok(());
+    }
+    let media_type = get_media_type(&headers, default_type);
+    let mut copied_bytes = 0;
+    if media_type.starts_with("multipart/") && depth < MAX_NESTING_DEPTH {
+        let body_offset = entity.len() - body.len();
+        for part in find_parts(body, get_parameter(&headers, "boundary")).0 {
+            remainder.extend(&entity[copied_bytes..body_offset + part.start]);
+            copied_bytes = body_offset + part.end;
+            split_entity(
+                &body[part],
+                get_default_type(&media_type),
+                depth + 1,
+                remainder,
+                attachments,
+            )?;
+        }
+    } else if depth > 0
+        && let Some(attachment) = decode_attachment(&headers, &media_type, body)?
+    {
+        let name = attachment.name.replace(char::is_control, " ");
+        // No line that begins so is a delimiter.
+        remainder
+            .extend(format!("Content-Type: text/plain; charset=utf-8\r\n\r\n[{name}]").bytes());
+        attachments.push(attachment);
+        return Ok(());
+    }
+    remainder.extend(&entity[copied_bytes..]);
+    Ok(())
+}
+
+fn decode_attachment(
+    headers: &Message,
+    media_type: &str,
+    body: &[u8],
+) -> Result<Option<Attachment>> {
+    let subtype = media_type.split_once('/').unwrap_or_default().1.trim_start_matches("x-");
+    let is_message = ["rfc822", "global"].contains(&subtype);
+    let name = headers.attachment_name().unwrap_or_default();
+    let is_declared = headers.content_disposition().is_some_and(|value| value.is_attachment());
+    if name.is_empty() && !is_declared && !is_message
+        || STRUCTURAL_SUBTYPES.contains(&subtype)
+        || is_content_removed(headers, media_type, body)
+    {
+        return Ok(None);
+    }
+    let (content, undecoded) = decode_body(headers, body);
+    let extension = if is_message {
+        "eml"
+    } else {
+        mime_guess::get_mime_extensions_str(media_type)
+            .and_then(|all| all.iter().find(|next| [subtype, "txt"].contains(next)))
+            .unwrap_or(&"bin")
+    };
+    let name = match name {
+        "" => format!("attachment.{extension}"),
+        _ if is_message
+            && !name.to_ascii_lowercase().ends_with(".eml")
+            && !content.starts_with(COMPOUND_SIGNATURE) =>
+        {
+            format!("{name}.eml")
+        }
+        _ => name.to_owned(),
+    };
+    let format = Format::detect(&content, &name);
+    let needs_charset = match get_parameter(headers, "charset")
+        .filter(|_| !is_message && (format.is_textual() || media_type.starts_with("text/")))
+    {
+        Some(charset) => decode_labeled(&content, Some(charset))? != decode_file(&content)?,
+        None => false,
+    };
+    let is_displayed =
+        is_resource(headers) && (format == Format::Image || headers.attachment_name().is_none());
+    let is_mislabeled = subtype == "html" && format == Format::Text;
+    let stays = !undecoded.is_empty() || needs_charset || is_displayed || is_mislabeled;
+    Ok((!stays).then(|| Attachment { name, content: content.into_owned() }))
+}
+
+/// Returns a new compound file, because one keeps the bytes of a removed stream.
+fn split_outlook_item(message: &[u8], attachments: &mut Vec<Attachment>) -> Result<Vec<u8>> {
+    let (mut storages, root) = (Storages::open(message)?, Path::new("/"));
+    if !storages.has_entry(root, PROPERTIES_STREAM) {
+        return Ok(Vec::new());
+    }
+    let name_map = storages.read_tree(&root.join("__nameid_version1.0"), root).unwrap_or_default();
+    let mut streams = storages.read_tree(root, root)?;
+    let mut kept_count = 0_u32;
+    for storage in storages.list_storages(root, "__attach") {
+        let (name, content) = read_attachment(&mut storages, &storage)?;
+        let attached = storage.join(ATTACHED_STORAGE);
+        let attachment = match content {
+            Some(content) => Attachment { name, content },
+            None if storages.has_entry(&attached, PROPERTIES_STREAM) => {
+                let mut streams = storages.read_tree(&attached, &attached)?;
+                // The header of an attached message lacks the last 8 bytes.
+                let properties = streams.entry(PROPERTIES_STREAM.into()).or_default();
+                let offset = properties.len().min(MESSAGE_HEADER_BYTES - 8);
+                properties.splice(offset..offset, [0; 8]);
+                streams.extend(name_map.clone());
+                let name =
+                    if name.is_empty() { "attachment" } else { name.trim_end_matches(".msg") };
+                Attachment { name: format!("{name}.msg"), content: build_compound_file(&streams)? }
+            }
+            None => {
+                kept_count += 1;
+                continue;
+            }
+        };
+        attachments.push(attachment);
+        streams.retain(|path, _| !root.join(path).starts_with(&storage));
+    }
+    // The header has the number of attachments here (MS-OXMSG, section 2.4.1.1).
+    if let Some(count) =
+        streams.get_mut(Path::new(PROPERTIES_STREAM)).and_then(|bytes| bytes.get_mut(20..24))
+    {
+        count.copy_from_slice(&kept_count.to_le_bytes());
+    }
+    if attachments.is_empty() { Ok(Vec::new()) } else { build_compound_file(&streams) }
+}
