@@ -12,13 +12,13 @@ use tokio_util::sync::DropGuard;
 use crate::arrival::{Arrival, ArrivalClock, SAMPLE_INTERVAL};
 use crate::attempt::Attempt;
 use crate::cluster::{Cluster, HeadFile, HeadTransport, read_member_file};
-use crate::containers::{MarkCache, register_marks_handler};
+use crate::containers::{MarkCache, ReadMarks};
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
-use crate::ownership::{self, Controller};
+use crate::ownership::{self, Controller, register_question};
 use crate::packs::PackReader;
-use crate::search::Searcher;
+use crate::search::{FindSamples, Searcher};
 use crate::settings::{Setting, get_setting};
 use crate::snapshot::Snapshots;
 use crate::update::{ContendedDocuments, TailReserve, Uploader};
@@ -97,7 +97,8 @@ impl StartingGateway {
         cluster.spawn_task(cluster.log.clone().publish_heads());
         let snapshots = Arc::new(Snapshots::new(cluster, Some(head_file.with_file_name("."))));
         ownership::register_handlers(&snapshots);
-        register_marks_handler(&snapshots);
+        register_question::<ReadMarks>(&snapshots);
+        register_question::<FindSamples>(&snapshots);
         Controller::start(snapshots.clone(), indexer.partition_threshold_bytes)?;
         snapshots.start_following();
         Client::assemble(snapshots, indexer, shutdown)

@@ -5,14 +5,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use foldhash::HashMap;
-use futures::future::join_all;
 use parking_lot::Mutex;
-use sealdex_protocol::{RunId, SegmentId};
+use sealdex_protocol::RunId;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_text::query::Query;
-use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +19,7 @@ use super::queries::select_unfinished_containers;
 use crate::Result;
 use crate::cluster::run_blocking;
 use crate::formula::{convert_query, retain_possible};
-use crate::ownership::{OWNER_CALL_TIMEOUT, OWNER_COUNT, group_by_owner};
-use crate::peers::PeerRequest;
+use crate::ownership::{OWNERS_TIMEOUT, RunQuestion, ask_owners};
 use crate::record::relation::{HAS_PENDING_CHANGE, IS_DELETED, ROLE_TERMS};
 use crate::snapshot::{CatalogView, RunView, Snapshots};
 
@@ -29,7 +27,7 @@ use crate::snapshot::{CatalogView, RunView, Snapshots};
 const CERTAINLY_DELETED: u8 = 1 << 6;
 const MAYBE_UNFINISHED: u8 = 1 << 7;
 const _: () = assert!(1 << (ROLE_TERMS.len() + 1) <= CERTAINLY_DELETED);
-/// Keeps a reply small enough for [`OWNER_CALL_TIMEOUT`].
+/// Keeps a reply small enough for the timeout of a call.
 const MAX_RUNS_PER_FETCH: usize = 16;
 /// Owners that have failed are not asked again for this long, so that updates seldom wait for them.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -40,7 +38,7 @@ fn iter_terms() -> impl Iterator<Item = (u8, &'static str)> {
 
 pub(super) struct RunMarks {
     /// By ordinal. Empty if no document has a mark.
-    flags: Vec<u8>,
+    flags: Bytes,
     /// The ordinals that certainly stand for deleted documents.
     pub deleted: Vec<u32>,
     /// Those that may be containers whose members have to be stored or changed.
@@ -48,9 +46,9 @@ pub(super) struct RunMarks {
 }
 
 impl RunMarks {
-    fn from_flags(flags: Vec<u8>) -> Self {
+    fn from_flags(flags: Bytes) -> Self {
         let flags =
-            if flags.iter().fold(0, |all, own| all | own) == 0 { Vec::new() } else { flags };
+            if flags.iter().fold(0, |all, own| all | own) == 0 { Bytes::new() } else { flags };
         let list_ordinals = |bit: u8| {
             (0..)
                 .zip(&flags)
@@ -67,7 +65,7 @@ impl RunMarks {
 }
 
 /// Returns `None` unless the index of `run` is loaded here.
-fn compute_flags(keys: &LookupKeys, run: &RunView) -> Option<Vec<u8>> {
+fn compute_flags(keys: &LookupKeys, run: &RunView) -> Option<Bytes> {
     let (index, document_count) = (run.get_resident_index()?, run.descriptor.document_count);
     let list_possible = |query: &Query, value| {
         let mut ordinals = OrdinalSet::from_all_documents(document_count);
@@ -84,7 +82,7 @@ fn compute_flags(keys: &LookupKeys, run: &RunView) -> Option<Vec<u8>> {
     {
         ordinals.iter_from(0).for_each(|ordinal| flags[ordinal as usize] |= bit);
     }
-    Some(flags)
+    Some(flags.into())
 }
 
 /// The marks of the runs whose index could be read.
@@ -138,7 +136,7 @@ impl MarkCache {
         // The task outlives a caller that stops waiting.
         let task =
             get_large_runtime().spawn(self.clone().add_missing(snapshots.clone(), catalog.clone()));
-        _ = tokio::time::timeout(OWNER_CALL_TIMEOUT * (OWNER_COUNT as u32 + 1), task).await;
+        _ = tokio::time::timeout(OWNERS_TIMEOUT * 3 / 2, task).await;
         self.marks.lock().clone()
     }
 
@@ -153,83 +151,47 @@ impl MarkCache {
         let mut marks = Marks::clone(&self.marks.lock());
         for run in marks.list_missing(&catalog) {
             match run.is_local() {
-                true => local.push(run.clone()),
+                true => local.push(run),
                 false => foreign.extend((!failures.contains_key(&run.run.id)).then_some(run)),
             }
         }
         let latest = snapshots.get_cached_catalog();
         marks.0.retain(|&id, _| catalog.get_run(id).or(latest.get_run(id)).is_some());
-        let flags =
-            compute_all_flags(&snapshots, local.iter().cloned().map(Some).collect()).await?;
-        let mut add_marks = |run: &RunView, flags| {
-            marks.0.insert(run.run.id, Arc::new(RunMarks::from_flags(flags)));
+        let mut add_marks = |runs: Vec<&RunView>, flags: Vec<Option<Bytes>>| {
+            for (view, flags) in runs.into_iter().zip(flags) {
+                marks
+                    .0
+                    .extend(flags.map(|flags| (view.run.id, RunMarks::from_flags(flags).into())));
+            }
             *self.marks.lock() = Arc::new(marks.clone());
         };
-        local
-            .iter()
-            .zip(flags)
-            .for_each(|(run, flags)| add_marks(run, flags.expect("the index is loaded")));
-        for chunk in foreign.chunks(MAX_RUNS_PER_FETCH) {
-            let mut runs = chunk.to_vec();
-            for attempt in 0..OWNER_COUNT {
-                let groups = group_by_owner(&snapshots, std::mem::take(&mut runs), attempt);
-                let calls =
-                    Vec::from_iter(
-                        groups.iter().map(|(&owner, runs)| {
-                            let request =
-                                ReadMarks(runs.iter().map(|view| view.run.segment.id).collect());
-                            let peers = &snapshots.cluster.peers;
-                            async move {
-                                peers.call(owner, Lane::Large, &request, OWNER_CALL_TIMEOUT).await
-                            }
-                        }),
-                    );
-                let replies = join_all(calls).await;
-                for (group, reply) in groups.into_values().zip(replies) {
-                    let mut flags = reply.unwrap_or_default().into_iter();
-                    for run in group {
-                        match flags.next().flatten() {
-                            Some(flags) => add_marks(run, flags.into()),
-                            None => runs.push(run),
-                        }
-                    }
-                }
+        let runs = Vec::from_iter(local.iter().map(|&run| Some(run.clone())));
+        let (work, own) = (ReadMarks.estimate_work(&runs), snapshots.clone());
+        add_marks(local, run_blocking(work, move || ReadMarks.compute_answer(&own, &runs)).await?);
+        for runs in foreign.chunks(MAX_RUNS_PER_FETCH) {
+            for (runs, flags) in ask_owners(&snapshots, runs.to_vec(), |_| ReadMarks).await {
+                add_marks(runs, flags);
             }
-            failures.extend(runs.into_iter().map(|view| (view.run.id, Instant::now())));
         }
+        let failed = foreign.into_iter().filter(|run| marks.get_run_marks(run).is_none());
+        failures.extend(failed.map(|view| (view.run.id, Instant::now())));
         Ok(())
     }
 }
 
-async fn compute_all_flags(
-    snapshots: &Snapshots,
-    runs: Vec<Option<RunView>>,
-) -> Result<Vec<Option<Vec<u8>>>> {
-    let byte_count = runs.iter().flatten().map(|run| run.descriptor.document_count as usize).sum();
-    let keys = snapshots.cluster.keys.clone();
-    run_blocking(byte_count, move || {
-        runs.iter().map(|run| compute_flags(&keys, run.as_ref()?)).collect()
-    })
-    .await
-}
-
-/// The reply has one byte for each document, whatever its marks are.
 #[derive(Serialize, Deserialize)]
-struct ReadMarks(Vec<SegmentId>);
+pub(crate) struct ReadMarks;
 
-impl PeerRequest for ReadMarks {
+impl RunQuestion for ReadMarks {
     const METHOD: &'static str = "read-marks";
-    type Reply = Vec<Option<bytes::Bytes>>;
-}
+    /// One byte for each document, whatever its marks are.
+    type Answer = Vec<Option<Bytes>>;
 
-/// Answers the other gateways.
-pub(crate) fn register_marks_handler(snapshots: &Arc<Snapshots>) {
-    snapshots.cluster.peers.register_handler(
-        snapshots,
-        async |snapshots, _, ReadMarks(segments)| {
-            let runs = snapshots.load_served_runs(&segments).await?;
-            let flags = compute_all_flags(&snapshots, runs).await?;
-            Ok(flags.into_iter().map(|flags| flags.map(Into::into)).collect())
-        },
-    );
+    fn compute_answer(&self, snapshots: &Snapshots, runs: &[Option<RunView>]) -> Self::Answer {
+        runs.iter().map(|run| compute_flags(&snapshots.cluster.keys, run.as_ref()?)).collect()
+    }
+
+    fn estimate_work(&self, runs: &[Option<RunView>]) -> usize {
+        runs.iter().flatten().map(|run| run.descriptor.document_count as usize).sum()
+    }
 }

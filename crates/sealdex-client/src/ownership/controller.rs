@@ -25,6 +25,8 @@ pub(crate) struct Controller {
     limit_bytes: u64,
     /// Whether all indexes fit in this gateway's memory.
     can_hold_all: bool,
+    /// Whether `can_hold_all` follows from an estimate of their size.
+    has_estimate: bool,
     /// A gateway accepts calls only after its first load. Until then it judges no other, because
     /// after a restart of the cluster those are loading too.
     has_loaded: bool,
@@ -64,8 +66,17 @@ impl Controller {
         let (can_hold_all, has_loaded) = (setting.table.is_none(), false);
         let limit_bytes = limit_bytes.unwrap_or(snapshots.table_store.max_resident_bytes as u64);
         let (probe, load, write) = Default::default();
-        let mut controller =
-            Self { snapshots, setting, limit_bytes, can_hold_all, has_loaded, probe, load, write };
+        let mut controller = Self {
+            snapshots,
+            setting,
+            limit_bytes,
+            can_hold_all,
+            has_estimate: false,
+            has_loaded,
+            probe,
+            load,
+            write,
+        };
         cluster.spawn_task(async move {
             loop {
                 tokio::time::sleep(TICK_INTERVAL).await;
@@ -122,6 +133,7 @@ impl Controller {
 
     fn update_fit(&mut self, catalog: &CatalogView) {
         let Some(required_bytes) = catalog.estimate_index_bytes() else { return };
+        self.has_estimate = true;
         let limit_bytes = self.limit_bytes;
         let percent = if self.can_hold_all { 100 } else { RECOMBINATION_PERCENT };
         let can_hold_all = required_bytes <= limit_bytes / 100 * percent;
@@ -163,6 +175,10 @@ impl Controller {
             table.complete_move(index, own_key);
         }
         snapshots.set_local_shards(next);
+        // Before its first estimate, a restarted gateway does not know whether it can hold all.
+        if self.has_estimate {
+            snapshots.set_cached_shards(required);
+        }
         // The slots without a reachable owner come first.
         unloaded.sort_by_key(|view| {
             let index = get_slot_index(view.run.shard, slot_count);

@@ -18,14 +18,14 @@ mod version_tests;
 use std::sync::Arc;
 
 pub(crate) use controller::Controller;
-pub(crate) use owner_calls::{OWNER_CALL_TIMEOUT, group_by_owner};
+pub(crate) use owner_calls::{OWNERS_TIMEOUT, RunQuestion, ask_owners, register_question};
 pub(crate) use preload::preload_runs;
 pub(crate) use routing::Routing;
 pub use status::GatewayIndexStatus;
 pub(crate) use status::{count_owned_segments, get_held_bytes, get_index_status};
 #[cfg(test)]
 pub(crate) use table::OwnerTable;
-pub(crate) use table::{OWNER_COUNT, SAMPLE_SLOT, get_slot_index};
+pub(crate) use table::{SAMPLE_SLOT, get_slot_index};
 pub(crate) use version_tests::{TestedVersion, test_version, test_versions};
 
 use crate::snapshot::Snapshots;
@@ -34,5 +34,5 @@ use crate::snapshot::Snapshots;
 pub(crate) fn register_handlers(snapshots: &Arc<Snapshots>) {
     preload::register_handler(snapshots);
     probes::register_handler(snapshots);
-    version_tests::register_handler(snapshots);
+    register_question::<version_tests::TestVersions>(snapshots);
 }

@@ -2,20 +2,11 @@
 //!
 //! The calls do not depend on which runs have the versions, or on whether any has one.
 
-use std::sync::Arc;
-
-use futures::future::join_all;
-use sealdex_protocol::SegmentId;
 use sealdex_scheme::keys::KeywordDigest;
 use sealdex_scheme::ordinals::OrdinalSet;
-use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
-use super::owner_calls::{OWNER_CALL_TIMEOUT, group_by_owner};
-use super::table::OWNER_COUNT;
-use crate::Result;
-use crate::cluster::run_blocking;
-use crate::peers::PeerRequest;
+use super::owner_calls::{RunQuestion, ask_owners};
 use crate::restriction::VersionTest;
 use crate::snapshot::{RunView, Snapshots};
 
@@ -31,59 +22,39 @@ pub(crate) struct TestedVersion<'a> {
 }
 
 #[derive(Serialize, Deserialize)]
-struct TestVersions {
+pub(super) struct TestVersions {
     test: VersionTest,
-    segments: Vec<SegmentId>,
     versions: Vec<SentVersion>,
 }
 
 /// Its size does not depend on the location.
 #[derive(Serialize, Deserialize)]
 struct SentVersion {
-    /// An index into `segments`, or a greater number for padding.
-    segment_index: [u8; 4],
+    /// An index into the runs of the question, or a greater number for padding.
+    run_index: [u8; 4],
     ordinal: [u8; 4],
     kept_labels: Option<Vec<KeywordDigest>>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct TestResults {
-    /// For each segment.
-    is_served: Vec<bool>,
-    /// For each version.
-    is_passed: Vec<bool>,
-}
-
-impl PeerRequest for TestVersions {
+impl RunQuestion for TestVersions {
     const METHOD: &'static str = "test-versions";
-    type Reply = TestResults;
-}
+    /// Whether each version passes.
+    type Answer = Vec<bool>;
 
-pub(super) fn register_handler(snapshots: &Arc<Snapshots>) {
-    snapshots
-        .cluster
-        .peers
-        .register_handler(snapshots, |snapshots, _, request| answer_request(snapshots, request));
-}
-
-async fn answer_request(snapshots: Arc<Snapshots>, request: TestVersions) -> Result<TestResults> {
-    let TestVersions { test, segments, versions } = request;
-    let runs = snapshots.load_served_runs(&segments).await?;
-    run_blocking(versions.len() * BYTES_PER_TEST, move || {
-        let is_passed =
-            versions.iter().map(|SentVersion { segment_index, ordinal, kept_labels }| {
+    fn compute_answer(&self, _: &Snapshots, runs: &[Option<RunView>]) -> Vec<bool> {
+        Vec::from_iter(self.versions.iter().map(
+            |SentVersion { run_index, ordinal, kept_labels }| {
                 let run =
-                    runs.get(u32::from_le_bytes(*segment_index) as usize).and_then(Option::as_ref);
-                run.is_some_and(|run| {
-                    test_version(&test, (run, u32::from_le_bytes(*ordinal)), kept_labels)
-                })
-            });
-        TestResults {
-            is_passed: is_passed.collect(),
-            is_served: runs.iter().map(Option::is_some).collect(),
-        }
-    })
-    .await
+                    runs.get(u32::from_le_bytes(*run_index) as usize).and_then(Option::as_ref);
+                let ordinal = u32::from_le_bytes(*ordinal);
+                run.is_some_and(|run| test_version(&self.test, (run, ordinal), kept_labels))
+            },
+        ))
+    }
+
+    fn estimate_work(&self, _: &[Option<RunView>]) -> usize {
+        self.versions.len() * BYTES_PER_TEST
+    }
 }
 
 /// Whether the index of `run` is loaded here, and shows that the version at `ordinal` passes `test`.
@@ -111,49 +82,30 @@ pub(crate) async fn test_versions(
         results.push(location.is_some_and(|location| test_version(test, location, kept_labels)));
         tokio::task::coop::consume_budget().await;
     }
-    runs.retain(|run| !run.is_local() && !run.is_outdated() && !versions.is_empty());
-    for attempt in 0..OWNER_COUNT {
-        let groups = group_by_owner(snapshots, std::mem::take(&mut runs), attempt);
-        let calls = Vec::from_iter(groups.iter().map(|(owner, runs)| {
-            let request = create_request(test, runs, versions);
-            let peers = &snapshots.cluster.peers;
-            async move { peers.call(*owner, Lane::Large, &request, OWNER_CALL_TIMEOUT).await }
-        }));
-        let replies = join_all(calls).await;
-        for ((_, group), reply) in groups.into_iter().zip(replies) {
-            let Ok(TestResults { is_served, is_passed }) = reply else {
-                runs.extend(group);
-                continue;
-            };
-            results.iter_mut().zip(is_passed).for_each(|(result, is_passed)| *result |= is_passed);
-            runs.extend(
-                group
-                    .into_iter()
-                    .zip(is_served)
-                    .filter(|(_, is_served)| !is_served)
-                    .map(|(run, _)| run),
-            );
-        }
+    runs.retain(|_| !versions.is_empty());
+    for (_, answer) in
+        ask_owners(snapshots, runs, |runs| create_question(test, runs, versions)).await
+    {
+        results.iter_mut().zip(answer).for_each(|(result, is_passed)| *result |= is_passed);
     }
     results
 }
 
-fn create_request(
+fn create_question(
     test: &VersionTest,
     runs: &[&RunView],
     versions: &[TestedVersion],
 ) -> TestVersions {
-    let segments = Vec::from_iter(runs.iter().map(|view| view.run.segment.id));
     let versions = versions.iter().map(|TestedVersion { location, kept_labels }| {
         let location = location.and_then(|(view, ordinal)| {
-            Some((segments.iter().position(|&id| id == view.run.segment.id)? as u32, ordinal))
+            Some((runs.iter().position(|own| own.run.id == view.run.id)? as u32, ordinal))
         });
-        let (segment_index, ordinal) = location.unwrap_or((u32::MAX, 0));
+        let (run_index, ordinal) = location.unwrap_or((u32::MAX, 0));
         SentVersion {
-            segment_index: segment_index.to_le_bytes(),
+            run_index: run_index.to_le_bytes(),
             ordinal: ordinal.to_le_bytes(),
             kept_labels: kept_labels.clone(),
         }
     });
-    TestVersions { test: test.clone(), versions: versions.collect(), segments }
+    TestVersions { test: test.clone(), versions: versions.collect() }
 }

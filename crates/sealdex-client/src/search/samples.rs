@@ -1,9 +1,52 @@
 //! Finds that a keyword is in use without a scan, which would show servers its token.
 
+use sealdex_scheme::keys::KeywordDigest;
 use sealdex_text::query::Query;
+use serde::{Deserialize, Serialize};
 
-use crate::ownership::test_version;
+use crate::ownership::{RunQuestion, ask_owners, test_version};
+use crate::restriction::VersionTest;
+use crate::snapshot::{RunView, Snapshots};
 use crate::{Client, Restriction};
+
+/// Stands for no ordinal, so that the size of an answer shows nothing.
+const NO_SAMPLE: u32 = u32::MAX;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindSamples {
+    keywords: Vec<KeywordDigest>,
+    test: Option<VersionTest>,
+}
+
+impl FindSamples {
+    /// Returns the ordinal that the index of `run` has for `keyword`, if that document passes the test.
+    fn find_sample(&self, run: &RunView, keyword: KeywordDigest) -> Option<u32> {
+        let ordinal = run.get_resident_index()?.find_sample_ordinal(keyword)?;
+        self.test
+            .as_ref()
+            .is_none_or(|test| test_version(test, (run, ordinal), &None))
+            .then_some(ordinal)
+    }
+}
+
+impl RunQuestion for FindSamples {
+    const METHOD: &'static str = "find-samples";
+    /// For each run, an ordinal for each keyword.
+    type Answer = Vec<Vec<[u8; 4]>>;
+
+    fn compute_answer(&self, _: &Snapshots, runs: &[Option<RunView>]) -> Self::Answer {
+        let list_samples = |run: &Option<RunView>| {
+            let samples =
+                self.keywords.iter().map(|&keyword| self.find_sample(run.as_ref()?, keyword));
+            samples.map(|ordinal| ordinal.unwrap_or(NO_SAMPLE).to_le_bytes()).collect()
+        };
+        runs.iter().map(list_samples).collect()
+    }
+
+    fn estimate_work(&self, runs: &[Option<RunView>]) -> usize {
+        runs.len() * self.keywords.len() * 1024
+    }
+}
 
 impl Client {
     /// Whether a recent snapshot almost certainly has a match of `query` that `restriction` allows.
@@ -18,19 +61,29 @@ impl Client {
             Query::Any(parts) => parts,
             _ => std::slice::from_ref(query),
         };
-        catalog.is_loaded()
-            && alternatives.iter().any(|alternative| {
-                let Query::Term(term) = alternative else { return false };
-                let keyword = keys.digest_keyword(term.as_bytes());
-                catalog.runs.iter().zip(hidden.iter()).any(|(run, hidden)| {
-                    let Some(index) = run.get_resident_index() else { return false };
-                    index.find_sample_ordinal(keyword).is_some_and(|ordinal| {
-                        !hidden.contains(ordinal as usize)
-                            && restriction
-                                .build_version_test(keys)
-                                .is_none_or(|test| test_version(&test, (run, ordinal), &None))
-                    })
-                })
-            })
+        let keywords = Vec::from_iter(alternatives.iter().filter_map(|alternative| {
+            let Query::Term(term) = alternative else { return None };
+            Some(keys.digest_keyword(term.as_bytes()))
+        }));
+        if !catalog.is_loaded() || keywords.is_empty() {
+            return false;
+        }
+        let question = FindSamples { keywords, test: restriction.build_version_test(keys) };
+        let is_live = |run: &RunView, ordinal: u32| {
+            let index = catalog.get_run_index(run.run.id).expect("the run is from the catalog");
+            ordinal != NO_SAMPLE && !hidden[index].contains(ordinal as usize)
+        };
+        // Owners are asked whatever the local runs have, so that the network does not see that.
+        let runs = Vec::from_iter(&catalog.runs);
+        let answers = ask_owners(&self.0.snapshots, runs, |_| question.clone()).await;
+        let mut foreign =
+            answers.into_iter().flat_map(|(runs, samples)| runs.into_iter().zip(samples));
+        foreign.any(|(run, samples)| {
+            samples.into_iter().any(|bytes| is_live(run, u32::from_le_bytes(bytes)))
+        }) || catalog.runs.iter().any(|run| {
+            let mut samples =
+                question.keywords.iter().filter_map(|&keyword| question.find_sample(run, keyword));
+            samples.any(|ordinal| is_live(run, ordinal))
+        })
     }
 }

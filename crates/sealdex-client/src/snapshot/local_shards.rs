@@ -105,6 +105,8 @@ pub(crate) struct Locality {
     /// Increases with each change of `shards`. A client that holds everything and serves no other has 0.
     pub generation: u64,
     pub shards: Arc<LocalShards>,
+    /// Those that may become local, whose files the index cache keeps.
+    pub cached_shards: Arc<LocalShards>,
     pub indexes: Arc<HeldIndexes>,
 }
 
@@ -113,6 +115,7 @@ impl Default for Locality {
         Self {
             generation: 0,
             shards: LocalShards::new(1, |_| true).into(),
+            cached_shards: LocalShards::new(1, |_| true).into(),
             indexes: Arc::default(),
         }
     }

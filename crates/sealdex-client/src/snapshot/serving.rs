@@ -7,6 +7,7 @@ use std::time::Duration;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::{KeyFingerprint, SegmentId};
 
+use super::local_shards::Locality;
 use super::run_index::RunIndex;
 use super::{CatalogView, LocalShards, RunView, Snapshots, run_on_large_runtime};
 use crate::Result;
@@ -38,6 +39,11 @@ impl Snapshots {
         }
     }
 
+    /// Lets the index cache drop the foreign runs outside `shards`.
+    pub fn set_cached_shards(&self, shards: LocalShards) {
+        self.locality.lock().cached_shards = shards.into();
+    }
+
     /// Keeps the index of `view` for a while, also if it is foreign, and returns whether it is loaded.
     pub fn hold_index(&self, view: &RunView) -> bool {
         match view.is_local() {
@@ -66,9 +72,12 @@ impl Snapshots {
     /// Deletes the cached files that neither `catalog` nor a held index needs.
     pub(super) fn trim_cache(&self, catalog: &CatalogView) {
         let runs = catalog.runs.iter().chain(&catalog.row_runs);
-        let local = catalog.runs.iter().filter(|view| view.is_local());
-        let segments = local.map(|view| view.run.segment.id);
-        let segments = segments.chain(self.get_locality().indexes.list_segments());
+        let Locality { cached_shards, indexes, .. } = self.get_locality();
+        let cached = catalog
+            .runs
+            .iter()
+            .filter(|view| view.is_local() || cached_shards.contains_run(&view.run));
+        let segments = cached.map(|view| view.run.segment.id).chain(indexes.list_segments());
         let keys = runs.map(|view| view.run.id.0).chain(segments.map(|segment| segment.0));
         self.table_store.trim_cache(keys.collect());
     }

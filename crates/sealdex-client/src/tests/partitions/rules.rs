@@ -1,5 +1,7 @@
 //! Walls, holds and containers on a gateway that lacks the indexes of most runs.
 
+use sealdex_text::query::Query;
+
 use super::*;
 use crate::tests::preconditions::{list_reads, select_numbers};
 
@@ -9,8 +11,9 @@ async fn start_gateways() -> (InProcessCluster, Gateways, Vec<Client>, TlsIdenti
     let mut config = create_config(&servers);
     config.indexer.resident_keyword_count = 1;
     let writer = Client::connect(config).await.unwrap();
-    let create =
-        |number| create_document(&format!("d{number}"), &format!("all client:{}", number % 6));
+    let create = |number| {
+        create_document(&format!("d{number}"), &format!("all own{number} client:{}", number % 6))
+    };
     import_documents(&writer, (0..600).map(create).collect()).await;
     merge_runs(&writer, 3).await;
     let (files, mut gateways) = (Gateways::new(), Vec::new());
@@ -51,6 +54,12 @@ async fn owners_spare_the_reads_of_records_and_without_them_rules_still_bind() {
             select_numbers(|n| n % 6 == 3)
         );
         assert_eq!(list_allowed(client, &wall).await, select_numbers(|n| n % 6 != 1));
+        for number in [0, 2, 3, 4, 5, 6, 7, 8] {
+            let is_sampled = client
+                .has_sampled_match(&Query::from_keyword(&format!("own{number}")), &wall)
+                .await;
+            assert_eq!(is_sampled, number % 6 != 1, "{number}");
+        }
         assert_eq!(client.get_status().await.unwrap().document_count, Some(600));
         gateways.pop();
     }
