@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use sealdex_protocol::zone::Zone;
 use sealdex_replica::Recovery;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -32,6 +33,8 @@ pub struct GatewayOptions {
     pub head_file: PathBuf,
     /// The base URL under which the cluster lists the gateway.
     pub url: String,
+    /// The machines that can fail together with it. The two owners of an index are in different zones.
+    pub zone: Option<Zone>,
     /// Reaches the other gateways at their URLs.
     pub head_transport: Arc<dyn HeadTransport>,
 }
@@ -90,8 +93,12 @@ impl StartingGateway {
 
     /// Requires that [`Self::reach_cluster`] has succeeded.
     pub fn into_client(self) -> Result<Client> {
-        let Self { cluster, options: GatewayOptions { head_file, url, .. }, indexer, shutdown } =
-            self;
+        let Self {
+            cluster,
+            options: GatewayOptions { head_file, url, zone, .. },
+            indexer,
+            shutdown,
+        } = self;
         cluster.spawn_task(cluster.log.clone().store_members(head_file.with_extension("members")));
         cluster.spawn_task(cluster.log.clone().run_registration(url));
         cluster.spawn_task(cluster.log.clone().publish_heads());
@@ -99,7 +106,7 @@ impl StartingGateway {
         ownership::register_handlers(&snapshots);
         register_question::<ReadMarks>(&snapshots);
         register_question::<FindSamples>(&snapshots);
-        Controller::start(snapshots.clone(), indexer.partition_threshold_bytes)?;
+        Controller::start(snapshots.clone(), zone, indexer.partition_threshold_bytes)?;
         snapshots.start_following();
         Client::assemble(snapshots, indexer, shutdown)
     }

@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use sealdex_protocol::limits::MAX_GATEWAYS;
 use sealdex_protocol::membership::{GatewayMember, Membership};
 use sealdex_protocol::message::{GatewayContact, ServerStatus};
+use sealdex_protocol::zone::Zone;
 use serde::Serialize;
 
 use crate::ownership::{count_owned_segments, get_held_bytes};
@@ -34,6 +35,8 @@ pub struct GatewaySummary {
     pub reachable: Option<bool>,
     /// Where a server last saw it.
     pub source_ip: Option<IpAddr>,
+    /// `None` unless it has one, and is among the gateways that divide the indexes.
+    pub zone: Option<Zone>,
     /// The segments whose indexes it owns. `None` unless it is among the gateways that divide them.
     pub owned_segment_count: Option<usize>,
     /// The tables and indexes that it holds. `None` for another gateway that was not asked or did not answer.
@@ -69,6 +72,7 @@ pub(crate) fn list_gateways(
             revoked: member.is_some_and(|member| member.is_revoked),
             active: contact.is_some_and(|contact| contact.idle_seconds < MAX_IDLE_SECONDS),
             source_ip: contact.map(|contact| contact.source_ip),
+            zone: snapshots.routing.get_table().and_then(|table| table.get_zone(key).cloned()),
             owned_segment_count: count_owned_segments(snapshots, catalog, key),
             index_bytes: get_held_bytes(snapshots, key),
         }

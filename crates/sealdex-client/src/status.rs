@@ -289,7 +289,9 @@ impl Client {
                 object_bytes: state.objects.count_bytes(),
                 contents,
                 tolerated_server_losses: losses.count_tolerated_losses(None).unwrap_or(0),
-                tolerates_zone_loss: losses.check_zone_losses(),
+                tolerates_zone_loss: losses.check_zone_losses().map(|is_tolerated| {
+                    is_tolerated && gateway_index.single_zone_segment_count == 0
+                }),
                 membership_change_pending: membership.is_changing()
                     || voters.iter().any(|&number| membership.is_removed(number)),
                 voters,

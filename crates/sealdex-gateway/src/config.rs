@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use sealdex_client::ClientConfig;
 use sealdex_extract::ExtractOptions;
+use sealdex_protocol::zone::Zone;
 use serde::{Deserialize, Serialize};
 
 use crate::backup::stores::BackupStoreConfig;
@@ -26,6 +27,8 @@ pub struct GatewayConfig {
     /// The `host:port` at which other machines reach the API. By default it is derived from
     /// `listen_address` and the route to the servers.
     pub public_address: Option<String>,
+    /// See [`GatewayOptions::zone`](sealdex_client::GatewayOptions::zone).
+    pub zone: Option<Zone>,
     /// Holds the audit log, the head file and uploads in progress. It may be empty.
     pub data_directory: PathBuf,
     /// The built-in API key, which has the name `admin` and the admin scope.

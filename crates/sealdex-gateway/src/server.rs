@@ -85,6 +85,7 @@ impl Gateway {
             head_transport: Arc::new(HttpHeadTransport::new()),
             head_file: config.data_directory.join("head"),
             url,
+            zone: config.zone.clone(),
         };
         let client = connect_client(&config, &options, local_address, &tls).await?;
         let state = Arc::new(GatewayState::new(client, &config).await?);

@@ -34,6 +34,7 @@ pub async fn run_gateway(
         key_files,
         data_directory,
         listen_address: arguments.listen.unwrap_or(settings.listen_address).to_string(),
+        zone: settings.zone,
         public_address: settings.public_address.map(|address| address.to_string()),
         admin_api_key: read_api_key(bundle)?,
         admin_api_key_time: key_edit.as_ref().map_or(write_time, |edit| edit.time),

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sealdex_protocol::zone::Zone;
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::probes::{list_registered, probe_gateways};
+use super::balance::OWNER_COUNT;
+use super::probes::{self, list_registered, probe_gateways};
 use super::setting::OwnerSetting;
-use super::table::{OWNER_COUNT, OwnerTable, get_slot_index};
+use super::table::{OwnerTable, get_slot_index};
 use crate::Result;
 use crate::snapshot::{CatalogView, LocalShards, Snapshots};
 
@@ -20,6 +22,7 @@ const RECOMBINATION_PERCENT: u64 = 70;
 
 pub(crate) struct Controller {
     snapshots: Arc<Snapshots>,
+    zone: Option<Zone>,
     setting: OwnerSetting,
     /// The size of all indexes above which this gateway holds only some.
     limit_bytes: u64,
@@ -53,7 +56,12 @@ impl BackgroundTask {
 
 impl Controller {
     /// Call this before `snapshots` follow the log, so that they load no foreign index.
-    pub fn start(snapshots: Arc<Snapshots>, limit_bytes: Option<u64>) -> Result<()> {
+    pub fn start(
+        snapshots: Arc<Snapshots>,
+        zone: Option<Zone>,
+        limit_bytes: Option<u64>,
+    ) -> Result<()> {
+        probes::register_handler(&snapshots, zone.clone());
         let cluster = snapshots.cluster.clone();
         let mut setting = OwnerSetting::default();
         setting.refresh_value(&cluster)?;
@@ -68,6 +76,7 @@ impl Controller {
         let (probe, load, write) = Default::default();
         let mut controller = Self {
             snapshots,
+            zone,
             setting,
             limit_bytes,
             can_hold_all,
@@ -119,7 +128,16 @@ impl Controller {
         let members =
             liveness.elect_members(&table, &list_registered(cluster), cluster.context.fingerprint);
         if let Some(members) = members {
-            table = table.plan_moves(members, catalog.leaf_depth);
+            let zones = members.iter().filter_map(|&key| {
+                let zone = match liveness.get_report(key) {
+                    Some(report) => report.zone.as_ref(),
+                    None if key == cluster.context.fingerprint => self.zone.as_ref(),
+                    None => table.get_zone(key),
+                };
+                Some((key, zone?.clone()))
+            });
+            let zones = zones.collect();
+            table = table.plan_moves(members, zones, catalog.leaf_depth);
         }
         let is_changed = match previous {
             Some(previous) => *previous != table,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use sealdex_protocol::KeyFingerprint;
+use sealdex_protocol::zone::Zone;
 use serde::{Deserialize, Serialize};
 
 use super::table::{OwnerTable, SAMPLE_SLOT};
@@ -22,6 +23,7 @@ pub(crate) struct Report {
     pub outages: BTreeMap<KeyFingerprint, Option<Duration>>,
     /// The tables and indexes that it holds, in memory and in files.
     pub index_bytes: u64,
+    pub zone: Option<Zone>,
 }
 
 #[derive(Clone)]
@@ -117,7 +119,7 @@ mod tests {
             false => {
                 let votes =
                     (0..6).map(|to| (create_key(to), is_failed(number, to).then_some(outage)));
-                Probe::Answered(Report { outages: votes.collect(), index_bytes: 0 })
+                Probe::Answered(Report { outages: votes.collect(), ..Report::default() })
             }
         };
         let liveness = Liveness((1..6).map(|number| (create_key(number), probe(number))).collect());

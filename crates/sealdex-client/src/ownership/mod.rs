@@ -4,6 +4,7 @@
 //! A [`setting`] holds the [`table`] of owners. Each gateway's [`controller`] follows it, and changes
 //! it by the [`liveness`] that its [`probes`] find. Searches read it through [`routing`].
 
+mod balance;
 mod controller;
 mod liveness;
 mod owner_calls;
@@ -33,6 +34,5 @@ use crate::snapshot::Snapshots;
 /// Answers the calls of other gateways about ownership.
 pub(crate) fn register_handlers(snapshots: &Arc<Snapshots>) {
     preload::register_handler(snapshots);
-    probes::register_handler(snapshots);
     register_question::<version_tests::TestVersions>(snapshots);
 }

@@ -10,7 +10,7 @@ use sealdex_transport::Lane;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::table::OWNER_COUNT;
+use super::balance::OWNER_COUNT;
 use crate::cluster::run_blocking;
 use crate::peers::PeerRequest;
 use crate::snapshot::{RunView, Snapshots};

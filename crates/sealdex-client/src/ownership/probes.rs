@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use sealdex_protocol::KeyFingerprint;
+use sealdex_protocol::zone::Zone;
 use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
@@ -24,15 +25,14 @@ impl PeerRequest for GetReport {
     type Reply = Report;
 }
 
-pub(super) fn register_handler(snapshots: &Arc<Snapshots>) {
-    snapshots.cluster.peers.register_handler(snapshots, async |snapshots, _, GetReport| {
-        Ok(Report {
-            outages: snapshots
-                .routing
-                .get_liveness()
-                .list_outages(snapshots.cluster.context.fingerprint),
+pub(super) fn register_handler(snapshots: &Arc<Snapshots>, zone: Option<Zone>) {
+    snapshots.cluster.peers.register_handler(snapshots, move |snapshots, _, GetReport| {
+        let own_key = snapshots.cluster.context.fingerprint;
+        std::future::ready(Ok(Report {
+            outages: snapshots.routing.get_liveness().list_outages(own_key),
             index_bytes: snapshots.table_store.count_bytes().iter().sum(),
-        })
+            zone: zone.clone(),
+        }))
     });
 }
 

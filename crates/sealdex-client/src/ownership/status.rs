@@ -3,7 +3,8 @@
 use sealdex_protocol::KeyFingerprint;
 use serde::Serialize;
 
-use super::table::{OWNER_COUNT, OwnerTable, SAMPLE_SLOT, get_slot_index};
+use super::balance::OWNER_COUNT;
+use super::table::{OwnerTable, SAMPLE_SLOT, get_slot_index};
 use crate::snapshot::{CatalogView, RunView, Snapshots};
 
 /// The tables and indexes that the reporting gateway holds, and how gateways divide them.
@@ -29,6 +30,8 @@ pub struct GatewayIndexStatus {
     pub degraded_segment_count: usize,
     /// Those of which it reaches none. Searches fail until a gateway has loaded them.
     pub ownerless_segment_count: usize,
+    /// The segments whose owners are all in one zone.
+    pub single_zone_segment_count: usize,
 }
 
 pub(crate) fn get_index_status(snapshots: &Snapshots, catalog: &CatalogView) -> GatewayIndexStatus {
@@ -43,7 +46,13 @@ pub(crate) fn get_index_status(snapshots: &Snapshots, catalog: &CatalogView) -> 
                 .filter(|&key| routing.is_reachable(key))
                 .count()
         }));
+    let is_in_one_zone = |view: &&RunView| {
+        table.as_ref().is_some_and(|table| {
+            table.is_in_one_zone(get_slot_index(view.run.shard, table.count_slots()))
+        })
+    };
     GatewayIndexStatus {
+        single_zone_segment_count: segment_runs.clone().filter(is_in_one_zone).count(),
         partitioned: catalog.is_partitioned(),
         required_bytes: catalog.estimate_index_bytes(),
         limit_bytes: store.max_resident_bytes as u64,

@@ -2,30 +2,26 @@
 //!
 //! The table has one slot for each leaf. A run belongs to the slot of its shard's first hash.
 
+use std::collections::BTreeMap;
+
+use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{KeyFingerprint, Shard};
 use serde::{Deserialize, Serialize};
 
-/// The number of gateways that hold each slot.
-pub(crate) const OWNER_COUNT: usize = 2;
+use super::balance::{Owners, Slot, balance_targets};
+
 /// Every gateway holds this slot, because counts are estimated from it.
 pub(crate) const SAMPLE_SLOT: usize = 0;
 /// Deeper leaves share a slot.
 const MAX_DEPTH: u8 = 12;
 
-/// Indexes into [`OwnerTable::members`].
-type Owners = [Option<u16>; OWNER_COUNT];
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Slot {
-    /// The members that have loaded the slot.
-    owners: Owners,
-    /// Each replaces the owner at its index once it has loaded the slot.
-    targets: Owners,
-}
+/// The zone of each gateway that has one.
+pub(crate) type Zones = BTreeMap<KeyFingerprint, Zone>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OwnerTable {
     members: Vec<KeyFingerprint>,
+    zones: Zones,
     /// Their number is a power of two, and [`get_slot_index`] gives their order.
     slots: Vec<Slot>,
 }
@@ -40,11 +36,23 @@ pub(crate) fn get_slot_index(shard: Shard, slot_count: usize) -> usize {
 impl OwnerTable {
     /// Divides the leaves at `leaf_depth` among `members`, each of which holds all of them so far.
     pub fn new(members: Vec<KeyFingerprint>, leaf_depth: u8) -> Self {
-        Self { members: Vec::new(), slots: vec![Slot::default()] }.plan_moves(members, leaf_depth)
+        let empty = Self { slots: vec![Slot::default()], ..Self::default() };
+        empty.plan_moves(members, Zones::new(), leaf_depth)
     }
 
     pub fn get_members(&self) -> &[KeyFingerprint] {
         &self.members
+    }
+
+    pub fn get_zone(&self, member: KeyFingerprint) -> Option<&Zone> {
+        self.zones.get(&member)
+    }
+
+    /// Whether the loss of one zone would leave the slot at `index` without an owner.
+    pub fn is_in_one_zone(&self, index: usize) -> bool {
+        let mut zones = self.iter_owners(index).map(|owner| self.get_zone(owner));
+        let first = zones.next().flatten();
+        index != SAMPLE_SLOT && first.is_some() && zones.all(|zone| zone == first)
     }
 
     pub fn count_slots(&self) -> usize {
@@ -81,9 +89,13 @@ impl OwnerTable {
         }
     }
 
-    /// Returns the table for `members` and the leaves at `leaf_depth`, with the fewest moves that
-    /// balance it. No slot loses an owner that is among `members`.
-    pub fn plan_moves(&self, members: Vec<KeyFingerprint>, leaf_depth: u8) -> Self {
+    /// Returns the table for `members` and the leaves at `leaf_depth`, with the moves that balance
+    /// it. No slot loses an owner that is among `members`.
+    pub fn plan_moves(&self, members: Vec<KeyFingerprint>, zones: Zones, leaf_depth: u8) -> Self {
+        let slot_count = 1 << leaf_depth.min(MAX_DEPTH);
+        if (&members, &zones, slot_count) == (&self.members, &self.zones, self.slots.len()) {
+            return self.clone();
+        }
         let convert_index = |index: Option<u16>| {
             let key = self.members[usize::from(index?)];
             members.iter().position(|&member| member == key).map(|index| index as u16)
@@ -92,74 +104,21 @@ impl OwnerTable {
             owners: slot.owners.map(convert_index),
             targets: slot.targets.map(convert_index),
         });
-        let slots = slots.cycle().take(1 << leaf_depth.min(MAX_DEPTH)).collect();
-        let mut table = Self { slots, members };
-        table.balance_targets();
+        let mut slots = Vec::from_iter(slots.cycle().take(slot_count));
+        let member_zones = Vec::from_iter(members.iter().map(|member| zones.get(member)));
+        balance_targets(&mut slots[SAMPLE_SLOT + 1..], &member_zones);
         // Every member holds the parts into which the sample has split.
-        for slot in table.slots.iter_mut().step_by(self.slots.len()) {
+        for slot in slots.iter_mut().step_by(self.slots.len()) {
             slot.owners = slot.targets;
         }
-        table
+        Self { members, zones, slots }
     }
-
-    fn balance_targets(&mut self) {
-        let member_count = self.members.len() as u16;
-        let slots = &mut self.slots[SAMPLE_SLOT + 1..];
-        let mut loads = vec![0_usize; self.members.len()];
-        for target in slots.iter().flat_map(|slot| slot.targets).flatten() {
-            loads[usize::from(target)] += 1;
-        }
-        for (index, slot) in slots.iter_mut().enumerate() {
-            while let Some(vacancy) = slot.targets.iter().position(Option::is_none)
-                && let Some(member) = (0..member_count)
-                    .filter(|&member| !slot.targets.contains(&Some(member)))
-                    .min_by_key(|&member| {
-                        let must_load = !slot.owners.contains(&Some(member));
-                        (must_load, loads[usize::from(member)], break_tie(index, member))
-                    })
-            {
-                slot.targets[vacancy] = Some(member);
-                loads[usize::from(member)] += 1;
-            }
-        }
-        while let Some(lightest) = (0..member_count).min_by_key(|&index| loads[usize::from(index)])
-            && let Some(heaviest) = (0..member_count).max_by_key(|&index| loads[usize::from(index)])
-            && loads[usize::from(heaviest)] > loads[usize::from(lightest)] + 1
-        {
-            let candidates = slots.iter_mut().enumerate().filter(|(_, slot)| {
-                slot.targets.contains(&Some(heaviest)) && !slot.targets.contains(&Some(lightest))
-            });
-            let (_, slot) = candidates
-                .min_by_key(|(index, slot)| {
-                    let must_load = !slot.owners.contains(&Some(lightest));
-                    (must_load, slot.owners.contains(&Some(heaviest)), break_tie(*index, lightest))
-                })
-                .expect("the heaviest member has more slots than the lightest");
-            slot.targets =
-                slot.targets.map(|old| old.filter(|&old| old != heaviest).or(Some(lightest)));
-            loads[usize::from(heaviest)] -= 1;
-            loads[usize::from(lightest)] += 1;
-        }
-        for Slot { owners, targets } in slots {
-            // An owner that stays must not be replaced by the other target.
-            if (0..OWNER_COUNT)
-                .any(|index| owners[index].is_some() && owners[index] == targets[1 - index])
-            {
-                targets.reverse();
-            }
-        }
-    }
-}
-
-/// Varies the pairs of owners, so that the load of a failed member spreads over all the others.
-fn break_tie(slot_index: usize, member: u16) -> u64 {
-    use std::hash::BuildHasher;
-    foldhash::quality::FixedState::default().hash_one((slot_index, member))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ownership::balance::OWNER_COUNT;
 
     fn list_keys(numbers: impl IntoIterator<Item = u8>) -> Vec<KeyFingerprint> {
         numbers.into_iter().map(|number| KeyFingerprint([number; _])).collect()
@@ -183,19 +142,17 @@ mod tests {
         assert_eq!(table.count_pending_moves(), 0);
         assert_eq!(loads.iter().sum::<usize>(), (table.count_slots() - 1) * OWNER_COUNT);
         assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1, "{loads:?}");
-        let depth = table.count_slots().ilog2() as u8;
-        assert_eq!(table.plan_moves(table.members.clone(), depth), *table);
     }
 
     #[test]
     fn a_join_or_a_removal_moves_only_the_share_of_that_member() {
         let mut table = OwnerTable::new(list_keys(0..3), 8);
         for member_count in 4..=9 {
-            table = table.plan_moves(list_keys(0..member_count), 8);
+            table = table.plan_moves(list_keys(0..member_count), Zones::new(), 8);
             assert_eq!(table.count_pending_moves(), 510 / usize::from(member_count));
             complete_moves(&mut table);
         }
-        table = table.plan_moves(list_keys(1..9), 8);
+        table = table.plan_moves(list_keys(1..9), Zones::new(), 8);
         assert!(table.count_pending_moves() <= 510 / 9 + 3, "{}", table.count_pending_moves());
         complete_moves(&mut table);
     }
@@ -208,7 +165,7 @@ mod tests {
         for _ in 0..2000 {
             let mut members = list_keys((2..9).filter(|_| random.random_bool(0.7)));
             members.extend(list_keys(0..2));
-            let next = table.plan_moves(members.clone(), random.random_range(2..7));
+            let next = table.plan_moves(members.clone(), Zones::new(), random.random_range(2..7));
             for index in (0..next.count_slots()).filter(|index| index % table.count_slots() != 0) {
                 let kept = table.iter_owners(index % table.count_slots());
                 assert!(kept.filter(|key| members.contains(key)).eq(next.iter_owners(index)));
@@ -217,6 +174,31 @@ mod tests {
             complete_moves(&mut table.clone());
             for index in 0..table.count_slots() {
                 table.complete_move(index, *members.choose(&mut random).unwrap());
+            }
+        }
+    }
+
+    #[test]
+    fn owners_are_in_two_zones_unless_that_overloads_a_member() {
+        let mut table = OwnerTable::new(list_keys(0..8), 8);
+        for (names, expected_count) in
+            [("aaabbbcc", 0), ("aaaabbbb", 0), ("aaaaaaab", 127), ("aaaaaabb", 0)]
+        {
+            let zones = names.chars().map(|name| name.to_string().parse().unwrap());
+            table = table.plan_moves(
+                list_keys(0..8),
+                list_keys(0..8).into_iter().zip(zones).collect(),
+                8,
+            );
+            for (member, index) in itertools::iproduct!(list_keys(0..8), 0..256) {
+                table.complete_move(index, member);
+            }
+            assert_eq!(
+                (0..256).filter(|&index| table.is_in_one_zone(index)).count(),
+                expected_count
+            );
+            if names.ends_with("cc") || names.ends_with("bbbb") {
+                complete_moves(&mut table);
             }
         }
     }

@@ -47,7 +47,8 @@ impl Gateways {
         self.start_at_url(config, name, name.into()).await
     }
 
-    /// Starts the gateway `name`, which accepts the calls of the others until it is dropped.
+    /// Starts the gateway `name`, which accepts the calls of the others until it is dropped. Its
+    /// zone is what follows an `@` in the name.
     pub async fn start_peer(&self, config: ClientConfig, name: &str) -> Client {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -68,7 +69,8 @@ impl Gateways {
         url: String,
     ) -> Result<Client> {
         let head_file = self.get_head_path(name);
-        let options = GatewayOptions { head_file, url, head_transport: self.network.clone() };
+        let zone = name.split_once('@').map(|(_, zone)| zone.parse().unwrap());
+        let options = GatewayOptions { head_file, url, zone, head_transport: self.network.clone() };
         let client = Client::connect_gateway(config, options).await?;
         let cluster = &client.0.cluster;
         wait_until(async || cluster.log.is_witness()).await;

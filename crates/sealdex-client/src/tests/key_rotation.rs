@@ -491,6 +491,7 @@ async fn gateway_that_misses_one_message_prevents_the_switch_only_if_it_lacks_th
             let options = GatewayOptions {
                 head_file: directory.path().join(url),
                 url: url.into(),
+                zone: None,
                 head_transport: Arc::new(LossyTransport(peer)),
             };
             Client::connect_gateway(config, options).await.unwrap()

@@ -51,6 +51,7 @@ impl TestSystem {
             key_files: Default::default(),
             listen_address: "127.0.0.1:0".to_owned(),
             public_address: None,
+            zone: None,
             data_directory: self.directory.path().join(gateway_name),
             admin_api_key: ADMIN_KEY.to_owned(),
             admin_api_key_time: std::time::UNIX_EPOCH,

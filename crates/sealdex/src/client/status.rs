@@ -209,6 +209,7 @@ fn format_gateway_index(index: &Value) -> Vec<[String; 2]> {
     }
     for (name, label, condition) in [
         ("degraded_segment_count", "Warning", "with only one reachable owner"),
+        ("single_zone_segment_count", "Warning", "with both owners in one zone"),
         ("ownerless_segment_count", "UNAVAILABLE", "without a reachable owner"),
     ] {
         rows.extend(

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use sealdex_client::IndexerConfig;
 pub use sealdex_process::DATA_DIRECTORY;
 use sealdex_protocol::ServerAddress;
+use sealdex_protocol::zone::Zone;
 pub use sealdex_server::bundle::{FOUNDER_FILE, SERVER_SETTINGS_FILE, ServerSettings};
 use sealdex_transport::tls::TlsIdentity;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub struct GatewaySettings {
     /// Where other gateways reach this one. By default it is derived from the route to the servers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub public_address: Option<Address>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<Zone>,
     /// Written only by an operator, so that a bundle does not pin the defaults of one release.
     #[serde(default, skip_serializing)]
     pub indexer: IndexerConfig,

@@ -29,6 +29,9 @@ pub struct InitArguments {
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7700", value_delimiter = ',')]
     #[arg(value_parser = Address::parse_advertised)]
     gateways: Vec<Address>,
+    /// The zone of each gateway, in the order of --gateways. The two owners of an index are in different zones
+    #[arg(long, value_name = "ZONE", value_delimiter = ',')]
+    gateway_zones: Vec<Zone>,
     #[command(flatten)]
     key: KeyArguments,
 }
@@ -172,6 +175,9 @@ pub struct BundleArguments {
     /// Where the new process is reached
     #[arg(value_name = "HOST:PORT", value_parser = Address::parse_advertised)]
     address: Address,
+    /// The zone of a gateway. A server gets its zone from `node add --zone`
+    #[arg(long)]
+    zone: Option<Zone>,
 }
 
 #[derive(Clone, clap::ValueEnum)]
@@ -181,12 +187,21 @@ enum ProcessKind {
 }
 
 pub fn run_init(arguments: InitArguments) -> Result<()> {
-    let InitArguments { directory, servers, zones, gateways, key } = arguments;
+    let InitArguments { directory, servers, zones, gateways, gateway_zones, key } = arguments;
+    ensure!(
+        gateway_zones.is_empty() || gateway_zones.len() == gateways.len(),
+        "--gateway-zones names {} zones, but needs one for each of the {} gateways",
+        gateway_zones.len(),
+        gateways.len()
+    );
     check_zones(&zones, servers.len())?;
     check_distinct(&[servers.as_slice(), &gateways].concat())?;
     let mut deployment = Deployment::create(&directory, &servers, &zones, &key.build_key_file()?)?;
-    let gateway_bundles: Vec<_> =
-        gateways.iter().map(|address| deployment.add_gateway(address)).collect::<Result<_>>()?;
+    let mut gateway_zones = gateway_zones.into_iter();
+    let gateway_bundles: Vec<_> = gateways
+        .iter()
+        .map(|address| deployment.add_gateway(address, gateway_zones.next()))
+        .collect::<Result<_>>()?;
 
     println!("Move each bundle to its machine and start it there:\n");
     for server in &deployment.inventory.servers {
@@ -208,10 +223,12 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     Ok(())
 }
 
-pub fn run_bundle(BundleArguments { kind, directory, address }: BundleArguments) -> Result<()> {
+pub fn run_bundle(arguments: BundleArguments) -> Result<()> {
+    let BundleArguments { kind, directory, address, zone } = arguments;
     let mut deployment = Deployment::open(&directory)?;
     match kind {
         ProcessKind::Server => {
+            ensure!(zone.is_none(), "--zone is for gateways: pass a server's zone to `node add`");
             let number = deployment.add_server(&address)?.number;
             println!("{}", get_server_bundle(&directory, number).display());
             eprintln!("Start this server, then run: sealdex node add {number} {address}");
@@ -219,7 +236,7 @@ pub fn run_bundle(BundleArguments { kind, directory, address }: BundleArguments)
         ProcessKind::Gateway => {
             let keys = KeySet::read(&directory)?;
             keys.check_copies()?;
-            println!("{}", deployment.add_gateway(&address)?.display());
+            println!("{}", deployment.add_gateway(&address, zone)?.display());
             if keys.next.is_some() {
                 eprintln!(
                     "warning: the bundle has two master keys. Once their rotation has finished, \

@@ -148,7 +148,7 @@ impl Deployment {
     }
 
     /// Writes the bundle of a new gateway and returns its path.
-    pub fn add_gateway(&mut self, address: &Address) -> Result<PathBuf> {
+    pub fn add_gateway(&mut self, address: &Address, zone: Option<Zone>) -> Result<PathBuf> {
         let Inventory { cluster_id, servers, gateways, authority, .. } = &self.inventory;
         let bundle = get_gateway_bundle(&self.directory, gateways.len() + 1);
         let keys = KeySet::read(&self.directory)?;
@@ -171,6 +171,7 @@ impl Deployment {
             listen_address: address.to_listen_address(),
             memory_budget_bytes: None,
             public_address: Some(address.clone()).filter(|address| !address.is_loopback()),
+            zone,
             indexer: Default::default(),
             backup_stores: Default::default(),
             admin_key_edit: self.find_key_edit(&api_key),

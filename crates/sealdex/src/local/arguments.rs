@@ -75,7 +75,7 @@ impl ClusterArguments {
             };
             match deployment.inventory.gateways.get_mut(index) {
                 Some(recorded_address) => *recorded_address = address,
-                None => drop(deployment.add_gateway(&address)?),
+                None => drop(deployment.add_gateway(&address, None)?),
             }
         }
         deployment.write_inventory()?;

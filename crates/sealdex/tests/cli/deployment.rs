@@ -44,6 +44,23 @@ fn server_bundles_hold_no_secret_of_the_trusted_side() {
 }
 
 #[test]
+fn gateway_bundles_get_their_zones() {
+    let home = TempDir::new().unwrap();
+    let run_command = |command: &str| capture_output(&mut build_command(&home, command));
+    let init = "init firm --servers a.invalid:1 --gateways b.invalid:1,c.invalid:1 --gateway-zones";
+    assert!(run_command(&format!("{init} east")).stderr.contains("each of the 2 gateways"));
+    run_command(&format!("{init} East,west")).assert_success();
+    assert!(
+        run_command("bundle server firm d.invalid:1 --zone north").stderr.contains("node add`")
+    );
+    run_command("bundle gateway firm d.invalid:1 --zone north").assert_success();
+    for (number, zone) in (1..).zip(["east", "west", "north"]) {
+        let settings = read_text(&home, &format!("firm/gateway-{number}/gateway.json"));
+        assert_eq!(serde_json::from_str::<Value>(&settings).unwrap()["zone"], zone);
+    }
+}
+
+#[test]
 fn init_reuses_a_master_key_but_never_overwrites_one() {
     let home = TempDir::new().unwrap();
     let run_init = |options: &str| {

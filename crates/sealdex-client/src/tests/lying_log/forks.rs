@@ -295,6 +295,7 @@ async fn order_deletion_on_fork(is_head_deposited: bool) -> (bool, Result<()>) {
     let options = GatewayOptions {
         head_file: gateways.get_head_path("new"),
         url: "new".into(),
+        zone: None,
         head_transport: gateways.network.clone(),
     };
     let mut gateway = None;

@@ -186,3 +186,23 @@ async fn a_gateway_holds_all_indexes_only_well_below_its_limit() {
         assert_eq!(list_matches(gateway).await.unwrap(), list_expected_matches());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_loss_of_a_zone_fails_no_search_and_needs_no_move() {
+    let (fleet, mut gateways) = Fleet::start(0, 1).await;
+    for name in ["first@a", "second@a", "first@b", "second@b"] {
+        gateways.push(fleet.files.start_peer(fleet.create_config(), name).await);
+    }
+    wait_for_division(&gateways).await;
+    assert_eq!(get_index_status(&gateways[0]).await.single_zone_segment_count, 0);
+    gateways.truncate(2);
+    let has_noticed = async || get_index_status(&gateways[0]).await.degraded_segment_count > 0;
+    search_during(&gateways, false, wait_until(has_noticed)).await;
+    for gateway in &gateways {
+        let status = get_index_status(gateway).await;
+        assert!(
+            status.ownerless_segment_count == 0 && status.local_segment_count <= 9,
+            "{status:?}"
+        );
+    }
+}
