@@ -23,14 +23,25 @@ pub(super) struct Slot {
 }
 
 /// What a target adds to the cost of an assignment, in falling priority: whether it is overloaded,
-/// whether it shares the zone of the other target, and its other slots.
-type Cost = [isize; 3];
+/// whether it shares the zone of the other target, whether it shares its half, and its other slots.
+type Cost = [isize; 4];
 
 struct Balancer<'a> {
     zones: &'a [Option<&'a Zone>],
     /// The number of slots of which each member is a target.
     loads: Vec<usize>,
     max_load: usize,
+}
+
+/// An even number of members forms two halves, each of which holds every slot. So a search asks only
+/// half of them. An odd number has no halves, because the smaller one would hold too much.
+pub(super) fn are_in_one_half(
+    member_count: usize,
+    first_index: usize,
+    second_index: usize,
+) -> bool {
+    member_count.is_multiple_of(2)
+        && (2 * first_index < member_count) == (2 * second_index < member_count)
 }
 
 /// Changes the targets of `slots` until no single move lowers the cost. `zones` has each member's.
@@ -66,11 +77,14 @@ impl Balancer<'_> {
         let load = self.loads[usize::from(member)]
             - usize::from(slot.targets[target_index] == Some(member));
         let zone = self.zones[usize::from(member)];
-        let other_zone =
-            slot.targets[1 - target_index].and_then(|other| self.zones[usize::from(other)]);
+        let other = slot.targets[1 - target_index];
+        let other_zone = other.and_then(|other| self.zones[usize::from(other)]);
         [
             (load >= self.max_load).into(),
             (zone.is_some() && zone == other_zone).into(),
+            other
+                .is_some_and(|other| are_in_one_half(self.zones.len(), member.into(), other.into()))
+                .into(),
             load as isize,
         ]
     }

@@ -86,7 +86,7 @@ impl Controller {
             load,
             write,
         };
-        cluster.spawn_task(async move {
+        cluster.context.spawn_task_on(get_large_runtime(), async move {
             loop {
                 tokio::time::sleep(TICK_INTERVAL).await;
                 if let Err(error) = controller.run_tick().await {

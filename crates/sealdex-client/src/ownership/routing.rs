@@ -38,16 +38,12 @@ impl Routing {
     }
 
     /// Returns the gateways that hold the runs of `shard`, in the order in which `caller` asks them.
-    /// Half of the other gateways prefer each owner, if it is reachable. `caller` itself is omitted.
+    /// Reachable ones come first, and `caller` itself is omitted.
     pub fn list_owners(&self, shard: Shard, caller: KeyFingerprint) -> Vec<KeyFingerprint> {
         let Some(table) = self.get_table() else { return Vec::new() };
         let index = get_slot_index(shard, table.count_slots());
-        let mut owners = Vec::from_iter(table.iter_owners(index).filter(|&key| key != caller));
-        let others = table.get_members().iter().filter(|member| !owners.contains(member));
-        let rank = others.take_while(|&&member| member != caller).count();
-        if (rank + index) % 2 == 1 {
-            owners.reverse();
-        }
+        let mut owners = table.list_preferred_owners(index, caller);
+        owners.retain(|&owner| owner != caller);
         owners.sort_by_key(|&owner| !self.is_reachable(owner));
         owners
     }

@@ -8,7 +8,7 @@ use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{KeyFingerprint, Shard};
 use serde::{Deserialize, Serialize};
 
-use super::balance::{Owners, Slot, balance_targets};
+use super::balance::{Owners, Slot, are_in_one_half, balance_targets};
 
 /// Every gateway holds this slot, because counts are estimated from it.
 pub(crate) const SAMPLE_SLOT: usize = 0;
@@ -20,6 +20,7 @@ pub(crate) type Zones = BTreeMap<KeyFingerprint, Zone>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OwnerTable {
+    /// By zone. See [`are_in_one_half`] for their order.
     members: Vec<KeyFingerprint>,
     zones: Zones,
     /// Their number is a power of two, and [`get_slot_index`] gives their order.
@@ -42,6 +43,24 @@ impl OwnerTable {
 
     pub fn get_members(&self) -> &[KeyFingerprint] {
         &self.members
+    }
+
+    /// Returns the owners of the slot at `index`, in the order in which `caller` prefers them. Each
+    /// comes first for half of the other members.
+    pub fn list_preferred_owners(
+        &self,
+        index: usize,
+        caller: KeyFingerprint,
+    ) -> Vec<KeyFingerprint> {
+        let mut owners =
+            Vec::from_iter(self.slots[index].owners.into_iter().flatten().map(usize::from));
+        let caller_index = self.members.iter().position(|&member| member == caller).unwrap_or(0);
+        let rank = (0..caller_index).filter(|member| !owners.contains(member)).count();
+        if (rank + index) % 2 == 1 {
+            owners.reverse();
+        }
+        owners.sort_by_key(|&owner| !are_in_one_half(self.members.len(), owner, caller_index));
+        owners.into_iter().map(|owner| self.members[owner]).collect()
     }
 
     pub fn get_zone(&self, member: KeyFingerprint) -> Option<&Zone> {
@@ -91,7 +110,17 @@ impl OwnerTable {
 
     /// Returns the table for `members` and the leaves at `leaf_depth`, with the moves that balance
     /// it. No slot loses an owner that is among `members`.
-    pub fn plan_moves(&self, members: Vec<KeyFingerprint>, zones: Zones, leaf_depth: u8) -> Self {
+    pub fn plan_moves(
+        &self,
+        mut members: Vec<KeyFingerprint>,
+        zones: Zones,
+        leaf_depth: u8,
+    ) -> Self {
+        // New members go in the middle, so that the others stay in their halves.
+        members.sort_by_cached_key(|member| {
+            let index = self.members.iter().position(|old| old == member);
+            (zones.get(member), index.map_or(self.members.len() / 2 * 2, |index| 2 * index + 1))
+        });
         let slot_count = 1 << leaf_depth.min(MAX_DEPTH);
         if (&members, &zones, slot_count) == (&self.members, &self.zones, self.slots.len()) {
             return self.clone();
@@ -144,17 +173,30 @@ mod tests {
         assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1, "{loads:?}");
     }
 
+    /// Returns the most other members that a search of one member asks.
+    fn count_asked_members(table: &OwnerTable) -> usize {
+        let count_asked = |&caller: &KeyFingerprint| {
+            let owners =
+                (1..table.count_slots()).map(|index| table.list_preferred_owners(index, caller));
+            let asked = owners.filter(|owners| !owners.contains(&caller)).map(|owners| owners[0]);
+            std::collections::BTreeSet::from_iter(asked).len()
+        };
+        table.members.iter().map(count_asked).max().unwrap()
+    }
+
     #[test]
-    fn a_join_or_a_removal_moves_only_the_share_of_that_member() {
+    fn a_join_or_a_removal_moves_little_and_a_search_asks_half_of_an_even_number() {
         let mut table = OwnerTable::new(list_keys(0..3), 8);
-        for member_count in 4..=9 {
-            table = table.plan_moves(list_keys(0..member_count), Zones::new(), 8);
-            assert_eq!(table.count_pending_moves(), 510 / usize::from(member_count));
+        for members in (4..=10).map(|count| 0..count).chain((1..7).map(|start| start..10)) {
+            let member_count = members.len();
+            table = table.plan_moves(list_keys(members), Zones::new(), 8);
+            let (move_count, share) = (table.count_pending_moves(), 510 / member_count);
+            assert!(move_count <= share * 9 / 8, "{move_count} moves for {member_count} members");
             complete_moves(&mut table);
+            if member_count.is_multiple_of(2) {
+                assert_eq!(count_asked_members(&table), member_count / 2 - 1);
+            }
         }
-        table = table.plan_moves(list_keys(1..9), Zones::new(), 8);
-        assert!(table.count_pending_moves() <= 510 / 9 + 3, "{}", table.count_pending_moves());
-        complete_moves(&mut table);
     }
 
     #[test]
