@@ -19,7 +19,7 @@ use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
 use crate::ownership::{self, Controller, register_question};
 use crate::packs::PackReader;
-use crate::search::{FindSamples, Searcher};
+use crate::search::Searcher;
 use crate::settings::{Setting, get_setting};
 use crate::snapshot::Snapshots;
 use crate::update::{ContendedDocuments, TailReserve, Uploader};
@@ -105,7 +105,6 @@ impl StartingGateway {
         let snapshots = Arc::new(Snapshots::new(cluster, Some(head_file.with_file_name("."))));
         ownership::register_handlers(&snapshots);
         register_question::<ReadMarks>(&snapshots);
-        register_question::<FindSamples>(&snapshots);
         Controller::start(snapshots.clone(), zone, indexer.partition_threshold_bytes)?;
         snapshots.start_following();
         Client::assemble(snapshots, indexer, shutdown)

@@ -206,7 +206,10 @@ impl Controller {
         let runs =
             Vec::from_iter(runs.map(|view| (view.run.clone(), view.descriptor.get_key_epoch())));
         if !runs.is_empty() {
-            self.load.start_unless_running(async move { snapshots.preload_indexes(&runs).await });
+            // Each tick holds them again, as long as they are required.
+            self.load.start_unless_running(async move {
+                snapshots.preload_indexes(&runs, TICK_INTERVAL).await
+            });
         }
     }
 }

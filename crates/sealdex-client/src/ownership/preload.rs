@@ -1,6 +1,7 @@
 //! Has the owners of new runs load their indexes before the publication, so that no search waits.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use sealdex_protocol::catalog::Run;
@@ -10,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::Result;
 use crate::cluster::POLL_INTERVAL;
 use crate::peers::PeerRequest;
-use crate::snapshot::{PRELOAD_TIMEOUT, Snapshots};
+use crate::snapshot::Snapshots;
+
+/// A publication waits at most this long for the owners of its runs.
+const PRELOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Each run with the epoch of its keys. Only its ID, shard and segment are valid.
 #[derive(Serialize, Deserialize)]
@@ -30,7 +34,8 @@ pub(super) fn register_handler(snapshots: &Arc<Snapshots>) {
 async fn load_local_runs(snapshots: &Snapshots, request: &Preload) -> Result<()> {
     let (shards, mut runs) = (snapshots.get_local_shards(), request.0.clone());
     runs.retain(|(run, _)| shards.contains_run(run));
-    snapshots.preload_indexes(&runs).await
+    // The publication may wait for slower gateways.
+    snapshots.preload_indexes(&runs, 2 * PRELOAD_TIMEOUT).await
 }
 
 /// Returns once every reachable gateway has loaded those of `runs` that it will hold, or has failed.

@@ -57,7 +57,6 @@ pub use permits::LargeSearchLimit;
 use request::PreparedSearch;
 pub use request::SearchRequest;
 pub use results::{IdBatch, SearchResults};
-pub(crate) use samples::FindSamples;
 pub(crate) use searcher::Searcher;
 pub use trace::TraceMessage;
 

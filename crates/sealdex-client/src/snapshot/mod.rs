@@ -54,7 +54,6 @@ pub(crate) use run::{
 pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable, get_hash_prefix};
 pub(crate) use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
-pub(crate) use serving::PRELOAD_TIMEOUT;
 use table_store::TableStore;
 pub(crate) use tail_texts::{TailText, TailTexts};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};

@@ -13,8 +13,6 @@ use super::{CatalogView, LocalShards, RunView, Snapshots, run_on_large_runtime};
 use crate::Result;
 use crate::cluster::run_concurrently;
 
-/// A publication waits at most this long for the owners of its runs.
-pub(crate) const PRELOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Searches go on during a preload, and each load needs twice its index for a moment.
 const MAX_CONCURRENT_PRELOADS: usize = 2;
 
@@ -53,12 +51,16 @@ impl Snapshots {
     }
 
     /// Loads the indexes of `runs`, each with the epoch of its keys, for the views in which they will
-    /// be local. They need not be published yet. One failure does not stop the other loads.
-    pub async fn preload_indexes(&self, runs: &[(Arc<Run>, u32)]) -> Result<()> {
+    /// be local, and holds them for at least `duration`. They need not be published yet.
+    /// One failure does not stop the other loads.
+    pub async fn preload_indexes(
+        &self,
+        runs: &[(Arc<Run>, u32)],
+        duration: Duration,
+    ) -> Result<()> {
         let indexes = self.get_locality().indexes;
         let loads = Vec::from_iter(runs.iter().cloned().map(|(run, key_epoch)| {
-            // The publication may wait for slower gateways.
-            let cell = indexes.hold_index(run.segment.id, 2 * PRELOAD_TIMEOUT);
+            let cell = indexes.hold_index(run.segment.id, duration);
             let (cluster, store) = (self.cluster.clone(), self.table_store.clone());
             let load = run_on_large_runtime(async move {
                 let read_index = || RunIndex::from_segment(&cluster, &store, &run, key_epoch);

@@ -58,7 +58,7 @@ impl RunQuestion for TestVersions {
 }
 
 /// Whether the index of `run` is loaded here, and shows that the version at `ordinal` passes `test`.
-pub(crate) fn test_version(
+pub(super) fn test_version(
     test: &VersionTest,
     (run, ordinal): (&RunView, u32),
     kept_labels: &Option<Vec<KeywordDigest>>,
