@@ -176,6 +176,12 @@ def test_audit_log(client: Client) -> None:
             list(iter_audit_records(lines))
 
 
+def test_upgrade(client: Client) -> None:
+    client.finalize_upgrade()
+    status = client.get_upgrade_status()
+    assert {item["latest_version"] for item in status["processes"]} == {status["cluster_version"]}
+
+
 def test_time_zone(client: Client) -> None:
     client.set_time_zone("europe/berlin")
     assert client.get_time_zone() == "Europe/Berlin"

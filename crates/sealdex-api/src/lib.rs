@@ -25,6 +25,7 @@ mod spreadsheet;
 mod term_report;
 mod time_zone;
 mod transfer;
+mod upgrade;
 
 pub use audit::*;
 pub use by_query::*;
@@ -47,6 +48,7 @@ pub use time_zone::{TimeZoneBody, TimeZoneResponse};
 pub use transfer::{
     BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer, encode_backup_trailer,
 };
+pub use upgrade::*;
 
 /// In a reply, the index that the log has reached. In a request, the last one that its client has
 /// received, or 0. It shows how long ago the request was sent.

@@ -155,6 +155,7 @@ impl Client {
             _shutdown: shutdown,
         }));
         client.start_relocation();
+        client.register_release_handler();
         Ok(client)
     }
 

@@ -74,6 +74,7 @@ mod time_zone;
 mod tombstones;
 mod update;
 mod update_cache;
+mod upgrade;
 mod verify;
 
 pub use arrival::Arrival;

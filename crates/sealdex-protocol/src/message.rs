@@ -15,7 +15,7 @@ use crate::proposal::Origin;
 use crate::recovery::{Challenge, HeadReport, RecoveryWait};
 use crate::removal::{ObjectRanges, Removal};
 use crate::storage_message::{StorageRequest, StorageResponse, StoredHead};
-use crate::version::Version;
+use crate::version::{Release, Version};
 use crate::{EntryId, KeyFingerprint, SegmentId, ServerAddress, ServerId};
 
 /// A request to a server. It has no `Debug`, so that tokens cannot be logged.
@@ -253,6 +253,8 @@ pub struct ServerStatus {
     pub search_reply_bytes: u64,
     /// Each gateway certificate that was used since the process started.
     pub gateway_contacts: Vec<GatewayContact>,
+    /// What the process runs.
+    pub release: Release,
 }
 
 /// The last request that a server received under one gateway certificate.

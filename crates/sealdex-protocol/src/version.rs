@@ -28,6 +28,22 @@ impl Version {
     }
 }
 
+/// What one process runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    /// The version number of its executable.
+    pub name: String,
+    /// The end of its [`Version::SUPPORTED`].
+    pub latest_version: Version,
+}
+
+/// The release of this process.
+impl Default for Release {
+    fn default() -> Self {
+        Self { name: env!("CARGO_PKG_VERSION").into(), latest_version: *Version::SUPPORTED.end() }
+    }
+}
+
 /// All founders must start with the same state, whichever release has formatted their directories.
 impl Default for Version {
     fn default() -> Self {

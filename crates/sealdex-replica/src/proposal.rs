@@ -14,6 +14,7 @@ use sealdex_protocol::job::JobCommand;
 use sealdex_protocol::pack::{ContentUploads, PackReplacement};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::{AUDIT_SETTING_PREFIX, ClusterState};
+use sealdex_protocol::version::Version;
 use sealdex_protocol::{KeyFingerprint, SegmentId, SessionId};
 
 use crate::{Error, Result};
@@ -106,6 +107,7 @@ pub enum Maintenance {
     /// Neither finishes nor cancels a job.
     Job(JobCommand),
     SetDeduplicationWindow(u64),
+    SetClusterVersion(Version),
     #[cfg(any(test, feature = "test-hooks"))]
     Unfenced(Command),
 }
@@ -184,6 +186,7 @@ impl FencedProposal {
             Maintenance::FinishKeyRotation(number) => Command::FinishKeyRotation(number),
             Maintenance::Job(command) => Command::Job(command),
             Maintenance::SetDeduplicationWindow(length) => Command::SetDeduplicationWindow(length),
+            Maintenance::SetClusterVersion(version) => Command::SetClusterVersion(version),
             Maintenance::Noop => Command::Noop,
             Maintenance::RequestPurge => Command::RequestPurge,
             Maintenance::VerifyLayout(verification) => Command::VerifyLayout(verification),

@@ -10,6 +10,7 @@ use sealdex_protocol::message::{
     Request, Response, Role, SegmentRequest, ServerError, ServerStatus, StateDescription,
 };
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
+use sealdex_protocol::version::Release;
 use sealdex_transport::process::get_cpu_seconds;
 use sealdex_transport::{Connections, Handler, Lane, Peer};
 use tokio::net::TcpListener;
@@ -163,6 +164,7 @@ impl Service {
                 + storage.map_or(0, |storage| storage.get_disk_bytes()),
             is_log_intact: is_log_intact.unwrap_or(true),
             gateway_contacts: self.gateway_contacts.list_contacts(),
+            release: Release::default(),
             cpu_seconds: get_cpu_seconds(),
             search_reply_bytes: self.search_reply_bytes.load(Ordering::Relaxed),
         }

@@ -190,6 +190,14 @@ class Client:
         """Delete the audit records that are older than `days`, now and later. None keeps all."""
         self._transport.send_update("PUT", "/v1/audit/retention", json={"days": days})
 
+    def get_upgrade_status(self) -> dict[str, Any]:
+        """Return the cluster version, and the release and the readiness of each process."""
+        return dict(self._transport.send_request("GET", "/v1/upgrade"))
+
+    def finalize_upgrade(self) -> None:
+        """End a rolling upgrade. Raise unless every process runs the new release."""
+        self._transport.send_update("POST", "/v1/upgrade/finalize")
+
     def get_time_zone(self) -> str:
         """Return the IANA name of the time zone of the dates that state none."""
         return str(self._transport.send_request("GET", "/v1/time-zone")["time_zone"])

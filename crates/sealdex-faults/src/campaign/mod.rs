@@ -6,12 +6,14 @@
 mod lost_writes;
 mod recovery;
 mod resizing;
+mod rolling_upgrade;
 mod rotation;
 mod scenario_name;
 mod scenarios;
 mod upgrade;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -49,6 +51,9 @@ pub struct CampaignOptions {
     /// Run only these scenarios, comma-separated, once each and in this order
     #[arg(long = "scenarios", value_delimiter = ',', conflicts_with_all = ["selected_kinds", "fault_count"])]
     pub selected_scenarios: Vec<Scenario>,
+    /// For the scenario rolling-upgrade: an executable that also supports the next cluster version
+    #[arg(long)]
+    pub next_binary: Option<PathBuf>,
     /// Further clients, which use labels, holds, walls, changes by query and restores
     #[arg(long = "matters", default_value_t = 4)]
     pub matter_count: usize,

@@ -40,6 +40,7 @@ impl Campaign<'_> {
                 Scenario::LostLastWrite => self.lose_last_write().await?,
                 Scenario::DestroyedHolders => self.destroy_holders().await?,
                 _ if self.cluster.gateways.len() < 2 => continue,
+                Scenario::RollingUpgrade => self.run_rolling_upgrade().await?,
                 Scenario::ReceivedHead => self.roll_back_received_heads().await?,
                 Scenario::LaggingGateway => self.roll_back_beside_lagging_gateway().await?,
                 Scenario::AcceptedLoss => self.accept_loss_of_minority().await?,

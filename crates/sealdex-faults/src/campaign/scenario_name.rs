@@ -21,4 +21,6 @@ pub enum Scenario {
     UnwritableHead,
     /// A minority is destroyed just after another one was cut off
     DestroyedHolders,
+    /// Each process is replaced in turn, and no request may fail
+    RollingUpgrade,
 }

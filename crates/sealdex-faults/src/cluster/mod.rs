@@ -48,7 +48,7 @@ pub struct Cluster {
     /// Why clock jumps are impossible on this machine.
     pub faketime_error: Option<anyhow::Error>,
     pub(crate) master_keys: Arc<MasterKeys>,
-    options: ClusterOptions,
+    pub(crate) options: ClusterOptions,
     nodes: BTreeMap<NodeId, Node>,
     relays: JoinSet<()>,
     api_key: String,

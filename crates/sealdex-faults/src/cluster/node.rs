@@ -12,6 +12,7 @@ use sealdex_transport::tls::TlsIdentity;
 use serde_json::Value;
 
 use super::{ClusterOptions, Disk, Setting};
+use crate::retry::retry_until_success;
 
 /// Where Debian, Fedora and a build from source install libfaketime.
 const FAKETIME_DIRECTORIES: [&str; 4] =
@@ -132,6 +133,24 @@ impl Node {
             child.wait()?;
         }
         Ok(())
+    }
+
+    /// Sends SIGTERM, and fails unless the process then exits successfully.
+    pub async fn terminate_process(&mut self) -> Result<()> {
+        kill_process(self.get_pid()?, Signal::TERM)?;
+        let get_status = || std::future::ready(self.get_exit_status().context("it is running"));
+        let status = retry_until_success("an exit after SIGTERM", get_status).await?;
+        ensure!(status.success(), "{} ended with {status} after SIGTERM", self.id);
+        self.child = None;
+        Ok(())
+    }
+
+    /// Makes later starts use `binary`.
+    pub fn set_binary(&mut self, binary: &Path) {
+        let mut command = Command::new(binary);
+        let variables = self.command.get_envs().filter_map(|(name, value)| Some((name, value?)));
+        command.args(self.command.get_args()).envs(variables).stdin(Stdio::null());
+        self.command = command;
     }
 
     /// Like [`Self::kill_process`], but fails if the process has exited by itself.

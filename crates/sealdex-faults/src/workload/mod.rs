@@ -218,6 +218,22 @@ impl Workload {
         .await
     }
 
+    /// Returns the gateway's index and the error of each failed request that began after `start_time`.
+    pub fn list_failures(&self, start_time: Duration) -> Vec<(usize, String)> {
+        let history = self.context.history.lock();
+        let recent = history
+            .iter()
+            .filter(|operation| u128::from(operation.start_micros) >= start_time.as_micros());
+        let gateway_count = self.context.gateways.len();
+        let get_failure = |operation: &Operation| {
+            // An update whose retry has succeeded has the error of the previous gateway.
+            let offset = usize::from(operation.outcome == Outcome::Succeeded);
+            let gateway = (operation.gateway + gateway_count - offset) % gateway_count;
+            Some((gateway, operation.error.clone()?))
+        };
+        recent.filter_map(get_failure).collect()
+    }
+
     /// Returns within a few milliseconds after any gateway has acknowledged a put that starts from now.
     pub async fn wait_for_update(&self) -> Result<()> {
         let first_index = self.context.history.lock().len();

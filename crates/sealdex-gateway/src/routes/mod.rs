@@ -26,4 +26,5 @@ pub(crate) mod term_report;
 pub(crate) mod text;
 pub(crate) mod time_zone;
 pub(crate) mod updates;
+pub(crate) mod upgrade;
 pub(crate) mod web;

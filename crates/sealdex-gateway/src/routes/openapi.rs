@@ -40,6 +40,8 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         super::audit::read_audit_log,
         super::audit::get_audit_retention,
         super::audit::put_audit_retention,
+        super::upgrade::get_upgrade_status,
+        super::upgrade::finalize_upgrade,
         super::time_zone::get_time_zone,
         super::time_zone::put_time_zone,
         import::import_documents,

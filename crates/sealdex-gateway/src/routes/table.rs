@@ -10,7 +10,7 @@ use super::{
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
-use crate::routes::{audit, time_zone};
+use crate::routes::{audit, time_zone, upgrade};
 
 macro_rules! endpoint {
     ($method:ident $path:literal, $permission:ident, $class:ident, $module:ident::$handler:ident $(, $flag:ident)?) => {
@@ -78,6 +78,8 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/compact", Admin, Administration, cluster::compact_cluster),
     endpoint!(POST "/v1/verify", Admin, Administration, cluster::verify_cluster),
     endpoint!(POST "/v1/key-rotation", Admin, Administration, cluster::start_key_rotation),
+    endpoint!(GET "/v1/upgrade", Admin, Administration, upgrade::get_upgrade_status),
+    endpoint!(POST "/v1/upgrade/finalize", Admin, Administration, upgrade::finalize_upgrade),
     endpoint!(POST "/v1/accept-loss", Admin, Monitoring, cluster::accept_loss),
     endpoint!(POST "/v1/nodes", Admin, Administration, membership::add_node),
     endpoint!(DELETE "/v1/nodes/{number}", Admin, Administration, membership::remove_node),

@@ -41,7 +41,7 @@ const UNCHANGING_OPERATIONS: &[&str] = &[
     "verify_cluster",
 ];
 /// The operations that nothing can undo, so that a late attempt finds nothing to change.
-const IRREVERSIBLE_OPERATIONS: &[&str] = &["cancel_job"];
+const IRREVERSIBLE_OPERATIONS: &[&str] = &["cancel_job", "finalize_upgrade"];
 /// With the documents and the servers, these are the state that a late attempt must not change.
 const LISTINGS: &[&str] = &[
     "holds",

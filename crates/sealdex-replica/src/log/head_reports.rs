@@ -61,7 +61,12 @@ impl Log {
         let call =
             self.context.connections.call(&address, Lane::Interactive, &request, REPORT_TIMEOUT);
         let (response, ()) = tokio::join!(call, sleep(REPORT_INTERVAL));
-        if let Err(CallError::Server(error @ ServerError::CertificateRefused { .. })) = &response {
+        if let Err(CallError::Server(error)) = &response
+            && matches!(
+                error,
+                ServerError::CertificateRefused { .. } | ServerError::VersionRefused { .. }
+            )
+        {
             static LOG_REFUSAL: Once = Once::new();
             LOG_REFUSAL.call_once(|| {
                 tracing::error!("server {} refuses this gateway: {error}", address.number)

@@ -33,6 +33,7 @@ mod term_list;
 mod term_report;
 mod time_zone;
 mod transfer;
+mod upgrade;
 
 use anyhow::Result;
 pub use gateway::{ConnectionSettings, GatewayClient};
@@ -78,6 +79,8 @@ pub enum ClientCommand {
     Compact(ConnectionArguments),
     /// Switch the cluster to the gateways' next-master.key, and wait until its data is encrypted again
     RotateKey(ConnectionArguments),
+    /// Follow a rolling upgrade, and finalize it
+    Upgrade(upgrade::UpgradeArguments),
     /// Write an encrypted backup of one snapshot
     Backup(transfer::BackupArguments),
     /// Load a backup into a cluster whose gateway has the backup's master key
@@ -113,6 +116,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Verify(arguments) => status::verify_cluster(arguments).await,
         ClientCommand::Compact(connection) => status::compact_cluster(connection).await,
         ClientCommand::RotateKey(connection) => key_rotation::rotate_key(connection).await,
+        ClientCommand::Upgrade(arguments) => upgrade::run_upgrade_command(arguments).await,
         ClientCommand::Backup(arguments) => transfer::create_backup(arguments).await,
         ClientCommand::Restore(arguments) => transfer::restore_backup(arguments).await,
         ClientCommand::Export(arguments) => transfer::export_documents(arguments).await,

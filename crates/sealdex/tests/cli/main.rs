@@ -34,3 +34,4 @@ mod sync_second_ids;
 mod sync_tombstones;
 mod sync_walls;
 mod term_report;
+mod upgrade;

@@ -11,6 +11,7 @@ async fn check_scenarios(server_count: u16, scenarios: &[Scenario]) -> Result<()
         fault_count: 0,
         selected_kinds: Vec::new(),
         selected_scenarios: scenarios.into(),
+        next_binary: None,
         matter_count: 0,
         rotates_key: false,
         workload: WorkloadOptions { group_count: 16, ..WORKLOAD_OPTIONS },
@@ -41,4 +42,9 @@ async fn errors_of_the_head_file_hide_no_rollback() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn objects_of_a_bare_majority_survive_the_loss_of_a_minority() -> Result<()> {
     check_scenarios(5, &[Scenario::DestroyedHolders]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_request_fails_while_each_process_is_replaced() -> Result<()> {
+    check_scenarios(3, &[Scenario::RollingUpgrade]).await
 }

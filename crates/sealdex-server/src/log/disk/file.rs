@@ -41,8 +41,10 @@ pub(in crate::log) fn check_file(path: &Path, payload: &[u8], depth: CheckDepth)
 /// this one, never damage, so it must not make the server discard its log.
 pub(in crate::log) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
     codec::decode(payload).map_err(|error| {
-        let cause =
-            format!("the log has a valid checksum, but this release cannot read it: {error}");
+        let cause = format!(
+            "the log has a valid checksum, but this release cannot read it: {error}. If an \
+             upgrade was finalized, the cluster has a later version: start that release"
+        );
         io::Error::new(ErrorKind::Unsupported, cause)
     })
 }
