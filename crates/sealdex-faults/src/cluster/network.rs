@@ -126,9 +126,11 @@ impl Network {
         caller_socket.set_nodelay(true)?;
         let addresses = [caller_socket.peer_addr()?, upstream];
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), caller_socket).await?;
-        // Both sides use the caller's latest protocol version, which may be that of an earlier release.
         let hello = handshake.client_hello();
-        let protocols = Vec::from_iter(hello.alpn().into_iter().flatten().take(1).map(Vec::from));
+        let mut protocols = Vec::from_iter(hello.alpn().into_iter().flatten().map(Vec::from));
+        if protocols.len() > 1 {
+            protocols = vec![self.negotiate_protocol(protocols, number, upstream).await?];
+        }
         Arc::make_mut(&mut server_config).alpn_protocols = protocols.clone();
         let caller_stream = handshake.into_stream(server_config).await?;
         let certificate =
@@ -157,6 +159,21 @@ impl Network {
             result = self.forward_bytes((server, caller), server_reader, caller_writer, |_| ()) => result,
             () = self.reset.notified() => Ok(()),
         }
+    }
+
+    /// Returns the one of `protocols` that the server selects. Both sides of a relay must use it, and
+    /// the caller's identity is unknown until its handshake has ended, so this uses another connection.
+    async fn negotiate_protocol(
+        &self,
+        protocols: Vec<Vec<u8>>,
+        number: u16,
+        upstream: SocketAddr,
+    ) -> Result<Vec<u8>> {
+        let (.., mut config) = self.callers.lock()[0].clone();
+        Arc::make_mut(&mut config).alpn_protocols = protocols;
+        let socket = TcpStream::connect(upstream).await?;
+        let stream = TlsConnector::from(config).connect(get_server_name(number), socket).await?;
+        Ok(stream.get_ref().1.alpn_protocol().context("no common protocol version")?.into())
     }
 
     async fn forward_bytes(
