@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::history::Outcome;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A request that did not get a complete reply with status 200.

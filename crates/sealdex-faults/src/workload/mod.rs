@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
-use crate::gateway_client::{GatewayClient, RequestError};
+use crate::gateway_client::{GatewayClient, REQUEST_TIMEOUT, RequestError};
 use crate::history::{Operation, Outcome, RequestKind};
 use crate::model::{Filter, GROUP_SIZE, Namespace};
 use crate::retry::{RECOVERY_TIMEOUT, retry_until_success};
@@ -229,7 +229,11 @@ impl Workload {
             // An update whose retry has succeeded has the error of the previous gateway.
             let offset = usize::from(operation.outcome == Outcome::Succeeded);
             let gateway = (operation.gateway + gateway_count - offset) % gateway_count;
-            Some((gateway, operation.error.clone()?))
+            let error = operation.error.clone()?;
+            let duration = Duration::from_micros(operation.end_micros - operation.start_micros);
+            // The clients abandon some attempts on purpose, with short timeouts.
+            let is_abandoned = error.ends_with("operation timed out") && duration < REQUEST_TIMEOUT;
+            (!is_abandoned).then_some((gateway, error))
         };
         recent.filter_map(get_failure).collect()
     }

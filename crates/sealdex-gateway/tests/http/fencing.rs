@@ -10,6 +10,7 @@ use reqwest::RequestBuilder;
 use sealdex_protocol::command::{Command, MembershipCommand, Task};
 use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::state::AUDIT_SETTING_PREFIX;
 use sealdex_testkit::ResultEditor;
 use sealdex_transport::ReservedPort;
 use serde_json::{Value, json};
@@ -320,6 +321,9 @@ impl Breakpoint {
             | Command::VerifyLayout(_)
             | Command::OpenSession(Task::Seal)
             | Command::Membership(RegisterGateway { .. } | PinServerKeys(_)) => {
+                return Box::new(|_| ());
+            }
+            Command::PutSetting { name, .. } if name.starts_with(AUDIT_SETTING_PREFIX) => {
                 return Box::new(|_| ());
             }
             Command::OpenSession(_)

@@ -15,6 +15,7 @@ async fn short_campaign_on_partitioned_gateways_keeps_every_promise() -> Result<
         fault_count: 3,
         selected_kinds: vec![FaultKind::Kill, FaultKind::Pause],
         selected_scenarios: Vec::new(),
+        next_binary: None,
         matter_count: 2,
         rotates_key: false,
         workload: WORKLOAD_OPTIONS,
