@@ -195,3 +195,61 @@ impl ReceivedSets {
         sets.runs.into_iter().map(decode_set).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sealdex_protocol::codec;
+
+    use super::*;
+
+    const DOCUMENT_COUNT: usize = 10_000;
+
+    fn create_versions(hidden: [&[usize]; 2], operation_count: u64) -> Vec<(RunId, Version)> {
+        let versions = hidden.iter().zip(0..).map(|(ordinals, number)| {
+            let mut set = FixedBitSet::with_capacity(DOCUMENT_COUNT);
+            set.extend(ordinals.iter().copied());
+            let (id, set) = (rand::random(), Arc::new(set));
+            (RunId([number; 16]), Version { id, set, operation_count, import_version: 0 })
+        });
+        versions.collect()
+    }
+
+    fn encode_from(
+        bases: &[(RunId, Version)],
+        versions: &[(RunId, Version)],
+    ) -> Option<HiddenSets> {
+        encode_versions(versions, &Vec::from_iter(bases.iter().map(|(_, base)| Some(base.clone()))))
+    }
+
+    fn list_sets(versions: &[(RunId, Version)]) -> Option<Vec<Arc<FixedBitSet>>> {
+        Some(versions.iter().map(|(_, version)| version.set.clone()).collect())
+    }
+
+    #[test]
+    fn owner_derives_an_earlier_or_a_later_version_only_from_a_cached_one() {
+        let earlier = create_versions([&[], &[64]], 7);
+        let base = create_versions([&[3], &[64, 9999]], 10);
+        let later = create_versions([&[0, 3, 200], &[64, 9999]], 15);
+        let received = ReceivedSets::new(1 << 20);
+        assert_eq!(received.decode_sets(encode_from(&base, &later).unwrap()), None);
+        let bitmaps = encode_versions(&base, &[None, None]).unwrap();
+        assert_eq!(received.decode_sets(bitmaps), list_sets(&base));
+        for versions in [&later, &earlier, &base, &later] {
+            let encoded = encode_from(&base, versions).unwrap();
+            assert_eq!(received.decode_sets(encoded), list_sets(versions));
+        }
+    }
+
+    #[test]
+    fn size_depends_on_the_operations_and_not_on_what_they_hide() {
+        let base = create_versions([&[], &[]], 0);
+        let count_bytes = |hidden, operation_count| {
+            let encoded = encode_from(&base, &create_versions(hidden, operation_count));
+            encoded.map(|sets| codec::encode(&sets).len())
+        };
+        let many = Vec::from_iter((0..DOCUMENT_COUNT).step_by(50));
+        assert_eq!(count_bytes([&[], &[]], 200).unwrap(), count_bytes([&[], &many], 200).unwrap());
+        assert_eq!(count_bytes([&[], &many], 199), None);
+        assert_eq!(count_bytes([&[], &[]], 1000), None);
+    }
+}

@@ -164,37 +164,46 @@ impl Scatter {
             let outputs = self.run_task(part.fallback.get_or_init(divide), task, scope);
             outputs.map(|outputs| outputs.map(Outputs::from_vec).inspect(|_| owner.avoid_owner()))
         };
-        let early_result = tokio::select! {
+        let result = tokio::select! {
             biased;
-            result = &mut call => Some(result),
-            () = wait_for_stall => None,
+            result = &mut call => result.map(|output| smallvec![output]),
+            () = wait_for_stall => return race_fallback(owner, call, run_fallback()).boxed().await,
         };
-        let (error, fallback) = match early_result {
-            Some(result) => match result {
-                Ok(output) => return Ok(smallvec![output]),
-                Err(error) => (error, None),
-            },
-            None => match select(call, run_fallback()).await {
-                Either::Left((Ok(output), _)) => return Ok(smallvec![output]),
-                Either::Left((Err(error), fallback)) => (error, Some(fallback)),
-                Either::Right((result @ (Ok(_) | Err(Error::InvalidInput { .. })), _)) => {
-                    return result;
-                }
-                Either::Right((Err(error), call)) => {
-                    return tokio::select! {
-                        result = call => result.map(|output| smallvec![output]),
-                        () = owner.wait_for_silence(OPERATION_TIMEOUT / 2) => Err(error),
-                    };
-                }
-            },
-        };
-        if let Error::InvalidInput { .. } = error {
-            return Err(error);
+        complete_with(result, async { run_fallback().await }).await
+    }
+}
+
+/// Returns the first answer of `call` and `fallback`, or else an error once both have failed.
+async fn race_fallback(
+    owner: &Owner,
+    call: impl Future<Output = Result<Output>>,
+    fallback: impl Future<Output = Result<Outputs>>,
+) -> Result<Outputs> {
+    let bounded_call = async {
+        tokio::select! {
+            result = call => result.map(|output| smallvec![output]),
+            () = owner.wait_for_silence(OPERATION_TIMEOUT / 2) => {
+                Err(Error::Unavailable { reason: format!("gateway {} does not answer", owner.key) })
+            }
         }
-        match fallback.unwrap_or_else(run_fallback).await {
-            // The first error has the cause, and the last one may only say that no owner is left.
-            Err(Error::Unavailable { .. }) => Err(error),
-            result => result,
-        }
+    };
+    match select(pin!(bounded_call), pin!(fallback)).await {
+        Either::Left((result, fallback)) => complete_with(result, fallback).await,
+        Either::Right((result, call)) => complete_with(result, call).await,
+    }
+}
+
+/// Returns `result` if it is an answer or a refusal of the request, and otherwise awaits `alternative`.
+async fn complete_with(
+    result: Result<Outputs>,
+    alternative: impl Future<Output = Result<Outputs>>,
+) -> Result<Outputs> {
+    match result {
+        Ok(_) | Err(Error::InvalidInput { .. }) => result,
+        // The first error has the cause, and the last one may only say that no owner is left.
+        Err(error) => alternative.await.map_err(|last| match last {
+            Error::Unavailable { .. } => error,
+            _ => last,
+        }),
     }
 }

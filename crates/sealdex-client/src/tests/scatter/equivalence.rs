@@ -126,11 +126,12 @@ fn assert_same_answer(mut actual: Answer, expected: &Answer, request: &SearchReq
 }
 
 /// Replaces, deletes and adds some documents.
-async fn change_documents(client: &Client, rng: &mut StdRng) {
-    let operations = (0..150).map(|_| match rng.random_range(0..DOCUMENT_COUNT + 200) {
-        number if rng.random_ratio(1, 3) => Operation::Delete(format!("d{number}")),
-        number => Operation::Put(generate_document(rng, number)),
-    });
+async fn change_documents(client: &Client, rng: &mut StdRng, operation_count: usize) {
+    let operations =
+        (0..operation_count).map(|_| match rng.random_range(0..DOCUMENT_COUNT + 200) {
+            number if rng.random_ratio(1, 3) => Operation::Delete(format!("d{number}")),
+            number => Operation::Put(generate_document(rng, number)),
+        });
     client.apply_batch(operations.collect(), None).await.unwrap();
 }
 
@@ -176,9 +177,9 @@ async fn every_form_of_search_has_the_same_answer_for_any_division_of_the_runs()
     let reference = &cluster.reference;
     let (mut id_count, mut cursor_count) = (0, 0);
     for (gateway_count, leaf_depth) in [(5, 4), (3, 2), (4, 3), (5, 4)] {
-        change_documents(reference, rng).await;
+        change_documents(reference, rng, 150).await;
         reference.seal().await.unwrap();
-        change_documents(reference, rng).await;
+        change_documents(reference, rng, 150).await;
         let mut indexes = Vec::from_iter(0..GATEWAY_COUNT);
         indexes.shuffle(rng);
         indexes.truncate(gateway_count);
@@ -193,7 +194,12 @@ async fn every_form_of_search_has_the_same_answer_for_any_division_of_the_runs()
         }
 
         let mut first_pages = Vec::new();
-        for _ in 0..SEARCHES_PER_DIVISION {
+        for search_index in 0..SEARCHES_PER_DIVISION {
+            // Owners receive small changes as differences.
+            if search_index <= SEARCHES_PER_DIVISION / 2 && search_index % 3 == 0 {
+                change_documents(reference, rng, 3).await;
+                first_pages.clear();
+            }
             let mut request = generate_request(rng);
             for page_index in 0..3 {
                 let expected = search_answer(reference, &request).await;
@@ -232,4 +238,39 @@ async fn every_form_of_search_has_the_same_answer_for_any_division_of_the_runs()
         assert!(client.0.searcher.server_search_count.load(Ordering::Relaxed) > 0);
     }
     assert!(id_count > 10_000 && cursor_count > 100, "{id_count} IDs, {cursor_count} cursors");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_searches_have_the_same_answer_and_take_permits_by_their_work() {
+    // Each leaf has more candidates than a batch may probe.
+    let create =
+        |number| create_document(&format!("d{number}"), &format!("a b side:{}", number % 3));
+    let cluster = start_label_cluster((0..72_000).map(create).collect()).await;
+    let caller_limit = Arc::new(LargeSearchLimit::new(1));
+    let permit = caller_limit.acquire_permit(8, "the test").await.unwrap();
+    let facets = FacetRequest { fields: split_words("side"), limit: 5, lists_fields: false };
+    let caller_limit = Some(caller_limit.clone());
+    for request in [
+        SearchRequest { caller_limit: caller_limit.clone(), ..create_search("a b") },
+        SearchRequest {
+            limit: Some(5),
+            facets: Some(facets),
+            caller_limit: caller_limit.clone(),
+            ..create_search("a")
+        },
+    ] {
+        let expected = search_answer(&cluster.reference, &request).await;
+        assert_eq!(expected.count, 72_000);
+        assert_same_answer(
+            search_answer(&cluster.get_client(0), &request).await,
+            &expected,
+            &request,
+        );
+    }
+
+    let request = SearchRequest { caller_limit, trace: true, ..create_search("absent") };
+    let mut search = std::pin::pin!(cluster.reference.search(request));
+    assert!(tokio::time::timeout(Duration::from_millis(200), &mut search).await.is_err());
+    drop(permit);
+    assert_eq!(search.await.unwrap().count(), 0);
 }

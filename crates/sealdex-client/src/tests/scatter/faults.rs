@@ -9,16 +9,11 @@ use tokio::time::sleep;
 use super::*;
 
 const DOCUMENT_COUNT: usize = 800;
-const ALL_GATEWAYS: [usize; 4] = [0, 1, 2, 3];
 
-async fn start_gateways(documents: Vec<Document>) -> PartitionedCluster {
-    let indexer = IndexerConfig {
-        enabled: false,
-        min_segment_pairs: 0,
-        resident_keyword_count: 0,
-        ..IndexerConfig::default()
-    };
-    PartitionedCluster::start(ALL_GATEWAYS.len(), indexer, documents).await
+/// Makes the runs so large that hidden sets are sent as differences, and not as bitmaps.
+fn add_unmatched(documents: impl IntoIterator<Item = Document>) -> Vec<Document> {
+    let unmatched = (0..20_000).map(|number| create_document(&format!("u{number}"), "unmatched"));
+    documents.into_iter().chain(unmatched).collect()
 }
 
 /// Repeats `check` on `task_count` tasks until `faults` has ended, and each at least once after that.
@@ -45,7 +40,7 @@ async fn count_and_facets_stay_constant_while_batches_move_a_label_and_hedges_ov
         create_document(&format!("d{number}"), labels)
     };
     let documents = (0..DOCUMENT_COUNT).map(|number| create(number, number < MARKED_COUNT));
-    let cluster = &start_gateways(documents.collect()).await;
+    let cluster = &start_label_cluster(add_unmatched(documents)).await;
     let check_count = &AtomicUsize::new(0);
     let faults = async {
         for step in 0..24 {
@@ -79,7 +74,7 @@ async fn count_and_facets_stay_constant_while_batches_move_a_label_and_hedges_ov
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_document_is_repeated_or_missing_during_an_import_a_split_and_a_rebuild() {
-    let cluster = &start_gateways(create_corpus(DOCUMENT_COUNT)).await;
+    let cluster = &start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
     let reference = &cluster.reference;
     let expected = &search_ids(reference, "third1").await;
     let faults = async {
@@ -111,7 +106,7 @@ async fn no_document_is_repeated_or_missing_during_an_import_a_split_and_a_rebui
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_deleted_document_reappears_when_owners_restart_during_calls() {
-    let cluster = &start_gateways(create_corpus(DOCUMENT_COUNT)).await;
+    let cluster = &start_label_cluster(add_unmatched(create_corpus(DOCUMENT_COUNT))).await;
     let [started_count, deleted_count] = &[0, 0].map(AtomicUsize::new);
     let delete_next = async || {
         let number = started_count.fetch_add(1, Ordering::SeqCst);
@@ -154,7 +149,8 @@ async fn pages_by_date_equal_the_unpartitioned_ones_or_fail_while_dates_and_owne
         let labels = format!("all date:2002-09-{:02}", rng.random_range(1..29));
         create_document(&format!("d{number}"), &labels)
     };
-    let cluster = start_gateways((0..DOCUMENT_COUNT).map(|next| create(rng, next)).collect()).await;
+    let cluster =
+        start_label_cluster((0..DOCUMENT_COUNT).map(|next| create(rng, next)).collect()).await;
     let read_page = async |client: &Client, cursor: &Option<String>| {
         let (limit, sort, cursor) = (Some(60), SortOrder::Date, cursor.clone());
         let request = SearchRequest { limit, sort, cursor, ..create_search("all") };
@@ -201,4 +197,15 @@ async fn pages_by_date_equal_the_unpartitioned_ones_or_fail_while_dates_and_owne
         }
     }
     assert!(page_count > 10, "page_count = {page_count}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owner_that_answers_pings_but_reaches_no_server_is_replaced_by_the_others() {
+    let cluster = start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
+    let expected = search_ids(&cluster.reference, "half0 third1").await;
+    assert_eq!(search_ids(&cluster.get_client(0), "half0 third1").await, expected);
+    cluster.servers.set_refused_gateway(Some(&cluster.gateways[3].config.tls));
+    for index in 0..3 {
+        assert_eq!(search_ids(&cluster.get_client(index), "half0 third1").await, expected);
+    }
 }

@@ -17,6 +17,7 @@ use super::partitions::force_partitioning;
 use super::*;
 
 const LEAF_DEPTH: u8 = 4;
+const ALL_GATEWAYS: [usize; 4] = [0, 1, 2, 3];
 
 /// What happens to the calls that a gateway receives, and to its replies.
 #[derive(Clone, Copy, PartialEq)]
@@ -99,6 +100,17 @@ impl PartitionedCluster {
         *client.lock() = Some(started);
         self.set_link(index, Link::Open);
     }
+}
+
+/// Starts [`ALL_GATEWAYS`], and stores every list on the servers.
+async fn start_label_cluster(documents: Vec<Document>) -> PartitionedCluster {
+    let indexer = IndexerConfig {
+        enabled: false,
+        min_segment_pairs: 0,
+        resident_keyword_count: 0,
+        ..IndexerConfig::default()
+    };
+    PartitionedCluster::start(ALL_GATEWAYS.len(), indexer, documents).await
 }
 
 async fn run_proxy(
