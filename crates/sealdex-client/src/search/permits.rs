@@ -11,7 +11,7 @@ use crate::{Error, Result};
 
 /// Of the largest searches, a gateway runs this many for its callers, and as many for other gateways.
 pub(super) const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
-/// A weight of 1 is the most work that a small search may have.
+/// A weight of 1 stands for as many candidates as a small search may have.
 pub(super) const MAX_WEIGHT: u32 = 16;
 
 /// Bounds the expensive searches that run at once.

@@ -10,8 +10,8 @@ use super::request::PreparedSearch;
 use crate::formula::get_pattern;
 use crate::snapshot::CatalogView;
 
-/// Sorting a candidate, or counting its facets, costs as much as evaluating this many.
-const SORTING_COST: u64 = 8;
+/// A page that may sort more candidates is not selected on the threads of small searches.
+const MAX_FOREGROUND_SORTED_CANDIDATES: u64 = 16_384;
 
 /// The work of a search on one gateway.
 pub(super) struct Workload<'a> {
@@ -26,8 +26,19 @@ impl Workload<'_> {
     /// Whether the results need so little time that they do not delay small searches.
     pub fn fits_foreground(&self) -> bool {
         let total_count = self.plan.formula.estimate_candidates();
-        let total_count = total_count.unwrap_or(self.catalog.stored_document_count);
-        self.estimate_cost(total_count) <= MAX_FOREGROUND_CANDIDATES
+        let count = self.scale_count(total_count.unwrap_or(self.catalog.stored_document_count));
+        let sorted_count = match self.search.page {
+            // Counting a match costs about as much as sorting it.
+            _ if self.search.facets.is_some() => count,
+            None => 0,
+            Some(page) => match page.order {
+                SortOrder::Hash => page.limit as u64,
+                SortOrder::Relevance if self.plan.text.is_empty() => page.limit as u64,
+                SortOrder::Date | SortOrder::Relevance | SortOrder::Field => count,
+            },
+        };
+        count <= MAX_FOREGROUND_CANDIDATES
+            && sorted_count.min(count) <= MAX_FOREGROUND_SORTED_CANDIDATES
     }
 
     /// Returns a weight from 1 to [`MAX_WEIGHT`].
@@ -41,30 +52,19 @@ impl Workload<'_> {
                 None => stored_count,
             };
         }
-        let cost = match self.plan.formula.estimate_candidates() {
-            _ if !self.search.is_batchable => u64::MAX,
-            Some(total_count) => self.estimate_cost(total_count),
-            None if self.plan.text.is_empty() => self.estimate_cost(stored_count),
-            None => self.estimate_cost(posting_count),
-        };
-        cost.div_ceil(MAX_FOREGROUND_CANDIDATES).clamp(1, MAX_WEIGHT.into()) as u32
+        let count = self.scale_count(match self.plan.formula.estimate_candidates() {
+            _ if !self.search.is_batchable => return MAX_WEIGHT,
+            Some(total_count) => total_count,
+            None if self.plan.text.is_empty() => stored_count,
+            None => posting_count,
+        });
+        count.div_ceil(MAX_FOREGROUND_CANDIDATES).clamp(1, MAX_WEIGHT.into()) as u32
     }
 
-    /// Converts `total_count` candidates in the collection to evaluated candidates on this gateway.
-    fn estimate_cost(&self, total_count: u64) -> u64 {
-        let Self { search, plan, catalog, document_count } = *self;
-        let share = document_count as f64 / catalog.stored_document_count.max(1) as f64;
-        let count = plan.scope.scale_count(total_count).min((total_count as f64 * share) as u64);
-        let sorted_count = match search.page {
-            _ if search.facets.is_some() => count,
-            None => 0,
-            Some(page) => match page.order {
-                SortOrder::Hash => page.limit as u64,
-                SortOrder::Relevance if plan.text.is_empty() => page.limit as u64,
-                SortOrder::Date | SortOrder::Relevance | SortOrder::Field => count,
-            },
-        };
-        count.max(sorted_count.min(count) * SORTING_COST)
+    /// Returns how many of `total_count` candidates in the collection this gateway evaluates.
+    fn scale_count(&self, total_count: u64) -> u64 {
+        let share = self.document_count as f64 / self.catalog.stored_document_count.max(1) as f64;
+        self.plan.scope.scale_count(total_count).min((total_count as f64 * share) as u64)
     }
 }
 
