@@ -18,7 +18,7 @@ A server that no search uses [must not disturb its neighbors](../resources/backg
 needs a new message. So a process with frequent reads holds a shared lock on a file of the local cluster. Processes that share a machine in another way see only their own reads.
 
 **A cost.** If two of five disks are replaced before the state lists a pack, it is no longer durable, and the import fails with 503. The spool used to hold the contents until the build.
-Listing the uploaded packs every few seconds, also while the input stalls, would shorten that window. It is not built.
+That is [fixed](../../bugs/fixed/updates/disk-replacements-fail-import.md), and parts now [overlap](import-overlap.md) with 32 GiB too.
 
 **Rejected.** Building while receiving: a shard is complete only when the input ends, so each early build is a run that a merge writes again. Compressing the spool: it would
 halve the disk, but compress each record twice. Streaming a segment to the servers without a file: a substitute for a failed replica needs the earlier chunks.
