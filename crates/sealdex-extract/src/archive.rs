@@ -149,7 +149,10 @@ fn extract_member(decompressor: impl Read, name: &str, output: &mut Output) -> R
     // The bytes before a size limit or damage are parsed too.
     let result = decompression.and(output.parse_member(name, &bytes));
     if result.is_err()
-        && matches!(Format::detect(&bytes, name), Format::Mbox | Format::Zip | Format::Gzip)
+        && matches!(
+            Format::detect(&bytes, name),
+            Format::Mbox | Format::Pst | Format::Zip | Format::Gzip
+        )
     {
         output.add_unread_members();
     }

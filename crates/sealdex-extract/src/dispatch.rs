@@ -7,7 +7,7 @@ use super::event::{Event, ImageRole};
 use super::format::Format;
 use super::limits::MAX_FILE_BYTES;
 use super::output::{Output, read_limited};
-use super::{archive, compound, escapes, html, mail, metafile, office, pdf, text_file};
+use super::{archive, compound, escapes, html, mail, metafile, office, pdf, pst, text_file};
 
 /// Parses a whole file. Failures become warnings.
 pub(super) fn parse_stream(
@@ -43,6 +43,7 @@ fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
         Format::EmailOrMbox => mail::extract_mail_file(bytes, output)?,
         Format::TextWithHeaders => mail::extract_text_with_headers(bytes, output)?,
         Format::Mbox => mail::extract_mbox(bytes, output)?,
+        Format::Pst => pst::extract_text(bytes, output)?,
         Format::Calendar => mail::calendar::extract_calendar(bytes, None, output)?,
         Format::Image => output.add_image(bytes, ImageRole::Scan)?,
         Format::Metafile => metafile::extract_text(bytes, output)?,

@@ -57,6 +57,8 @@ pub(super) enum Format {
     /// Text that begins like a message, but may be a typed memo.
     TextWithHeaders,
     Mbox,
+    /// Outlook's data file.
+    Pst,
     /// iCalendar or vCard.
     Calendar,
     Image,
@@ -112,7 +114,7 @@ impl Format {
     }
 
     pub(super) fn may_be_container(self, expands_attachments: bool) -> bool {
-        matches!(self, Self::Mbox | Self::EmailOrMbox | Self::Zip | Self::Gzip)
+        matches!(self, Self::Mbox | Self::EmailOrMbox | Self::Pst | Self::Zip | Self::Gzip)
             || expands_attachments && self.may_be_message()
     }
 
@@ -188,6 +190,7 @@ impl Format {
     fn match_binary_signature(head: &[u8]) -> Option<Self> {
         Some(match head {
             [b'P', b'K', 3, 4, ..] | [b'P', b'K', 5, 6, ..] => Self::Zip,
+            [b'!', b'B', b'D', b'N', _, _, _, _, b'S', b'M' | b'O', ..] => Self::Pst,
             [0x1f, 0x8b, 8, ..] => Self::Gzip,
             _ if head.starts_with(COMPOUND_SIGNATURE) => Self::Compound,
             [9, 0 | 2 | 4, 4 | 6, 0, ..] => Self::EarlyExcel,
@@ -236,6 +239,7 @@ impl Format {
             Self::Rtf => "application/rtf",
             Self::Email | Self::EmailOrMbox => "message/rfc822",
             Self::Mbox => "application/mbox",
+            Self::Pst => "application/vnd.ms-outlook-pst",
             Self::Compound
             | Self::EarlyExcel
             | Self::Image

@@ -37,6 +37,7 @@ mod pagination;
 mod pdf;
 mod plain_text;
 mod process;
+mod pst;
 mod readings;
 mod recognition;
 #[cfg(target_os = "linux")]

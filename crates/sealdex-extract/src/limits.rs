@@ -36,3 +36,7 @@ pub(super) const MAX_CONTAINER_MEMBERS: usize = 1_000_000;
 pub(super) const SPLIT_TIME_PER_EVENT: std::time::Duration = std::time::Duration::from_millis(5);
 /// Labels of Gmail that one message keeps.
 pub(super) const MAX_MEMBER_FOLDERS: usize = 100;
+/// The members of a large container may exceed [`MAX_DECOMPRESSED_BYTES`] up to this ratio.
+pub(super) const MEMBER_BYTES_PER_CONTAINER_BYTE: u64 = 8;
+/// The size of a container extends the timeout of splitting it at this rate.
+pub(super) const MIN_SPLIT_BYTES_PER_SECOND: u64 = 4 << 20;

@@ -8,6 +8,8 @@ pub const MAX_KEYWORD_BYTES: usize = 256;
 pub const MAX_DOCUMENT_KEYWORDS: usize = 1_000_000;
 /// Bytes of content in a document.
 pub const MAX_CONTENT_BYTES: u64 = 1 << 30;
+/// Replaces [`MAX_CONTENT_BYTES`] for a mailbox or an archive, which no process holds in memory.
+pub const MAX_CONTAINER_BYTES: u64 = 64 << 30;
 /// Bytes in the name or the media type of a file.
 pub const MAX_FILE_NAME_BYTES: usize = 4096;
 /// Keywords in a search, alternatives and excluded keywords included.

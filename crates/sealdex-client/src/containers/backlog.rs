@@ -67,12 +67,14 @@ impl Client {
         Ok(self.search(SearchRequest { limit: Some(0), ..request }).await?.count())
     }
 
-    /// Returns a value that differs after each batch of the pending change of `id`, if it has one.
-    pub async fn load_change_progress(&self, id: &str) -> Result<Option<(u64, u64)>> {
-        Ok(self
-            .load_change(id)
-            .await?
-            .map(|change| (change.pending.id, change.pending.batch_count)))
+    /// Returns a value that differs after each batch of the pending change of `id`, if it has one,
+    /// and the length of the file that the change has to split.
+    pub async fn load_change_progress(&self, id: &str) -> Result<Option<((u64, u64), u64)>> {
+        Ok(self.load_change(id).await?.map(|change| {
+            let length =
+                change.pending.stored_count.map(|_| change.record.get_content().get_length());
+            ((change.pending.id, change.pending.batch_count), length.unwrap_or(0))
+        }))
     }
 
     /// Whether an import or a restore is in progress, as of the last read barrier.

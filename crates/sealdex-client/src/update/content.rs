@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use sealdex_protocol::command::Task;
-use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use sealdex_protocol::limits::MAX_CONTAINER_BYTES;
 use sha2::{Digest, Sha256};
 
 use super::uploader::MAX_GROUP_BYTES;
@@ -30,7 +30,7 @@ impl Client {
             })?;
             hasher.update(&chunk);
             length += chunk.len();
-            check_limit("content", length, MAX_CONTENT_BYTES as usize).map(|()| chunk)
+            check_limit("content", length, MAX_CONTAINER_BYTES as usize).map(|()| chunk)
         }));
         let mut prefix = Vec::new();
         while prefix.len() <= MAX_GROUP_BYTES {

@@ -20,6 +20,7 @@ use crate::timestamp::WrittenDate;
 
 pub(crate) const PROPERTIES_STREAM: &str = "__properties_version1.0";
 pub(crate) const ATTACHED_STORAGE: &str = "__substg1.0_3701000D";
+pub(crate) const NAME_MAP_STORAGE: &str = "__nameid_version1.0";
 /// What precedes the entries in the [`PROPERTIES_STREAM`] of a whole file.
 pub(crate) const MESSAGE_HEADER_BYTES: usize = 32;
 
@@ -49,7 +50,7 @@ const SMTP_MAILBOXES: [(u16, u16); 6] = [
     (0x3ffa, 0x5d0b),
 ];
 /// Submission, delivery and creation time.
-const TIME: &[u16] = &[0x0039, 0x0e06, 0x3007];
+pub(crate) const TIME: &[u16] = &[0x0039, 0x0e06, 0x3007];
 const INTERNET_CODE_PAGE: u16 = 0x3fde;
 const MESSAGE_CODE_PAGE: u16 = 0x3ffd;
 const MESSAGE_LOCALE: u16 = 0x3ff1;
@@ -151,9 +152,10 @@ impl<'a, 'file> Item<'a, 'file> {
         let message = headers::parse_headers(&transport_headers);
         message.iter().for_each(|message| headers::extract_headers(message, output));
         output.add_date(message.as_ref().and_then(headers::find_date).or_else(|| {
-            let seconds = self.get_number(TIME)? / FILETIME_TICKS_PER_SECOND;
-            let time = DateTime::from_timestamp(seconds - SECONDS_FROM_1601_TO_1970);
-            Some(WrittenDate { time, zone: StatedZone::Instant })
+            Some(WrittenDate {
+                time: convert_file_time(self.get_number(TIME)?),
+                zone: StatedZone::Instant,
+            })
         }));
         Ok(())
     }
@@ -268,6 +270,10 @@ impl<'a, 'file> Item<'a, 'file> {
         }
         Ok(String::new())
     }
+}
+
+pub(crate) fn convert_file_time(ticks: i64) -> DateTime {
+    DateTime::from_timestamp(ticks / FILETIME_TICKS_PER_SECOND - SECONDS_FROM_1601_TO_1970)
 }
 
 /// Finds a property of fixed size. Entries have 16 bytes, after a header of 8, 24 or 32.

@@ -14,7 +14,7 @@ use crate::mail::mime::{
     decode_body, find_parts, get_default_type, get_media_type, get_parameter, is_resource,
 };
 use crate::mail::outlook::{
-    ATTACHED_STORAGE, MESSAGE_HEADER_BYTES, PROPERTIES_STREAM, read_attachment,
+    ATTACHED_STORAGE, MESSAGE_HEADER_BYTES, NAME_MAP_STORAGE, PROPERTIES_STREAM, read_attachment,
 };
 use crate::plain_text::{decode_file, decode_labeled};
 use crate::storage::{Storages, build_compound_file};
@@ -137,7 +137,7 @@ fn split_outlook_item(message: &[u8], attachments: &mut Vec<Attachment>) -> Resu
     if !storages.has_entry(root, PROPERTIES_STREAM) {
         return Ok(Vec::new());
     }
-    let name_map = storages.read_tree(&root.join("__nameid_version1.0"), root).unwrap_or_default();
+    let name_map = storages.read_tree(&root.join(NAME_MAP_STORAGE), root).unwrap_or_default();
     let mut streams = storages.read_tree(root, root)?;
     let mut kept_count = 0_u32;
     for storage in storages.list_storages(root, "__attach") {

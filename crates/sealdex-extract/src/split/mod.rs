@@ -13,6 +13,7 @@ mod zip_volumes;
 use std::io::Write;
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::time::Duration;
 
 use tempfile::NamedTempFile;
 
@@ -24,7 +25,8 @@ use crate::error::{ExtractError, Result};
 use crate::format::Format;
 use crate::limits::{
     MAX_CONTAINER_MEMBERS, MAX_DECOMPRESSED_BYTES, MAX_FILE_BYTES, MAX_MEMBER_FOLDERS,
-    MAX_WARNINGS, SPLIT_TIME_PER_EVENT,
+    MAX_WARNINGS, MEMBER_BYTES_PER_CONTAINER_BYTE, MIN_SPLIT_BYTES_PER_SECOND,
+    SPLIT_TIME_PER_EVENT,
 };
 use crate::options::ExtractOptions;
 use crate::process::{Task, WorkerInput, parse_event, run_worker};
@@ -103,6 +105,8 @@ pub fn split_container(
         content: None,
         size_bytes: 0,
         total_bytes: 0,
+        max_total_bytes: MAX_DECOMPRESSED_BYTES
+            .max(MEMBER_BYTES_PER_CONTAINER_BYTE * get_file_length(path)),
         member_count: 0,
         warnings: Vec::new(),
     };
@@ -114,6 +118,11 @@ pub fn split_container(
         is_complete: receiver.warnings.is_empty(),
         warning: receiver.warnings.into_iter().reduce(|first, second| first + "; " + &second),
     }))
+}
+
+/// Opening the file reports any error.
+fn get_file_length(path: &Path) -> u64 {
+    path.metadata().map_or(0, |metadata| metadata.len())
 }
 
 fn check_interruption(result: &Result) -> std::result::Result<(), SplitInterruption> {
@@ -140,7 +149,8 @@ fn walk_file(
     let Some(program) = &options.worker_program else {
         return walk::walk_container(file, format, expands_attachments, &mut check_event);
     };
-    let mut timeout = options.timeout;
+    let reading_time = Duration::from_secs(get_file_length(path) / MIN_SPLIT_BYTES_PER_SECOND);
+    let mut timeout = options.timeout.saturating_add(reading_time);
     let input = WorkerInput::File(file);
     run_worker(
         program,
@@ -166,6 +176,7 @@ struct MemberReceiver<'a, F> {
     content: Option<NamedTempFile>,
     size_bytes: u64,
     total_bytes: u64,
+    max_total_bytes: u64,
     member_count: usize,
     warnings: Vec<String>,
 }
@@ -192,7 +203,7 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
         self.size_bytes += bytes.len() as u64;
         self.total_bytes += bytes.len() as u64;
         for (size_bytes, limit_bytes) in
-            [(self.size_bytes, MAX_FILE_BYTES), (self.total_bytes, MAX_DECOMPRESSED_BYTES)]
+            [(self.size_bytes, MAX_FILE_BYTES), (self.total_bytes, self.max_total_bytes)]
         {
             if size_bytes > limit_bytes {
                 return Err(ExtractError::TooLarge { limit_bytes });

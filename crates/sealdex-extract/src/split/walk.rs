@@ -1,5 +1,5 @@
 //! Walks a container and those nested in it, inside the worker. It holds one message, or the
-//! nested ZIP files that it is in, in memory.
+//! nested ZIP and PST files that it is in, in memory.
 
 use std::fs::File;
 use std::io::{self, BufReader, Cursor, Read, Seek};
@@ -11,7 +11,7 @@ use zip::ZipArchive;
 use super::attachments::{Attachment, remove_attachments};
 use super::event::{FamilyLink, MemberDescription, SplitEvent};
 use super::keys::{MAX_ATTACHMENT_NAME_BYTES, MAX_ATTACHMENT_PATH_BYTES, MemberKeys};
-use super::mailbox::{convert_message, list_gmail_labels, read_messages};
+use super::mailbox::{convert_message, format_message_name, list_gmail_labels, read_messages};
 use super::zip_volumes::{SeekableInput, list_volumes};
 use crate::archive::{is_user_file, list_member_names};
 use crate::error::{ExtractError, Result};
@@ -22,6 +22,7 @@ use crate::mail::series::find_second_message;
 use crate::office::package::{detect_format, open_member};
 use crate::output::read_limited;
 use crate::plain_text::{decode_file, normalize_lines};
+use crate::pst::{PstItem, PstReader};
 
 const LEGACY_NAME_WARNING: &str = "its name is in an undeclared code page, and may be misread";
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -46,6 +47,7 @@ pub(crate) fn walk_container(
     };
     let result = match format {
         Format::Zip => walker.walk_zip(&mut input, "").map(drop),
+        Format::Pst => walker.walk_pst(&mut input, "").map(drop),
         _ => walker.walk_stream(&mut input, format, ""),
     };
     if let Err(ExtractError::Interrupted { reason }) = input.into_inner().check_reads() {
@@ -220,7 +222,9 @@ impl Walker<'_> {
                     if find_second_message(&normalize_lines(&bytes)?)?.is_some() {
                         return self.walk_mailbox(&mut &*bytes, path).and(result);
                     }
-                } else if format == Format::Zip && self.walk_zip(&mut Cursor::new(&bytes), path)? {
+                } else if format == Format::Zip && self.walk_zip(&mut Cursor::new(&bytes), path)?
+                    || format == Format::Pst && self.walk_pst(&mut Cursor::new(&bytes), path)?
+                {
                     return result;
                 }
                 match format.may_be_message() {
@@ -243,6 +247,22 @@ impl Walker<'_> {
                 Ok(()),
             )
         })
+    }
+
+    /// Returns `false` for a file without a readable header.
+    fn walk_pst(&mut self, input: &mut dyn SeekableInput, path: &str) -> Result<bool> {
+        let Ok(items) = PstReader::open(input) else { return Ok(false) };
+        self.begin_container()?;
+        for item in items {
+            let result =
+                item.and_then(|PstItem { bytes, date, identity, folder, completeness }| {
+                    let item_path = join_path(path, &format_message_name(date, identity, "msg"));
+                    self.send_message(&bytes, &item_path, vec![folder], completeness)
+                });
+            self.check_sink()?;
+            self.report_failure(path, result);
+        }
+        Ok(true)
     }
 
     /// A gzip file is a container only if its content is one.

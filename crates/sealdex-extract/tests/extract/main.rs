@@ -24,6 +24,8 @@ mod ocr_timeouts;
 mod office;
 mod pdf;
 mod pdf_layout;
+mod pst;
+mod pst_writer;
 mod quoted_mail;
 mod reading_order;
 mod records;

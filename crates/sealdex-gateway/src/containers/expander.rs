@@ -23,6 +23,8 @@ use crate::error::ApiError;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A change without a new batch for this long is taken over.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// Taking a split over loads the whole file, so a large one extends that timeout at this rate.
+const LOADED_BYTES_PER_SECOND: u64 = 32 << 20;
 /// A pass ends after this many containers, so that a stalled change need not wait for all others.
 const MAX_PASS_CONTAINERS: usize = 1024;
 const MAX_CONCURRENT_CONTAINERS: usize = 4;
@@ -58,12 +60,13 @@ async fn run_pass(state: &GatewayState, observations: &mut Observations) -> Resu
     let earlier_observations = observations.clone();
     observations.clear();
     for id in client.list_changing_containers().await? {
-        let Some(progress) = client.load_change_progress(&id).await? else { continue };
+        let Some((progress, length)) = client.load_change_progress(&id).await? else { continue };
         let key = (id.clone(), progress);
         let start_time = earlier_observations.get(&key).copied().unwrap_or_else(Instant::now);
         observations.insert(key, start_time);
+        let timeout = PROGRESS_TIMEOUT + Duration::from_secs(length / LOADED_BYTES_PER_SECOND);
         // The members that a restore has yet to publish may have labels that their container lacks.
-        if start_time.elapsed() > PROGRESS_TIMEOUT && !client.is_importing() {
+        if start_time.elapsed() > timeout && !client.is_importing() {
             ids.push(id);
         }
     }

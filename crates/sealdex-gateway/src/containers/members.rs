@@ -10,6 +10,7 @@ use sealdex_extract::{
     ContainerMember, ExtractOptions, FamilyLink, HEAD_BYTES, SplitSummary, may_be_container,
     split_container,
 };
+use sealdex_protocol::limits::{MAX_CONTAINER_BYTES, MAX_CONTENT_BYTES};
 use sha2::{Digest, Sha256};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::mpsc;
@@ -64,6 +65,7 @@ pub(crate) async fn detect_container(
     let media_type = match head[..] {
         [b'P', b'K', ..] => "application/zip",
         [0x1f, 0x8b, ..] => "application/gzip",
+        [b'!', b'B', b'D', b'N', ..] => "application/vnd.ms-outlook-pst",
         [0xd0, 0xcf, ..] => "application/vnd.ms-outlook",
         _ if is_message && expands_attachments => "message/rfc822",
         _ => "application/mbox",
@@ -76,6 +78,24 @@ pub(crate) fn read_head(path: &Path) -> Result<Vec<u8>, ApiError> {
     let read =
         File::open(path).and_then(|file| file.take(HEAD_BYTES as u64).read_to_end(&mut head));
     read.map(|_| head).map_err(ApiError::from_spool_error)
+}
+
+/// Fails if the spooled file at `path`, which has grown from `old_length` to `length` bytes, is too
+/// large for its kind. `subject` names it in the error.
+pub(crate) fn check_spooled_length(
+    subject: &str,
+    path: &Path,
+    (old_length, length): (u64, u64),
+) -> Result<(), ApiError> {
+    if length > MAX_CONTAINER_BYTES {
+        return Err(ApiError::too_large(subject, MAX_CONTAINER_BYTES));
+    }
+    match (old_length..length).contains(&MAX_CONTENT_BYTES)
+        && !may_be_container(&read_head(path)?, "", false)
+    {
+        true => Err(ApiError::too_large(subject, MAX_CONTENT_BYTES)),
+        false => Ok(()),
+    }
 }
 
 fn convert_interruption(interruption: impl std::fmt::Display) -> ApiError {
@@ -145,4 +165,24 @@ fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
     std::io::copy(&mut content.reopen()?, &mut hasher)?;
     let (path, content_hash) = (content.into_temp_path().into(), hasher.finalize().into());
     Ok(SpooledMember { key, file_name, path, size_bytes, content_hash, warning, family, folders })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_container_may_exceed_the_limit_of_a_content() {
+        let is_accepted = |head: &str, length| {
+            let file = NamedTempFile::new().unwrap();
+            std::fs::write(&file, head).unwrap();
+            check_spooled_length("file", file.path(), (length - 1, length)).is_ok()
+        };
+        let mailbox = "From a@a.example Tue Mar  4 10:00:00 2031\nFrom: a@a.example\n\nlease\n";
+        assert!(is_accepted("lease", MAX_CONTENT_BYTES));
+        assert!(!is_accepted("lease", MAX_CONTENT_BYTES + 1));
+        assert!(is_accepted(mailbox, MAX_CONTENT_BYTES + 1));
+        assert!(is_accepted("!BDN1234SM", MAX_CONTENT_BYTES + 1));
+        assert!(!is_accepted(mailbox, MAX_CONTAINER_BYTES + 1));
+    }
 }

@@ -7,9 +7,9 @@ use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use memchr::memmem::Finder;
-use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use tempfile::NamedTempFile;
 
+use crate::containers::members::check_spooled_length;
 use crate::error::ApiError;
 
 const FIELD_NAME: &[u8] = br#""content_base64""#;
@@ -155,10 +155,9 @@ impl Value {
         }
         let bytes = BASE64_STANDARD.decode(groups).map_err(|_| build_error())?;
         content.encoded_length += end;
+        let old_length = content.length as u64;
         content.length += bytes.len();
-        if content.length as u64 > MAX_CONTENT_BYTES {
-            return Err(ApiError::too_large("content", MAX_CONTENT_BYTES));
-        }
+        check_spooled_length("content", content.file.path(), (old_length, content.length as u64))?;
         content.file.write_all(&bytes).map_err(ApiError::from_spool_error)
     }
 }

@@ -11,7 +11,7 @@ use sealdex_client::{
     Body, MAX_CONTAINER_ID_BYTES, MAX_FAMILY_CONTAINER_ID_BYTES, MemoryReservation,
 };
 use sealdex_extract::may_be_container;
-use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use sealdex_protocol::limits::{MAX_CONTAINER_BYTES, MAX_CONTENT_BYTES};
 use sealdex_text::ExtractedText;
 use sealdex_text::limits::MAX_TEXT_BYTES;
 use tempfile::NamedTempFile;
@@ -20,7 +20,7 @@ use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
 use crate::admission::RequestClass;
-use crate::containers::members::{detect_container, read_head};
+use crate::containers::members::{check_spooled_length, detect_container, read_head};
 use crate::containers::upload::ContainerUpload;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
@@ -88,8 +88,8 @@ pub(crate) async fn receive_upload(
     body: axum::body::Body,
     boundary: String,
 ) -> Result<Upload, ApiError> {
-    if body.size_hint().lower() > MAX_CONTENT_BYTES + MAX_FORM_OVERHEAD_BYTES as u64 {
-        return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
+    if body.size_hint().lower() > MAX_CONTAINER_BYTES + MAX_FORM_OVERHEAD_BYTES as u64 {
+        return Err(ApiError::too_large("file", MAX_CONTAINER_BYTES));
     }
     // An excess upload is refused before the barrier, which may wait for the servers.
     let admission = &context.state.admission;
@@ -117,6 +117,9 @@ pub(crate) async fn receive_upload(
     };
     if container_type.is_some() && id.len() > max_id_bytes {
         return Err(ApiError::too_large(subject, max_id_bytes));
+    }
+    if container_type.is_none() && file.length as u64 > MAX_CONTENT_BYTES {
+        return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
     }
     // The text is taken to be as long as the file until it is known.
     let text_bytes = if container_type.is_some() { 0 } else { file.length.min(MAX_TEXT_BYTES) };
@@ -286,10 +289,9 @@ async fn spool_file(
     let mut writer = BufWriter::with_capacity(SPOOL_BUFFER_BYTES, tokio::fs::File::from(file));
     let mut length = 0;
     while let Some(chunk) = field.chunk().await? {
+        let old_length = length;
         length += chunk.len() as u64;
-        if length > MAX_CONTENT_BYTES {
-            return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
-        }
+        check_spooled_length("file", spool.path(), (old_length, length))?;
         writer.write_all(&chunk).await.map_err(ApiError::from_spool_error)?;
         unspooled_bytes.fetch_sub(chunk.len(), Relaxed);
     }

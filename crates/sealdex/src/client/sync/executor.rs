@@ -12,6 +12,7 @@ use super::plan::{FilePlan, Plan, Request};
 use super::report::Outcome;
 use super::session::Session;
 use super::upload::{UploadForm, send_file};
+use super::upload_progress::UploadProgress;
 use crate::client::GatewayClient;
 use crate::client::error::{RequestError, has_error_code};
 
@@ -145,13 +146,14 @@ impl Executor<'_, '_> {
     async fn upload_files(&mut self, indexes: Vec<usize>) -> Result<()> {
         let (Session { gateway, options, concurrency, .. }, files) = (&*self.session, self.files);
         let (gateway, is_dry_run) = (*gateway, options.dry_run);
+        let bar = self.session.report.progress.clone();
         let upload_file = async |index: usize| {
             let FilePlan { file, request: Request::Upload { id, etag, labels, entry }, .. } =
                 &files[index]
             else {
                 unreachable!("file {index} has no upload");
             };
-            let mut result = Ok(None);
+            let (mut result, progress) = (Ok(None), UploadProgress::new(bar.clone(), file.length));
             if !is_dry_run {
                 let form = UploadForm::new(
                     labels,
@@ -160,7 +162,8 @@ impl Executor<'_, '_> {
                     entry,
                     options.expand_attachments,
                 );
-                result = send_file(gateway, index, id, etag.as_deref(), &form, file).await;
+                result =
+                    send_file(gateway, index, id, etag.as_deref(), &form, file, &progress).await;
             }
             (
                 index,
@@ -174,7 +177,6 @@ impl Executor<'_, '_> {
         let mut results =
             futures::stream::iter(indexes).map(upload_file).buffer_unordered(*concurrency);
         while let Some((index, result)) = results.next().await {
-            self.session.report.progress.inc(files[index].file.length);
             match result {
                 Ok(outcome) => self.record_outcome(index, outcome, Status::Applied),
                 Err(error) => self.record_error(&[index], error).await?,

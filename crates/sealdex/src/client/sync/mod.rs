@@ -35,6 +35,7 @@ mod session;
 mod siblings;
 mod surroundings;
 mod upload;
+mod upload_progress;
 mod vanished;
 mod walker;
 

@@ -3,6 +3,8 @@
 //! reqwest's `Form` nests a stream for each field, which takes time quadratic in the keywords.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use aws_lc_rs::digest::{self, SHA256};
 use bytes::Bytes;
@@ -13,6 +15,7 @@ use sealdex_api::{PutEntry, UpdateResponse};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::local_file::LocalFile;
+use super::upload_progress::UploadProgress;
 use crate::client::GatewayClient;
 use crate::client::gateway::build_document_path;
 use crate::client::transfer::stream_input;
@@ -56,9 +59,12 @@ impl UploadForm {
         request: RequestBuilder,
         file: &LocalFile,
         errors: UnboundedSender<std::io::Error>,
+        sent_bytes: Arc<AtomicU64>,
     ) -> RequestBuilder {
+        sent_bytes.store(0, Relaxed);
         let withhold_error = move |result: std::io::Result<Bytes>| {
             let chunk = result.map_err(|error| errors.send(error)).ok();
+            sent_bytes.fetch_add(chunk.as_ref().map_or(0, Bytes::len) as u64, Relaxed);
             async move {
                 match chunk {
                     Some(chunk) => std::io::Result::Ok(chunk),
@@ -106,10 +112,12 @@ pub(super) async fn send_file(
     etag: Option<&str>,
     form: &UploadForm,
     file: &LocalFile,
+    progress: &UploadProgress,
 ) -> anyhow::Result<Option<String>> {
     let (error_sender, mut read_errors) = tokio::sync::mpsc::unbounded_channel();
     let attach_body = |request| {
-        let request = form.attach_file(request, file, error_sender.clone());
+        let request =
+            form.attach_file(request, file, error_sender.clone(), progress.sent_bytes.clone());
         match etag {
             Some(etag) => request.header(IF_MATCH, format!("\"{etag}\"")),
             None => request.header(IF_NONE_MATCH, "*"),
@@ -121,6 +129,7 @@ pub(super) async fn send_file(
     let reply: UpdateResponse = tokio::select! {
         reply = request => reply?,
         Some(error) = read_errors.recv() => return Err(error.into()),
+        never = progress.show_until_dropped(gateway, id) => match never {},
     };
     Ok(reply.warning.flatten())
 }

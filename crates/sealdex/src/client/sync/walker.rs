@@ -3,12 +3,15 @@
 use std::collections::{HashSet, VecDeque};
 use std::fs::Metadata;
 use std::io::ErrorKind;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sealdex_api::{Drive, FileEntry, FileStatus, digest_path, hash_text};
-use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_FILE_NAME_BYTES, MAX_ID_BYTES};
+use sealdex_protocol::limits::{
+    MAX_CONTAINER_BYTES, MAX_CONTENT_BYTES, MAX_FILE_NAME_BYTES, MAX_ID_BYTES,
+};
 
 use super::differences::{Comparison, Differences, ListedFile, ListedTree, is_file_expected};
 use super::entries::EntryCursor;
@@ -391,8 +394,10 @@ impl Walker<'_, '_> {
                 }
             }
         }
-        if file.length > MAX_CONTENT_BYTES {
-            let error = anyhow!("the file exceeds the limit of {MAX_CONTENT_BYTES} bytes");
+        let is_large_container = file.length > MAX_CONTENT_BYTES && may_be_container(&path);
+        let max_bytes = if is_large_container { MAX_CONTAINER_BYTES } else { MAX_CONTENT_BYTES };
+        if file.length > max_bytes {
+            let error = anyhow!("the file exceeds the limit of {max_bytes} bytes");
             self.session.report.record_failure(&path, &error);
             self.comparison.differences.rejected_files.push(file);
             return Ok(());
@@ -445,6 +450,14 @@ impl Walker<'_, '_> {
             ..LocalFile::default()
         }
     }
+}
+
+/// Whether the file at `path` begins like a mailbox or an archive.
+fn may_be_container(path: &Path) -> bool {
+    let mut head = Vec::new();
+    let result = std::fs::File::open(path)
+        .and_then(|file| file.take(sealdex_extract::HEAD_BYTES as u64).read_to_end(&mut head));
+    result.is_ok() && sealdex_extract::may_be_container(&head, "", false)
 }
 
 fn check_names(LocalFile { path, id, source, .. }: &LocalFile) -> Result<()> {
