@@ -22,6 +22,7 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, NewFile};
 use sealdex_segment::Segment;
 
+use super::cached_io::open_cached_file;
 use super::locked_memory::LockedRange;
 use super::page_file::{PageFile, PagedFragment};
 use crate::log::is_media_error;
@@ -168,6 +169,11 @@ impl Directory {
         let path = self.get_path(key, &entry);
         let file = File::options().read(true).write(is_writable).open(path);
         Some(file.map_err(convert_io_error)?).filter(retain_blocks).ok_or(ServerError::NotFound)
+    }
+
+    /// Opens the file of `key` for reading, unless that would wait for the disk or fail.
+    pub fn open_cached_file(&self, key: FileKey) -> Option<File> {
+        open_cached_file(&self.get_path(key, &self.get_entry(key)?)).ok().filter(retain_blocks)
     }
 
     /// Fails if the file of `key` is missing or inaccessible.

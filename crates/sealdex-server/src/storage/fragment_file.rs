@@ -6,7 +6,7 @@
 //! range read checks only what it reads, and detects misplaced data. Integers are little-endian.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
@@ -16,6 +16,7 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey, NewFile};
 use sealdex_protocol::{ObjectId, SegmentId};
 
+use super::cached_io::read_cached_bytes;
 use super::directory::{Directory, convert_io_error, create_exists_error};
 
 const MAGIC: &[u8; 6] = b"SDXFRG";
@@ -23,6 +24,11 @@ const VERSION: u16 = 1;
 const CHECKSUM_BYTES: usize = 4;
 const HEADER_BYTES: usize = MAGIC.len() + size_of::<u16>() + size_of::<u64>() + CHECKSUM_BYTES;
 const BLOCK_BYTES: usize = 4096;
+/// A longer read would delay the other requests of its thread.
+const MAX_CACHED_READ_BYTES: u64 = 128 << 10;
+
+/// Fills a buffer from an offset of a file.
+type ReadBytes = fn(&File, &mut [u8], u64) -> io::Result<()>;
 
 /// Creates and fsyncs the file of `fragment`. A crash can leave it incomplete, but then it was not
 /// acknowledged, so the catalog never lists it.
@@ -46,12 +52,31 @@ pub fn read(directory: &Directory, key: FileKey, range: Range<u64>) -> Result<By
         check_range(&range, pages.get_length())?;
         return directory.read_pages(&pages, range);
     }
-    let file = directory.open_file(key, false)?;
-    let length = read_header(&file, key)?;
+    read_range(&directory.open_file(key, false)?, File::read_exact_at, key, range)
+}
+
+/// Like [`read`], but returns `None` rather than take long or fail.
+pub fn read_cached(directory: &Directory, key: FileKey, range: Range<u64>) -> Option<Bytes> {
+    if directory.get_entry(key)?.pages.is_some() {
+        return directory.read_cached_pages(key, range);
+    }
+    if range.end - range.start > MAX_CACHED_READ_BYTES || matches!(key.id, FileId::Segment(_)) {
+        return None;
+    }
+    read_range(&directory.open_cached_file(key)?, read_cached_bytes, key, range).ok()
+}
+
+fn read_range(
+    file: &File,
+    read_bytes: ReadBytes,
+    key: FileKey,
+    range: Range<u64>,
+) -> Result<Bytes, ServerError> {
+    let length = read_header(file, read_bytes, key)?;
     check_range(&range, length as u64)?;
     let (start, end) = (range.start as usize, range.end as usize);
     let blocks = start - start % BLOCK_BYTES..end.next_multiple_of(BLOCK_BYTES).min(length);
-    Ok(read_blocks(&file, key, &blocks)?.slice(start - blocks.start..end - blocks.start))
+    Ok(read_blocks(file, read_bytes, key, &blocks)?.slice(start - blocks.start..end - blocks.start))
 }
 
 /// Checks the whole file.
@@ -60,7 +85,8 @@ pub fn verify(directory: &Directory, key: FileKey) -> Result<(), ServerError> {
         return directory.read_pages(&pages, 0..pages.get_length()).map(drop);
     }
     let file = directory.open_file(key, false)?;
-    read_blocks(&file, key, &(0..read_header(&file, key)?)).map(drop)
+    let length = read_header(&file, File::read_exact_at, key)?;
+    read_blocks(&file, File::read_exact_at, key, &(0..length)).map(drop)
 }
 
 fn check_range(range: &Range<u64>, length: u64) -> Result<(), ServerError> {
@@ -84,9 +110,9 @@ fn encode_file(key: FileKey, fragment: &[u8], version: u16) -> Vec<u8> {
 }
 
 /// Returns the length of the fragment.
-fn read_header(file: &File, key: FileKey) -> Result<usize, ServerError> {
+fn read_header(file: &File, read_bytes: ReadBytes, key: FileKey) -> Result<usize, ServerError> {
     let mut header = [0; HEADER_BYTES];
-    file.read_exact_at(&mut header, 0).map_err(convert_io_error)?;
+    read_bytes(file, &mut header, 0).map_err(convert_io_error)?;
     let mut fields = &check_block(key, 0, &header)?[MAGIC.len()..];
     match fields.get_u16_le() {
         VERSION => Ok(fields.get_u64_le() as usize),
@@ -98,10 +124,15 @@ fn read_header(file: &File, key: FileKey) -> Result<usize, ServerError> {
 }
 
 /// Reads `range` of the fragment, which must start and end at block boundaries.
-fn read_blocks(file: &File, key: FileKey, range: &Range<usize>) -> Result<Bytes, ServerError> {
+fn read_blocks(
+    file: &File,
+    read_bytes: ReadBytes,
+    key: FileKey,
+    range: &Range<usize>,
+) -> Result<Bytes, ServerError> {
     let mut offset = get_file_offset(range.start);
     let mut content = vec![0; get_file_offset(range.end) - offset];
-    file.read_exact_at(&mut content, offset as u64).map_err(convert_io_error)?;
+    read_bytes(file, &mut content, offset as u64).map_err(convert_io_error)?;
     let mut data = Vec::with_capacity(range.len());
     for block in content.chunks(BLOCK_BYTES + CHECKSUM_BYTES) {
         data.extend_from_slice(check_block(key, offset, block)?);
@@ -178,6 +209,22 @@ mod tests {
         }
         let result = read(&directory, file.key, 0..LENGTH + 1);
         assert!(matches!(result, Err(ServerError::InvalidRequest { .. })));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn cached_read_returns_only_intact_bytes() {
+        let (_root, directory, file, fragment) = store_fragment();
+        let handle = directory.open_file(file.key, true).unwrap();
+        // Some file systems and kernels support no such read.
+        let is_supported = directory
+            .open_cached_file(file.key)
+            .is_some_and(|file| read_cached_bytes(&file, &mut [0], 0).is_ok());
+        let expected = is_supported.then_some(&fragment[4000..4200]);
+        assert_eq!(read_cached(&directory, file.key, 4000..4200).as_deref(), expected);
+        assert_eq!(read_cached(&directory, file.key, 0..LENGTH + 1), None);
+        handle.write_all_at(&[!fragment[0]], HEADER_BYTES as u64).unwrap();
+        assert_eq!(read_cached(&directory, file.key, 4000..4200), None);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! `docs/internals/storage.md` describes the formats and the policies.
 
+mod cached_io;
 mod directory;
 mod evaluation;
 mod failed_files;
@@ -200,8 +201,8 @@ impl Storage {
             let reason = format!("range {range:?} is reversed or exceeds {MAX_OBJECT_BYTES} bytes");
             return Err(ServerError::InvalidRequest { reason });
         }
-        // Every gateway reads each new update, and a thread's wakeup costs more than that read.
-        if let Some(data) = self.directory.read_cached_pages(key, range.clone()) {
+        // A thread's wakeup costs more than such a read, and separates the responses to one gateway.
+        if let Some(data) = fragment_file::read_cached(&self.directory, key, range.clone()) {
             return Ok(data);
         }
         let read = move |Self { directory, .. }: &Self| match key.id {

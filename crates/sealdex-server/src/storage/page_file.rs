@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use sealdex_protocol::storage_message::FileKey;
 use sealdex_protocol::{ObjectId, SessionId};
 
+use super::cached_io::read_cached_bytes;
 use super::page::{
     FREE_PAGE, MAX_FRAGMENT_PAGES, PAGE_BYTES, PAYLOAD_BYTES, PageError, PageHeader, count_pages,
     decode_page, encode_page,
@@ -143,7 +144,7 @@ impl PageFile {
     ) -> Option<Bytes> {
         let file = self.recent_handle.lock().clone()?;
         let range = range.start as usize..range.end as usize;
-        fragment.read_range(range, |page, offset| read_cached_page(&file, page, offset)).ok()
+        fragment.read_range(range, |page, offset| read_cached_bytes(&file, page, offset)).ok()
     }
 }
 
@@ -293,18 +294,4 @@ impl PageWriter<'_> {
 
 fn get_offset(page_number: u32) -> u64 {
     u64::from(page_number) * PAGE_BYTES as u64
-}
-
-#[cfg(target_os = "linux")]
-fn read_cached_page(file: &File, page: &mut [u8], offset: u64) -> io::Result<()> {
-    use rustix::io::{ReadWriteFlags, preadv2};
-    match preadv2(file, &mut [io::IoSliceMut::new(page)], offset, ReadWriteFlags::NOWAIT)? {
-        PAGE_BYTES => Ok(()),
-        _ => Err(ErrorKind::WouldBlock.into()),
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn read_cached_page(_: &File, _: &mut [u8], _: u64) -> io::Result<()> {
-    Err(ErrorKind::Unsupported.into())
 }
