@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use sealdex_api::{Hit, HitMetadata, HitPart, SearchBody};
-use sealdex_client::{ContentAccess, MatchedVersion, SearchRequest, SearchResults, StoredDocument};
+use sealdex_client::{
+    ContentAccess, MatchedVersion, MemoryReservation, SearchRequest, SearchResults, StoredDocument,
+};
 use sealdex_text::query::{Excerpter, Query};
 
 use crate::access::Caller;
@@ -23,6 +26,8 @@ use crate::reservation::resize_reservation;
 const DEFAULT_EXCERPT_COUNT: usize = 2;
 /// A record, its decoded words, and the text that is rebuilt from its tokens with its matches.
 const MEMORY_PER_RECORD_BYTE: usize = 12;
+/// A blocking task takes no further hit once their records and texts have this size.
+const EXCERPT_TASK_BYTES: usize = 128 << 10;
 
 /// What the hits of one search have.
 pub(crate) struct HitOptions {
@@ -107,20 +112,24 @@ impl HitReader {
         // The order of the reads would show servers the order of the hits.
         let mut shuffled = Vec::from_iter(versions.into_iter().enumerate());
         shuffled.shuffle(&mut rand::rng());
-        let reads = Vec::from_iter(shuffled.into_iter().map(async |(index, version)| {
-            Ok::<_, ApiError>((index, self.read_parts(version, excerpter.clone()).await?))
-        }));
-        let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_HIT_READS);
-        let mut parts: Vec<_> = reads.try_collect().await?;
-        parts.sort_unstable_by_key(|&(index, _)| index);
+        let reads = shuffled.into_iter().map(|(index, version)| self.read_parts(index, version));
+        // Hits that become ready together share the wakeup of a blocking thread.
+        let mut chunks = stream::iter(Vec::from_iter(reads))
+            .buffer_unordered(MAX_CONCURRENT_HIT_READS)
+            .ready_chunks(MAX_CONCURRENT_HIT_READS);
+        let mut parts = Vec::with_capacity(ids.len());
+        while let Some(chunk) = chunks.next().await {
+            parts.extend(self.add_excerpts(Result::from_iter(chunk)?, &excerpter).await?);
+        }
+        parts.sort_unstable_by_key(|parts| parts.index);
         for write in audit_writes {
             write.wait_until_durable().await?;
         }
-        let hits = ids.into_iter().zip(parts).map(|(id, (index, (metadata, excerpts)))| Hit {
+        let hits = ids.into_iter().zip(parts).map(|(id, parts)| Hit {
             id,
-            score: results.scores().map(|scores| scores[index]),
-            metadata,
-            excerpts,
+            score: results.scores().map(|scores| scores[parts.index]),
+            metadata: parts.metadata,
+            excerpts: parts.excerpts,
         });
         Ok(hits.collect())
     }
@@ -142,42 +151,87 @@ impl HitReader {
     /// Omits each part that a get would refuse.
     async fn read_parts(
         &self,
+        index: usize,
         version: MatchedVersion,
-        excerpter: Arc<Excerpter>,
-    ) -> Result<(Option<HitMetadata>, Option<Vec<Vec<String>>>), ApiError> {
+    ) -> Result<HitParts, ApiError> {
         let (client, restriction) = (&self.state.client, &self.caller.restriction);
         let record_memory_bytes = MEMORY_PER_RECORD_BYTE * version.count_record_bytes();
         let mut reservation = self.user.get_memory_account().try_reserve(0)?;
         resize_reservation(&mut reservation, record_memory_bytes).await?;
         let document = client.read_version(&version).await?;
+        let mut parts = HitParts { index, metadata: None, source: None, excerpts: None };
         if !restriction.allows_document(&document)? {
-            return Ok((None, None));
+            return Ok(parts);
         }
-        let metadata = self.options.has_metadata.then(|| describe_hit(&document));
+        parts.metadata = self.options.has_metadata.then(|| describe_hit(&document));
         if self.options.excerpt_count == 0
             || client.decide_content_access(&document, restriction).await? != ContentAccess::Allowed
         {
-            return Ok((metadata, None));
+            return Ok(parts);
         }
         // Waiting for more memory while holding some could deadlock the hits of one page.
         reservation.try_resize(0)?;
         let text_memory_bytes = estimate_read_memory(&self.user, &document, TextPurpose::Excerpts);
         resize_reservation(&mut reservation, record_memory_bytes + text_memory_bytes).await?;
-        Ok((metadata, Some(self.read_excerpts(document, excerpter).await?)))
+        let readable =
+            read_readable_text(&self.state, &self.user, &document, TextPurpose::Excerpts).await?;
+        let byte_count = version.count_record_bytes() + readable.text.len();
+        let (text, _reservation) = (readable.text, reservation);
+        parts.source = Some(ExcerptSource { document, text, byte_count, _reservation });
+        Ok(parts)
     }
 
-    async fn read_excerpts(
+    /// Replaces the source of each of `hits` with its excerpts, and returns them in any order.
+    async fn add_excerpts(
         &self,
-        document: StoredDocument,
-        excerpter: Arc<Excerpter>,
-    ) -> Result<Vec<Vec<String>>, ApiError> {
-        let Self { state, user, options, .. } = self;
-        let readable = read_readable_text(state, user, &document, TextPurpose::Excerpts).await?;
-        let max_count = options.excerpt_count;
-        let select = move || {
-            let restore_text = || document.get_extracted_text().unwrap_or_default().text;
-            select_excerpts(&excerpter, &document, &readable.text, restore_text, max_count)
-        };
-        user.run_blocking(select).await
+        mut hits: Vec<HitParts>,
+        excerpter: &Arc<Excerpter>,
+    ) -> Result<Vec<HitParts>, ApiError> {
+        let (max_count, mut tasks) = (self.options.excerpt_count, Vec::new());
+        if max_count == 0 {
+            return Ok(hits);
+        }
+        while !hits.is_empty() {
+            let mut byte_count = 0;
+            let first_index = hits.iter().rposition(|hit| {
+                byte_count += hit.source.as_ref().map_or(0, |source| source.byte_count);
+                byte_count >= EXCERPT_TASK_BYTES
+            });
+            let (mut group, excerpter) =
+                (hits.split_off(first_index.unwrap_or(0)), excerpter.clone());
+            tasks.push(self.user.run_blocking(move || {
+                for hit in &mut group {
+                    hit.excerpts = hit
+                        .source
+                        .take()
+                        .map(|source| source.select_excerpts(&excerpter, max_count));
+                }
+                group
+            }));
+        }
+        Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
+    }
+}
+
+struct HitParts {
+    /// The hit's position in its page.
+    index: usize,
+    metadata: Option<HitMetadata>,
+    source: Option<ExcerptSource>,
+    excerpts: Option<Vec<Vec<String>>>,
+}
+
+struct ExcerptSource {
+    document: StoredDocument,
+    text: String,
+    /// The size of the record and of the text.
+    byte_count: usize,
+    _reservation: MemoryReservation,
+}
+
+impl ExcerptSource {
+    fn select_excerpts(&self, excerpter: &Excerpter, max_count: usize) -> Vec<Vec<String>> {
+        let restore_text = || self.document.get_extracted_text().unwrap_or_default().text;
+        select_excerpts(excerpter, &self.document, &self.text, restore_text, max_count)
     }
 }
