@@ -107,6 +107,10 @@ pub const OVERLOAD_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 pub const WAITING_PER_RUNNING_REQUEST: usize = 2;
 /// How many may wait in it however few run.
 pub const MIN_OVERLOAD_QUEUE_LENGTH: usize = 512;
+/// Responses with status 429 beyond this rate are delayed. It takes about a tenth of the CPU.
+pub const REFUSALS_PER_CORE_SECOND: u32 = 2000;
+/// The longest such delay.
+pub const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 /// The least time between the barriers of `/health`, and between those of unknown API keys.
 pub const SHARED_BARRIER_INTERVAL: Duration = Duration::from_millis(50);
 

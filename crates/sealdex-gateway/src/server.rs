@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::audit::{AuditLog, run_upkeep, store_chain_ends};
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
-use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
+use crate::connection::{ArrivalTracker, Connection, ConnectionSlots, RefusalLimiter};
 use crate::containers::expander::run_expander;
 use crate::context::GatewayState;
 use crate::data_directory::create_subdirectory;
@@ -131,13 +131,15 @@ impl Gateway {
 
     async fn accept_connections(&self, slots: &mut ConnectionSlots) {
         let dispatcher = Dispatcher::new(self.state.clone());
+        let refusals = Arc::new(RefusalLimiter::new(self.state.admission.core_count));
         let mut arrivals =
             ArrivalTracker::new(self.state.client.subscribe_to_arrivals(), self.first_arrival);
         loop {
             let slot = slots.acquire_slot().await;
             match arrivals.accept_connection(&self.listener).await {
                 Ok((stream, peer)) => {
-                    let connection = Connection::new(dispatcher.clone(), peer, slot);
+                    let connection =
+                        Connection::new(dispatcher.clone(), refusals.clone(), peer, slot);
                     let tls = self.tls.clone();
                     tokio::spawn(async move {
                         if let Err(error) = connection.serve_tcp(stream, tls).await {

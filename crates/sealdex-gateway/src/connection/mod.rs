@@ -2,6 +2,7 @@
 
 mod arrival;
 mod disconnect;
+mod refusals;
 mod shared_body;
 mod slots;
 
@@ -12,7 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use axum::extract::Request;
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::Response;
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
@@ -29,6 +30,7 @@ use tokio_rustls::TlsAcceptor;
 pub(crate) use self::arrival::ArrivalTracker;
 use self::arrival::{ArrivalStream, SharedSocket, is_closed_by_peer};
 use self::disconnect::MonitoredStream;
+pub(crate) use self::refusals::RefusalLimiter;
 use self::shared_body::SharedBody;
 use self::slots::ConnectionSlot;
 pub(crate) use self::slots::ConnectionSlots;
@@ -41,13 +43,19 @@ use crate::router::Dispatcher;
 
 pub(crate) struct Connection {
     dispatcher: Dispatcher,
+    refusals: Arc<RefusalLimiter>,
     peer: SocketAddr,
     slot: Arc<ConnectionSlot>,
 }
 
 impl Connection {
-    pub fn new(dispatcher: Dispatcher, peer: SocketAddr, slot: Arc<ConnectionSlot>) -> Self {
-        Self { dispatcher, peer, slot }
+    pub fn new(
+        dispatcher: Dispatcher,
+        refusals: Arc<RefusalLimiter>,
+        peer: SocketAddr,
+        slot: Arc<ConnectionSlot>,
+    ) -> Self {
+        Self { dispatcher, refusals, peer, slot }
     }
 
     /// Serves `stream` until it is closed.
@@ -141,6 +149,9 @@ impl Connection {
             .dispatcher
             .dispatch_request(self.peer, arrival, monitor, read, request.map(axum::body::Body::new))
             .await;
+        if response.status() == StatusCode::TOO_MANY_REQUESTS {
+            Box::pin(self.refusals.wait_for_turn(&self.slot.closing)).await;
+        }
         if !(body.is_end_stream() || (may_read && body.discard_rest().await)) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
