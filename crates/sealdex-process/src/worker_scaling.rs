@@ -16,6 +16,8 @@ use tokio::task::JoinHandle;
 /// Workers that were saturated for this long get help. It also bounds how long a task that blocks
 /// delays the others.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(2);
+/// The interval doubles while a single worker is idle for more than this share of the time.
+const LIGHT_LOAD_IDLE_SHARE: f64 = 0.8;
 /// The period over which wakeups are counted.
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
 /// With fewer wakeups in that period, sampling would cost more than it saves, so all workers are active.
@@ -117,15 +119,18 @@ fn scale_workers(runtime: &Handle, activity: &Weak<Mutex<WorkerActivity>>) -> Op
         let mut wakeup_count = take_sample_after(RATE_INTERVAL)?.wakeup_count;
         let mut policy = ScalingPolicy { worker_count, unsaturated_count: 0 };
         let mut suspensions: Vec<Suspension> = Vec::new();
+        let mut interval = SAMPLE_INTERVAL;
         while std::mem::take(&mut wakeup_count) >= MIN_WAKEUP_COUNT {
             let end_time = Instant::now() + RATE_INTERVAL;
             while Instant::now() < end_time {
-                let sample = take_sample_after(SAMPLE_INTERVAL)?;
+                let sample = take_sample_after(interval)?;
                 wakeup_count += sample.wakeup_count;
                 suspensions.retain(|suspension| !suspension.task.is_finished());
                 let active_count = policy
                     .choose_active_count(worker_count - suspensions.len(), sample.idle_workers);
                 suspensions.resize_with(worker_count - active_count, || Suspension::start(runtime));
+                let is_light = active_count == 1 && sample.idle_workers > LIGHT_LOAD_IDLE_SHARE;
+                interval = SAMPLE_INTERVAL * if is_light { 2 } else { 1 };
             }
         }
     }
