@@ -30,7 +30,7 @@ KERNEL_START_ADDRESS = 1 << 63
 
 
 def classify_sample(lines: list[str]) -> str:
-    """Return the category of a stack, whose `lines` are an address and a symbol, innermost first."""
+    """Return the category of a stack, which has an address and a symbol on each line."""
     frames = [line.strip().partition(" ") for line in lines]
     kernel = [symbol for address, _, symbol in frames if int(address, 16) >= KERNEL_START_ADDRESS]
     categories, text = (KERNEL_CATEGORIES, kernel) if kernel else (USER_CATEGORIES, frames[0][2:])

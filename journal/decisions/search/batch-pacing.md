@@ -4,7 +4,7 @@
 
 | Option | Result |
 |---|---|
-| A fixed millisecond between batches | Gains as much, but limits a caller that waits for each answer to under 1,000 searches a second |
+| A fixed millisecond between batches | 1.3 calls instead of 2.3 on a loaded machine, but by calculation a caller that waits for each answer stays under 1,000 searches a second |
 | The same, above some rate of searches | Not built. One fast sequential caller exceeds that rate too |
 | **Wait for as many searches as were recently concurrent, up to 8 and to 1 ms after the previous start** | Kept |
 
