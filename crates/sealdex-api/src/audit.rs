@@ -8,7 +8,7 @@ pub struct AuditSummary {
     /// Whether every gateway has answered, and no record is known to be missing or altered.
     pub complete: bool,
     pub record_count: u64,
-    /// The records without a chain, which earlier releases wrote. No gap among them shows.
+    /// The records of earlier releases, and of chains whose end is unknown. No gap among them shows.
     pub unchained_count: u64,
     pub missing_count: u64,
     pub problem_count: u64,

@@ -53,3 +53,13 @@ So settings under `/audit/` are left out of that count. A state field of its own
 
 A chain ends at midnight, so that each file can be checked, selected and deleted by itself. A hash of the lines costs almost nothing beside the count, and shows edits.
 A MAC would add little: whoever can edit the file can read the master key.
+
+A model tester then made the check pass wrongly in three ways (`journal/measurements/partitioned-gateways-test.md`):
+
+| Case | Cause | Now |
+|---|---|---|
+| After kills, an emptied file showed 706 of 1,840 records as missing, and an edit of a short chain did not show | Nobody ever stored the end of a crashed process | The next process reads its recent files, and stores the ends of the intact chains |
+| A forged line with a used sequence number was printed | A failed rollback can repeat lines, so the check skipped them | The output skips them too |
+| A reader whose clock was ten years ahead returned no record | The retention selected the days | It only excuses absent files |
+
+A gateway whose clock is ahead while an admin sets a retention through it still deletes its files at once, and so does one that wrote them under a clock that was behind by more than the retention.

@@ -65,6 +65,10 @@ impl AuditFiles {
         Ok(bytes)
     }
 
+    pub fn sync_file(&self, day: Day) -> io::Result<()> {
+        File::open(self.get_path(day))?.sync_data()
+    }
+
     pub fn remove_file(&self, day: Day) -> io::Result<()> {
         fs::remove_file(self.get_path(day))
     }

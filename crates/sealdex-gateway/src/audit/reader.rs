@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use sealdex_api::{AuditProblem, AuditSummary};
 use sealdex_client::{Client, Error, PeerRequest};
-use sealdex_protocol::KeyFingerprint;
+use sealdex_protocol::{KeyFingerprint, codec};
 use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,6 @@ use super::chain::{ChainEnd, ChainEnds, ChainId, Day};
 use super::files::AuditFiles;
 use super::record::LineHead;
 use super::retention::Retention;
-use super::upkeep::read_chain_ends;
 use super::writer::AuditLog;
 use crate::error::{ApiError, ErrorCode};
 use crate::response::{BodyWriter, append_json};
@@ -33,7 +32,7 @@ struct ListFiles;
 
 impl PeerRequest for ListFiles {
     const METHOD: &'static str = "list-audit-files";
-    /// The ends of the running process's chains, and then the lengths of the files.
+    /// The ends that the running process knows, and then the lengths of the files.
     type Reply = (ChainEnds, BTreeMap<Day, u64>);
 }
 
@@ -77,6 +76,10 @@ struct FileCursor {
 }
 
 impl FileCursor {
+    fn new(gateway: KeyFingerprint, day: Day, length: u64) -> Self {
+        Self { gateway, day, offset: 0, length, buffer: BytesMut::new(), next_record: None }
+    }
+
     async fn read_next_record(&mut self, client: &Client) -> Result<(), Error> {
         let mut searched_length = 0;
         while self.next_record.is_none() {
@@ -105,7 +108,7 @@ struct ChainProgress {
     gateway: KeyFingerprint,
     known_end: Option<ChainEnd>,
     last_sequence: u64,
-    /// `None` after a gap.
+    /// `None` after a gap or an alteration.
     hasher: Option<blake3::Hasher>,
 }
 
@@ -138,20 +141,22 @@ impl CompletenessCheck {
         self.add_problem(gateway, message);
     }
 
-    fn add_record(&mut self, gateway: KeyFingerprint, day: Day, head: &LineHead, line: &[u8]) {
-        self.summary.record_count += 1;
+    /// Returns `false` for a line that repeats a position of an intact chain, and so is no record.
+    fn add_line(&mut self, cursor: &FileCursor, head: &LineHead, line: &[u8]) -> bool {
+        let FileCursor { gateway, day, .. } = *cursor;
         let Some((number, sequence)) = head.get_position() else {
             self.summary.unchained_count += 1;
-            return;
+            return true;
         };
         let chain = ChainId { day, number };
         let progress = self.get_progress(gateway, chain);
         let expected_sequence = progress.last_sequence + 1;
         if sequence < expected_sequence {
             // The rollback of a failed write can fail too, and its retry then repeats lines.
-            return;
+            return progress.hasher.is_none();
         }
         progress.last_sequence = sequence;
+        let has_no_end = progress.known_end.is_none();
         if sequence > expected_sequence {
             progress.hasher = None;
             self.add_gap(gateway, chain, expected_sequence, sequence - 1);
@@ -159,12 +164,15 @@ impl CompletenessCheck {
             hasher.update(line);
             let end = progress.known_end.filter(|end| end.record_count == sequence);
             if end.is_some_and(|end| end != ChainEnd::new(sequence, hasher)) {
+                progress.hasher = None;
                 let message = format!(
                     "one of records 1 to {sequence} of chain {number:016x} of {day} is altered"
                 );
                 self.add_problem(gateway, message);
             }
         }
+        self.summary.unchained_count += u64::from(has_no_end);
+        true
     }
 
     fn finish_check(mut self) -> AuditSummary {
@@ -178,13 +186,49 @@ impl CompletenessCheck {
     }
 }
 
+pub(super) fn read_chain_ends(
+    client: &Client,
+    gateway: KeyFingerprint,
+) -> Result<ChainEnds, ApiError> {
+    let Some(setting) = client.get_audit_state(gateway)? else { return Ok(ChainEnds::new()) };
+    codec::decode(&setting.value).map_err(ApiError::internal)
+}
+
+/// Returns the chains in this gateway's `files` that are intact and longer than their `stored_ends`.
+pub(super) async fn find_longer_chains(
+    client: &Client,
+    files: Vec<(Day, u64)>,
+    stored_ends: ChainEnds,
+) -> Result<ChainEnds, Error> {
+    let (gateway, mut check) = (client.get_fingerprint(), CompletenessCheck::default());
+    for (chain, end) in stored_ends {
+        check.get_progress(gateway, chain).known_end = Some(end);
+    }
+    for (day, length) in files {
+        let mut cursor = FileCursor::new(gateway, day, length);
+        loop {
+            cursor.read_next_record(client).await?;
+            let Some((head, line)) = cursor.next_record.take() else { break };
+            check.add_line(&cursor, &head, &line);
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+    let ends = check.chains.into_iter().filter_map(|(chain, progress)| {
+        let end = ChainEnd::new(progress.last_sequence, &progress.hasher?);
+        let stored_count = progress.known_end.map_or(0, |stored| stored.record_count);
+        (end.record_count > stored_count).then_some((chain, end))
+    });
+    Ok(ends.collect())
+}
+
 /// Writes the records of `days` with their gateways, and then the summary. Requires a read barrier.
 pub(crate) async fn write_cluster_log(
     client: &Client,
     days: RangeInclusive<Day>,
     writer: &mut BodyWriter,
 ) -> Result<(), ApiError> {
-    let days = Retention::read(client)?.get_first_day().max(*days.start())..=*days.end();
+    // This gateway's clock may be wrong, so the retention excuses absent files, and hides none.
+    let first_kept_day = Retention::read(client)?.get_first_day();
     let gateways = client.list_gateway_members();
     if gateways.iter().all(|gateway| gateway.key != client.get_fingerprint()) {
         return Err(ApiError::new(ErrorCode::Unavailable, "this gateway is not registered yet"));
@@ -200,11 +244,11 @@ pub(crate) async fn write_cluster_log(
     let mut check = CompletenessCheck::default();
     let mut file_lengths = Vec::new();
     for ((gateway, mut ends), listing) in gateways.iter().zip(stored_ends).zip(listings) {
+        let has_file = |day| listing.as_ref().is_ok_and(|(_, lengths)| lengths.contains_key(&day));
+        ends.extend(listing.iter().flat_map(|(running_ends, _)| running_ends));
+        ends.retain(|ChainId { day, .. }, _| *day >= first_kept_day || has_file(*day));
         match listing {
-            Ok((running_ends, lengths)) => {
-                ends.extend(running_ends);
-                file_lengths.push((gateway.key, lengths));
-            }
+            Ok((_, lengths)) => file_lengths.push((gateway.key, lengths)),
             // A revoked gateway adds no records, so its stored ends say what is missing.
             Err(_) if gateway.is_revoked => {}
             Err(error) => {
@@ -218,27 +262,33 @@ pub(crate) async fn write_cluster_log(
     let all_days = file_lengths.iter().flat_map(|(_, lengths)| lengths.keys().copied());
     for day in BTreeSet::from_iter(all_days.filter(|day| days.contains(day))) {
         let cursors = Vec::from_iter(file_lengths.iter().filter_map(|&(gateway, ref lengths)| {
-            let (length, buffer) = (*lengths.get(&day)?, BytesMut::new());
-            Some(FileCursor { gateway, day, offset: 0, length, buffer, next_record: None })
+            Some(FileCursor::new(gateway, day, *lengths.get(&day)?))
         }));
-        merge_files(client, cursors, &mut check, writer).await?;
+        merge_files(client, cursors, day < first_kept_day, &mut check, writer).await?;
     }
     append_json(&mut writer.buffer, &BTreeMap::from([("summary", check.finish_check())]));
     writer.buffer.push(b'\n');
     Ok(())
 }
 
+/// If their day `has_expired`, the files may be deleted meanwhile.
 async fn merge_files(
     client: &Client,
     mut cursors: Vec<FileCursor>,
+    has_expired: bool,
     check: &mut CompletenessCheck,
     writer: &mut BodyWriter,
 ) -> Result<(), ApiError> {
     loop {
         for cursor in &mut cursors {
-            if let Err(error) = cursor.read_next_record(client).await {
-                let message = format!("its records of {} cannot be read: {error}", cursor.day);
-                check.add_problem(cursor.gateway, message);
+            let FileCursor { gateway, day, .. } = *cursor;
+            match cursor.read_next_record(client).await {
+                Ok(()) => {}
+                Err(_) if has_expired => {
+                    check.chains.retain(|chain, own| (own.gateway, chain.day) != (gateway, day));
+                }
+                Err(error) => check
+                    .add_problem(gateway, format!("its records of {day} cannot be read: {error}")),
             }
         }
         cursors.retain(|cursor| cursor.next_record.is_some());
@@ -247,9 +297,13 @@ async fn merge_files(
         }
         let earliest =
             cursors.iter_mut().min_by(|left, right| get_time(left).cmp(&get_time(right)));
-        let Some(FileCursor { gateway, day, next_record, .. }) = earliest else { return Ok(()) };
-        let (head, line) = next_record.take().expect("the cursor has a record");
-        check.add_record(*gateway, *day, &head, &line);
+        let Some(cursor) = earliest else { return Ok(()) };
+        let (head, line) = cursor.next_record.take().expect("the cursor has a record");
+        if !check.add_line(cursor, &head, &line) {
+            continue;
+        }
+        check.summary.record_count += 1;
+        let gateway = cursor.gateway;
         writer.buffer.extend_from_slice(format!(r#"{{"gateway":"{gateway}","#).as_bytes());
         writer.buffer.extend_from_slice(&line[1..]);
         writer.flush_if_full().await?;

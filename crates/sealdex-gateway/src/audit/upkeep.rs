@@ -1,13 +1,15 @@
 //! Stores the ends of this gateway's chains in the cluster, and deletes expired files.
 
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use sealdex_client::Client;
-use sealdex_protocol::{KeyFingerprint, codec};
+use sealdex_protocol::codec;
 use tokio::time::{Instant, sleep};
 
-use super::chain::ChainEnds;
+use super::chain::Day;
+use super::reader::{find_longer_chains, read_chain_ends};
 use super::retention::Retention;
 use super::writer::AuditLog;
 use crate::error::ApiError;
@@ -18,14 +20,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(60 * 60);
 /// The oldest chains beyond this number lose their stored ends. A gateway begins one at each start
 /// and each midnight.
 const MAX_STORED_CHAINS: usize = 4096;
-
-pub(super) fn read_chain_ends(
-    client: &Client,
-    gateway: KeyFingerprint,
-) -> Result<ChainEnds, ApiError> {
-    let Some(setting) = client.get_audit_state(gateway)? else { return Ok(ChainEnds::new()) };
-    codec::decode(&setting.value).map_err(ApiError::internal)
-}
+/// A crashed process has written its last records on at most two days, and this one may have added a third.
+const MAX_RECOVERED_DAYS: usize = 3;
 
 /// Writes nothing if no record was added.
 pub(crate) async fn store_chain_ends(client: &Client, log: &AuditLog) -> Result<(), ApiError> {
@@ -40,6 +36,27 @@ pub(crate) async fn store_chain_ends(client: &Client, log: &AuditLog) -> Result<
     if ends != stored {
         client.put_audit_state(version, &codec::encode(&ends)).await?;
     }
+    Ok(())
+}
+
+/// Finds the ends that a crash has kept earlier processes from storing. Without them, their last
+/// records could be changed at any later time.
+async fn recover_chain_ends(client: &Client, log: &Arc<AuditLog>) -> Result<(), ApiError> {
+    client.synchronize().await?;
+    let stored_ends = read_chain_ends(client, client.get_fingerprint())?;
+    let today = Day::from(SystemTime::now());
+    let last_stored_day = stored_ends.keys().map(|chain| chain.day).rfind(|&day| day <= today);
+    let (days, shared_log) = (last_stored_day.unwrap_or_default()..=today, log.clone());
+    let sync_files = move || -> io::Result<_> {
+        let lengths = shared_log.files.list_files()?;
+        let recent = lengths.range(days).rev().take(MAX_RECOVERED_DAYS);
+        // A power loss must not remove lines whose end is stored.
+        recent
+            .map(|(&day, &length)| shared_log.files.sync_file(day).map(|()| (day, length)))
+            .collect()
+    };
+    let files = tokio::task::spawn_blocking(sync_files).await?.map_err(ApiError::internal)?;
+    log.set_recovered_ends(find_longer_chains(client, files, stored_ends).await?);
     Ok(())
 }
 
@@ -67,17 +84,27 @@ async fn delete_expired_files(
 }
 
 pub(crate) async fn run_upkeep(client: Client, log: Arc<AuditLog>) {
+    let recovery = async {
+        while let Err(error) = recover_chain_ends(&client, &log).await {
+            tracing::debug!(%error, "cannot recover the end of the audit log");
+            sleep(UPKEEP_INTERVAL).await;
+        }
+    };
+    tokio::join!(recovery, run_periodic_tasks(&client, &log));
+}
+
+async fn run_periodic_tasks(client: &Client, log: &Arc<AuditLog>) {
     let mut next_expiry_time = Instant::now() + EXPIRY_INTERVAL;
     loop {
         sleep(UPKEEP_INTERVAL).await;
-        if let Err(error) = store_chain_ends(&client, &log).await {
+        if let Err(error) = store_chain_ends(client, log).await {
             tracing::debug!(%error, "cannot store the end of the audit log");
         }
         let is_next_due = Instant::now() >= next_expiry_time;
         if is_next_due {
             next_expiry_time = Instant::now() + EXPIRY_INTERVAL;
         }
-        if let Err(error) = delete_expired_files(&client, &log, is_next_due).await {
+        if let Err(error) = delete_expired_files(client, log, is_next_due).await {
             tracing::warn!(%error, "cannot delete expired audit files");
         }
     }

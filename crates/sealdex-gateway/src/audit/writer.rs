@@ -57,6 +57,8 @@ struct WriterState {
     last_sync_duration: Duration,
     /// The number and the hash of the durable lines of each chain.
     durable: BTreeMap<ChainId, (u64, blake3::Hasher)>,
+    /// The ends that earlier processes did not store.
+    recovered: ChainEnds,
 }
 
 struct Batch {
@@ -196,11 +198,17 @@ impl AuditLog {
         }
     }
 
-    /// Returns the durable ends of this process's chains.
+    pub(super) fn set_recovered_ends(&self, ends: ChainEnds) {
+        self.state.lock().recovered = ends;
+    }
+
+    /// Returns the durable ends of this process's chains, and the recovered ones.
     pub(super) fn list_chain_ends(&self) -> ChainEnds {
         let state = self.state.lock();
         let chains = state.durable.iter();
-        chains.map(|(&chain, (count, hasher))| (chain, ChainEnd::new(*count, hasher))).collect()
+        let mut ends = state.recovered.clone();
+        ends.extend(chains.map(|(&chain, (count, hasher))| (chain, ChainEnd::new(*count, hasher))));
+        ends
     }
 
     /// Waits briefly for a batch, writes it, and starts its sync. `last_sync` is the thread of the

@@ -112,6 +112,12 @@ async fn admin_reads_all_gateways_in_order_and_sees_removed_and_edited_lines() {
         assert!(summary["problems"][0]["message"].as_str().unwrap().ends_with(expected_problem));
     }
 
+    let forged_line = text.lines().last().unwrap().replace("sixth", "forged");
+    std::fs::write(&path, format!("{text}{forged_line}\n")).unwrap();
+    let (records, summary) = read_cluster_log(&api, "").await;
+    assert!(records.iter().all(|record| record["target"]["query"] != "forged"));
+    assert_eq!(summary["record_count"], records.len());
+
     let wall = json!({"deny": ["client:a"], "everyone": true});
     api.request("PUT /v1/walls/wall").json(&wall).expect_json().await;
     let walled = api.create_key(json!({"name": "walled", "scope": "admin"})).await;
@@ -143,6 +149,24 @@ async fn stored_end_shows_what_a_stopped_gateway_has_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn records_of_a_crashed_process_are_checked_after_the_restart() {
+    let (system, api) = start_single_server().await;
+    let directory = system.directory.path().join("other/audit");
+    let path = directory.join("2020-01-01.v1.jsonl");
+    let lines = [1, 2].map(|sequence| {
+        let time = "2020-01-01T09:00:00.000Z";
+        format!("{}\n", json!({"time": time, "chain": "00000000000000aa", "sequence": sequence}))
+    });
+    std::fs::create_dir_all(&directory).unwrap();
+    std::fs::write(&path, lines.concat()).unwrap();
+    system.start_gateway("other").await;
+    wait_for_gateways(&api, 2).await;
+    wait_until(async || read_cluster_log(&api, "").await.1["unchained_count"] == 0).await;
+    std::fs::write(&path, &lines[0]).unwrap();
+    assert_eq!(read_cluster_log(&api, "").await.1["missing_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn files_of_earlier_releases_are_read_and_expire_only_with_a_retention() {
     let (system, api) = start_single_server().await;
     wait_for_gateways(&api, 1).await;
@@ -154,6 +178,9 @@ async fn files_of_earlier_releases_are_read_and_expire_only_with_a_retention() {
     api.request(route).json(&json!({"days": 0})).expect_error(400, "at least 1").await;
     api.request(route).json(&json!({})).expect_error(400, "days").await;
     api.request(route).json(&json!({"days": 30})).expect_json().await;
+    // The reader's clock may be wrong, so it omits no file that exists.
+    let (records, _) = read_cluster_log(&api, "until=2020-01-01").await;
+    assert!(records.len() == 1 || !path.exists());
     wait_until(async || !path.exists()).await;
     let (records, summary) = read_cluster_log(&api, "").await;
     assert_eq!(summary["complete"], true);

@@ -90,7 +90,9 @@ async fn print_records(
     }
     if summary.unchained_count > 0 {
         let records = format_count(summary.unchained_count, "record");
-        eprintln!("warning: no gap would show among {records} of earlier releases");
+        eprintln!(
+            "warning: no gap would show among {records} of earlier releases or unknown chains"
+        );
     }
     ensure!(
         summary.complete,
