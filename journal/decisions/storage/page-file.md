@@ -6,6 +6,8 @@ Each gateway wrote up to 100 objects a second, and each object was a file on eve
 **Decision.** The fragments of up to 64 KB of an upload session are 4 KiB pages of `files/uploads.pages`. One task writes all that wait, with one fdatasync, which changes no metadata
 once the file has its size. A deletion overwrites the pages with zeros, and they are reused. A read that finds its pages in memory runs on the network thread (`RWF_NOWAIT`).
 
+By itself it [took the servers' kernel time](../../measurements/update-cost.md) from 13.7 to 5.9 ms an update, and their disk requests from 51 to 30.
+
 | Option | Assessment. Only the last was built |
 |---|---|
 | Contents in the Raft log | 40 copies instead of 2.9, all through the leader's link, and in every server's memory |
@@ -19,4 +21,4 @@ once the file has its size. A deletion overwrites the pages with zeros, and they
 A small pack that lies alone between two large ones is never rewritten, and keeps its pages: 4,000 to 65,000 of those would fill the file, and bring back the old cost.
 
 **Crashes.** An invalid page that is not zero may be the rest of an interrupted deletion. At a start it becomes a fragment that no catalog lists, so the next garbage collection or purge erases it.
-`page_tests.rs` opens random subsets of the sectors of each write and deletion, and fails a write and a deletion whose fsync fails. It cannot detect a missing fsync of the directory.
+`page_tests.rs` opens random subsets of the sectors of each write and deletion, and fails a write and a deletion whose fsync fails. They found four planted defects, but cannot detect a missing fsync of the directory.

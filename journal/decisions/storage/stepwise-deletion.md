@@ -18,4 +18,5 @@ Three alternating runs, without LTO, every answer checked:
 - Holes instead of truncation: a reader's mapping of a truncated file raises `SIGBUS`. Readers also take a shared `flock`, for which the release waits, but on an overlay file system a mapping does not keep that lock.
 - The first prototype punched holes into a file with a second hard link, such as an operator's snapshot. Only a file without any name is freed now.
 
-**Not done.** Gateways' temporary files and index cache, and the log's chunks, are still freed at once.
+**Other files.** The log's chunks and a gateway's cache, tables, import spool and built segments use the same queue, which makes no pause on a disk that is nine tenths full.
+Those temporary files also start their writeback every 8 MiB. Neither change was measured. Spooled uploads, mailboxes and restores are still freed at once.
