@@ -72,6 +72,25 @@ pub struct ExportByQueryBody {
     /// Also selects each document that is in the family of a match.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_family: bool,
+    /// Writes a production with a Concordance load file instead of the manifest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub concordance: Option<ConcordanceOptions>,
+}
+
+/// The name of the load file in the archive of a production.
+pub const LOAD_FILE_NAME: &str = "loadfile.dat";
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConcordanceOptions {
+    /// Precedes the eight digits of each document's number.
+    pub bates_prefix: String,
+    /// The number of the first document, 1 by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bates_start: Option<u32>,
+    /// Further columns: label fields, `document.id` or `document.warning`.
+    #[serde(default)]
+    pub fields: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -165,9 +165,33 @@ class Client:
 
         `include_family` adds the message and all attachments of each match.
         """
+        self._download_archive({"query": query, **encode_family(include_family)}, path)
+
+    def export_production(
+        self,
+        query: str,
+        path: str | os.PathLike[str],
+        bates_prefix: str,
+        *,
+        bates_start: int = 1,
+        fields: Iterable[str] = (),
+        include_family: bool = False,
+    ) -> None:
+        """Write natives, texts and a Concordance load file to the ZIP archive at `path`.
+
+        `fields` names further columns: label fields, "document.id" or "document.warning".
+        """
+        options = {
+            "bates_prefix": bates_prefix,
+            "bates_start": bates_start,
+            "fields": list_keywords(fields),
+        }
+        body = {"query": query, "concordance": options, **encode_family(include_family)}
+        self._download_archive(body, path)
+
+    def _download_archive(self, body: dict[str, Any], path: str | os.PathLike[str]) -> None:
         with tempfile.TemporaryDirectory(dir=Path(path).parent) as directory:
             with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:
-                body = {"query": query, **encode_family(include_family)}
                 self._transport.send_request("POST", "/v1/export-by-query", json=body, output=file)
                 check_archive(file)
                 os.fsync(file.fileno())

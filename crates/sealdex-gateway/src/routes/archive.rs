@@ -1,4 +1,5 @@
-//! `POST /v1/export-by-query`: the matches as files in a ZIP archive, with a CSV manifest.
+//! `POST /v1/export-by-query`: the matches as files in a ZIP archive, with a CSV manifest or a
+//! load file.
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -13,24 +14,30 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rawzip::time::UtcDateTime;
 use rawzip::{CompressionMethod, ZipArchiveWriter};
-use sealdex_api::{ExportByQueryBody, MANIFEST_FILE_NAME};
-use sealdex_client::{DocumentRole, Error, MatchedVersion};
+use sealdex_api::{ExportByQueryBody, LOAD_FILE_NAME, MANIFEST_FILE_NAME};
+use sealdex_client::{BodyKind, DocumentRole, Error, MatchedVersion, StoredDocument};
 use sealdex_text::DocumentDate;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::context::RequestContext;
+use crate::admission::UserShare;
+use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
+use crate::export::load_file::{LoadFile, build_sort_key};
 use crate::export::manifest::Manifest;
-use crate::export::scan::{ContentStream, start_content_read};
+use crate::export::scan::{ContentStream, start_content_read, start_text_read};
 use crate::limits::MEMORY_PER_QUERY_REQUEST;
+use crate::readable_text::{TextPurpose, estimate_read_memory, read_readable_text};
 use crate::request::read_json;
+use crate::reservation::resize_reservation;
 use crate::response::{BodyWriter, respond_with_body, stream_body};
 use crate::search::matches::prepare_search;
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// A document's row in the manifest and its entry in the archive's directory.
 const MEMORY_PER_DOCUMENT: usize = 1536;
+/// A production has a second entry and the mail fields, and sorts by a copy of the ID.
+const PRODUCTION_MEMORY_FACTOR: usize = 3;
 /// 1980-01-01 and 2105-12-31, the range that both timestamps of a ZIP entry can hold.
 const MIN_ZIP_DAY: i32 = 3652;
 const MAX_ZIP_DAY: i32 = 49_672;
@@ -116,6 +123,7 @@ async fn list_versions(
     context.state.client.check_expanded(query, &search.restriction).await?;
     let (mut versions, mut memory_bytes) =
         (Vec::new(), MEMORY_PER_QUERY_REQUEST.max(context.get_permit().get_reserved_bytes()));
+    let memory_factor = if body.concordance.is_some() { PRODUCTION_MEMORY_FACTOR } else { 1 };
     let mut missing_ids = body.ids.as_ref().map(BTreeSet::from_iter);
     for version in context.state.client.search_versions(search).await? {
         tokio::task::consume_budget().await;
@@ -123,7 +131,7 @@ async fn list_versions(
         if missing_ids.as_mut().is_some_and(|ids| !ids.remove(&id)) {
             continue;
         }
-        memory_bytes += MEMORY_PER_DOCUMENT + 3 * id.len();
+        memory_bytes += memory_factor * (MEMORY_PER_DOCUMENT + 3 * id.len());
         context.get_permit().reserve_memory(memory_bytes)?;
         versions.push((id, version));
     }
@@ -132,10 +140,35 @@ async fn list_versions(
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
     versions.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
+    if body.concordance.is_some() {
+        versions.sort_by_cached_key(|(id, _)| build_sort_key(id));
+    }
     Ok(versions)
 }
 
-/// Get the content of every match of a query, with a CSV manifest
+/// Returns the text of `document`. A file without a stored one is parsed.
+async fn read_text(
+    state: &GatewayState,
+    user: &UserShare,
+    document: &StoredDocument,
+) -> Result<ContentStream, ApiError> {
+    if document.kind == BodyKind::Text {
+        return Ok(start_content_read(&state.client, document));
+    } else if let Some(text) = start_text_read(&state.client, document) {
+        return Ok(text);
+    }
+    let mut reservation = user.get_memory_account().try_reserve(0)?;
+    let memory_bytes = estimate_read_memory(user, document, TextPurpose::Display);
+    resize_reservation(&mut reservation, memory_bytes).await?;
+    let readable = read_readable_text(state, user, document, TextPurpose::Display).await?;
+    Ok(create_stream(readable.text.into()))
+}
+
+fn create_stream(bytes: Vec<u8>) -> ContentStream {
+    futures::stream::iter([Ok(Bytes::from(bytes))]).boxed()
+}
+
+/// Get the content of every match of a query, with a CSV manifest or a load file
 #[utoipa::path(post, path = "/v1/export-by-query", request_body = ExportByQueryBody,
     responses((status = 200, description = "A ZIP archive", content_type = "application/zip")))]
 pub(crate) async fn export_by_query(
@@ -144,7 +177,9 @@ pub(crate) async fn export_by_query(
 ) -> HandlerResult {
     let body: ExportByQueryBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&body);
+    let load_file = body.concordance.as_ref().map(LoadFile::new).transpose()?;
     let versions = list_versions(context, &body).await?;
+    let (state, user) = (context.state.clone(), context.get_user_share());
     let selection = Arc::new((context.state.clone(), context.caller.clone()));
     let reads = futures::stream::iter(versions).map(move |(id, version)| {
         let selection = selection.clone();
@@ -169,8 +204,25 @@ pub(crate) async fn export_by_query(
     });
     let produce = async move |writer: BodyWriter| {
         let mut archive = ArchiveStream::new(writer);
-        let mut manifest = Manifest::new();
         let mut reads = reads.buffered(MAX_CONCURRENT_READS);
+        if let Some(mut load_file) = load_file {
+            while let Some(read) = reads.next().await {
+                // The load file may not say which one is missing.
+                let (_, Some(document), Some(content)) = read?? else {
+                    let message = "a match was hidden from the caller during the export; retry";
+                    return Err(ApiError::new(ErrorCode::Unavailable, message));
+                };
+                let Some(paths) = load_file.add_row(&document) else { continue };
+                let (text, native) = tokio::join!(
+                    read_text(&state, &user, &document),
+                    archive.write_file(&paths.native, document.date, content),
+                );
+                archive.write_file(&paths.text, document.date, native.and(text)?).await?;
+            }
+            archive.write_file(LOAD_FILE_NAME, None, create_stream(load_file.into_bytes())).await?;
+            return archive.finish_archive();
+        }
+        let mut manifest = Manifest::new();
         while let Some(read) = reads.next().await {
             let (id, document, content) = read??;
             let Some((path, content)) = manifest.add_row(&id, document.as_ref()).zip(content)
@@ -179,8 +231,7 @@ pub(crate) async fn export_by_query(
             };
             archive.write_file(&path, document.and_then(|document| document.date), content).await?;
         }
-        let content = futures::stream::iter([Ok(Bytes::from(manifest.into_bytes()))]);
-        archive.write_file(MANIFEST_FILE_NAME, None, content.boxed()).await?;
+        archive.write_file(MANIFEST_FILE_NAME, None, create_stream(manifest.into_bytes())).await?;
         archive.finish_archive()
     };
     Ok(respond_with_body("application/zip", stream_body(context.permit.take(), produce).await?))

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use sealdex_api::{ExportByQueryBody, MANIFEST_FILE_NAME};
+use sealdex_api::{ExportByQueryBody, LOAD_FILE_NAME, MANIFEST_FILE_NAME};
 use sealdex_disk::sync_path;
 use serde_json::json;
 use walkdir::WalkDir;
@@ -18,15 +18,14 @@ use super::download::{
 };
 use super::output::{format_count, start_progress};
 
-/// Writes the matches of `query` to `destination`: a ZIP file, `-`, or else a new directory.
+/// Writes the matches of `body` to `destination`: a ZIP file, `-`, or else a new directory.
 pub(super) async fn export_matches(
     gateway: &GatewayClient,
-    query: String,
-    include_family: bool,
+    body: ExportByQueryBody,
     destination: &Path,
 ) -> Result<()> {
-    let body =
-        Some(RequestBody::Json(json!(ExportByQueryBody { query, ids: None, include_family })));
+    let list_name = if body.concordance.is_some() { LOAD_FILE_NAME } else { MANIFEST_FILE_NAME };
+    let body = Some(RequestBody::Json(json!(body)));
     let download =
         Download { gateway, path: "/v1/export-by-query", body, end_marker: EndMarker::ZipEnd };
     if destination == "-"
@@ -65,6 +64,6 @@ pub(super) async fn export_matches(
     sync_path(parent).with_context(context)?;
     progress.finish_and_clear();
     let files = format_count(archive.len() as u64 - 1, "file");
-    eprintln!("Wrote {files} and {MANIFEST_FILE_NAME} to {name} in {:.1?}.", progress.elapsed());
+    eprintln!("Wrote {files} and {list_name} to {name} in {:.1?}.", progress.elapsed());
     Ok(())
 }

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use reqwest::{Body, Method, RequestBuilder, Response};
 use sealdex_api::{
-    BACKUP_TRAILER_BYTES, BackupJobBody, BackupTrailer, RestoreJobBody, RestoreResponse,
-    decode_backup_trailer,
+    BACKUP_TRAILER_BYTES, BackupJobBody, BackupTrailer, ConcordanceOptions, ExportByQueryBody,
+    RestoreJobBody, RestoreResponse, decode_backup_trailer,
 };
 use tokio_util::io::ReaderStream;
 
@@ -78,6 +78,18 @@ pub struct ExportArguments {
     /// With --query, also select the message and all attachments of each match
     #[arg(long, requires = "query")]
     include_family: bool,
+    /// With --query, write a production for a review tool: natives, texts and a load file
+    #[arg(long, requires_all = ["query", "bates_prefix"], value_parser = ["concordance"], ignore_case = true)]
+    format: Option<String>,
+    /// What precedes the number of each produced document, such as ABC
+    #[arg(long, requires = "format", value_name = "PREFIX")]
+    bates_prefix: Option<String>,
+    /// The number of the first produced document [default: 1]
+    #[arg(long, requires = "format", value_name = "NUMBER")]
+    bates_start: Option<u32>,
+    /// Further columns of the load file: label fields, document.id or document.warning
+    #[arg(long, requires = "format", value_delimiter = ',')]
+    fields: Vec<String>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -192,7 +204,14 @@ pub(super) async fn export_documents(arguments: ExportArguments) -> Result<()> {
     let gateway = &arguments.connection.connect()?;
     if let Some(query) = arguments.query {
         check_query_option(&query)?;
-        return export_matches(gateway, query, arguments.include_family, &arguments.file).await;
+        let ExportArguments { include_family, bates_prefix, bates_start, fields, .. } = arguments;
+        let concordance = bates_prefix.map(|bates_prefix| ConcordanceOptions {
+            bates_prefix,
+            bates_start,
+            fields,
+        });
+        let body = ExportByQueryBody { query, ids: None, include_family, concordance };
+        return export_matches(gateway, body, &arguments.file).await;
     }
     let path = "/v1/export?end_marker=true";
     let download = Download { gateway, path, body: None, end_marker: EndMarker::EmptyLine };

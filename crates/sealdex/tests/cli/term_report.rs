@@ -57,4 +57,14 @@ fn mail_is_reported_labelled_and_exported_in_families() {
     assert_eq!(cluster.search_ids("tag:responsive").len(), 4);
     cluster.run_command("export production --query menu --include-family").assert_success();
     assert_eq!(cluster.get_path("production/files").read_dir().unwrap().count(), 2);
+    cluster
+        .run_command(
+            "export abc --query tag:responsive --format concordance --bates-prefix ABC --fields custodian",
+        )
+        .assert_success();
+    let read_file = |name| std::fs::read_to_string(cluster.get_path(name)).unwrap();
+    let load_file = read_file("abc/loadfile.dat");
+    let cells = Vec::from_iter(load_file.lines().last().unwrap().split('\u{14}'));
+    assert_eq!([cells[0], cells[4], cells[16]], ["þABC00000004þ", "þABC00000003þ", "þannþ"]);
+    assert_eq!(read_file("abc/TEXT/ABC00000004.txt").trim(), "prices");
 }
