@@ -185,35 +185,32 @@ impl Searcher {
         Workload { search, plan, catalog, document_count: self.scatter.count_largest_part(catalog) }
     }
 
+    fn estimate_weight(&self, search: &PreparedSearch, scope: Scope) -> u32 {
+        let catalog = &self.context.snapshots.get_cached_catalog();
+        if !search.is_batchable || !catalog.is_loaded() {
+            return MAX_WEIGHT;
+        }
+        let plan = &self.context.plan_search(search, scope, catalog);
+        self.get_workload(search, plan, catalog)
+            .estimate_weight(&self.context.snapshots.cluster.keys)
+    }
+
     async fn finish_large_search(
         self: &Arc<Self>,
         search: Arc<PreparedSearch>,
         PendingSearch { scope, mut batched }: PendingSearch,
     ) -> Result<ScopeOutcome> {
-        let weight = {
-            let catalog = self.context.snapshots.get_cached_catalog();
-            match search.is_batchable && catalog.is_loaded() {
-                true => self
-                    .get_workload(
-                        &search,
-                        &self.context.plan_search(&search, scope, &catalog),
-                        &catalog,
-                    )
-                    .estimate_weight(&self.context.snapshots.cluster.keys),
-                false => MAX_WEIGHT,
-            }
-        };
-        let caller_limit = search.caller_limit.clone();
-        let _caller_permit = match &caller_limit {
-            Some(limit) => Some(limit.acquire_permit(weight, "this caller").await?),
-            None => None,
-        };
-        let _permit = self.large_searches.acquire_permit(weight, "this gateway").await?;
         let searcher = self.clone();
         let task = get_large_runtime().spawn(async move {
             let searcher = &searcher;
             let search = &search;
             let snapshots = &searcher.context.snapshots;
+            // A permit that the busy threads of small searches took or returned would be held idle.
+            let (weight, mut _caller_permit) = (searcher.estimate_weight(search, scope), None);
+            if let Some(limit) = &search.caller_limit {
+                _caller_permit = Some(limit.acquire_permit(weight, "this caller").await?);
+            }
+            let _permit = searcher.large_searches.acquire_permit(weight, "this gateway").await?;
             let mut has_barrier = search.is_batchable;
             let attempts = snapshots.retry_read(|| {
                 let batched = batched.take();
