@@ -23,7 +23,7 @@ STEPS = {
     "plain": "--rate 6000",
     "ranked": "--rate 6000 --ranked-fraction 1 --no-facets",
     "light": "--rate 2000 --ranked-fraction 0.25",
-    "mixed": "--rate 6000 --ranked-fraction 0.25",
+    "single": "--concurrency 512 --ranked-fraction 0.25",
 }
 COUNTERS = ["peer calls", "parts", "peer bytes", "large"]
 
@@ -54,6 +54,10 @@ def run_step(arguments: argparse.Namespace, process_ids: list[int], name: str) -
     report_path.unlink(missing_ok=True)
     command = f"bench run --mix archive --update-rate 0 {STEPS[name]} --duration 4 --warmup 1"
     command += f" --connections 4096 --seed 1 --report {report_path}"
+    if name == "single":
+        manifest = json.loads((DIRECTORY / "cluster/cluster.json").read_text())
+        api_key = Path(manifest["api_key_file"]).read_text().strip()
+        command += f" --url {manifest['gateways'][0]['url']} --api-key {api_key}"
     subprocess.run([arguments.binary, *command.split()], capture_output=True, check=False)
     totals = [new - old for old, new in zip(before, read_counters(process_ids), strict=True)]
     counts = zip(COUNTERS, totals[1:], strict=True)
