@@ -192,8 +192,8 @@ impl CatalogView {
         for view in self.runs.iter().filter(|view| view.run.has_segment()) {
             table_bytes += view.descriptor.format.get_table_bytes().unwrap_or(0);
             pair_count += view.descriptor.pair_count;
-            if let Some(reader) = view.get_resident_index().and_then(|_| view.get_reader()) {
-                loaded_bytes += reader.count_resident_bytes() as u128;
+            if view.get_resident_index().is_some() {
+                loaded_bytes += view.get_index().stored_bytes as u128;
                 loaded_pair_count += u128::from(view.descriptor.pair_count);
             }
         }

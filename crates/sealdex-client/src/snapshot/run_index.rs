@@ -30,6 +30,8 @@ pub(crate) struct RunIndex {
     /// Likewise.
     ranking: Option<RankingIndex>,
     pub source: IndexSource,
+    /// The size of the first three in the [`TableStore`].
+    pub stored_bytes: usize,
 }
 
 pub(crate) enum IndexSource {
@@ -82,6 +84,7 @@ impl RunIndex {
             facets: Some(FacetIndex::open(expand_facet_section(&facets).into(), None)),
             ranking: Some(RankingIndex::open(&ranking.into(), None, records.len() as u32)),
             source: IndexSource::Records(records),
+            stored_bytes: 0,
         }
     }
 
@@ -121,6 +124,12 @@ impl RunIndex {
         let open_index = move || {
             // Each section is copied, so that it stays in memory or goes to a file by itself.
             let resident = Bytes::from(reader.expand_resident_index(&keys, &bytes));
+            let facets =
+                reader.get_section(&bytes, AttachmentSection::Facets).map(expand_facet_section);
+            let ranking = reader.get_section(&bytes, AttachmentSection::Ranking);
+            let stored_bytes = resident.len()
+                + facets.as_ref().map_or(0, Vec::len)
+                + ranking.map_or(0, <[u8]>::len);
             let stored =
                 store.store_table(resident, |bytes| Ok(ResidentIndex::get_data(bytes).to_vec()))?;
             let resident = Arc::new(match stored.file {
@@ -128,23 +137,27 @@ impl RunIndex {
                 None => ResidentIndex::open(&stored.plaintext),
             });
             let text = Box::new(reader.open_text_index(&keys, &bytes));
-            let facets = reader.get_section(&bytes, AttachmentSection::Facets);
-            let facets = facets.map(|section| store_facet_index(&store, section)).transpose()?;
-            let ranking = reader.get_section(&bytes, AttachmentSection::Ranking);
+            let facets = facets.map(|index| store_facet_index(&store, index)).transpose()?;
             let ranking = ranking.map(|section| open_ranking_index(&store, section, &resident));
             let ranking = ranking.transpose()?;
-            Ok(Self { resident, facets, ranking, source: IndexSource::Segment(reader, text) })
+            Ok(Self {
+                resident,
+                facets,
+                ranking,
+                source: IndexSource::Segment(reader, text),
+                stored_bytes,
+            })
         };
         run_blocking(byte_count, open_index).await?
     }
 }
 
-/// Keeps the index of `section` in memory, or else in a file with encrypted names.
-fn store_facet_index(store: &TableStore, section: &[u8]) -> Result<FacetIndex> {
+/// Keeps the expanded `index` in memory, or else in a file with encrypted names.
+fn store_facet_index(store: &TableStore, index: Vec<u8>) -> Result<FacetIndex> {
     let keystream = Keystream::generate();
     let cipher: NameCipher = Box::new(move |offset, bytes| keystream.apply_at(offset, bytes));
     let encrypt_names = |bytes: &Bytes| Ok(FacetIndex::encrypt_names(bytes, &cipher));
-    let stored = store.store_table(expand_facet_section(section).into(), encrypt_names)?;
+    let stored = store.store_table(index.into(), encrypt_names)?;
     Ok(match stored.file {
         Some(file) => FacetIndex::open(file, Some(cipher)),
         None => FacetIndex::open(stored.plaintext, None),
