@@ -89,6 +89,8 @@ pub(crate) struct Snapshots {
     loaded_catalog: Mutex<Arc<CatalogView>>,
     /// The catalog of `current`.
     cached_catalog: parking_lot::Mutex<Arc<CatalogView>>,
+    /// The last loaded one that `cached_catalog` has replaced, until that is loaded too.
+    replaced_catalog: parking_lot::Mutex<Option<Arc<CatalogView>>>,
     /// The catalog whose runs the last transition has loaded, until a snapshot takes it.
     prepared_catalog: parking_lot::Mutex<Option<Arc<CatalogView>>>,
     /// The lowest catalog version that a snapshot may keep.
@@ -116,6 +118,7 @@ impl Snapshots {
             prefetch: Arc::default(),
             loaded_catalog: Mutex::default(),
             cached_catalog: parking_lot::Mutex::default(),
+            replaced_catalog: parking_lot::Mutex::default(),
             prepared_catalog: parking_lot::Mutex::default(),
             required_version: AtomicU64::new(0),
             migration: MigrationTracker::default(),
@@ -133,6 +136,7 @@ impl Snapshots {
                     tracing::debug!(%error, "failed to follow the log");
                 }
                 follower.cluster.update_cache.remove_expired();
+                follower.release_replaced_catalog();
                 if follower.get_locality().indexes.release_expired() {
                     follower.trim_cache(&follower.loaded_catalog.lock().await.clone());
                 }
@@ -299,8 +303,16 @@ impl Snapshots {
         let mut snapshot = self.current.write().await;
         snapshot.apply_updates(index, catalog.clone(), updates, superseded);
         self.update_epoch(&snapshot);
-        *self.cached_catalog.lock() = catalog;
+        self.set_cached_catalog(catalog);
         Ok(())
+    }
+
+    fn set_cached_catalog(&self, catalog: Arc<CatalogView>) {
+        let mut cached = self.cached_catalog.lock();
+        if catalog.locality_generation > 0 && !catalog.is_loaded() && cached.is_loaded() {
+            *self.replaced_catalog.lock() = Some(cached.clone());
+        }
+        *cached = catalog;
     }
 
     /// Returns the last snapshot that was derived, which may be out of date.

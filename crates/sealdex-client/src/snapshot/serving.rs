@@ -84,6 +84,23 @@ impl Snapshots {
         self.table_store.trim_cache(keys.collect());
     }
 
+    /// Returns a loaded catalog of any age, from which to estimate counts for another gateway. So the
+    /// loads of this gateway's own snapshot delay no search of the others.
+    pub async fn get_sample_catalog(self: &Arc<Self>) -> Result<Arc<CatalogView>> {
+        let cached = Some(self.get_cached_catalog()).filter(|catalog| catalog.is_loaded());
+        match cached.or_else(|| self.replaced_catalog.lock().clone()) {
+            Some(catalog) => Ok(catalog),
+            None => self.get_searchable_catalog().await,
+        }
+    }
+
+    pub(super) fn release_replaced_catalog(&self) {
+        let cached = self.cached_catalog.lock();
+        let _replaced = self.replaced_catalog.lock().take_if(|_| cached.is_loaded());
+        // It is freed without the lock.
+        drop(cached);
+    }
+
     /// Returns the loaded run of each of `segments`, which another gateway's snapshot names, or
     /// `None` where this gateway does not hold it. It waits for loads, so the caller sets a timeout.
     ///

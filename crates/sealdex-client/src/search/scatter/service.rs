@@ -100,7 +100,7 @@ impl PartService {
                 reason: "a gateway does not hold the part of the index that it was asked for"
                     .into(),
             })?;
-        let catalog = Arc::new(snapshots.get_searchable_catalog().await?.create_subset(runs));
+        let catalog = Arc::new(snapshots.get_sample_catalog().await?.create_subset(runs));
         let running = tasks.into_iter().map(|task| {
             let walls = task.wall_keys.iter().map(|key| walls_by_key[key].clone());
             let walls = walls.collect::<Option<_>>().expect("no wall is missing");

@@ -77,6 +77,9 @@ async fn a_new_wall_and_a_new_hold_bind_on_an_owner_that_is_cut_off_from_the_log
     gateways.pop();
     let (client, owner) = (&gateways[0], &gateways[1]);
     servers.set_refused_gateway(Some(&identity));
+    // The owner's own snapshot gets runs that it cannot load.
+    owner.0.snapshots.set_local_shards(LocalShards::new(1, |_| true));
+    assert!(!owner.0.snapshots.lock_snapshot().await.unwrap().catalog.is_loaded());
     client.put_document(create_document("d0", "all client:1")).await.unwrap();
 
     let wall = create_wall("client:1");
