@@ -34,6 +34,9 @@ one large gateway among small ones keeps the local path, and the way back needs 
 Only a majority of the members removes one. The design had a gateway that is cut off report itself unready. But it cannot tell that from the death of all the others, and the CLI takes a failed `/health` for a dead gateway.
 So it loads what it cannot reach, as a lone gateway always has.
 
+**Found by a tester:** a probe first asked only whether a gateway answers. Two owners that reached the other gateways but no server were never replaced, and every search got 503.
+A report now says whether the last read barrier failed, which counts as an outage for a prober whose own succeeded.
+
 ## Updates without an index
 
 - Rules go to the owners with each restricted update. Caching the walled ordinals instead would take 12.5 MB at 100 million for each distinct rule.
@@ -66,6 +69,9 @@ by calculation 23 GB on each of 8 gateways, 26 GB after the loss of one, and 14 
 | One is killed and restarted, one paused for 5 s | 0 of 1,957 | The slowest took 127 ms |
 | A zone of 3 is killed | 0 of 1,957 | The slowest took 82 ms |
 | 3 of two zones are killed, among them both owners of 4 leaves | 1,033 of 3,038 | Searches worked again after 12.0 s |
-| Those 3 rejoin under 300 updates a second | 0 of 4,602 | p99 was 2.8 s, which I did not explain |
+| Those 3 rejoin under 300 updates a second | 0 of 4,602 | p99 was 2.8 s |
+
+Under a load average of 260, p99 with updates reached 7 s. Reading the code showed that an owner waited for its own snapshot's new runs before it served a part, so one slow gateway stalled all.
+It now plans on the last loaded catalog. I did not establish how much of the 7 s that caused.
 
 `sealdex-faults run --partitioned --gateways 4 --seed 81 --faults 100 --rate 300 --clients 8 --gateway-setting indexer.resident_keyword_count=2`: 109 faults, 6 key rotations, 261,424 operations, no violation.

@@ -24,6 +24,8 @@ pub(crate) struct Report {
     /// The tables and indexes that it holds, in memory and in files.
     pub index_bytes: u64,
     pub zone: Option<Zone>,
+    /// See [`Liveness::lacks_servers`].
+    pub lacks_servers: bool,
 }
 
 #[derive(Clone)]
@@ -32,13 +34,18 @@ pub(crate) enum Probe {
     FailedSince(Instant),
 }
 
-/// The result of the last probe of each other gateway.
+/// The results of the last round of probes.
 #[derive(Clone, Default)]
-pub(crate) struct Liveness(pub BTreeMap<KeyFingerprint, Probe>);
+pub(crate) struct Liveness {
+    /// For each other gateway.
+    pub probes: BTreeMap<KeyFingerprint, Probe>,
+    /// Whether this gateway's read barrier has failed.
+    pub lacks_servers: bool,
+}
 
 impl Liveness {
     pub fn get_report(&self, gateway: KeyFingerprint) -> Option<&Report> {
-        match self.0.get(&gateway)? {
+        match self.probes.get(&gateway)? {
             Probe::Answered(report) => Some(report),
             Probe::FailedSince(_) => None,
         }
@@ -46,7 +53,7 @@ impl Liveness {
 
     /// Returns how long `gateway` has been unreachable, if it is.
     pub fn get_outage(&self, gateway: KeyFingerprint) -> Option<Duration> {
-        match self.0.get(&gateway)? {
+        match self.probes.get(&gateway)? {
             Probe::Answered(_) => None,
             Probe::FailedSince(start_time) => Some(start_time.elapsed()),
         }
@@ -56,7 +63,7 @@ impl Liveness {
         &self,
         own_key: KeyFingerprint,
     ) -> BTreeMap<KeyFingerprint, Option<Duration>> {
-        self.0.keys().chain([&own_key]).map(|&key| (key, self.get_outage(key))).collect()
+        self.probes.keys().chain([&own_key]).map(|&key| (key, self.get_outage(key))).collect()
     }
 
     /// Whether every gateway that has or loads the slot at `index` has been unreachable for long.
@@ -122,7 +129,8 @@ mod tests {
                 Probe::Answered(Report { outages: votes.collect(), ..Report::default() })
             }
         };
-        let liveness = Liveness((1..6).map(|number| (create_key(number), probe(number))).collect());
+        let probes = (1..6).map(|number| (create_key(number), probe(number))).collect();
+        let liveness = Liveness { probes, lacks_servers: false };
         let registered = Vec::from_iter((0..6).map(create_key));
         let table = OwnerTable::new(registered[..5].to_vec(), 8);
         let members = liveness.elect_members(&table, &registered, create_key(0)).unwrap();

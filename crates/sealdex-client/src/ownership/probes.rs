@@ -8,6 +8,7 @@ use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::zone::Zone;
 use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::liveness::{Liveness, Probe, Report};
 use crate::cluster::Cluster;
@@ -27,9 +28,10 @@ impl PeerRequest for GetReport {
 
 pub(super) fn register_handler(snapshots: &Arc<Snapshots>, zone: Option<Zone>) {
     snapshots.cluster.peers.register_handler(snapshots, move |snapshots, _, GetReport| {
-        let own_key = snapshots.cluster.context.fingerprint;
+        let liveness = snapshots.routing.get_liveness();
         std::future::ready(Ok(Report {
-            outages: snapshots.routing.get_liveness().list_outages(own_key),
+            outages: liveness.list_outages(snapshots.cluster.context.fingerprint),
+            lacks_servers: liveness.lacks_servers,
             index_bytes: snapshots.table_store.count_bytes().iter().sum(),
             zone: zone.clone(),
         }))
@@ -54,18 +56,25 @@ pub(super) async fn probe_gateways(snapshots: Arc<Snapshots>) {
     let previous = &routing.get_liveness();
     let mut gateways = list_registered(cluster);
     gateways.retain(|&key| key != cluster.context.fingerprint);
-    let probes = gateways.into_iter().map(|key| async move {
-        let reply = cluster.peers.call(key, Lane::Interactive, &GetReport, PROBE_TIMEOUT).await;
-        let probe = match (reply, previous.0.get(&key)) {
-            (Ok(report), _) => Probe::Answered(report),
-            (Err(_), Some(failed @ Probe::FailedSince(_))) => failed.clone(),
-            (Err(error), _) => {
-                tracing::warn!(%error, "cannot reach a gateway that could hold indexes");
-                Probe::FailedSince(Instant::now())
-            }
+    let calls = gateways
+        .iter()
+        .map(|&key| cluster.peers.call(key, Lane::Interactive, &GetReport, PROBE_TIMEOUT));
+    let (replies, barrier) =
+        tokio::join!(join_all(calls), timeout(PROBE_TIMEOUT, cluster.run_barrier()));
+    let lacks_servers = !matches!(barrier, Ok(Ok(())));
+    let probes = gateways.iter().zip(replies).map(|(&key, reply)| {
+        let error = match reply {
+            // It cannot search. An outage of the servers counts against nobody.
+            Ok(report) if report.lacks_servers && !lacks_servers => "it reaches no servers".into(),
+            Ok(report) => return (key, Probe::Answered(report)),
+            Err(error) => error.to_string(),
         };
-        (key, probe)
+        if let Some(failed @ Probe::FailedSince(_)) = previous.probes.get(&key) {
+            return (key, failed.clone());
+        }
+        tracing::warn!(gateway = %key, error, "a gateway that could hold indexes is unavailable");
+        (key, Probe::FailedSince(Instant::now()))
     });
-    routing.set_liveness(Liveness(join_all(probes).await.into_iter().collect()));
+    routing.set_liveness(Liveness { probes: probes.collect(), lacks_servers });
     interval.await;
 }

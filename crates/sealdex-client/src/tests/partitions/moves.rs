@@ -169,6 +169,16 @@ async fn a_restarted_gateway_loads_only_its_share_and_a_dead_one_loses_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_owner_that_reaches_only_other_gateways_loses_its_share() {
+    let (fleet, mut gateways) = Fleet::start(3, 1).await;
+    let config = fleet.create_config();
+    gateways.push(fleet.files.start_peer(config.clone(), "refused").await);
+    wait_for_division(&gateways).await;
+    fleet.servers.set_refused_gateway(Some(&config.tls));
+    search_during(&gateways[..3], false, wait_for_division(&gateways[..3])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_holds_all_indexes_only_well_below_its_limit() {
     let (mut fleet, gateways) = Fleet::start(3, 1).await;
     let required_bytes = get_index_status(&gateways[0]).await.required_bytes.unwrap();
