@@ -15,4 +15,7 @@ No file of Outlook 2002 or earlier, and none over 14 MB, was available.
 
 ## A large mailbox
 
-An mbox of 1.41 GB with 26,000 messages, on three servers.
+An mbox of 1.41 GB with 26,000 messages, on three servers: about 55 messages a second, each with a parser process. `add` was stopped after 50 s, and the gateway killed after 4,020 members. After a restart it finished by itself with exactly 26,000,
+and the stored file equals the original. The gateway's peak RSS was 0.63 GB before the kill and 1.36 GB at the end.
+
+An mbox of 3.5 GB with 700 messages took 58 s over HTTP, with a peak RSS of 0.59 GB. So memory does not follow the file's size. The attachments of both compress well and have no text. Nothing above 4 GiB was tried.

@@ -28,6 +28,7 @@ def test_family_is_reported_labelled_and_exported(client: Client, tmp_path: Path
 
     result = client.search_documents(["rebate"], include_family=True, include=["metadata"], limit=9)
     parent_id = min(result.ids)
+    assert sorted(client.search_documents(family_id=parent_id).ids) == sorted(result.ids)
     links = {(hit.family_id, hit.parent_id) for hit in result.hits or []}
     assert links == {(parent_id, None), (parent_id, parent_id)}
     assert client.update_by_query("rebate", ["tag:hot"], include_family=True) == 2

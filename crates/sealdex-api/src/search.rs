@@ -35,6 +35,9 @@ pub struct SearchBody {
     /// A document must be a member of the mailbox or archive with this ID.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub container_id: Option<String>,
+    /// Only the family of this message or attachment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub family_id: Option<String>,
     /// Also returns each document that is in the family of a match: its message and all attachments.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub include_family: Option<bool>,

@@ -84,7 +84,7 @@ pub use cluster::HeadTransport;
 pub use config::{ClientConfig, IndexerConfig};
 pub use containers::{
     ContainerSplit, ContentAccess, DocumentRole, MAX_CONCURRENT_MEMBERS, SplitMember,
-    build_member_query,
+    build_member_query, build_relative_query,
 };
 pub use content_check::ContentCheck;
 pub use document::{

@@ -16,6 +16,7 @@ import { startWatchdog } from "./watchdog.js";
  * @property {string} [utc_date]
  * @property {string | null} [warning]
  * @property {string} [container_id]
+ * @property {string} [family_id]
  * @property {"expanding" | "complete" | "content_deleted"} [container]
  * @property {string[]} [from]
  * @property {string[]} [to]

@@ -46,7 +46,7 @@ export function showDocument() {
   const dialog = getDialog("document");
   loadedId = "";
   setText("document-id", documentId);
-  for (const part of ["summary", "container", "keywords", "warning", "note", "content"])
+  for (const part of ["summary", "container", "family", "keywords", "warning", "note", "content"])
     setText(`document-${part}`, "");
   for (const id of ["document-actions", "matches"]) getElement(id).hidden = true;
   if (!documentId) dialog.close();
@@ -90,6 +90,7 @@ async function loadDocument(id, query, signal) {
   if (stored.kind === "empty") return;
   if (stored.container) return listMembers(id, stored.container, signal);
   setText("document-note", "Reading the document…");
+  if (stored.family_id) await listRelatives(id, stored.family_id, signal);
   try {
     const headers = { "If-Match": stored.etag };
     const options = { method: "POST", body: JSON.stringify({ query }), headers, signal };
@@ -106,6 +107,20 @@ function createDocumentLink(documentId, text = documentId) {
   const link = createElement("a", {}, text);
   setLinkTarget(link, { documentId });
   return link;
+}
+
+/** Links to the other documents in the family of `id`, since a message is stored without them.
+ * @param {string} id @param {string} familyId @param {AbortSignal} signal */
+async function listRelatives(id, familyId, signal) {
+  /** @type {import("./results.js").SearchReply} */
+  const reply = await requestJson("search", signal, { family_id: id });
+  const relatives = reply.ids.filter((other) => other !== id);
+  relatives.sort();
+  relatives.forEach((other, index) => {
+    const name = other === familyId ? "the message" : other.slice(`${familyId}!/`.length);
+    const heading = id === familyId ? "Attachments: " : "Sent with ";
+    getElement("document-family").append(index ? ", " : heading, createDocumentLink(other, name));
+  });
 }
 
 /** Appends one page of the members of the container `id` to the dialog.

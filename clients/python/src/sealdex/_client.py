@@ -385,6 +385,7 @@ class Client:
         stemming: bool = False,
         language: str | None = None,
         include_family: bool = False,
+        family_id: str | None = None,
     ) -> SearchResult:
         """Find documents with all `keywords`, one of each `any_of` group, and none of `exclude`.
 
@@ -393,7 +394,7 @@ class Client:
         "relevance", "date", or a label field as in "amount:desc". With `allow_outdated`, whole
         words do not wait for files that are being indexed again after an upgrade. `container_id`
         selects the members of a mailbox or an archive. `include_family` adds the message and all
-        attachments of each match.
+        attachments of each match, and `family_id` selects those of one document.
 
         `include` fills `hits`, each with up to `excerpt_count` passages. `facets` names the label
         fields, or "date.year" and "date.month", whose `facet_limit` commonest values are counted
@@ -422,6 +423,7 @@ class Client:
             stemming=stemming,
             language=language,
             include_family=include_family,
+            family_id=family_id,
         )
         reply = self._transport.send_request("POST", "/v1/search", json=encode_search(search))
         return decode_search_result(reply)
@@ -545,6 +547,7 @@ def encode_search(search: Search) -> dict[str, object]:
         "explain": search.explain,
         "allow_outdated": search.allow_outdated,
         "container_id": search.container_id,
+        "family_id": search.family_id,
         **{name: value for name, value in later_fields.items() if value is not None},
     }
 

@@ -61,6 +61,7 @@ class Search:
     stemming: bool = False
     language: str | None = None
     include_family: bool = False
+    family_id: str | None = None
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,12 @@ use super::queries::selects_hidden_documents;
 use crate::record::relation::{FamilyRole, IS_DELETED};
 use crate::{Client, Result, SearchRequest};
 
+/// Returns the query for the document `id`, if it is in a family.
+pub fn build_relative_query(id: &str) -> Query {
+    let roles = [FamilyRole::Parent, FamilyRole::Attachment].map(FamilyRole::build_query);
+    Query::all([Query::Ids([Term::from(id)].into()), Query::any(roles)])
+}
+
 impl Client {
     /// Makes `request` also match each document that is now in the family of a match, if its
     /// restriction allows both. `reserve_memory` gets the bytes that this holds, as they grow.

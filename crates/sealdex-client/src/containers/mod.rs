@@ -22,6 +22,7 @@ mod split;
 pub use access::{ContentAccess, DocumentRole};
 pub(crate) use commit::ContainerVersions;
 pub(crate) use deletions::MemberDeletions;
+pub use families::build_relative_query;
 pub(crate) use marks::{MarkCache, ReadMarks};
 pub use queries::build_member_query;
 pub(crate) use queries::{select_hidden_documents, selects_hidden_documents};

@@ -1,7 +1,7 @@
 //! Finds all matches of a query, for a request that then acts on each.
 
 use sealdex_api::SearchBody;
-use sealdex_client::SearchRequest;
+use sealdex_client::{SearchRequest, build_relative_query};
 use sealdex_text::query::{Query, parse_label_meaning};
 
 use crate::context::RequestContext;
@@ -88,4 +88,16 @@ pub(crate) async fn include_families(
     let base_bytes = permit.get_reserved_bytes();
     Box::pin(client.include_families(search, |bytes| permit.reserve_memory(base_bytes + bytes)))
         .await
+}
+
+/// Returns the query for the family of the document `id`. It is empty unless the caller may read that.
+pub(crate) async fn resolve_family(
+    context: &mut RequestContext,
+    id: &str,
+) -> Result<Option<Query>, ApiError> {
+    let (query, restriction) = (Some(build_relative_query(id)), context.caller.restriction.clone());
+    let mut search = SearchRequest { query, restriction, ..SearchRequest::default() };
+    context.admit_search(&mut search).await?;
+    include_families(context, &mut search).await?;
+    Ok(search.query)
 }

@@ -12,7 +12,7 @@ use crate::response::BodyWriter;
 use crate::search::explanation::RequiredTerms;
 use crate::search::facets::FacetNames;
 use crate::search::hits::{HitOptions, HitReader};
-use crate::search::matches::include_families;
+use crate::search::matches::{include_families, resolve_family};
 use crate::search::query_parsing::QueryParser;
 use crate::search::request::{build_search_request, resolve_source};
 
@@ -47,7 +47,11 @@ pub(crate) async fn prepare_search(
     let caller = context.caller.clone();
     let text_bytes = body.query.as_ref().map_or(0, String::len);
     let hit_options = HitOptions::new(&body)?;
-    let source = resolve_source(&context.state.client, &body).await?;
+    let mut source = resolve_source(&context.state.client, &body).await?;
+    if let Some(id) = &body.family_id {
+        let family = Box::pin(resolve_family(context, id)).await?;
+        source = Some(Query::all(source.into_iter().chain(family)));
+    }
     let includes_family = body.include_family == Some(true);
     let parse = move || parse_search(body, source, &caller);
     let (mut search, mut options) = parser

@@ -23,20 +23,27 @@ pub(crate) async fn resolve_source(
     body: &SearchBody,
 ) -> Result<Option<Query>, ApiError> {
     let SearchBody {
-        source: Some(directory), query, keywords, any_of, exclude, container_id, ..
+        source: Some(directory),
+        query,
+        keywords,
+        any_of,
+        exclude,
+        container_id,
+        family_id,
+        ..
     } = body
     else {
         return Ok(None);
     };
     let files = build_source_query(&complete_directory(directory));
-    Ok(Some(match (query, keywords, any_of, exclude, container_id) {
-        (None, None, None, None, None) => files,
+    Ok(Some(match (query, keywords, any_of, exclude, container_id, family_id) {
+        (None, None, None, None, None, None) => files,
         _ => Box::pin(client.include_members(files)).await?,
     }))
 }
 
-/// Returns the search, restricted to the documents that `caller` may read. `source` is the result
-/// of [`resolve_source`].
+/// Returns the search, restricted to the documents that `caller` may read. `source` has the result
+/// of [`resolve_source`], and the condition for `family_id`.
 pub(crate) fn build_search_request(
     body: SearchBody,
     source: Option<Query>,

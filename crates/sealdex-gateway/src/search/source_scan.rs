@@ -21,6 +21,7 @@ pub(crate) fn get_listed_directory(body: &SearchBody) -> Option<String> {
             source: Some(_),
             allow_outdated: _,
             container_id: None,
+            family_id: None,
             include_family: None,
             keywords: None,
             any_of: None,

@@ -73,6 +73,14 @@ async fn attachment_is_a_document_with_the_envelope_of_its_message() {
         );
     }
     assert_eq!(api.search_ids("from:ann date:2031-03-04").await.len(), 3);
+    for (body, expected_count) in [
+        (json!({"family_id": message}), 3),
+        (json!({"family_id": attachment, "query": "* -cover"}), 2),
+        (json!({"family_id": "a.mbox"}), 0),
+    ] {
+        let reply = api.request("POST /v1/search").json(&body).expect_json().await;
+        assert_eq!(reply["count"], expected_count, "{body}");
+    }
     let walled =
         api.create_key(json!({"name": "w", "scope": "read", "deny": ["from:ann@a.example"]})).await;
     assert_eq!(walled.search_ids("custodian:ann").await.len(), 1);

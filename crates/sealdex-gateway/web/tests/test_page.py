@@ -213,6 +213,20 @@ def test_mailbox_and_its_messages_link_to_each_other(page, client):
     assert client.search_documents(["custodian:ann"]).ids == []
 
 
+def test_message_and_its_attachment_link_to_each_other(page, client, tmp_path):
+    (tmp_path / "a.eml").write_text(
+        "From: a@a.example\nContent-Type: multipart/mixed; boundary=b\n\n--b\n\nA cover\n"
+        "--b\nContent-Disposition: attachment; filename=prices.txt\n\nA rebate\n--b--\n"
+    )
+    client.upload_file("a.eml", tmp_path / "a.eml", expand_attachments=True)
+    submit_search(page, "rebate")
+    page.click("#results a")
+    page.click("#document-family a")
+    expect(page.locator("#document-content")).to_contain_text("A cover")
+    expect(page.locator("#document-family")).to_have_text("Attachments: prices.txt")
+    client.delete_document("a.eml")
+
+
 def test_markup_is_shown_as_text(page, client):
     markup = "<img src=x><b>bold</b>"
     client.put_document(markup, [markup], markup)

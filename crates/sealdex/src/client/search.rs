@@ -29,7 +29,7 @@ const EXAMPLE: &str = "sealdex search client:acme 'force majeure' 'indemn*' -dra
 pub struct SearchArguments {
     /// Words, labels, prefixes (indemn*) and operators: AND, OR, NOT, a|b, -draft, w/5, parentheses.
     /// An argument with spaces and no operator is one phrase
-    #[arg(required_unless_present_any = ["query", "container"], allow_hyphen_values = true, value_name = "TERM")]
+    #[arg(required_unless_present_any = ["query", "container", "family"], allow_hyphen_values = true, value_name = "TERM")]
     terms: Vec<String>,
     /// The whole query as one argument, read as `label`, `delete` and `export` read it
     #[arg(long, conflicts_with = "terms", allow_hyphen_values = true)]
@@ -46,6 +46,9 @@ pub struct SearchArguments {
     /// Also find the message and all attachments of each match
     #[arg(long)]
     include_family: bool,
+    /// Only the family of this message or attachment
+    #[arg(long, value_name = "ID")]
+    family: Option<String>,
     /// Print the reply as JSON, with the exact count and the cursor
     #[arg(long)]
     json: bool,
@@ -144,6 +147,7 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
         stemming: arguments.stemming.then_some(true),
         language: arguments.language,
         container_id: arguments.container,
+        family_id: arguments.family,
         include_family: arguments.include_family.then_some(true),
         limit: arguments.limit.or(default_limit),
         cursor: arguments.cursor.map(|cursor| cursor.trim().to_owned()),
