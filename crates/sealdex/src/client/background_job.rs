@@ -1,7 +1,7 @@
 //! Starts a backup, a restore or a verification that the gateways run, and waits for its end.
 
 use std::convert::identity;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use reqwest::{Method, Response};
@@ -33,10 +33,13 @@ pub(super) async fn run_job(
     body: &impl Serialize,
     output: JobOutput,
 ) -> Result<()> {
+    let start_time = Some(Instant::now());
     let job: JobResponse = gateway.send_json(Method::POST, path, body).await?;
     match output {
         JobOutput::Id => write_output(format!("{}\n", job.id)),
-        JobOutput::Summary | JobOutput::Json => wait_for_job(gateway, job.id, output).await,
+        JobOutput::Summary | JobOutput::Json => {
+            wait_for_job(gateway, job.id, output, start_time).await
+        }
     }
 }
 
@@ -45,6 +48,7 @@ pub(super) async fn wait_for_job(
     gateway: &GatewayClient,
     id: u64,
     output: JobOutput,
+    start_time: Option<Instant>,
 ) -> Result<()> {
     let (spinner, path) = (start_spinner("Waiting"), format!("/v1/jobs/{id}"));
     let (mut ended, mut last_warning) = (None, None);
@@ -88,7 +92,7 @@ pub(super) async fn wait_for_job(
         let cause = job.error.map(|error| format!(": {}", escape_text(&error))).unwrap_or_default();
         bail!("job {id} has the status {}{cause}", job.status);
     }
-    print_result(job, output, spinner.elapsed())
+    print_result(job, output, start_time.map(|time| time.elapsed()))
 }
 
 pub(super) fn format_parts(job: &JobResponse) -> String {
@@ -98,7 +102,13 @@ pub(super) fn format_parts(job: &JobResponse) -> String {
     }
 }
 
-fn print_result(job: JobResponse, output: JobOutput, elapsed: Duration) -> Result<()> {
+/// Only the command that has started a job knows how long it took.
+fn format_duration(elapsed: Option<Duration>) -> String {
+    elapsed.map(|elapsed| format!(" in {elapsed:.1?}")).unwrap_or_default()
+}
+
+fn print_result(job: JobResponse, output: JobOutput, elapsed: Option<Duration>) -> Result<()> {
+    let duration = format_duration(elapsed);
     let documents = format_count(job.document_count.unwrap_or(0), "document");
     match (&*job.kind, job.result) {
         ("verify", Some(report)) => print_verification(&report, output, elapsed),
@@ -109,7 +119,7 @@ fn print_result(job: JobResponse, output: JobOutput, elapsed: Duration) -> Resul
                 serde_json::from_value(result)?;
             eprintln!("The backup holds no key. Restoring it needs this cluster's master key.");
             write_output(format!(
-                "Backed up {documents} in {elapsed:.1?}, and wrote {} with {stored_document_count} of them.\n",
+                "Backed up {documents}{duration}, and wrote {} with {stored_document_count} of them.\n",
                 indicatif::HumanBytes(byte_count)
             ))
         }
@@ -117,23 +127,25 @@ fn print_result(job: JobResponse, output: JobOutput, elapsed: Duration) -> Resul
     }
 }
 
-pub(super) fn print_restore(reply: &RestoreResponse, elapsed: Duration) -> Result<()> {
+pub(super) fn print_restore(reply: &RestoreResponse, elapsed: Option<Duration>) -> Result<()> {
+    let duration = format_duration(elapsed);
     for warning in &reply.warnings {
         eprintln!("warning: {warning}");
     }
     write_output(format!(
-        "Restored {} and {} in {elapsed:.1?}.\n",
+        "Restored {} and {}{duration}.\n",
         format_count(reply.restored, "document"),
         format_count(reply.api_keys.len() as u64, "API key"),
     ))
 }
 
-fn print_verification(report: &Value, output: JobOutput, elapsed: Duration) -> Result<()> {
+fn print_verification(report: &Value, output: JobOutput, elapsed: Option<Duration>) -> Result<()> {
+    let duration = format_duration(elapsed);
     let problems = report["problems"].as_array().context("the report has no `problems`")?;
     let output_result = if output == JobOutput::Json {
         print_json(report)
     } else if problems.is_empty() {
-        write_output(format!("No problems found in {elapsed:.1?}.\n"))
+        write_output(format!("No problems found{duration}.\n"))
     } else {
         problems.iter().try_for_each(|problem| write_output(format_value(problem) + "\n"))
     };

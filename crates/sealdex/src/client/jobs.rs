@@ -57,7 +57,7 @@ pub(super) async fn run_job_command(arguments: JobArguments) -> Result<()> {
         }
         JobCommand::Wait { id } => {
             let output = if arguments.json { JobOutput::Json } else { JobOutput::Summary };
-            wait_for_job(&gateway, id, output).await
+            wait_for_job(&gateway, id, output, None).await
         }
         JobCommand::Cancel { id } => {
             let path = format!("/v1/jobs/{id}/cancel");

@@ -267,7 +267,7 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let reply: RestoreResponse =
         gateway.send_request(0, Method::POST, route, attach_body, Response::json).await?;
     progress.finish_and_clear();
-    print_restore(&reply, progress.elapsed())
+    print_restore(&reply, Some(progress.elapsed()))
 }
 
 /// Returns the path, or `None` for standard input, and the length of a readable regular file.
