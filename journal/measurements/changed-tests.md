@@ -151,3 +151,4 @@ end with their process, which that test restarts. That cause is inferred from th
 | `part_of_a_background_job_has_one_worker_at_a_time` | Uses the [workers](../decisions/storage/backup-jobs.md) that replace `begin_background_job`. The first session expires instead of closing, and its late commit must fail | None |
 | The refusals and hints in `sealdex-text/tests/query.rs` | `licen?e` and `a NOT w/5 b` [are now valid](../decisions/queries/term-reports.md), so the cases have three `?` or a `*` | None |
 | `export_by_query_writes_files_and_a_manifest` | The manifest has [`family_id` and `parent_id`](../decisions/files/families.md) | None |
+| The fencing scenarios, and the scopes of routes | Add `start_restore`. After the creation of a background job, later commits belong to its workers and are no pause points. `start_backup`, `start_verification` and `report_terms` change nothing that a user can read | None |

@@ -112,6 +112,7 @@ pub struct SealedWrites {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JobCommand {
     /// Conflicts if a job has the request ID, or one that ended after `checked_index` was evicted.
+    /// A background job also conflicts with another one that was created since.
     Create { definition: JobDefinition, session: SessionId, checked_index: u64 },
     /// Adds the session of a further attempt or worker.
     Join { job: JobId, session: SessionId },

@@ -137,6 +137,11 @@ async fn enter_job(
                 JobCommand::Join { job: job.id, session }
             }
             None => {
+                if lifetime == JobLifetime::Background
+                    && let Some(id) = find_repeated_job(attempt, description).await?
+                {
+                    return attempt.adopt_repeat(id.0).await.map(|()| (id, true));
+                }
                 let definition = JobDefinition {
                     request_id: attempt.get_request_id().unwrap_or_else(RequestId::generate),
                     lifetime,
@@ -185,6 +190,27 @@ fn find_job(attempt: &Attempt, request_id: RequestId) -> Result<Option<Arc<Store
             .map(Some),
         _ => Ok(None),
     }
+}
+
+/// Returns the latest background job that a retry of `attempt` may have created, under any key.
+async fn find_repeated_job(attempt: &Attempt, own: &JobDescription) -> Result<Option<JobId>> {
+    if !attempt.detects_repeats() {
+        return Ok(None);
+    }
+    let (cluster, index) = (attempt.get_cluster(), attempt.load_min_arrival_index().await?);
+    let later = cluster.read_state(|state| {
+        let jobs = &state.added.jobs;
+        (!jobs.has_eviction_after(index))
+            .then(|| Vec::from_iter(jobs.iter_background_jobs_after(index).cloned()))
+    });
+    let mut latest = None;
+    for job in later.ok_or(Error::Superseded)? {
+        let other = JobDescription::decrypt(cluster, &job)?;
+        if (other.kind, other.digest, &other.owner) == (own.kind, own.digest, &own.owner) {
+            latest = latest.max(Some(job.id));
+        }
+    }
+    Ok(latest)
 }
 
 fn check_same_request(cluster: &Cluster, job: &StoredJob, own: &JobDescription) -> Result<()> {

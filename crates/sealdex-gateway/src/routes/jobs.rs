@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use axum::extract::Request;
 use sealdex_api::access::Permission;
 use sealdex_api::{BackupJobBody, JobListResponse, JobResponse, RestoreJobBody};
-use sealdex_client::{JobKind, JobStatus, JobSummary};
+use sealdex_client::{Attempt, JobKind, JobStatus, JobSummary};
 use sealdex_protocol::job::JobOutcome;
 
 use crate::backup::stored_files::StoreAccess;
@@ -61,6 +61,8 @@ pub(crate) async fn start_backup(context: &mut RequestContext, request: Request)
     responses((status = 200, description = "The job has started", body = JobResponse)))]
 pub(crate) async fn start_restore(context: &mut RequestContext, request: Request) -> HandlerResult {
     context.caller.check_unrestricted("restore")?;
+    // A user who runs the command again sends a new key.
+    context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
     let body: RestoreJobBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&body);
     check_backup_name("name", &body.name)?;

@@ -26,6 +26,7 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                 }
                 "search_documents"
                 | "search_many"
+                | "report_terms"
                 | "get_document"
                 | "get_content"
                 | "get_text"
@@ -38,7 +39,9 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                 | "export_by_query" => &[],
                 "put_document" | "delete_document" | "apply_batch" | "import_documents"
                 | "get_import_buckets" | "patch_document" | "update_by_query"
-                | "delete_by_query" | "check_labels" | "list_jobs" | "cancel_job" => &[&reader],
+                | "delete_by_query" | "check_labels" | "list_jobs" | "get_job" | "cancel_job" => {
+                    &[&reader]
+                }
                 "list_directory_rules" | "create_directory_rule" | "find_directory_labels" => {
                     &[&reader]
                 }

@@ -46,7 +46,7 @@ async fn run_job(api: &Api, kind: &str, body: Value) -> Value {
     job
 }
 
-async fn finish_job(api: &Api, kind: &str, body: Value) -> Value {
+pub(crate) async fn finish_job(api: &Api, kind: &str, body: Value) -> Value {
     let mut job = run_job(api, kind, body).await;
     assert_eq!(job["status"], "finished", "{job}");
     job["result"].take()

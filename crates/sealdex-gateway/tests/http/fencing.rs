@@ -7,16 +7,20 @@ use std::time::Duration;
 use futures::StreamExt;
 use parking_lot::{Condvar, Mutex};
 use reqwest::RequestBuilder;
+use sealdex_gateway::{BackupStoreConfig, GatewayConfig};
 use sealdex_protocol::command::{Command, MembershipCommand, Task};
 use sealdex_protocol::ids::RequestId;
+use sealdex_protocol::job::{JobCommand, JobLifetime};
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::state::AUDIT_SETTING_PREFIX;
 use sealdex_testkit::ResultEditor;
 use sealdex_transport::ReservedPort;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::backup_jobs::finish_job;
 use crate::harness::{
     Api, ExpectResponse, TestSystem, generate_bytes, start_single_server, wait_until,
 };
@@ -36,9 +40,12 @@ const UNCHANGING_OPERATIONS: &[&str] = &[
     "get_import_buckets",
     "get_text",
     "list_file_entries",
+    "report_terms",
     "search_documents",
     "search_many",
+    "start_backup",
     "start_key_rotation",
+    "start_verification",
     "verify_cluster",
 ];
 /// The operations that nothing can undo, so that a late attempt finds nothing to change.
@@ -68,6 +75,8 @@ struct Scenario {
     sender: Sender,
     /// With this call that sets a provider, `undo` ends with a sign-in.
     sign_on: Option<Call>,
+    /// The gateways' backup store, for a `request` that starts a background job.
+    store: Option<TempDir>,
 }
 
 enum Sender {
@@ -123,6 +132,7 @@ fn create_scenario(operation: &'static str, request: &Call, undo: &[&Call]) -> S
         preparation: Vec::new(),
         sender: Sender::Admin,
         sign_on: None,
+        store: None,
     }
 }
 
@@ -192,7 +202,8 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
     let provider = start_provider().await;
     let put_provider = create_call("PUT /v1/sign-on", provider.clone());
     let node = json!({"number": 2, "address": unused_port.address.to_string(), "zone": "a"});
-    let (_system, source) = start_single_server().await;
+    let (system, store) = (TestSystem::start(1).await, TempDir::new().unwrap());
+    let source = system.start_gateway_with(add_store(system.build_config("gateway"), &store)).await;
     let rule = json!({"directory": "host:/drive/", "keywords": ["a:b"]});
     let stored = source.request("POST /v1/directory-rules").json(&rule).expect_json().await;
     let rule_path = format!("directory-rules/{}", stored["id"].as_str().unwrap());
@@ -244,6 +255,9 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
     source.put_document("0", json!({"keywords": ["all"]})).await;
     let restore =
         ("POST /v1/restore".into(), source.request("GET /v1/backup").expect_bytes().await);
+    let stored_backup = json!({"store": "nas", "name": "full"});
+    finish_job(&source, "backup", stored_backup.clone()).await;
+    let restore_job = create_call("POST /v1/restore-jobs", stored_backup);
     removals.extend(
         ["DELETE /v1/documents/0", "POST /v1/import"].map(|route| create_call(route, Value::Null)),
     );
@@ -269,6 +283,10 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
         create_scenario("put_drive", &first_drive, &[&second_drive]),
         create_scenario("commit_file_entries", &skip_file, &[&remove_entry]),
         create_scenario("restore_backup", &restore, &Vec::from_iter(&removals)),
+        Scenario {
+            store: Some(store),
+            ..create_scenario("start_restore", &restore_job, &Vec::from_iter(&removals))
+        },
         create_scenario("set_node_zone", &zone_a, &[&zone_b]),
         create_scenario("put_time_zone", &tokyo, &[&berlin]),
         create_scenario("put_audit_retention", &short_retention, &[&long_retention]),
@@ -301,6 +319,8 @@ struct Breakpoint {
 struct BreakpointState {
     /// The author and the ID of each commit. A gateway may send one several times.
     commits: Vec<(u64, RequestId)>,
+    /// The index in `commits` of the creation of a background job. Its workers make the later ones.
+    last_own_commit: Option<usize>,
     is_reached: bool,
     is_resumed: bool,
     /// The commands that changed what a user can read, by their indexes.
@@ -339,14 +359,23 @@ impl Breakpoint {
             state.commits.push(commit);
         }
         let number = state.commits.iter().position(|other| *other == commit).unwrap();
+        if matches!(&*proposal.command, Command::Job(JobCommand::Create { definition, .. })
+            if definition.lifetime == JobLifetime::Background)
+        {
+            state.last_own_commit.get_or_insert(number);
+        }
+        let points = state
+            .last_own_commit
+            .is_none_or(|last| number <= last)
+            .then_some([2 * number, 2 * number + 1]);
         drop(state);
         let command = proposal.command.clone();
-        self.pass_point(2 * number);
+        points.inspect(|&[before, _]| self.pass_point(before));
         Box::new(move |result| {
             if let (true, Ok(Response::Committed { index, .. })) = (is_change, result) {
                 self.state.lock().changes.insert(*index, command);
             }
-            self.pass_point(2 * number + 1);
+            points.inspect(|&[_, after]| self.pass_point(after));
         })
     }
 
@@ -383,9 +412,14 @@ impl Drop for Pause {
     }
 }
 
-fn build_config(system: &TestSystem, gateway_name: &str) -> sealdex_gateway::GatewayConfig {
+fn build_config(system: &TestSystem, gateway_name: &str) -> GatewayConfig {
     let mut config = system.build_config(gateway_name);
     config.client.indexer.enabled = false;
+    config
+}
+
+fn add_store(mut config: GatewayConfig, store: &TempDir) -> GatewayConfig {
+    config.backup_stores.insert("nas".into(), BackupStoreConfig::Directory(store.path().into()));
     config
 }
 
@@ -406,6 +440,21 @@ async fn read_state(api: &Api, person: &Api) -> (BTreeMap<String, Value>, Vec<Va
 }
 
 impl Scenario {
+    fn build_config(&self, system: &TestSystem, gateway_name: &str) -> GatewayConfig {
+        self.store.iter().fold(build_config(system, gateway_name), add_store)
+    }
+
+    /// Waits for the end of every background job that an attempt has started.
+    async fn wait_for_jobs(&self, admin: &Api) {
+        if self.store.is_some() {
+            wait_until(async || {
+                let jobs = admin.request("GET /v1/jobs").expect_json().await["jobs"].take();
+                jobs.as_array().unwrap().iter().all(|job| job["status"] != "running")
+            })
+            .await;
+        }
+    }
+
     /// Returns the person who then signed in, or else `api`.
     async fn undo_request(&self, api: &Api, may_fail: bool) -> Api {
         for call in &self.undo {
@@ -443,10 +492,10 @@ impl Scenario {
     async fn check_wait(&self, wait: Wait, key: Option<&str>) {
         let case = format!("{} at {wait:?} with the key {key:?}", self.request.0);
         let system = TestSystem::start(1).await;
-        let config = build_config(&system, "delayed");
+        let config = self.build_config(&system, "delayed");
         let identity = config.client.tls.clone();
         let delayed = system.start_gateway_with(config).await;
-        let admin = system.start_gateway_with(build_config(&system, "other")).await;
+        let admin = system.start_gateway_with(self.build_config(&system, "other")).await;
         if wait == Wait::Authentication {
             system.cluster.set_refused_gateway(Some(&identity));
         }
@@ -477,6 +526,7 @@ impl Scenario {
             .fold(retry, |retry, key| retry.header("idempotency-key", *key))
             .expect_json()
             .await;
+        self.wait_for_jobs(&admin).await;
         let person = self.undo_request(&admin, false).await;
         let expected = read_state(&admin, &person).await;
 
@@ -484,6 +534,7 @@ impl Scenario {
         let mut responses = String::new();
         connection.read_to_string(&mut responses).await.unwrap();
         assert!(!responses.contains("HTTP/1.1 500"), "{case}: {responses}");
+        self.wait_for_jobs(&admin).await;
         assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
     }
 
@@ -491,7 +542,7 @@ impl Scenario {
     async fn check_pause(&self, point: usize, key: Option<&str>, timing: RetryTiming) -> bool {
         let case = format!("{} at point {point} with the key {key:?}", self.request.0);
         let system = TestSystem::start(1).await;
-        let mut config = build_config(&system, "other");
+        let mut config = self.build_config(&system, "other");
         let is_window_small = timing == RetryTiming::BeyondWindow;
         config.client.indexer.deduplication_window = is_window_small.then_some(SMALL_WINDOW);
         let identity = config.client.tls.clone();
@@ -505,7 +556,7 @@ impl Scenario {
         };
         let other = self.create_sender(&admin).await;
         // If it ran earlier, its expander could compete for the container of the preparation.
-        let paused = system.start_gateway_with(build_config(&system, "paused")).await;
+        let paused = system.start_gateway_with(self.build_config(&system, "paused")).await;
         let paused = paused.with_key(&other.key);
         let is_release = self.operation == "release_container";
         let build_attempt = |api, call| {
@@ -561,6 +612,7 @@ impl Scenario {
         let must_succeed = is_repeatable || point.is_multiple_of(2);
         let statuses: &[u16] = if must_succeed { &[200] } else { &[200, 400, 401, 404, 409] };
         assert!(statuses.contains(&status), "the retry of {case} got {status}: {text}");
+        self.wait_for_jobs(&admin).await;
         let person = self.undo_request(&admin, false).await;
         if is_window_small {
             overflow_window().await;
@@ -571,6 +623,7 @@ impl Scenario {
         drop(pause);
         let status = first_attempt.await.unwrap().unwrap().status();
         assert_ne!(status, 500, "{case}");
+        self.wait_for_jobs(&admin).await;
         assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
         let mut late_changes = breakpoint.state.lock().changes.split_off(&(expected_index + 1));
         // After its first commit, a release applies the container's pending change, as any gateway

@@ -9,7 +9,7 @@ use crate::SessionId;
 use crate::catalog::Envelope;
 use crate::command::Rejection;
 use crate::ids::RequestId;
-use crate::job::{Job, JobCondition, JobId, SealedWrites};
+use crate::job::{Job, JobCondition, JobId, JobLifetime, SealedWrites};
 
 /// The open jobs, and the last [`MAX_ENDED_JOBS`](crate::limits::MAX_ENDED_JOBS) ended ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,6 +36,13 @@ impl JobTable {
     /// Iterates over the open jobs and then the ended ones, latest first.
     pub fn iter_jobs(&self) -> impl Iterator<Item = &Arc<Job>> {
         self.open.values().rev().chain(self.ended.iter().rev())
+    }
+
+    /// Iterates over the open and ended background jobs that were created after `index`.
+    pub fn iter_background_jobs_after(&self, index: u64) -> impl Iterator<Item = &Arc<Job>> {
+        self.iter_jobs().filter(move |job| {
+            job.id.0 > index && job.definition.lifetime == JobLifetime::Background
+        })
     }
 
     /// Returns the open or ended job `id`.

@@ -85,6 +85,13 @@ impl ClusterState {
             JobCommand::Create { ref definition, session, checked_index } => {
                 if self.added.jobs.find_job(definition.request_id).is_some()
                     || self.added.jobs.has_eviction_after(checked_index)
+                    || definition.lifetime == JobLifetime::Background
+                        && self
+                            .added
+                            .jobs
+                            .iter_background_jobs_after(checked_index)
+                            .next()
+                            .is_some()
                 {
                     return Err(Rejection::Conflict);
                 }
