@@ -75,3 +75,6 @@ Under a load average of 260, p99 with updates reached 7 s. Reading the code show
 It now plans on the last loaded catalog. I did not establish how much of the 7 s that caused.
 
 `sealdex-faults run --partitioned --gateways 4 --seed 81 --faults 100 --rate 300 --clients 8 --gateway-setting indexer.resident_keyword_count=2`: 109 faults, 6 key rotations, 261,424 operations, no violation.
+
+With halves and the later fixes: `--seed 82 --faults 70` had 79 faults, 5 rotations, 199,240 operations and no violation. On 100,000 texts, one server and 8 gateways under a load average of 140,
+a search took 9.0 calls, the loss of a zone failed none of 1,549, and three gateways that rejoined under 300 updates a second gave a p99 of 111 ms.

@@ -15,7 +15,7 @@ use crate::ownership::{SAMPLE_SLOT, get_slot_index};
 /// Servers keep a replaced segment this long, so the snapshot of another gateway may still name it.
 const REPLACED_RUN_GRACE: Duration = Duration::from_secs(if cfg!(test) { 3 } else { 15 });
 
-/// A set of slots of an [`OwnerTable`](crate::ownership::OwnerTable).
+/// A set of slots of the table of owners.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct LocalShards(FixedBitSet);
 
