@@ -24,8 +24,8 @@ and the checker rejected all 900 and 829 of them. The other runs were variants o
 | The same with 24 faults | `bb3acdab` | 7,388 pages, 146 rounds | 0 |
 | An upgrade from `d5e956bc`, first with the old segments kept; a key rotation; revocations down to two gateways, and a kill of one | `bb3acdab` | 2,817 pages | 0 |
 | 24 servers, 6 gateways; the leaves go from 1 to 16 and back, twice | `e9a5a675` | 7,958 pages | 0 |
-| Mailboxes, families, term reports, exports and changes by query, against a gateway that holds everything | `e9a5a675`, `bb3acdab` | 1,400 replies each | 0 |
-| 71,872 passages of court opinions: long text lists, chained proximities, 430,000 facet values, a wall of 36,000 labels; against such a gateway | `e9a5a675` | 5,042 pages | 0 |
+| Mailboxes, families, term reports, exports and changes by query, against a gateway that holds everything | `e9a5a675`, `bb3acdab` | 1,534 replies each | 0 |
+| 71,872 passages of court opinions: long text lists, chained proximities, over 400,000 facet values, a wall of 36,000 labels; against such a gateway | `e9a5a675` | 5,042 pages | 0 |
 | The same with a budget of 160 MiB, 47 damaged files in `index-cache`, and 160 concurrent expensive searches | `e9a5a675` | 1,883 pages | 0 |
 | A cold start of one gateway; an outage of all servers; new addresses; two owners that missed a rotation | `e9a5a675` | 792 pages | 0 |
 | `sealdex-faults run --partitioned --gateways 5 --servers 7 --faults 60 --seed 8812 --rate 300`, with network, disk and clock faults only | `e9a5a675` | 112,374 operations | 0 |
