@@ -62,15 +62,9 @@ pub(super) async fn run_task(
 
 impl BackupTask<'_> {
     async fn plan_backup(&self) -> Result<(), ApiError> {
-        let (state, BackupJobBody { name, since, .. }) = (self.state, &self.arguments);
+        let (state, since) = (self.state, &self.arguments.since);
         let (client, access) = (&state.client, &self.access);
-        if access.has_other_backup(&self.directory).await? {
-            let message = format!(
-                "the store already has a backup named {name:?}, or the files of an unfinished one; \
-                 delete that directory, or choose another name"
-            );
-            return Err(ApiError::new(ErrorCode::AlreadyExists, message));
-        }
+        self.check_name().await?;
         let mut base = None;
         if let Some(since) = since {
             let current_key = client.list_master_keys().drain(..1).collect();
@@ -105,10 +99,25 @@ impl BackupTask<'_> {
         let (settings, ()) = access.write_file(&self.directory, &key, write_settings).await?;
         let plan = Plan { snapshot_time, bases, parts: scan.parts.clone() };
         let plan = access.write_value(&self.directory, &key, &plan).await?;
+        // Of two jobs with one name, at least one now finds the files of the other.
+        self.check_name().await?;
         Ok(self
             .worker
             .commit_plan(scan.parts.len(), &PlanFiles { settings, plan }, Some(&scan))
             .await?)
+    }
+
+    /// Fails if the store has the files of another job under the backup's name.
+    async fn check_name(&self) -> Result<(), ApiError> {
+        if !self.access.has_other_backup(&self.directory).await? {
+            return Ok(());
+        }
+        let message = format!(
+            "the store already has a backup named {:?}, or the files of an unfinished one; \
+             delete that directory, or choose another name",
+            self.arguments.name
+        );
+        Err(ApiError::new(ErrorCode::AlreadyExists, message))
     }
 
     /// Also returns the backup's key, which a rotation may have replaced.

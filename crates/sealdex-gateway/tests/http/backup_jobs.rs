@@ -1,9 +1,13 @@
 //! Backups in a store, their restore, and label changes in incremental backups.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rand::{RngCore, SeedableRng};
 use sealdex_gateway::{BackupStoreConfig, Gateway};
+use sealdex_protocol::command::{Command, Task};
+use sealdex_protocol::message::Request;
+use sealdex_testkit::ResultEditor;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -222,6 +226,25 @@ async fn wrong_names_and_damaged_stores_are_refused_with_their_cause() {
         .expect_error(400, "\"full\" is missing or incomplete")
         .await;
     assert!(other.export_documents().await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_fails_if_another_takes_its_name_during_its_plan() {
+    let store = TempDir::new().unwrap();
+    let (system, api) = start_with_store(store.path()).await;
+    let other_directory = store.path().join("sunday/other-job");
+    let write_other_file = move |request: &mut Request| -> ResultEditor {
+        if let Request::Propose(proposal) = request
+            && matches!(*proposal.command, Command::OpenSession(Task::Scan))
+        {
+            std::fs::create_dir_all(&other_directory).unwrap();
+            std::fs::write(other_directory.join("settings"), "other").unwrap();
+        }
+        Box::new(|_| ())
+    };
+    system.cluster.set_interceptor(0, Some(Arc::new(write_other_file)));
+    expect_failure(&api, "backup", name_backup("sunday"), "already has a backup").await;
+    assert!(!store.path().join("sunday/index").exists());
 }
 
 #[tokio::test(flavor = "multi_thread")]
