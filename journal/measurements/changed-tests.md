@@ -142,13 +142,15 @@ end with their process, which that test restarts. That cause is inferred from th
 | The page's loading of hits, imported containers, refusals of `*` and wide ranges, relocations | Follow the new behavior | None |
 | `lazy_ratios_save_a_quarter_of_the_writes_and_the_eager_ones_catch_up` | It expected a third, before leaves grew | None |
 | `test_stored_document_of_fewer_distinct_words_stays_near_a_lowered_memory_budget` | Now [expected to fail](../bugs/open/memory-budget-is-not-enforced.md) | None |
-| Three tests of `text_lists` on anchored positions and on prefixes without resident words | Those encodings are gone. One test requires equal reads for any resident set and labels, and checks the same answers | None |
-| `a_range_covers_finer_labels_unless_it_was_stored_earlier` | `1042-13` instead of `1042-01` is outside `1040..1050`, because [a range finds months](../bugs/fixed/queries/range-misses-month-label.md) | None |
-| `released_deletions_hold_after_the_upgrade` | After the restore of an unconverted backup, an older new file [needs `add FILE`](../bugs/fixed/drives/renamed-deleted-file-returns-after-upgrade.md) | None |
-| `an_uncommitted_upload_survives_a_restart_until_its_session_closes` | Looks for the bytes of a small and of a large fragment, because a small one in the [page file](../decisions/storage/page-file.md) has no name | None |
-| `find_stored_keys` of the collection tests | Also decrypts the objects in the page file | None |
-| `contents_are_stored_once_while_they_are_received_and_not_for_a_finished_job` | Gets a small [upload window](../bugs/fixed/updates/disk-replacements-fail-import.md) from a memory budget instead of a constant for tests, and waits for the upload, which runs in the background | None |
-| `part_of_a_background_job_has_one_worker_at_a_time` | Uses the [workers](../decisions/storage/backup-jobs.md) that replace `begin_background_job`. The first session expires instead of closing, and its late commit must fail | None |
-| The refusals and hints in `sealdex-text/tests/query.rs` | `licen?e` and `a NOT w/5 b` [are now valid](../decisions/queries/term-reports.md), so the cases have three `?` or a `*` | None |
-| `export_by_query_writes_files_and_a_manifest` | The manifest has [`family_id` and `parent_id`](../decisions/files/families.md) | None |
-| The fencing scenarios, and the scopes of routes | Add `start_restore`. After the creation of a background job, later commits belong to its workers and are no pause points. `start_backup`, `start_verification` and `report_terms` change nothing that a user can read | None |
+| Three tests of `text_lists` on anchored positions and on prefixes without resident words | Those encodings are gone. One test requires equal reads for any resident set and labels, and checks the same answers | As strict on answers and sizes, and it compares the blocks that are read instead of the number of rounds |
+| `a_range_covers_finer_labels_unless_it_was_stored_earlier` | `1042-13` instead of `1042-01` is outside `1040..1050`, because [a range finds months](../bugs/fixed/queries/range-misses-month-label.md) | **Weaker:** no case had `1042-01` any more. It must now be inside the range |
+| `released_deletions_hold_after_the_upgrade` | After the restore of an unconverted backup, an older new file [needs `add FILE`](../bugs/fixed/drives/renamed-deleted-file-returns-after-upgrade.md) | Another outcome, as strict: both states are exact. But the nightly run no longer stores that file |
+| `an_uncommitted_upload_survives_a_restart_until_its_session_closes` | Looks for the bytes of a small and of a large fragment, because a small one in the [page file](../decisions/storage/page-file.md) has no name | Stricter: the bytes must be present and then gone |
+| `find_stored_keys` of the collection tests | Also decrypts the objects in the page file | As strict: any page that is not zero must belong to an object that it decrypts |
+| `contents_are_stored_once_while_they_are_received_and_not_for_a_finished_job` | Gets a small [upload window](../bugs/fixed/updates/disk-replacements-fail-import.md) from a memory budget instead of a constant for tests, and waits for the upload, which runs in the background | As strict: the bytes are still required before the import ends |
+| `part_of_a_background_job_has_one_worker_at_a_time` | Uses the [workers](../decisions/storage/backup-jobs.md) that replace `begin_background_job`. The first session expires instead of closing, and its late commit must fail | Stricter on fencing, but **weaker:** no dropped worker had to release its part. One does again |
+| The refusals and hints in `sealdex-text/tests/query.rs` | `licen?e` and `a NOT w/5 b` [are now valid](../decisions/queries/term-reports.md), so the cases have three `?` or a `*` | As strict: each refusal keeps a case, and the new operators have their own tests |
+| `export_by_query_writes_files_and_a_manifest` | The manifest has [`family_id` and `parent_id`](../decisions/files/families.md) | As strict: the row is still compared whole |
+| The breakpoints of `fencing.rs` | Ignore the periodic write of the audit log's end | As strict: no route writes a setting under `/audit/`, and the retention has another name |
+| Two tests of `false_files.rs` | Wait for three replicas before they falsify any | As strict: it is a precondition, and no assertion changed. No test has a replica that is still copying from a false one |
+| The fencing scenarios, and the scopes of routes | Add `start_restore`. After the creation of a background job, later commits belong to its workers and are no pause points. `start_backup`, `start_verification` and `report_terms` change nothing that a user can read | As strict for the earlier routes, none of which creates a background job. The new one is compared after its jobs have ended |

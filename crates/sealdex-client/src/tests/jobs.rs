@@ -315,7 +315,14 @@ async fn part_of_a_background_job_has_one_worker_at_a_time() {
     claim_task(&client, JobTask::Plan).await.unwrap().commit_plan(2, &(), None).await.unwrap();
     let first = claim_task(&client, JobTask::Part(0)).await.unwrap();
     assert!(claim_task(&other, JobTask::Part(0)).await.is_none());
-    claim_task(&other, JobTask::Part(1)).await.unwrap().commit_part(1, &5_u8).await.unwrap();
+    // A worker that is dropped without a commit releases its task.
+    drop(claim_task(&client, JobTask::Part(1)).await.unwrap());
+    wait_until(async || {
+        let Some(worker) = claim_task(&other, JobTask::Part(1)).await else { return false };
+        worker.commit_part(1, &5_u8).await.unwrap();
+        true
+    })
+    .await;
 
     // The first worker's session expires, as in a pause.
     let cluster = &client.0.cluster;
