@@ -1,6 +1,7 @@
 """Restores, exports, upgrades and key files."""
 
 import os
+import random
 import signal
 import subprocess
 
@@ -224,3 +225,33 @@ def test_trusted_restore_gives_a_returning_member_the_walled_label_of_its_contai
     cluster.request_json("POST", "/v1/restore?trust_labels=true", backup)
     assert cluster.get_labels(member_id) == ["client:acme"]
     assert not cluster.search_ids("merger OR agenda", api_key=walled_key)
+
+
+@known_bug("repeated-restore-omits-container-label")
+def test_label_of_a_partly_restored_mailbox_reaches_its_other_members(start_cluster, directory):
+    (directory / "nas").mkdir()
+    settings = {"backup_stores": {"nas": {"directory": str(directory / "nas")}}}
+    source = start_cluster(1, name="source", settings=settings)
+    head = "From a Tue Mar  4 10:00:00 2031\nFrom: a@a.example\nSubject: Note\n\nlease "
+    # Punctuation adds no terms, and is too large for one part even if it is compressed.
+    bodies = ["".join(random.choices("!#&()*+,;<=>?[]^{|}~\n", k=MIB)) for _ in range(12)]
+    source.upload_file("a.mbox", "".join(f"{head}{body}\n\n" for body in bodies).encode())
+    api_key = source.create_api_key("associate")
+    source.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
+    source.run_cli("compact")
+    source.run_cli("backup", "--store=nas", "full")
+
+    key_option = f"--master-key={source.directory}/gateway-1/master.key"
+    target = start_cluster(1, name="target", options=[key_option], settings=settings)
+    # The largest file has the mailbox, and the next one only members.
+    path = sorted(directory.glob("nas/full/*/*"), key=lambda path: path.stat().st_size)[-2]
+    job = target.request_json("POST", "/v1/restore-jobs", {"store": "nas", "name": "full"})
+    path.rename(directory / "hidden")
+    assert wait_until(lambda: target.get_labels("a.mbox") is not None)
+    target.run_cli("job", "cancel", str(job["id"]))
+    assert len(target.search_ids("lease")) < len(bodies)
+    target.run_cli("label", "a.mbox", "--add", "client:acme")
+    (directory / "hidden").rename(path)
+    target.run_cli("restore", "--store=nas", "full")
+    visible_ids = target.search_ids("lease", api_key=api_key)
+    check_behavior(not visible_ids, visible_ids)

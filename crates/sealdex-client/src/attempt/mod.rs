@@ -221,6 +221,10 @@ impl Attempt {
         Self { detects_repeats: false, ..self.clone() }
     }
 
+    pub(crate) fn get_job_id(&self) -> Option<JobId> {
+        self.job
+    }
+
     pub(crate) fn get_cluster(&self) -> &Arc<Cluster> {
         &self.request.cluster
     }

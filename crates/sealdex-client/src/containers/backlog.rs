@@ -80,7 +80,7 @@ impl Client {
     /// Whether an import or a restore is in progress, as of the last read barrier.
     pub fn is_importing(&self) -> bool {
         self.0.cluster.read_state(|state| state.has_task(&Task::Import))
-            || self.has_background_restore()
+            || self.find_background_restore().is_some()
     }
 
     async fn list_unfinished_ids(&self, query: Query) -> Result<Vec<String>> {

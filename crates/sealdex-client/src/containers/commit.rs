@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sealdex_protocol::job::JobId;
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use sealdex_text::query::Query;
 
@@ -99,12 +100,13 @@ impl Client {
     }
 
     /// Turns the deletes among `operations` into the records that they store, and adds the
-    /// containers that lose their bytes. Returns whether it has added any.
+    /// containers that lose their bytes. Returns whether it has added any. `own_job` is the job that
+    /// the operations belong to.
     pub(crate) async fn complete_container_operations(
         &self,
         operations: &mut Vec<LoggedOperation>,
         related: &RelatedRecords,
-        is_user_deletion: bool,
+        (is_user_deletion, own_job): (bool, Option<JobId>),
         rules: (&Restriction, &HoldTable),
     ) -> Result<bool> {
         let mut deleted_members = BTreeMap::<_, Vec<_>>::new();
@@ -120,8 +122,13 @@ impl Client {
         related.link_moves(operations)?;
         for operation in operations.iter() {
             if let Some(new) = &operation.record {
-                self.check_container_change(related.0.get(&operation.get_hash()), new, rules)
-                    .await?;
+                let old = related.0.get(&operation.get_hash());
+                self.check_container_change(old, new, rules).await?;
+                if old.is_some_and(|old| old.get_role().keeps_members())
+                    && new.get_relation().is_some_and(|relation| relation.pending.is_some())
+                {
+                    self.check_no_pending_import(&new.get_id(), own_job).await?;
+                }
             }
         }
         let operation_count = operations.len();
@@ -137,6 +144,9 @@ impl Client {
                 return Err(Error::from_busy_container(id));
             }
             let container = container.filter(|record| record.get_role().keeps_members());
+            if container.is_none() {
+                self.check_no_pending_import(id, own_job).await?;
+            }
             let mut deleted_ids = Vec::new();
             for (index, old) in members {
                 operations[index].record = adapt_delete(old, container.is_some(), is_user_deletion);

@@ -1,6 +1,7 @@
 //! Finds the imported containers whose bytes have members that the cluster lacks.
 
 use sealdex_api::IncompleteContainer;
+use sealdex_protocol::job::JobId;
 
 use super::access::build_request;
 use super::queries::select_members;
@@ -33,6 +34,34 @@ impl Client {
             incomplete.extend(futures::future::try_join_all(checks).await?.into_iter().flatten());
         }
         Ok(incomplete)
+    }
+
+    /// Fails if an import other than `own_job` may still store the container `id` or members of it,
+    /// which a change of the stored ones would miss.
+    pub(super) async fn check_no_pending_import(
+        &self,
+        id: &str,
+        own_job: Option<JobId>,
+    ) -> Result<()> {
+        // The parts of a background restore have a container and its members in any order.
+        let mut job = self.find_background_restore();
+        if job.is_none()
+            && let Some(import) = self.find_other_import(own_job)
+        {
+            let is_incomplete = match self.get_documents(&[id]).await?.pop() {
+                Some(container) => {
+                    self.check_member_count(&container, &Restriction::default()).await?.is_some()
+                }
+                None => true,
+            };
+            job = is_incomplete.then_some(import);
+        }
+        let Some(JobId(job_id)) = job else { return Ok(()) };
+        let reason = format!(
+            "job {job_id}, an import or a restore, may still store a part of the container {id:?}; \
+             retry once that job has finished, or cancel it"
+        );
+        Err(Error::Unavailable { reason })
     }
 
     async fn check_member_count(

@@ -88,7 +88,7 @@ impl Client {
             self.complete_container_operations(
                 &mut operations,
                 &related,
-                true,
+                (true, None),
                 (restriction, &holds),
             )
             .await?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
-use sealdex_protocol::job::{Job as StoredJob, JobLifetime};
+use sealdex_protocol::job::{Job as StoredJob, JobId, JobLifetime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -133,12 +133,25 @@ impl Client {
         Ok(jobs)
     }
 
-    /// Whether this client's replica has an open background job that restores, or that it cannot decrypt.
-    pub(crate) fn has_background_restore(&self) -> bool {
-        self.list_stored_background_jobs().iter().any(|job| {
+    /// Returns an open background job in this client's replica that restores, or that it cannot decrypt.
+    pub(crate) fn find_background_restore(&self) -> Option<JobId> {
+        self.find_import(self.list_stored_background_jobs())
+    }
+
+    /// Like [`Self::find_background_restore`] for all imports and restores but `own_job`, also interrupted ones.
+    pub(crate) fn find_other_import(&self, own_job: Option<JobId>) -> Option<JobId> {
+        self.find_import(self.0.cluster.read_state(|state| {
+            let jobs = state.added.jobs.iter_open_jobs();
+            jobs.filter(|job| Some(job.id) != own_job).cloned().collect()
+        }))
+    }
+
+    fn find_import(&self, jobs: Vec<std::sync::Arc<StoredJob>>) -> Option<JobId> {
+        let import = jobs.into_iter().find(|job| {
             let description = JobDescription::decrypt(&self.0.cluster, job).ok();
-            description.is_none_or(|description| description.kind == JobKind::Restore)
-        })
+            description.is_none_or(|description| description.kind.is_import())
+        });
+        import.map(|job| job.id)
     }
 
     fn list_stored_background_jobs(&self) -> Vec<std::sync::Arc<StoredJob>> {

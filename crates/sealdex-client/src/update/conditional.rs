@@ -247,7 +247,7 @@ impl Client {
             && Box::pin(self.complete_container_operations(
                 &mut operations,
                 related,
-                is_user_deletion,
+                (is_user_deletion, round.get_job_id()),
                 rules,
             ))
             .await?

@@ -5,7 +5,7 @@ use std::io::Write;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use reqwest::RequestBuilder;
 use reqwest::multipart::{Form, Part};
-use sealdex_client::{Body, Client, Document, Operation};
+use sealdex_client::{Body, Client, Document, JobKind, Operation};
 use serde_json::{Value, json};
 
 use crate::harness::{Api, ExpectResponse, TestSystem, start_single_server, wait_until};
@@ -588,7 +588,7 @@ async fn expansion_waits_for_the_keys_of_an_interrupted_restore() {
     let (system, api) = start_single_server().await;
     let client = Client::connect(system.build_config("client").client).await.unwrap();
     let attempt = client.begin_attempt(Some("restore"), None);
-    let kind = sealdex_client::JobKind::Restore;
+    let kind = JobKind::Restore;
     let _job = client.begin_job(&attempt, kind, attempt.hash_request(b"backup")).await.unwrap();
     let line = build_stored_mailbox_line("a.mbox", &["falcon", "sibling"]);
     let body = Body::File {
@@ -612,4 +612,41 @@ async fn expansion_waits_for_the_keys_of_an_interrupted_restore() {
     api.request(&format!("POST /v1/jobs/{id}/cancel")).expect_json().await;
     wait_until(async || api.search_ids("sibling NOT falcon").await.len() == 1).await;
     assert!(reader.search_ids("sibling").await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn container_cannot_change_while_an_import_may_store_a_part_of_it() {
+    let (_source_system, source) = start_single_server().await;
+    source.upload_mailbox(&["first", "second"]).expect_json().await;
+    let lines = source.export_documents().await;
+    let first_id = &*source.find_only_id("first").await;
+    let second_id = &*source.find_only_id("second").await;
+
+    // The open job stands for an import that has published only some of its lines.
+    let (system, api) = start_single_server().await;
+    let client = Client::connect(system.build_config("client").client).await.unwrap();
+    let attempt = client.begin_attempt(Some("import"), None);
+    let _job =
+        client.begin_job(&attempt, JobKind::Import, attempt.hash_request(b"")).await.unwrap();
+    let publish_line = async |id: &str| api.import_lines([lines[id].clone()]).expect_json().await;
+    let cause = "may still store a part of the container";
+    publish_line(first_id).await;
+    api.request_document("DELETE", first_id, "").expect_error(503, cause).await;
+    publish_line("a.mbox").await;
+    tokio::join!(
+        api.change_labels("a.mbox", &["walled"], &[]).expect_error(503, cause),
+        api.request("DELETE /v1/documents/a.mbox").expect_error(503, cause),
+        api.upload_mailbox(&["first"]).expect_error(503, cause),
+    );
+    publish_line(second_id).await;
+    api.change_labels("a.mbox", &["walled"], &[]).expect_json().await;
+    assert_eq!(api.search_ids("walled").await.len(), 2);
+
+    // The gateway lacks the arguments of this job, so it stays open.
+    let attempt = client.begin_attempt(None, None);
+    let id = client.start_background_job(&attempt, JobKind::Restore, &()).await.unwrap();
+    api.request("DELETE /v1/documents/a.mbox").expect_error(503, &format!("job {id},")).await;
+    api.request(&format!("POST /v1/jobs/{id}/cancel")).expect_json().await;
+    api.request("DELETE /v1/documents/a.mbox").expect_json().await;
+    assert_eq!(api.count_documents().await, 0);
 }
