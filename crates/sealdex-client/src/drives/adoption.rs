@@ -104,7 +104,7 @@ impl Client {
         let FileEntries { rows, source } = self.load_written_entries().await?;
         cluster.log.fix_scan(&session).await?;
         let start = Adoption::from_view(&rows);
-        let tail = source.tail_records.values().flatten();
+        let tail = source.tail_records.iter_records();
         self.adopt_records(&rows, tail.map(|record| (record.clone(), None)).collect()).await?;
         let runs = source.catalog.runs.iter();
         for run in runs.filter(|run| Some(run.run.version) > start.catalog_version) {

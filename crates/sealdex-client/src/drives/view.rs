@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use sealdex_api::{Drive, EntryKey, FileEntry, UnseenDeletions};
 use sealdex_scheme::keys::DocumentHash;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use crate::file_entry::{
     encode_entry_key, encode_path_prefix,
 };
 use crate::record::Record;
-use crate::snapshot::{CatalogView, RowView, Snapshot, TailRows};
+use crate::snapshot::{CatalogView, RowView, Snapshot, TailRecords, TailRows};
 use crate::{Error, Result};
 
 /// An entry, with the ID of its document if a document has that ID. Backups store this.
@@ -31,19 +31,16 @@ pub struct RecordedFile {
 pub struct EntrySource {
     cluster: Arc<Cluster>,
     pub(super) catalog: Arc<CatalogView>,
-    pub(super) tail_records: Arc<HashMap<DocumentHash, Option<Record>>>,
+    pub(super) tail_records: TailRecords,
     tail_rows: TailRows,
 }
 
 impl EntrySource {
     pub(crate) fn capture(cluster: &Arc<Cluster>, snapshot: &Snapshot) -> Self {
-        let versions = snapshot.tail.versions.0.iter();
         Self {
             cluster: cluster.clone(),
             catalog: snapshot.catalog.clone(),
-            tail_records: Arc::new(
-                versions.map(|(hash, (_, record))| (*hash, record.clone())).collect(),
-            ),
+            tail_records: snapshot.tail.capture_records(),
             tail_rows: snapshot.tail.rows.clone(),
         }
     }
@@ -170,8 +167,8 @@ impl FileEntries {
 
     fn find_document_id(&self, hash: DocumentHash) -> Option<String> {
         let EntrySource { cluster, catalog, tail_records, .. } = &self.source;
-        if let Some(record) = tail_records.get(&hash) {
-            return record.as_ref().map(Record::get_id);
+        if let Some(record) = tail_records.get_version(hash) {
+            return record.map(Record::get_id);
         }
         let mut runs = catalog.runs.iter().filter(|run| run.run.shard.contains_hash(hash.0));
         runs.find_map(|run| {

@@ -22,6 +22,7 @@ mod serving;
 mod table_store;
 mod tail;
 mod tail_index;
+mod tail_records;
 mod tail_texts;
 mod transition;
 mod update_loader;
@@ -55,6 +56,7 @@ pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable, get_hash_pref
 pub(crate) use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 use table_store::TableStore;
+pub(crate) use tail_records::TailRecords;
 pub(crate) use tail_texts::{TailText, TailTexts};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use update_loader::load_updates;

@@ -1,6 +1,7 @@
 //! The updates that are not sealed yet, and the search among their documents.
 
 use foldhash::fast::RandomState;
+use parking_lot::Mutex;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use std::collections::BTreeMap;
@@ -8,6 +9,7 @@ use std::collections::BTreeMap;
 use super::date_stamps::UpdatedDates;
 use super::rows::TailRows;
 use super::tail_index::{MAX_INDEX_WEIGHT, Put, TailIndex};
+use super::tail_records::TailRecords;
 use super::tail_texts::TailTexts;
 use super::updates::{LatestVersions, LoggedUpdate, list_rows};
 use crate::record::Record;
@@ -20,6 +22,8 @@ pub(crate) struct Tail {
     /// The updates with their indexes, oldest first.
     pub(super) updates: Vec<(u64, LoggedUpdate)>,
     pub versions: LatestVersions,
+    /// Follows `updates` only when it is captured.
+    records: Mutex<TailRecords>,
     pub rows: TailRows,
     pub texts: TailTexts,
     /// Together they hold every put of `updates`, in order. None is empty.
@@ -75,6 +79,7 @@ impl Tail {
         let Some(&(sealed_index, _)) = sealed_updates.last() else { return };
         self.last_outdated_indexes.retain(|_, log_index| *log_index > sealed_index);
         self.rows.remove_sealed(sealed_index);
+        let records = std::mem::take(self.records.get_mut());
         let texts = self.texts.remove_sealed(sealed_index);
         self.versions.0.retain(|_, (log_index, _)| *log_index > sealed_index);
         let is_sealed = |put: &Put| put.log_index <= sealed_index;
@@ -86,7 +91,14 @@ impl Tail {
         {
             self.indexes.insert(0, TailIndex::build(&self.hasher, kept));
         }
-        tokio::task::spawn_blocking(move || drop((sealed_updates, removed, texts)));
+        tokio::task::spawn_blocking(move || drop((sealed_updates, removed, texts, records)));
+    }
+
+    /// Returns the content of `versions`, in amortized logarithmic time for each new write.
+    pub fn capture_records(&self) -> TailRecords {
+        let mut records = self.records.lock();
+        records.catch_up(&self.updates);
+        records.clone()
     }
 
     /// Calls `on_match` with the hash and the upgraded record of each document that matches `query`.
@@ -166,6 +178,35 @@ mod tests {
             LoggedOperation::new(DocumentHash(number), record)
         });
         LoggedUpdate { operations: operations.collect(), resolved_version: 0, guard: None }
+    }
+
+    #[tokio::test]
+    async fn captured_records_keep_the_versions_at_their_capture() {
+        let (rng, mut tail) = (&mut StdRng::seed_from_u64(2), Tail::default());
+        let (mut model, mut captures) = (Model::new(), Vec::new());
+        for index in 0..120 {
+            tail.append_updates(vec![(index, generate_update(rng, &mut model, index))]);
+            if index % 40 == 25 {
+                tail.remove_sealed(rng.random_range(1..tail.updates.len()));
+            }
+            if rng.random_ratio(2, 3) {
+                captures.push((tail.capture_records(), tail.versions.0.clone()));
+            }
+        }
+        let get_address = |record: &Record| record.0.as_ptr();
+        for (records, versions) in captures {
+            for hash in (0..3000).map(DocumentHash) {
+                let expected = versions.get(&hash).map(|(_, record)| record.as_ref());
+                assert_eq!(
+                    records.get_version(hash).map(|record| record.map(get_address)),
+                    expected.map(|record| record.map(get_address))
+                );
+            }
+            let mut addresses = Vec::from_iter(records.iter_records().map(get_address));
+            addresses.sort();
+            let expected = versions.values().flat_map(|(_, record)| record).map(get_address);
+            assert_eq!(addresses, Vec::from_iter(BTreeSet::from_iter(expected)));
+        }
     }
 
     #[tokio::test]

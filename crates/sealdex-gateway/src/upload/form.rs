@@ -141,8 +141,8 @@ pub(crate) async fn receive_upload(
 
     let path = file.spool.path();
     let reader = tokio::fs::File::open(path).await.map_err(ApiError::from_spool_error)?;
-    let content =
-        state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES));
+    let buffer_bytes = SPOOL_BUFFER_BYTES.min(file.length + 1);
+    let content = state.client.upload_content(ReaderStream::with_capacity(reader, buffer_bytes));
     let build_body = |name, content| Body::File {
         name,
         media_type: String::new(),

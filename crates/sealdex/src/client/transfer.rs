@@ -289,7 +289,7 @@ pub(super) fn inspect_input(path: &Path) -> Result<(Option<PathBuf>, Option<u64>
 }
 
 /// Streams the file at `path`, or standard input for `None`.
-pub(super) fn stream_input(path: Option<PathBuf>) -> impl Stream<Item = std::io::Result<Bytes>> {
+fn stream_input(path: Option<PathBuf>) -> impl Stream<Item = std::io::Result<Bytes>> {
     let open_input = async move {
         let input: Box<dyn tokio::io::AsyncRead + Send + Unpin> = match path {
             Some(path) => Box::new(tokio::fs::File::open(path).await?),

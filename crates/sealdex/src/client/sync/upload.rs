@@ -8,17 +8,20 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use aws_lc_rs::digest::{self, SHA256};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, stream};
 use reqwest::header::{CONTENT_TYPE, IF_MATCH, IF_NONE_MATCH};
 use reqwest::{Body, Method, RequestBuilder, Response};
 use sealdex_api::{PutEntry, UpdateResponse};
 use tokio::sync::mpsc::UnboundedSender;
+use tokio_util::io::ReaderStream;
 
 use super::local_file::LocalFile;
 use super::upload_progress::UploadProgress;
 use crate::client::GatewayClient;
+use crate::client::download::READ_BUFFER_BYTES;
 use crate::client::gateway::build_document_path;
-use crate::client::transfer::stream_input;
+
+const MIN_READ_BUFFER_BYTES: usize = 4 << 10;
 
 /// The fields that precede the file.
 pub(super) struct UploadForm {
@@ -91,7 +94,10 @@ impl UploadForm {
 /// Ends with an error unless the bytes have the SHA-256 of `file`.
 fn stream_verified_file(file: &LocalFile) -> impl Stream<Item = std::io::Result<Bytes>> + use<> {
     let (mut hasher, expected) = (digest::Context::new(&SHA256), file.sha256.clone());
-    let chunks = stream_input(Some(file.path.clone())).map(Some).chain(stream::iter([None]));
+    let buffer_bytes = (file.length as usize + 1).clamp(MIN_READ_BUFFER_BYTES, READ_BUFFER_BYTES);
+    let reader = tokio::fs::File::open(file.path.clone());
+    let chunks = reader.map_ok(move |reader| ReaderStream::with_capacity(reader, buffer_bytes));
+    let chunks = chunks.try_flatten_stream().map(Some).chain(stream::iter([None]));
     chunks.map(move |chunk| match chunk {
         Some(chunk) => chunk.inspect(|chunk| hasher.update(chunk)),
         None if hex::encode(hasher.clone().finish()) == expected => Ok(Bytes::new()),
