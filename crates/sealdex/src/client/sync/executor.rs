@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use anyhow::{Result, anyhow};
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use reqwest::Method;
 use sealdex_api::{EntryOperation, ErrorCode, MAX_ENTRY_OPERATIONS};
 
@@ -13,6 +14,7 @@ use super::report::Outcome;
 use super::session::Session;
 use super::upload::{UploadForm, send_file};
 use super::upload_progress::UploadProgress;
+use super::upload_queue::UploadQueue;
 use crate::client::GatewayClient;
 use crate::client::error::{RequestError, has_error_code};
 
@@ -174,15 +176,18 @@ impl Executor<'_, '_> {
                 }),
             )
         };
-        let mut results =
-            futures::stream::iter(indexes).map(upload_file).buffer_unordered(*concurrency);
-        while let Some((index, result)) = results.next().await {
+        let lengths = indexes.into_iter().map(|index| (index, files[index].file.length));
+        let mut queue = UploadQueue::new(lengths, *concurrency);
+        let mut uploads = FuturesUnordered::new();
+        loop {
+            uploads.extend(std::iter::from_fn(|| queue.start_upload()).map(&upload_file));
+            let Some((index, result)) = uploads.next().await else { return Ok(()) };
+            queue.finish_upload(files[index].file.length);
             match result {
                 Ok(outcome) => self.record_outcome(index, outcome, Status::Applied),
                 Err(error) => self.record_error(&[index], error).await?,
             }
         }
-        Ok(())
     }
 
     fn iter_operations(&self, unit: &Unit) -> impl Iterator<Item = &EntryOperation> {

@@ -6,7 +6,7 @@
 //! | Join the files with their entries, and keep the differences | `walker`, `differences` |
 //! | Get the entries that bear on those | `evidence`, `prober`, `rules` |
 //! | Decide, without I/O | `matching`, `relations`, `actions`, `labels`, `plan` |
-//! | Apply | `executor`, `upload`, `lost_directories`, `vanished` |
+//! | Apply | `executor`, `upload_queue`, `upload`, `lost_directories`, `vanished` |
 
 mod actions;
 mod differences;
@@ -36,6 +36,7 @@ mod siblings;
 mod surroundings;
 mod upload;
 mod upload_progress;
+mod upload_queue;
 mod vanished;
 mod walker;
 
