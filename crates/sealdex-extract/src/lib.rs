@@ -18,6 +18,7 @@ mod embedded_files;
 mod error;
 mod escapes;
 mod event;
+mod fork_server;
 mod format;
 mod html;
 mod input;
@@ -48,6 +49,7 @@ mod storage;
 mod text_file;
 mod timestamp;
 mod worker;
+mod worker_command;
 mod zip_directory;
 
 use std::io::Read;
@@ -57,19 +59,20 @@ use collector::Collector;
 pub use collector::Extraction;
 use error::{ExtractError, Result};
 use event::Event;
+pub use fork_server::{ForkServerPool, run_fork_server};
 use format::Format;
 pub use format::HEAD_BYTES;
 use input::MonitoredInput;
 pub use ocr::AcquireOcrPermit;
 use ocr::OcrQueue;
 pub use options::ExtractOptions;
-pub use process::WORKER_SUBCOMMAND;
-use process::{Task, WorkerInput};
+use process::{Task, WorkerInput, WorkerLauncher};
 pub use split::{
     ContainerMember, FamilyLink, SplitInterruption, SplitSummary, find_original_key, is_container,
     may_be_container, split_container,
 };
 pub use worker::run_extraction_worker;
+pub use worker_command::WORKER_SUBCOMMAND;
 
 /// Extracts the text of the file at `path`, whose original name is `file_name`. Blocks.
 ///
@@ -128,7 +131,8 @@ fn read_file(
             );
             let mut timeout = options.timeout;
             let input = WorkerInput::Pipe(Box::new(file));
-            let result = process::run_worker(program, task, &mut timeout, input, |line, time| {
+            let launcher = WorkerLauncher { program, fork_servers: options.fork_servers.as_ref() };
+            let result = process::run_worker(launcher, task, &mut timeout, input, |line, time| {
                 let event = process::parse_event(line)?;
                 if matches!(event, Event::Image(_)) {
                     *time = time.saturating_add(limits::PARSER_TIME_PER_IMAGE);

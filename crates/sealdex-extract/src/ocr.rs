@@ -16,7 +16,7 @@ use super::event::{Event, Image, ImageRole};
 use super::limits::{MAX_IMAGE_OCR_TIME, MAX_OCR_PROCESSES};
 use super::line_numbers::list_unnumbered_readings;
 use super::pagination::{join_pages, join_wrapped_lines};
-use super::process::{Task, WorkerInput, is_interrupted, run_worker};
+use super::process::{Task, WorkerInput, WorkerLauncher, is_interrupted, run_worker};
 use super::readings::find_new_passages;
 use super::recognition::Recognition;
 use super::scan::{RENDERED_PAGE_START, list_rotations};
@@ -55,7 +55,7 @@ impl Recognizer {
         }
         let mut unused = timeout;
         let result = run_worker(
-            &self.worker_program,
+            WorkerLauncher { program: &self.worker_program, fork_servers: None },
             task,
             &mut unused,
             WorkerInput::Pipe(Box::new(image)),

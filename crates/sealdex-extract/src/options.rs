@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use sealdex_text::TimeZone;
 
+use super::fork_server::ForkServerPool;
 use super::ocr::AcquireOcrPermit;
 
 /// Isolation and limits of one extraction.
@@ -17,6 +18,9 @@ pub struct ExtractOptions {
     /// With `None`, there is no OCR, and parsers run unconfined in the calling process, which a
     /// malformed file can abort. The `sealdex` binary always passes its own path.
     pub worker_program: Option<PathBuf>,
+    /// Forks parser processes instead of executing `worker_program` for each. That program must call
+    /// [`run_fork_server`](crate::run_fork_server) when it gets no request. Needs Linux.
+    pub fork_servers: Option<ForkServerPool>,
     /// Time after which the parser process is killed. Waiting for a CPU does not count.
     pub timeout: Duration,
     /// CPU time for the OCR of all images in the file. Zero disables OCR.
@@ -39,6 +43,7 @@ impl Default for ExtractOptions {
     fn default() -> Self {
         Self {
             worker_program: None,
+            fork_servers: None,
             timeout: Duration::from_secs(120),
             ocr_timeout: Duration::from_secs(4 * 3600),
             reads_redline_versions: true,

@@ -2,9 +2,10 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus, Stdio};
+use std::process::{Child, ExitStatus};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -14,11 +15,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::error::{ExtractError, Result};
+use super::fork_server::{ForkServerPool, ForkedWorker};
 use super::format::Format;
 use super::limits::{MAX_MEMBER_BYTES, MAX_WARNING_BYTES};
-
-/// First argument of the worker process. The second is the request.
-pub const WORKER_SUBCOMMAND: &str = "extract-text";
+use super::worker_command::build_worker_command;
 
 /// Detects a binary that was replaced while the gateway was running.
 pub(super) const PROTOCOL_VERSION: u8 = 5;
@@ -61,15 +61,57 @@ pub(super) enum WorkerInput<'a> {
     File(File),
 }
 
+/// How a worker is started.
+#[derive(Clone, Copy)]
+pub(super) struct WorkerLauncher<'a> {
+    pub program: &'a Path,
+    /// With `None`, the worker executes `program`.
+    pub fork_servers: Option<&'a ForkServerPool>,
+}
+
+enum WorkerProcess<'a> {
+    Executed(Child),
+    Forked(ForkedWorker<'a>),
+}
+
+impl<'a> WorkerLauncher<'a> {
+    /// `streams` become the worker's standard input, output and error.
+    fn start_worker(self, request: &str, streams: [OwnedFd; 3]) -> io::Result<WorkerProcess<'a>> {
+        if let Some(pool) = self.fork_servers {
+            return pool.fork_worker(self.program, request, streams).map(WorkerProcess::Forked);
+        }
+        let [stdin, stdout, stderr] = streams;
+        let mut command = build_worker_command(self.program);
+        command.arg(request).stdin(stdin).stdout(stdout).stderr(stderr);
+        command.spawn().map(WorkerProcess::Executed)
+    }
+}
+
+impl WorkerProcess<'_> {
+    fn get_process_id(&self) -> u32 {
+        match self {
+            Self::Executed(child) => child.id(),
+            Self::Forked(worker) => worker.process_id,
+        }
+    }
+
+    fn kill_and_wait(self) -> io::Result<ExitStatus> {
+        match self {
+            Self::Executed(mut child) => child.kill().and_then(|()| child.wait()),
+            Self::Forked(worker) => worker.kill_and_wait(),
+        }
+    }
+}
+
 pub(super) fn parse_event<T: DeserializeOwned>(line: &[u8]) -> Result<T> {
     serde_json::from_slice(line)
         .map_err(|_| ExtractError::ParserFailed { reason: "incomplete output".into() })
 }
 
-/// Runs `task` on `input` in a new process of `program`. Returns the beginning of its standard error.
+/// Runs `task` on `input` in a new process. Returns the beginning of its standard error.
 /// Subtracts its running time from `remaining`, without the time in `consume_line`, which may add to it.
 pub(super) fn run_worker(
-    program: &Path,
+    launcher: WorkerLauncher,
     task: Task,
     remaining: &mut Duration,
     input: WorkerInput,
@@ -77,25 +119,23 @@ pub(super) fn run_worker(
 ) -> Result<String> {
     let timeout = *remaining;
     let request = WorkerRequest { version: PROTOCOL_VERSION, task, timeout };
-    let (stdin, piped_input) = match input {
-        WorkerInput::Pipe(reader) => (Stdio::piped(), Some(reader)),
-        WorkerInput::File(file) => (file.into(), None),
+    let request = serde_json::to_string(&request).map_err(io::Error::from)?;
+    let start_worker = || {
+        let (worker_stdin, pipe) = match input {
+            WorkerInput::Pipe(reader) => {
+                let (worker_stdin, stdin) = io::pipe()?;
+                (worker_stdin.into(), Some((reader, stdin)))
+            }
+            WorkerInput::File(file) => (file.into(), None),
+        };
+        let ((stdout, worker_stdout), (stderr, worker_stderr)) = (io::pipe()?, io::pipe()?);
+        let streams = [worker_stdin, worker_stdout.into(), worker_stderr.into()];
+        io::Result::Ok((launcher.start_worker(&request, streams)?, pipe, stdout, stderr))
     };
-    let mut child = Command::new(program)
-        .arg(WORKER_SUBCOMMAND)
-        .arg(serde_json::to_string(&request).map_err(io::Error::from)?)
-        // The gateway's environment can hold the passphrase of the master key.
-        .env_clear()
-        .stdin(stdin)
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()
-        .map_err(|error| {
-            ExtractError::from_interruption(format!("cannot start a worker: {error}"))
-        })?;
-    let pipe = piped_input.zip(child.stdin.take());
-    let mut stdout = BufReader::new(child.stdout.take().expect("standard output is piped"));
-    let mut stderr = child.stderr.take().expect("standard error is piped");
+    let (child, pipe, stdout, mut stderr) = start_worker().map_err(|error| {
+        ExtractError::from_interruption(format!("cannot start a worker: {error}"))
+    })?;
+    let mut stdout = BufReader::new(stdout);
     thread::scope(|scope| {
         let (line_sender, line_receiver) = mpsc::sync_channel(1);
         let writer = spawn_thread(scope, move || {
@@ -128,7 +168,7 @@ pub(super) fn run_worker(
         else {
             // The threads that did start end when the pipes and the channel close.
             drop(line_receiver);
-            let _ = child.kill().and_then(|()| child.wait());
+            let _ = child.kill_and_wait();
             return Err(ExtractError::from_interruption("cannot start the threads of a worker"));
         };
         let mut last_sample = ProcessSample::default();
@@ -142,7 +182,7 @@ pub(super) fn run_worker(
             let is_due = line.is_err() || uncharged_time >= SAMPLING_INTERVAL;
             let mut elapsed =
                 if is_due { std::mem::take(&mut uncharged_time) } else { Duration::ZERO };
-            if is_due && let Some(sample) = read_process_sample(child.id()) {
+            if is_due && let Some(sample) = read_process_sample(child.get_process_id()) {
                 // A busy machine must not make a file unreadable, but a blocked process has to end.
                 match sample.state {
                     'R' => {
@@ -171,7 +211,7 @@ pub(super) fn run_worker(
         let result = forward_lines();
         drop(line_receiver);
         // The signal does not change the status of a process that is already exiting.
-        let status = child.kill().and_then(|()| child.wait());
+        let status = child.kill_and_wait();
         result?;
         let message = check_status(
             status.map_err(ExtractError::from_interruption)?,

@@ -7,6 +7,7 @@ extern crate anstream;
 mod address;
 mod allocator;
 pub mod files;
+mod fork;
 mod service;
 mod startup;
 pub mod supervisor_lock;
@@ -15,6 +16,7 @@ mod worker_scaling;
 
 pub use address::Address;
 pub use allocator::adapt_to_memory_budget;
+pub use fork::fork_process;
 pub use mimalloc::MiMalloc as Allocator;
 pub use service::{DATA_DIRECTORY, ServiceArguments};
-pub use startup::{is_hangup_fatal, run_main, watch_termination_signals};
+pub use startup::{is_hangup_fatal, report_result, run_main, watch_termination_signals};

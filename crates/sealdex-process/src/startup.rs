@@ -29,7 +29,12 @@ pub fn run_main(
     main: impl Future<Output = Result<()>>,
 ) -> ExitCode {
     reserve_file_descriptors();
-    match run_on_runtime(worker_threads, priority, log_file, main) {
+    report_result(run_on_runtime(worker_threads, priority, log_file, main))
+}
+
+/// Prints the error of `result`, and returns the exit status of the process.
+pub fn report_result(result: Result<()>) -> ExitCode {
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // `eprintln!` would panic on a full disk.

@@ -22,7 +22,7 @@ use sealdex_process::threads::{
     MAX_GATEWAY_THREADS, MAX_MANAGEMENT_THREADS, MAX_SERVER_THREADS, WorkerThreads,
     choose_thread_count,
 };
-use sealdex_process::{Allocator, ServiceArguments, run_main};
+use sealdex_process::{Allocator, ServiceArguments, fork_process, report_result, run_main};
 use sealdex_server::bundle::run_server_from_bundle;
 use sealdex_transport::priority::ThreadPriority;
 
@@ -71,6 +71,9 @@ enum Command {
     },
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
+    /// Parse one file for a gateway. Without a request, fork a process for each file
+    #[command(name = sealdex_extract::WORKER_SUBCOMMAND, hide = true)]
+    ExtractText { request: Option<String> },
 }
 
 fn main() -> ExitCode {
@@ -103,7 +106,19 @@ fn run_command(command: Command) -> ExitCode {
         Command::ProtectKey(arguments) => run_management(async { run_protect_key(arguments) }),
         Command::Node(command) => run_management(node::run_node_command(command)),
         Command::Completions { shell } => run_management(async { print_completions(shell) }),
+        Command::ExtractText { request } => run_parser_process(request.as_deref()),
     }
+}
+
+/// Starts no runtime, since a fork server must have a single thread.
+fn run_parser_process(request: Option<&str>) -> ExitCode {
+    report_result(
+        match request {
+            Some(request) => sealdex_extract::run_extraction_worker(request),
+            None => sealdex_extract::run_fork_server(fork_process),
+        }
+        .map_err(Into::into),
+    )
 }
 
 fn run_management(command: impl Future<Output = Result<()>>) -> ExitCode {

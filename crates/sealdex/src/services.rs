@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use sealdex_client::ClientConfig;
-use sealdex_extract::ExtractOptions;
+use sealdex_extract::{ExtractOptions, ForkServerPool};
 use sealdex_gateway::{GatewayConfig, GatewayError, HttpsConfig, KeyFiles};
 use sealdex_process::ServiceArguments;
 use sealdex_process::files::{read_json_file, read_text_file};
@@ -43,6 +43,7 @@ pub async fn run_gateway(
         https: read_https_config(bundle)?,
         extract_options: ExtractOptions {
             worker_program: Some(std::env::current_exe()?),
+            fork_servers: cfg!(target_os = "linux").then(ForkServerPool::default),
             ..ExtractOptions::default()
         },
     };

@@ -29,7 +29,7 @@ use crate::limits::{
     SPLIT_TIME_PER_EVENT,
 };
 use crate::options::ExtractOptions;
-use crate::process::{Task, WorkerInput, parse_event, run_worker};
+use crate::process::{Task, WorkerInput, WorkerLauncher, parse_event, run_worker};
 
 /// A message, an attachment, or a file of an archive.
 #[derive(Debug)]
@@ -153,7 +153,7 @@ fn walk_file(
     let mut timeout = options.timeout.saturating_add(reading_time);
     let input = WorkerInput::File(file);
     run_worker(
-        program,
+        WorkerLauncher { program, fork_servers: options.fork_servers.as_ref() },
         Task::Split { format, expands_attachments },
         &mut timeout,
         input,

@@ -38,6 +38,8 @@ pub(crate) async fn extract_spooled_file(
     let _guard = cancellation.clone().drop_guard();
     let ocr_period =
         if class == RequestClass::Display { READING_OCR_TIMEOUT } else { Duration::MAX };
+    // A forked parser would get the low priority of the thread that started its fork server.
+    options.fork_servers.take_if(|_| class == RequestClass::Display);
     let start_time = Instant::now();
     let runtime = Handle::current();
     let ocr_user = user.clone();

@@ -91,9 +91,6 @@ pub enum ClientCommand {
     Access(access::AccessCommand),
     /// Print the text that a gateway would index of a local file
     Extract(extract::ExtractArguments),
-    /// Parse one file for a gateway
-    #[command(name = sealdex_extract::WORKER_SUBCOMMAND, hide = true)]
-    ExtractText { request: String },
 }
 
 pub async fn run_client_command(command: ClientCommand) -> Result<()> {
@@ -122,9 +119,6 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Export(arguments) => transfer::export_documents(arguments).await,
         ClientCommand::Access(command) => access::run_access_command(command).await,
         ClientCommand::Extract(arguments) => extract::print_text(arguments),
-        ClientCommand::ExtractText { request } => {
-            Ok(sealdex_extract::run_extraction_worker(&request)?)
-        }
     };
     match result {
         Err(error) if error.is::<output::OutputClosed>() => Ok(()),
