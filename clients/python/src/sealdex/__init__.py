@@ -1,6 +1,7 @@
 """Client for the HTTP API of a Sealdex gateway."""
 
-from sealdex._client import Client
+from sealdex._client import AsyncClient
+from sealdex._sync_client import Client
 from sealdex._types import (
     Delete,
     Document,
@@ -20,6 +21,7 @@ from sealdex._types import (
 )
 
 __all__ = [
+    "AsyncClient",
     "Client",
     "Delete",
     "Document",

@@ -2,9 +2,27 @@
 
 import json
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import IO, Any
 
 from sealdex._types import SealdexError
+
+PAGE_RECORD_COUNT = 1000
+
+
+def iter_audit_pages(file: IO[bytes]) -> Iterator[list[dict[str, Any]]]:
+    """Like `iter_audit_records`, in lists, so that a switch between threads serves many records."""
+    file.seek(0)
+    page = []
+    try:
+        for record in iter_audit_records(file):
+            page.append(record)
+            if len(page) == PAGE_RECORD_COUNT:
+                yield page
+                page = []
+    except SealdexError:
+        yield page
+        raise
+    yield page
 
 
 def iter_audit_records(lines: Iterable[bytes]) -> Iterator[dict[str, Any]]:

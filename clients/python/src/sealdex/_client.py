@@ -1,16 +1,19 @@
-"""The methods of the API."""
+"""The methods of the API. `Client` runs the same coroutines without an event loop."""
 
 import dataclasses
+import io
 import os
-import struct
 import tempfile
-import time
-from collections.abc import Iterable, Iterator
-from pathlib import Path
+from collections.abc import AsyncGenerator, AsyncIterable, Iterable
+from pathlib import Path, PurePosixPath
 from typing import IO, Any, Literal, TypeVar
 
-from sealdex._access import Access
-from sealdex._audit import iter_audit_records
+from sealdex._access import AsyncAccess
+from sealdex._audit import iter_audit_pages
+from sealdex._backup import build_incremental_body, check_backup
+from sealdex._files import FilePath, check_archive, download_file
+from sealdex._import import DEFAULT_BATCH_BYTES, Import, ImportItem
+from sealdex._runtime import AsyncioRuntime, Runtime
 from sealdex._transport import Transport, build_path
 from sealdex._types import (
     Delete,
@@ -28,24 +31,24 @@ from sealdex._types import (
     TermRow,
     Text,
     Upload,
+    list_keywords,
 )
 
 Reply = TypeVar("Reply", Document, FacetValue, Hit, Hold, Job, SearchResult, Upload)
 
+DEFAULT_TIMEOUT_SECONDS = 180.0
+DEFAULT_RETRY_TIMEOUT_SECONDS = 20.0
 JOB_POLL_SECONDS = 0.5
-# The ZIP64 locator, which only a large archive has, and the end record without a comment.
-ZIP_END = struct.Struct("<4s4xQ4x4s8xII2x")
-ZIP_END_RECORD_BYTES = 22
-ZIP64_END_RECORD_BYTES = 56
 
 
-class Client:
-    """A client of one or more gateways, which threads and forked processes may share.
+class AsyncClient:
+    """A client for the tasks of one asyncio event loop, with the parameters of `Client`.
 
-    `url` (comma-separated), `api_key` and `ca_file` default to the variables SEALDEX_URL,
-    SEALDEX_API_KEY and SEALDEX_CA_FILE. An attempt fails after `timeout` seconds without data, and
-    a failed request is retried for `retry_timeout` seconds. Updates return once they are durable.
+    A canceled update is not retried, and its outcome is unknown: it may have applied or may still
+    apply. That includes the cancellation by `asyncio.wait_for` or `asyncio.timeout`.
     """
+
+    _runtime_type: type[Runtime] = AsyncioRuntime
 
     def __init__(
         self,
@@ -53,8 +56,8 @@ class Client:
         api_key: str | None = None,
         *,
         ca_file: str | None = None,
-        timeout: float = 180.0,
-        retry_timeout: float = 20.0,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+        retry_timeout: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
         url = url or os.environ.get("SEALDEX_URL")
         api_key = api_key or os.environ.get("SEALDEX_API_KEY")
@@ -66,20 +69,23 @@ class Client:
         if "?" in url or "#" in url:
             raise ValueError(f"url must not have a query or a fragment, got {url!r}")
         ca_file = ca_file or os.environ.get("SEALDEX_CA_FILE")
-        self._transport = Transport(urls, api_key.strip(), ca_file, timeout, retry_timeout)
-        self.access = Access(self._transport)
+        self._transport = Transport(
+            self._runtime_type, urls, api_key.strip(), ca_file, timeout, retry_timeout
+        )
+        self._runtime = self._transport.runtime
+        self.access = AsyncAccess(self._transport)
 
-    def __enter__(self) -> "Client":
+    async def __aenter__(self) -> "AsyncClient":
         return self
 
-    def __exit__(self, *exception: object) -> None:
-        self.close()
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
 
-    def close(self) -> None:
+    async def close(self) -> None:
         """Close the connections."""
-        self._transport.close()
+        await self._runtime.close()
 
-    def put_document(
+    async def put_document(
         self,
         document_id: str,
         keywords: Iterable[str] = (),
@@ -90,28 +96,28 @@ class Client:
     ) -> None:
         """Add or replace a document. `keywords` are indexed whole, and `text` by its words."""
         if if_match is None and if_none_match is None:
-            self.apply_batch([Put(document_id, list_keywords(keywords), text)])
+            await self.apply_batch([Put(document_id, list_keywords(keywords), text)])
             return
-        self._transport.send_update(
+        await self._transport.send_update(
             "PUT",
             build_document_path(document_id),
             headers=encode_condition(if_match, if_none_match),
             json={"keywords": list_keywords(keywords), "text": text},
         )
 
-    def delete_document(self, document_id: str, *, if_match: str | None = None) -> None:
+    async def delete_document(self, document_id: str, *, if_match: str | None = None) -> None:
         """Delete a document. Without `if_match`, an unknown `document_id` is not an error."""
         if if_match is None:
-            self.apply_batch([Delete(document_id)])
+            await self.apply_batch([Delete(document_id)])
             return
         path = build_document_path(document_id)
-        self._transport.send_update("DELETE", path, headers=encode_condition(if_match))
+        await self._transport.send_update("DELETE", path, headers=encode_condition(if_match))
 
-    def release_container(self, container_id: str) -> None:
+    async def release_container(self, container_id: str) -> None:
         """Release a container's members from the walls and holds that they have inherited."""
-        self._transport.send_update("POST", build_document_path(container_id, "/release"))
+        await self._transport.send_update("POST", build_document_path(container_id, "/release"))
 
-    def change_labels(
+    async def change_labels(
         self,
         document_id: str,
         add_keywords: Iterable[str] = (),
@@ -120,14 +126,14 @@ class Client:
         if_match: str | None = None,
     ) -> None:
         """Add and remove labels atomically. The content stays."""
-        self._transport.send_update(
+        await self._transport.send_update(
             "PATCH",
             build_document_path(document_id),
             headers=encode_condition(if_match),
             json=encode_label_change(add_keywords, remove_keywords),
         )
 
-    def update_by_query(
+    async def update_by_query(
         self,
         query: str,
         add_keywords: Iterable[str] = (),
@@ -143,10 +149,10 @@ class Client:
         """
         change = encode_label_change(add_keywords, remove_keywords)
         body = {"query": query, "dry_run": dry_run, **change, **encode_family(include_family)}
-        reply = self._transport.send_request("POST", "/v1/update-by-query", json=body)
+        reply = await self._transport.send_request("POST", "/v1/update-by-query", json=body)
         return int(reply["count" if dry_run else "updated"])
 
-    def delete_by_query(
+    async def delete_by_query(
         self, query: str, expected_count: int | None = None, *, dry_run: bool = False
     ) -> int:
         """Delete every match if there are `expected_count`, and return the number of deletes.
@@ -155,22 +161,22 @@ class Client:
         and return the value for `expected_count`.
         """
         body = {"query": query, "expected_count": expected_count, "dry_run": dry_run}
-        reply = self._transport.send_request("POST", "/v1/delete-by-query", json=body)
+        reply = await self._transport.send_request("POST", "/v1/delete-by-query", json=body)
         return int(reply["count" if dry_run else "deleted"])
 
-    def export_by_query(
-        self, query: str, path: str | os.PathLike[str], *, include_family: bool = False
+    async def export_by_query(
+        self, query: str, path: FilePath, *, include_family: bool = False
     ) -> None:
         """Write the contents of all matches and manifest.csv to the ZIP archive at `path`.
 
         `include_family` adds the message and all attachments of each match.
         """
-        self._download_archive({"query": query, **encode_family(include_family)}, path)
+        await self._download_archive({"query": query, **encode_family(include_family)}, path)
 
-    def export_production(
+    async def export_production(
         self,
         query: str,
-        path: str | os.PathLike[str],
+        path: FilePath,
         bates_prefix: str,
         *,
         bates_start: int = 1,
@@ -187,131 +193,160 @@ class Client:
             "fields": list_keywords(fields),
         }
         body = {"query": query, "concordance": options, **encode_family(include_family)}
-        self._download_archive(body, path)
+        await self._download_archive(body, path)
 
-    def _download_archive(self, body: dict[str, Any], path: str | os.PathLike[str]) -> None:
-        with tempfile.TemporaryDirectory(dir=Path(path).parent) as directory:
-            with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:
-                self._transport.send_request("POST", "/v1/export-by-query", json=body, output=file)
-                check_archive(file)
-                os.fsync(file.fileno())
-            os.replace(file.name, path)
+    async def _download_archive(self, body: dict[str, Any], path: FilePath) -> None:
+        route = "/v1/export-by-query"
+        await download_file(self._transport, "POST", route, path, check_archive, json=body)
 
-    def read_audit_log(
+    async def download_backup(self, path: FilePath, *, since: FilePath | None = None) -> None:
+        """Write an encrypted backup to `path`. A file there is replaced only by a complete one.
+
+        With `since`, the path of an earlier backup, omit the documents that are unchanged.
+        """
+        method, options = "GET", {}
+        if since is not None:
+            body = await self._runtime.run_blocking(build_incremental_body, path, since)
+            method, options = "POST", body.get_request_options()
+        await download_file(self._transport, method, "/v1/backup", path, check_backup, **options)
+
+    async def import_documents(
+        self,
+        documents: Iterable[ImportItem] | AsyncIterable[ImportItem],
+        *,
+        replace: bool = False,
+        batch_bytes: int = DEFAULT_BATCH_BYTES,
+    ) -> int:
+        """Store each `Put` or mapping in the import format, and return the number of `documents`.
+
+        They are read once, by a worker thread unless they are asynchronous, and about
+        `batch_bytes` of them are in memory. A failure leaves a part stored, and the import may be
+        repeated. With `replace`, a document without content may overwrite one that has content.
+        """
+        return await Import(self._transport, replace).send_documents(documents, batch_bytes)
+
+    async def import_file(self, path: FilePath, *, replace: bool = False) -> int:
+        """Like `import_documents`, but stream the JSON Lines at `path` in one request."""
+        return await Import(self._transport, replace).send_file(path)
+
+    async def read_audit_log(
         self, since: str | None = None, until: str | None = None
-    ) -> Iterator[dict[str, Any]]:
+    ) -> AsyncGenerator[dict[str, Any], None]:
         """Yield the audit records of all gateways between two UTC dates, in order of time.
 
         After the last one, raise the code "incomplete_audit_log" if any is missing or altered.
         """
         dates = {name: date for name, date in (("since", since), ("until", until)) if date}
-        with tempfile.TemporaryFile() as file:
-            self._transport.send_request("GET", "/v1/audit", params=dates, output=file)
-            file.seek(0)
-            yield from iter_audit_records(file)
+        async with self._runtime.enter_blocking(lambda: tempfile.TemporaryFile()) as file:
+            await self._transport.send_request("GET", "/v1/audit", params=dates, output=file)
+            async for page in self._runtime.iter_blocking(iter_audit_pages(file)):
+                for record in page:
+                    yield record
 
-    def set_audit_retention(self, days: int | None) -> None:
+    async def set_audit_retention(self, days: int | None) -> None:
         """Delete the audit records that are older than `days`, now and later. None keeps all."""
-        self._transport.send_update("PUT", "/v1/audit/retention", json={"days": days})
+        await self._transport.send_update("PUT", "/v1/audit/retention", json={"days": days})
 
-    def get_upgrade_status(self) -> dict[str, Any]:
+    async def get_upgrade_status(self) -> dict[str, Any]:
         """Return the cluster version, and the release and the readiness of each process."""
-        return dict(self._transport.send_request("GET", "/v1/upgrade"))
+        return dict(await self._transport.send_request("GET", "/v1/upgrade"))
 
-    def finalize_upgrade(self) -> None:
+    async def finalize_upgrade(self) -> None:
         """End a rolling upgrade. Raise unless every process runs the new release."""
-        self._transport.send_update("POST", "/v1/upgrade/finalize")
+        await self._transport.send_update("POST", "/v1/upgrade/finalize")
 
-    def get_time_zone(self) -> str:
+    async def get_time_zone(self) -> str:
         """Return the IANA name of the time zone of the dates that state none."""
-        return str(self._transport.send_request("GET", "/v1/time-zone")["time_zone"])
+        return str((await self._transport.send_request("GET", "/v1/time-zone"))["time_zone"])
 
-    def set_time_zone(self, name: str) -> None:
+    async def set_time_zone(self, name: str) -> None:
         """Set the time zone by its IANA `name`. It also applies to the stored documents."""
-        self._transport.send_update("PUT", "/v1/time-zone", json={"time_zone": name})
+        await self._transport.send_update("PUT", "/v1/time-zone", json={"time_zone": name})
 
-    def create_hold(self, name: str, query: str) -> Hold:
+    async def create_hold(self, name: str, query: str) -> Hold:
         """Place a hold. Deleting or replacing a match then raises the code "on_hold"."""
         body = {"name": name, "query": query}
-        reply = self._transport.send_request("POST", "/v1/holds", json=body)
+        reply = await self._transport.send_request("POST", "/v1/holds", json=body)
         return decode_reply(Hold, reply)
 
-    def list_holds(self) -> list[Hold]:
+    async def list_holds(self) -> list[Hold]:
         """Return the holds, oldest first."""
-        reply = self._transport.send_request("GET", "/v1/holds")
+        reply = await self._transport.send_request("GET", "/v1/holds")
         return [decode_reply(Hold, hold) for hold in reply["holds"]]
 
-    def release_hold(self, name: str) -> None:
+    async def release_hold(self, name: str) -> None:
         """Release a hold. An unknown `name` raises the code "not_found"."""
-        self._transport.send_update("DELETE", build_path("/v1/holds/{name}", name=name))
+        await self._transport.send_update("DELETE", build_path("/v1/holds/{name}", name=name))
 
-    def list_jobs(self) -> list[Job]:
+    async def list_jobs(self) -> list[Job]:
         """Return the open jobs and then the recently ended ones, latest first."""
-        reply = self._transport.send_request("GET", "/v1/jobs")
+        reply = await self._transport.send_request("GET", "/v1/jobs")
         return [decode_reply(Job, job) for job in reply["jobs"]]
 
-    def get_job(self, job_id: int) -> Job:
+    async def get_job(self, job_id: int) -> Job:
         """Return a job, with its progress or its result."""
-        return decode_reply(Job, self._transport.send_request("GET", f"/v1/jobs/{job_id:d}"))
+        return decode_reply(Job, await self._transport.send_request("GET", f"/v1/jobs/{job_id:d}"))
 
-    def wait_for_job(self, job_id: int) -> Job:
+    async def wait_for_job(self, job_id: int) -> Job:
         """Return a job once it is finished. Raise the code "job_ended" if it ends otherwise."""
-        while (job := self.get_job(job_id)).status in ("running", "interrupted"):
-            time.sleep(JOB_POLL_SECONDS)
+        while (job := await self.get_job(job_id)).status in ("running", "interrupted"):
+            await self._runtime.sleep(JOB_POLL_SECONDS)
         if job.status != "finished":
             cause = f": {job.error}" if job.error else ""
             raise SealdexError("job_ended", f"job {job_id} has the status {job.status}{cause}")
         return job
 
-    def start_backup(self, store: str, name: str, *, since: str | None = None) -> Job:
+    async def start_backup(self, store: str, name: str, *, since: str | None = None) -> Job:
         """Start a backup into one of the gateways' stores, without what the backup `since` has."""
-        return self._start_job("backup", {"store": store, "name": name, "since": since})
+        return await self._start_job("backup", {"store": store, "name": name, "since": since})
 
-    def start_restore(self, store: str, name: str, *, trust_labels: bool = False) -> Job:
+    async def start_restore(self, store: str, name: str, *, trust_labels: bool = False) -> Job:
         """Start the restore of a backup in one of the gateways' stores."""
         body = {"store": store, "name": name, "trust_labels": trust_labels}
-        return self._start_job("restore", body)
+        return await self._start_job("restore", body)
 
-    def start_verification(self) -> Job:
+    async def start_verification(self) -> Job:
         """Start a check of every stored file. The job's result has a list of "problems"."""
-        return self._start_job("verify", {})
+        return await self._start_job("verify", {})
 
-    def _start_job(self, kind: str, body: dict[str, Any]) -> Job:
-        reply = self._transport.send_request("POST", f"/v1/{kind}-jobs", json=body)
+    async def _start_job(self, kind: str, body: dict[str, Any]) -> Job:
+        reply = await self._transport.send_request("POST", f"/v1/{kind}-jobs", json=body)
         return decode_reply(Job, reply)
 
-    def cancel_job(self, job_id: int) -> Job:
+    async def cancel_job(self, job_id: int) -> Job:
         """Stop a job for good. What it has applied stays, and a finished one stays finished."""
-        reply = self._transport.send_request("POST", f"/v1/jobs/{job_id:d}/cancel")
+        reply = await self._transport.send_request("POST", f"/v1/jobs/{job_id:d}/cancel")
         return decode_reply(Job, reply)
 
-    def create_directory_rule(
+    async def create_directory_rule(
         self, directory: str, keywords: Iterable[str] = (), path_labels: str | None = None
     ) -> str:
         """Make `sealdex add` label the files under `directory`, "HOST:/path/". Return the ID."""
         body = {"directory": directory, "keywords": list_keywords(keywords)}
-        reply = self._transport.send_request(
+        reply = await self._transport.send_request(
             "POST", "/v1/directory-rules", json={**body, "path_labels": path_labels}
         )
         return str(reply["id"])
 
-    def list_directory_rules(self) -> list[dict[str, Any]]:
+    async def list_directory_rules(self) -> list[dict[str, Any]]:
         """Return the directory rules, sorted by directory."""
-        return list(self._transport.send_request("GET", "/v1/directory-rules")["rules"])
+        return list((await self._transport.send_request("GET", "/v1/directory-rules"))["rules"])
 
-    def remove_directory_rule(self, rule_id: str) -> None:
+    async def remove_directory_rule(self, rule_id: str) -> None:
         """Remove a directory rule. Stored documents keep their labels."""
-        self._transport.send_update("DELETE", build_path("/v1/directory-rules/{id}", id=rule_id))
+        await self._transport.send_update(
+            "DELETE", build_path("/v1/directory-rules/{id}", id=rule_id)
+        )
 
-    def apply_batch(self, operations: Iterable[Put | Delete]) -> None:
+    async def apply_batch(self, operations: Iterable[Put | Delete]) -> None:
         """Apply `operations` in order, all or nothing."""
         body = {"operations": [encode_operation(operation) for operation in operations]}
-        self._transport.send_update("POST", "/v1/batch", json=body)
+        await self._transport.send_update("POST", "/v1/batch", json=body)
 
-    def upload_file(
+    async def upload_file(
         self,
         document_id: str,
-        path: str | os.PathLike[str],
+        path: FilePath,
         keywords: Iterable[str] = (),
         *,
         if_match: str | None = None,
@@ -322,48 +357,65 @@ class Client:
 
         With `expand_attachments`, each attachment of a message becomes a document of its own.
         """
-        name = Path(path).name.replace("\\", "_")
-        # httpx writes these characters of a part's file name ambiguously, and "=?" starts an
-        # encoded word of mail.
-        is_ambiguous = set(name) & set('%"\r\n') or name.startswith("=?")
-        exact_name = {"file_name": name} if is_ambiguous else {}
-        expansion = {"expand_attachments": "true"} if expand_attachments else {}
-        with open(path, "rb") as file:
+        async with self._runtime.enter_blocking(lambda: open(path, "rb")) as file:
             if not file.seekable():
                 raise ValueError(f"{path} is not seekable, so a retry could not read it again")
-            reply = self._transport.send_request(
-                "PUT",
-                build_document_path(document_id),
-                headers=encode_condition(if_match, if_none_match),
-                data={"keyword": list_keywords(keywords), **exact_name, **expansion},
-                files={"file": (name, file)},
-            )
+            form = encode_upload(Path(path).name, file, keywords, expand_attachments)
+            return await self._send_upload(document_id, form, if_match, if_none_match)
+
+    async def upload_bytes(
+        self,
+        document_id: str,
+        content: bytes | bytearray | memoryview,
+        keywords: Iterable[str] = (),
+        *,
+        file_name: str | None = None,
+        if_match: str | None = None,
+        if_none_match: str | None = None,
+        expand_attachments: bool = False,
+    ) -> Upload:
+        """Like `upload_file`. `file_name` defaults to the last path segment of `document_id`."""
+        if not isinstance(content, bytes | bytearray | memoryview):
+            raise TypeError(f"content must be bytes, got a {type(content).__name__}")
+        name = file_name or PurePosixPath(document_id).name or document_id
+        form = encode_upload(name, io.BytesIO(content), keywords, expand_attachments)
+        return await self._send_upload(document_id, form, if_match, if_none_match)
+
+    async def _send_upload(
+        self,
+        document_id: str,
+        form: dict[str, Any],
+        if_match: str | None,
+        if_none_match: str | None,
+    ) -> Upload:
+        path, headers = build_document_path(document_id), encode_condition(if_match, if_none_match)
+        reply = await self._transport.send_request("PUT", path, headers=headers, **form)
         return decode_reply(Upload, reply)
 
-    def get_document(self, document_id: str) -> Document | None:
+    async def get_document(self, document_id: str) -> Document | None:
         """Return a document's keywords and metadata, or None if it does not exist."""
         try:
-            reply = self._transport.send_request("GET", build_document_path(document_id))
+            reply = await self._transport.send_request("GET", build_document_path(document_id))
         except SealdexError as error:
             if error.code == "not_found":
                 return None
             raise
         return decode_reply(Document, reply)
 
-    def get_content(self, document_id: str) -> bytes:
+    async def get_content(self, document_id: str) -> bytes:
         """Return the stored bytes. An unknown `document_id` raises the code "not_found"."""
         path = build_document_path(document_id, "/content")
-        return bytes(self._transport.send_request("GET", path, is_json=False))
+        return bytes(await self._transport.send_request("GET", path, is_json=False))
 
-    def get_text(self, document_id: str) -> Text:
+    async def get_text(self, document_id: str) -> Text:
         """Return the readable text of a document. Its `truncated` is set if it is incomplete."""
         path = build_document_path(document_id, "/text")
-        reply = self._transport.send_request("POST", path, json={})
+        reply = await self._transport.send_request("POST", path, json={})
         text = Text("".join(reply["text"]))
         text.truncated, text.from_index = reply["truncated"], reply["from_index"]
         return text
 
-    def search_documents(
+    async def search_documents(
         self,
         keywords: Iterable[str] = (),
         *,
@@ -425,16 +477,16 @@ class Client:
             include_family=include_family,
             family_id=family_id,
         )
-        reply = self._transport.send_request("POST", "/v1/search", json=encode_search(search))
+        reply = await self._transport.send_request("POST", "/v1/search", json=encode_search(search))
         return decode_search_result(reply)
 
-    def search_many(self, searches: Iterable[Search]) -> list[SearchResult]:
+    async def search_many(self, searches: Iterable[Search]) -> list[SearchResult]:
         """Run up to 256 `searches` in one request, and return their results in order."""
         body = {"searches": [encode_search(search) for search in searches]}
-        reply = self._transport.send_request("POST", "/v1/multi-search", json=body)
+        reply = await self._transport.send_request("POST", "/v1/multi-search", json=body)
         return [decode_search_result(result) for result in reply["results"]]
 
-    def report_terms(
+    async def report_terms(
         self,
         terms: Iterable[str],
         *,
@@ -454,48 +506,37 @@ class Client:
             "stemming": stemming,
             "language": language,
         }
-        reply = self._transport.send_request("POST", "/v1/term-report", json=body)
+        reply = await self._transport.send_request("POST", "/v1/term-report", json=body)
         rows = [
             TermRow(row["term"], None if "error" in row else decode_counts(row), row.get("error"))
             for row in reply["terms"]
         ]
         return TermReport(reply["log_index"], rows, decode_counts(reply["total"]))
 
-    def get_status(self) -> dict[str, Any]:
+    async def get_status(self) -> dict[str, Any]:
         """Return the state of the cluster and of each server."""
-        return dict(self._transport.send_request("GET", "/v1/status"))
+        return dict(await self._transport.send_request("GET", "/v1/status"))
 
-    def accept_loss(self) -> dict[str, Any]:
+    async def accept_loss(self) -> dict[str, Any]:
         """End the waits under `waiting_servers` in the status, which can lose updates."""
-        return dict(self._transport.send_request("POST", "/v1/accept-loss"))
+        return dict(await self._transport.send_request("POST", "/v1/accept-loss"))
 
-    def start_key_rotation(self) -> dict[str, Any]:
+    async def start_key_rotation(self) -> dict[str, Any]:
         """Switch the cluster to the next master key, and return `master_key` of the status."""
-        return dict(self._transport.send_request("POST", "/v1/key-rotation"))
+        return dict(await self._transport.send_request("POST", "/v1/key-rotation"))
 
 
-def list_keywords(keywords: Iterable[str]) -> list[str]:
-    # A string satisfies Iterable[str], but would be split into characters.
-    if isinstance(keywords, str):
-        raise TypeError(f"expected a list of keywords, got the string {keywords!r}")
-    return list(keywords)
-
-
-def check_archive(file: IO[bytes]) -> None:
-    """Detect a truncated download, which an HTTP/1.0 proxy ends like a complete one.
-
-    A match can be an archive too. The offsets in its end record are relative to its own start.
-    """
-    length = file.seek(0, os.SEEK_END)
-    file.seek(max(0, length - ZIP_END.size))
-    fields = ZIP_END.unpack(file.read().rjust(ZIP_END.size, b"\0"))
-    zip64_signature, zip64_offset, signature, directory_length, directory_offset = fields
-    expected_lengths = [directory_offset + directory_length + ZIP_END_RECORD_BYTES]
-    if zip64_signature == b"PK\x06\x07":
-        expected_lengths.append(zip64_offset + ZIP64_END_RECORD_BYTES + ZIP_END.size)
-    if signature != b"PK\x05\x06" or length not in expected_lengths:
-        message = f"the download is incomplete: its {length} bytes lack the archive's end record"
-        raise SealdexError("invalid_reply", message)
+def encode_upload(
+    name: str, file: IO[bytes], keywords: Iterable[str], expand_attachments: bool
+) -> dict[str, Any]:
+    name = name.replace("\\", "_")
+    # httpx writes these characters of a part's file name ambiguously, and "=?" starts an
+    # encoded word of mail.
+    is_ambiguous = set(name) & set('%"\r\n') or name.startswith("=?")
+    exact_name = {"file_name": name} if is_ambiguous else {}
+    expansion = {"expand_attachments": "true"} if expand_attachments else {}
+    data = {"keyword": list_keywords(keywords), **exact_name, **expansion}
+    return {"data": data, "files": {"file": (name, file)}}
 
 
 def encode_condition(if_match: str | None, if_none_match: str | None = None) -> dict[str, str]:
@@ -534,6 +575,7 @@ def encode_search(search: Search) -> dict[str, object]:
         "stemming": search.stemming or None,
         "language": search.language,
         "include_family": search.include_family or None,
+        "family_id": search.family_id,
     }
     return {
         "keywords": list_keywords(search.keywords),
@@ -547,7 +589,6 @@ def encode_search(search: Search) -> dict[str, object]:
         "explain": search.explain,
         "allow_outdated": search.allow_outdated,
         "container_id": search.container_id,
-        "family_id": search.family_id,
         **{name: value for name, value in later_fields.items() if value is not None},
     }
 

@@ -1,18 +1,19 @@
 """HTTP requests with retries, idempotency keys and failover between gateways."""
 
-import functools
+import json
 import math
-import os
 import random
 import ssl
 import time
 import uuid
+from collections.abc import AsyncIterator
 from typing import IO, Any
 from urllib.parse import quote
 
 import h11
 import httpx
 
+from sealdex._runtime import Runtime
 from sealdex._types import SealdexError
 
 RETRYABLE_STATUSES = {None, 408, 428, 429, 502, 503, 504}
@@ -32,11 +33,13 @@ MAX_LOG_INDEX_AGE_SECONDS = 10.0
 CONNECT_TIMEOUT_SECONDS = 5.0
 INITIAL_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
+CHUNK_BYTES = 1 << 20
 
 
 class Transport:
     def __init__(
         self,
+        runtime_type: type[Runtime],
         urls: list[str],
         api_key: str,
         ca_file: str | None,
@@ -48,31 +51,19 @@ class Transport:
         self._log_index = "0"
         self._log_index_time = -math.inf
         self._retry_timeout = retry_timeout
-        self._create_http = functools.partial(
-            httpx.Client,
+        self.runtime = runtime_type(
             headers={"Authorization": f"Bearer {api_key}"},
             verify=ssl.create_default_context(cafile=ca_file),
             timeout=httpx.Timeout(timeout, connect=CONNECT_TIMEOUT_SECONDS),
             # A proxy from the environment would see plain HTTP requests.
             trust_env=all(url.startswith("https:") for url in urls),
         )
-        # A forked process must neither use nor close the sockets of its parent.
-        self._http_by_process = {os.getpid(): self._create_http()}
 
-    def close(self) -> None:
-        self._get_http().close()
-
-    def _get_http(self) -> httpx.Client:
-        process_id = os.getpid()
-        if process_id not in self._http_by_process:
-            self._http_by_process.setdefault(process_id, self._create_http())
-        return self._http_by_process[process_id]
-
-    def send_update(self, method: str, path: str, **options: Any) -> None:
+    async def send_update(self, method: str, path: str, **options: Any) -> None:
         """Like `send_request`, for an update that the status alone confirms."""
-        self.send_request(method, path, is_json=False, **options)
+        await self.send_request(method, path, is_json=False, **options)
 
-    def send_request(
+    async def send_request(
         self,
         method: str,
         path: str,
@@ -89,8 +80,7 @@ class Transport:
         """
         headers = {"Idempotency-Key": uuid.uuid4().hex, **(headers or {})}
         if is_update(method, path):
-            self._refresh_log_index()
-        http = self._get_http()
+            await self._refresh_log_index()
         index = self._preferred_index
         errors: list[SealdexError] = []
         deadline = None
@@ -103,9 +93,13 @@ class Transport:
             if not may_have_applied:
                 headers[LOG_INDEX_HEADER] = self._log_index
             try:
-                with http.stream(method, url + path, headers=headers, **body) as response:
+                exchange = self.runtime.open_exchange(method, url + path, headers=headers, **body)
+                async with exchange as (response, chunks):
                     self._store_log_index(response)
-                    reply = read_body(response, output, is_json)
+                    if response.is_success:
+                        reply = await self._read_body(chunks, output, is_json)
+                    else:
+                        error = parse_error(response.status_code, await join_chunks(chunks))
             except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as cause:
                 error = SealdexError("unavailable", f"cannot connect to {url}: {cause}")
             except h11.LocalProtocolError as cause:
@@ -118,7 +112,6 @@ class Transport:
                 if response.is_success:
                     self._preferred_index = index
                     return reply
-                error = parse_error(response)
             is_expired = error.code == "stale_log_index"
             if may_have_applied and (is_expired or error.status not in RETRYABLE_STATUSES):
                 reason = "has expired" if is_expired else f"was refused: {error}"
@@ -138,14 +131,28 @@ class Transport:
             if time.monotonic() >= deadline:
                 # After an attempt with an unknown outcome, "unavailable" would be false.
                 raise next(filter(is_outcome_unknown, errors), error)
-            time.sleep(backoff * random.uniform(0.5, 1.0))
+            await self.runtime.sleep(backoff * random.uniform(0.5, 1.0))
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
 
-    def _refresh_log_index(self) -> None:
+    async def _read_body(
+        self, chunks: AsyncIterator[bytes], output: IO[bytes] | None, is_json: bool
+    ) -> Any:
+        if output is not None:
+            await self.runtime.run_blocking(clear_file, output)
+            async for chunk in chunks:
+                await self.runtime.run_blocking(output.write, chunk)
+            return None
+        content = await join_chunks(chunks)
+        try:
+            return json.loads(content) if is_json else content
+        except ValueError as cause:
+            raise httpx.DecodingError(f"the body is not valid JSON: {cause}") from cause
+
+    async def _refresh_log_index(self) -> None:
         if time.monotonic() - self._log_index_time <= MAX_LOG_INDEX_AGE_SECONDS:
             return
         try:
-            self.send_request("GET", "/v1/identity", is_json=False)
+            await self.send_request("GET", "/v1/identity", is_json=False)
         except SealdexError as error:
             # After any other error, the update's own reply names the cause.
             if error.status in RETRYABLE_STATUSES:
@@ -177,23 +184,18 @@ def is_outcome_unknown(error: SealdexError) -> bool:
     return error.code == "outcome_unknown"
 
 
-def read_body(response: httpx.Response, output: IO[bytes] | None, is_json: bool) -> Any:
-    if output is not None and response.is_success:
-        output.seek(0)
-        output.truncate()
-        output.writelines(response.iter_bytes())
-        return None
-    content = response.read()
-    try:
-        return response.json() if is_json and response.is_success else content
-    except ValueError as cause:
-        raise httpx.DecodingError(f"the body is not valid JSON: {cause}") from cause
+async def join_chunks(chunks: AsyncIterator[bytes]) -> bytes:
+    return b"".join([chunk async for chunk in chunks])
 
 
-def parse_error(response: httpx.Response) -> SealdexError:
-    status = response.status_code
+def clear_file(file: IO[bytes]) -> None:
+    file.seek(0)
+    file.truncate()
+
+
+def parse_error(status: int, content: bytes) -> SealdexError:
     try:
-        error = response.json()["error"]
+        error = json.loads(content)["error"]
         return SealdexError(error["code"], error["message"], status)
     except (ValueError, KeyError, TypeError):
         # The reply comes from a proxy, not from a gateway.

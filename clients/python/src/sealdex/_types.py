@@ -240,3 +240,10 @@ class TermReport:
     log_index: int
     terms: list[TermRow]
     total: HitCounts
+
+
+def list_keywords(keywords: Iterable[str]) -> list[str]:
+    # A string satisfies Iterable[str], but would be split into characters.
+    if isinstance(keywords, str):
+        raise TypeError(f"expected a list of keywords, got the string {keywords!r}")
+    return list(keywords)
