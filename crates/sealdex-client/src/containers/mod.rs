@@ -11,6 +11,7 @@ mod change;
 mod commit;
 mod completeness;
 mod copies;
+mod damaged_items;
 mod deletions;
 mod families;
 mod marks;

@@ -11,6 +11,7 @@ use sealdex_text::query::{Grammar, Query};
 use sealdex_text::{ExtractedText, normalize_keyword};
 
 use super::change::ContainerChange;
+use super::damaged_items::DamagedItems;
 use super::queries::{build_member_query, hash_member_key, list_member_ids, select_members};
 use super::replacement::create_deletion;
 use crate::cluster::run_blocking;
@@ -21,7 +22,9 @@ use crate::record::relation::{FamilyRole, IS_DELETED, IS_UNREAD, PendingChange, 
 use crate::restriction::list_denials;
 use crate::snapshot::LoggedOperation;
 use crate::update::{Records, Uploaded};
-use crate::{Body, BodyKind, Client, Document, Error, Restriction, Result, StoredDocument};
+use crate::{
+    Body, BodyKind, Client, Document, Error, QUARANTINE_LABEL, Restriction, Result, StoredDocument,
+};
 
 /// The number of members whose [`SplitMember::body`] is awaited at once.
 pub const MAX_CONCURRENT_MEMBERS: usize = 8;
@@ -61,6 +64,7 @@ pub struct ContainerSplit {
     /// The members that existed at the start, and that the file has not had so far.
     unseen_ids: HashSet<String>,
     deleted_ids: HashSet<String>,
+    damaged_items: DamagedItems,
     /// The number of members of the file so far, and of those among them that are deleted.
     seen_count: u64,
     deleted_count: u64,
@@ -95,9 +99,15 @@ impl Client {
         let relation = Relation { role: Role::NEW_CONTAINER, ..relation };
         let list_ids =
             async |query| Ok::<_, Error>(HashSet::from_iter(self.list_matching_ids(query).await?));
+        let unseen_ids = list_ids(build_member_query(id)).await?;
+        let unread_ids = match unseen_ids.is_empty() {
+            true => Vec::new(),
+            false => self.list_matching_ids(select_members(id, &[IS_UNREAD])).await?,
+        };
         Ok(Some(ContainerSplit {
             template: Arc::new(document.record.replace_relation(Some(relation))),
-            unseen_ids: list_ids(build_member_query(id)).await?,
+            unseen_ids,
+            damaged_items: DamagedItems::new(unread_ids),
             deleted_ids: list_ids(select_members(id, &[IS_DELETED])).await?,
             seen_count: 0,
             deleted_count: 0,
@@ -237,8 +247,9 @@ impl ContainerSplit {
     /// Ends the split. If it `is_complete`, this deletes the members that the file lacks. Returns
     /// the number of members of the file that stay deleted.
     pub async fn finish(self, is_complete: bool) -> Result<u64> {
-        let Self { change, document, unseen_ids, deleted_count, .. } = self;
+        let Self { change, document, mut unseen_ids, damaged_items, deleted_count, .. } = self;
         if is_complete {
+            unseen_ids.retain(|id| !damaged_items.may_be_intact_version(id));
             change.delete_members(&Vec::from_iter(unseen_ids)).await?;
         }
         let unrestricted = Restriction::default();
@@ -285,6 +296,9 @@ impl ContainerSplit {
             if ids.iter().any(|id| self.deleted_ids.contains(id)) {
                 self.deleted_count += 1;
                 continue;
+            }
+            if self.damaged_items.add_member(&ids[0], member.is_unread, &self.unseen_ids) {
+                member.inherited_labels.push(QUARANTINE_LABEL.into());
             }
             if let Some(index) = ids.iter().position(|id| self.unseen_ids.remove(id)) {
                 ids = vec![ids.swap_remove(index)];

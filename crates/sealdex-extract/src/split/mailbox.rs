@@ -166,13 +166,17 @@ fn hash_message(header_bytes: &[u8], body: &[u8]) -> blake3::Hash {
     blake3::hash(&canonical)
 }
 
-/// Returns the labels that Google's export has recorded for `message`.
+/// Returns the labels that Google's export has recorded for `message`. Delivery puts `Received`
+/// above all that the sender has written, and the export puts its headers above that.
 pub(super) fn list_gmail_labels(message: &[u8]) -> Vec<String> {
     let lines = &mut split_lines(split_headers(message).0);
-    let is_labels = |line: &&[u8]| {
-        get_header_name(line).is_some_and(|name| name.eq_ignore_ascii_case(b"x-gmail-labels"))
+    let has_name = |line: &[u8], expected: &[u8]| {
+        get_header_name(line).is_some_and(|name| name.eq_ignore_ascii_case(expected))
     };
-    let Some(first) = lines.find(is_labels) else { return Vec::new() };
+    let mut local_lines = lines.take_while(|line| !has_name(line, b"received"));
+    let Some(first) = local_lines.find(|line| has_name(line, b"x-gmail-labels")) else {
+        return Vec::new();
+    };
     let folded = lines.take_while(|line| matches!(line[0], b' ' | b'\t'));
     let value = first.splitn(2, |&byte| byte == b':').skip(1).chain(folded);
     let header = [&b"Subject:"[..], &Vec::from_iter(value).concat()].concat();

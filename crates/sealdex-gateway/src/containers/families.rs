@@ -10,39 +10,31 @@ use tokio::sync::OnceCell;
 use super::members::SpooledMember;
 use crate::drives::MemberOrigin;
 
-/// A message whose attachments are members.
+/// A member of a family, which later ones may be attached to.
 pub(super) struct Parent {
     key: String,
     pub file_name: String,
     pub path: Arc<TempPath>,
     origin: MemberOrigin,
-    /// Its text and media type. The first member of the family that has to be stored extracts them.
+    /// Its text and media type. The first member that needs them extracts them.
     pub extraction: OnceCell<(ExtractedText, String)>,
 }
 
-/// Follows the members of one file, in their order.
+/// Follows the members of one file, in their order. It holds the path from the message of the
+/// current family to the latest member.
 #[derive(Default)]
-pub(super) struct FamilyTracker(Option<Arc<Parent>>);
+pub(super) struct FamilyTracker(Vec<Arc<Parent>>);
 
 impl FamilyTracker {
-    /// Returns the message of the family of the next `member`, and its
-    /// [`original_keys`](sealdex_client::SplitMember::original_keys). Adds the origin of that message
-    /// to `origin`.
+    /// Returns the messages that the next `member` is in, outermost first, and its
+    /// [`original_keys`](sealdex_client::SplitMember::original_keys). The message of a family is in
+    /// itself. Adds the origin of that message to `origin`.
     pub fn add_member(
         &mut self,
         member: &SpooledMember,
         origin: &mut MemberOrigin,
-    ) -> (Option<Arc<Parent>>, Vec<String>) {
-        if let (Some(FamilyLink::Attachment), Some(parent)) = (member.family, &self.0) {
-            origin.add_origin(&parent.origin);
-            let original = find_original_key(&parent.key);
-            let copy = original.as_ref().map(|key| [key, &member.key[parent.key.len()..]].concat());
-            return (
-                self.0.clone(),
-                [parent.key.clone()].into_iter().chain(original).chain(copy).collect(),
-            );
-        }
-        self.0 = member.family.map(|_| {
+    ) -> (Vec<Arc<Parent>>, Vec<String>) {
+        let next = member.family.map(|_| {
             Arc::new(Parent {
                 key: member.key.clone(),
                 file_name: member.file_name.clone(),
@@ -51,6 +43,20 @@ impl FamilyTracker {
                 extraction: OnceCell::new(),
             })
         });
-        (self.0.clone(), find_original_key(&member.key).into_iter().collect())
+        let (Some(FamilyLink::Attachment), Some(root)) = (member.family, self.0.first().cloned())
+        else {
+            self.0 = Vec::from_iter(next);
+            return (self.0.clone(), find_original_key(&member.key).into_iter().collect());
+        };
+        origin.add_origin(&root.origin);
+        let original = find_original_key(&root.key);
+        let copy = original.as_ref().map(|key| [key, &member.key[root.key.len()..]].concat());
+        let has_member = |parent: &Arc<Parent>| {
+            member.key.strip_prefix(&parent.key).is_some_and(|rest| rest.starts_with('/'))
+        };
+        self.0.retain(|parent| Arc::ptr_eq(parent, &root) || has_member(parent));
+        let messages = self.0.clone();
+        self.0.extend(next);
+        (messages, [root.key.clone()].into_iter().chain(original).chain(copy).collect())
     }
 }

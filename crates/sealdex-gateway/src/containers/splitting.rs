@@ -126,7 +126,7 @@ impl<'a> Splitter<'a> {
             let origins = self.find_origins(&split, &group).await?;
             let members =
                 Vec::from_iter(group.into_iter().zip(origins).map(|(member, mut origin)| {
-                    let (parent, original_keys) = families.add_member(&member, &mut origin);
+                    let (parents, original_keys) = families.add_member(&member, &mut origin);
                     SplitMember {
                         is_copy_of_deleted: origin.is_deleted,
                         inherited_labels: origin.protected_labels,
@@ -139,7 +139,7 @@ impl<'a> Splitter<'a> {
                         folders: member.folders.clone(),
                         content_hash: member.content_hash,
                         is_unread: member.warning.is_some(),
-                        body: self.load_body(member, parent, container_name),
+                        body: self.load_body(member, parents, container_name),
                     }
                 }));
             split.store_members(members).await?;
@@ -185,7 +185,7 @@ impl<'a> Splitter<'a> {
     async fn load_body(
         &self,
         member: SpooledMember,
-        parent: Option<Arc<Parent>>,
+        parents: Vec<Arc<Parent>>,
         container_name: &str,
     ) -> Result<Body, SplitError> {
         let SpooledMember { key, file_name: name, path, size_bytes, warning, family, .. } = member;
@@ -203,14 +203,12 @@ impl<'a> Splitter<'a> {
             content.await?,
             Default::default(),
         );
-        let message = match &parent {
-            Some(parent) => {
-                let extract = || self.extract_member(&parent.path, parent.file_name.clone());
-                Some(parent.extraction.get_or_try_init(extract).await?)
-            }
-            None => None,
-        };
-        let (mut extracted, media_type) = match (family, message) {
+        let mut messages = Vec::new();
+        for parent in &parents {
+            let extract = || self.extract_member(&parent.path, parent.file_name.clone());
+            messages.push(parent.extraction.get_or_try_init(extract).await?);
+        }
+        let (mut extracted, media_type) = match (family, messages.first()) {
             (Some(FamilyLink::Parent(_)), Some((extracted, media_type))) => {
                 (extracted.clone(), Some(media_type.clone()))
             }
@@ -220,8 +218,9 @@ impl<'a> Splitter<'a> {
                 .await
                 .map(|(text, media_type)| (text, Some(media_type)))?,
         };
-        if let (Some(FamilyLink::Attachment), Some((message, _))) = (family, message) {
-            extracted.inherit_envelope(message);
+        if let Some(FamilyLink::Attachment) = family {
+            // The last date replaces the others, and the first subject is the displayed one.
+            messages.iter().rev().for_each(|(message, _)| extracted.inherit_envelope(message));
         }
         let warnings = warning.into_iter().chain(extracted.warning.take());
         extracted.warning = warnings.reduce(|first, second| format!("{first}; {second}"));
