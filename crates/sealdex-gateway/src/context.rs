@@ -60,7 +60,11 @@ impl GatewayState {
         let extract_options = attach_time_zone(config.extract_options.clone(), client.clone());
         Ok(Self {
             access: CallerAuthenticator::new(client.clone(), built_in_key),
-            admission: Admission::new(client.get_memory_budget().clone(), get_core_count()),
+            admission: Admission::new(client.get_memory_budget().clone(), get_core_count())
+                .with_partition_check({
+                    let client = client.clone();
+                    move || client.is_partitioned()
+                }),
             client,
             health_barrier: SharedBarrier::default(),
             audit_log,

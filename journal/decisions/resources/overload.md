@@ -74,3 +74,17 @@ for half a second, so even 12,000 connections were too few. Any client with a bo
 - My first light user was refused half of the time. At 10 searches a second it was above the fair share of 4.7. At 3 a second it was never refused.
 - No update failed, but their median rose from 75 to about 200 ms. By inference they wait for the runtime's threads, which admission does not see. That is not fixed.
 - On other machines, whose peak was 7,289, an offer of 24,000 a second left 5,503, or 75%. I did not profile it; the 18,000 refusals a second are the likely cost.
+
+## Partitioned gateways
+
+On 8 partitioned gateways at 6,000 searches and 2,000 updates a second, the death of one owner refused 4,900 searches in 5 s. Meanwhile the request threads of three survivors used *less* CPU than before,
+and their machines had 3 to 7 idle cores. The median was already 60 to 90 ms against the target of 100, and a failover raised it above that. So the limit fell, although fewer requests do not shorten a wait for another gateway.
+
+| Option | Verdict |
+|---|---|
+| A high floor while the gateway's own threads are idle | Not built. Saturated owners or servers leave a coordinator idle too, and then nothing would bound the latency |
+| Lower the limit more slowly | Not built. 1,000 requests a second of 300 ms need the limit to rise, from about 160 |
+| **A target of 500 ms while the gateway is partitioned** | Chosen. The limit still follows latency, and other gateways are unchanged |
+
+In a simulation of the admission queue with 100 users, 1,000 reads a second and a latency that goes from 80 to 300 ms for 6 s, the target of 100 ms refused 3,100, and that of 500 ms none.
+The price, by calculation: in a real overload, a partitioned gateway's median is up to 500 ms instead of 100, also for light users. I measured neither that nor the gain on real processes.

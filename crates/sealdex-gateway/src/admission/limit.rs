@@ -32,7 +32,15 @@ impl AdaptiveLimit {
 
     /// Records the `latency` of one of `running_count` requests. The limit settles where half of
     /// the requests meet the target.
-    pub fn record_latency(&mut self, latency: Duration, running_count: usize) {
+    ///
+    /// The latency of a gateway that `is_partitioned` includes the stalls and failovers of other
+    /// gateways, which a lower limit does not shorten. So it has the greatest target.
+    pub fn record_latency(
+        &mut self,
+        latency: Duration,
+        running_count: usize,
+        is_partitioned: bool,
+    ) {
         let ClassLimits { min_running, max_running, .. } = self.class;
         let previous_base_latency = self.base_latency;
         if running_count <= 2 * min_running {
@@ -42,7 +50,8 @@ impl AdaptiveLimit {
                 .mul_f64(step)
                 .clamp(MIN_TARGET_LATENCY / 2, MAX_TARGET_LATENCY / 2);
         }
-        if latency >= 2 * self.base_latency {
+        let target = if is_partitioned { MAX_TARGET_LATENCY } else { 2 * self.base_latency };
+        if latency >= target {
             self.current = (self.current - LIMIT_STEP).max(min_running as f64);
         } else if self.base_latency <= previous_base_latency
             && self.get_current() < (2 * running_count).max(HEADROOM * min_running)
@@ -71,13 +80,26 @@ mod tests {
             let mut limit = AdaptiveLimit::new(class);
             for _ in 0..20_000 {
                 let millis = distance_millis + service_millis * limit.get_current() as u64;
-                limit.record_latency(Duration::from_millis(millis), limit.get_current());
+                limit.record_latency(Duration::from_millis(millis), limit.get_current(), false);
             }
             assert!(
                 expected.contains(&limit.get_current()),
                 "{} is not in {expected:?}",
                 limit.get_current()
             );
+        }
+    }
+
+    #[test]
+    fn limit_of_a_partitioned_gateway_still_falls_with_queueing_delay() {
+        let class = ClassLimits { name: "", max_admitted: 0, max_running: 512, min_running: 8 };
+        for (service_millis, expected) in [(5, 90..=110), (100, 8..=8)] {
+            let mut limit = AdaptiveLimit::new(class);
+            for _ in 0..20_000 {
+                let latency = Duration::from_millis(service_millis * limit.get_current() as u64);
+                limit.record_latency(latency, limit.get_current(), true);
+            }
+            assert!(expected.contains(&limit.get_current()), "{}", limit.get_current());
         }
     }
 }

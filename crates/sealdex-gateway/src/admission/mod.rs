@@ -53,6 +53,12 @@ impl Admission {
         Self { queues: Arc::new(Mutex::new(Queues::new(limits, memory_budget))), core_count }
     }
 
+    /// Makes the limits allow for the latency of other gateways while `is_partitioned` holds.
+    pub fn with_partition_check(self, is_partitioned: impl Fn() -> bool + Send + 'static) -> Self {
+        self.queues.lock().is_partitioned = Box::new(is_partitioned);
+        self
+    }
+
     pub fn get_user_share(&self, name: &str) -> UserShare {
         UserShare { queues: self.queues.clone(), resources: self.queues.lock().register_user(name) }
     }

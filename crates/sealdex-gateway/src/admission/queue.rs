@@ -28,6 +28,8 @@ pub(super) struct Queues {
     latest_name: Option<Arc<str>>,
     /// When two consecutive requests last had different users.
     pub user_change_time: Option<Instant>,
+    /// Whether searches wait for other gateways.
+    pub is_partitioned: Box<dyn Fn() -> bool + Send>,
 }
 
 pub(super) struct UserResources {
@@ -111,6 +113,7 @@ impl Queues {
             ticket_count: 0,
             latest_name: None,
             user_change_time: None,
+            is_partitioned: Box::new(|| false),
         }
     }
 
@@ -203,6 +206,7 @@ impl Queues {
         latency: Option<Duration>,
     ) {
         let weight = self.start_time.elapsed().div_duration_f64(USAGE_DECAY_PERIOD);
+        let is_partitioned = (self.is_partitioned)();
         self.update_share(name, class, |queue, share| {
             if queue.shed_tickets.remove(&ticket) {
                 return;
@@ -212,7 +216,7 @@ impl Queues {
                 return;
             }
             if let Some(latency) = latency {
-                queue.limit.record_latency(latency, queue.running_count);
+                queue.limit.record_latency(latency, queue.running_count, is_partitioned);
                 let cost = weight + (latency.as_micros() as f64).ln_1p();
                 share.usage = share.usage.max(cost) + (-(share.usage - cost).abs()).exp().ln_1p();
             }

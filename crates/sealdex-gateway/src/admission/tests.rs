@@ -114,3 +114,25 @@ async fn abandoned_waiters_release_their_slots() {
         running.pop();
     }
 }
+
+/// 100 users send 1,000 reads a second, which take 80 ms, and for 6 s 300 ms, whatever their number.
+#[tokio::test(start_paused = true)]
+async fn partitioned_gateway_refuses_no_read_while_other_gateways_are_slow() {
+    let admission = Admission::new(MemoryBudget::new(0), 8).with_partition_check(|| true);
+    let mut reads = tokio::task::JoinSet::new();
+    for number in 0..14_000 {
+        let user = admission.get_user_share(&(number % 100).to_string());
+        let latency =
+            Duration::from_millis(if (5000..11_000).contains(&number) { 300 } else { 80 });
+        reads.spawn(async move {
+            let start_time = Instant::now();
+            let _slot = user.acquire_slot(RequestClass::Read).await.ok()?;
+            tokio::time::sleep(latency).await;
+            Some(start_time.elapsed())
+        });
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let times = reads.join_all().await;
+    assert_eq!(times.iter().filter(|time| time.is_none()).count(), 0);
+    assert!(times.into_iter().flatten().all(|time| time < Duration::from_millis(500)));
+}
