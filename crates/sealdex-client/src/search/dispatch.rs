@@ -34,6 +34,8 @@ struct QueuedSearches<S, O> {
     reply: oneshot::Sender<Result<SmallVec<[O; 1]>>>,
 }
 
+pub(super) type PendingOutcomes<O> = oneshot::Receiver<Result<SmallVec<[O; 1]>>>;
+
 /// Takes searches of type `S`, and returns an outcome `O` for each.
 pub(super) struct BatchQueue<S, O>(mpsc::Sender<QueuedSearches<S, O>>);
 
@@ -47,14 +49,19 @@ impl<S: Send + 'static, O: Send + 'static> BatchQueue<S, O> {
         Self(sender)
     }
 
-    /// Executes `searches` in the next batch.
-    pub async fn join_batch(&self, searches: SmallVec<[S; 1]>) -> Result<SmallVec<[O; 1]>> {
+    /// Queues `searches` for the next batch at once. Dropping the result abandons them.
+    pub fn submit_searches(&self, searches: SmallVec<[S; 1]>) -> Result<PendingOutcomes<O>> {
         let (reply, outcomes) = oneshot::channel();
         if self.0.try_send(QueuedSearches { searches, reply }).is_err() {
             let reason = format!("{MAX_QUEUED_CALLS} searches are waiting");
             return Err(Error::Overloaded { reason });
         }
-        outcomes.await?
+        Ok(outcomes)
+    }
+
+    /// Executes `searches` in the next batch.
+    pub async fn join_batch(&self, searches: SmallVec<[S; 1]>) -> Result<SmallVec<[O; 1]>> {
+        self.submit_searches(searches)?.await?
     }
 }
 
@@ -102,6 +109,9 @@ async fn dispatch_batches<
         let interval = BATCH_INTERVAL_PER_SERVER * server_count * if is_small { 1 } else { 2 };
         let is_sparse =
             is_small && running_count * (server_count as usize) < MAX_SPARSE_SERVER_BATCHES;
+        // Barriers and parts then have a queue each (`journal/decisions/search/scattered-searches.md`).
+        let queue_count = if snapshots.get_cached_catalog().is_partitioned() { 2 } else { 1 };
+        let spacing = MIN_SPACING_PER_20_SERVERS * (server_count / 20) * queue_count;
         let (snapshots, execution) = (snapshots.clone(), execute_batch(searches));
 
         let batch = tokio::spawn(async move {
@@ -130,7 +140,6 @@ async fn dispatch_batches<
                 }
             }
         });
-        let spacing = MIN_SPACING_PER_20_SERVERS * (server_count / 20);
         let next_start_time = Instant::now() + spacing;
         if !is_full && !is_sparse {
             _ = timeout(interval, batch).await;

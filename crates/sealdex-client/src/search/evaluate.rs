@@ -13,12 +13,13 @@ use super::collector::{PageBasis, PartialResults, ResultCollector};
 use super::dispatch::BatchQueue;
 use super::mask::{Mask, WallCache, mask_matches};
 use super::matches::Matches;
+use super::prefetch::{PrefetchedParts, StartedPart};
 use super::ranking::Ranking;
 use super::request::PreparedSearch;
 use super::scope::Scope;
 use super::tail::check_tail_candidates;
 use super::text::{count_matches, estimate_scope_bytes};
-use crate::snapshot::HashedRecord;
+use crate::snapshot::{CatalogView, HashedRecord};
 use crate::{Error, MemoryShare, Result};
 
 pub(super) struct Evaluator {
@@ -26,6 +27,7 @@ pub(super) struct Evaluator {
     pub walls: WallCache,
     /// Combines the parts of the searches of all coordinators.
     part_queue: BatchQueue<PlannedPart, Option<Vec<FetchedLists>>>,
+    prefetched: Arc<PrefetchedParts>,
 }
 
 impl Evaluator {
@@ -41,7 +43,33 @@ impl Evaluator {
             }
         });
         let walls = WallCache::new(cluster.memory.get_share_bytes(MemoryShare::Walls) / 2);
-        Self { context, walls, part_queue }
+        let prefetched = Arc::default();
+        cluster.spawn_task(PrefetchedParts::remove_expired(Arc::downgrade(&prefetched)));
+        Self { context, walls, part_queue, prefetched }
+    }
+
+    /// Starts the rounds that [`Self::execute_part`] will probably need for `plan_id`.
+    pub fn prefetch_part(
+        &self,
+        search: &PreparedSearch,
+        (plan_id, scope): (u128, Scope),
+        catalog: &Arc<CatalogView>,
+    ) {
+        if let Ok(part) = self.start_part(search, scope, catalog) {
+            self.prefetched.insert_part(plan_id, part);
+        }
+    }
+
+    fn start_part(
+        &self,
+        search: &PreparedSearch,
+        scope: Scope,
+        catalog: &Arc<CatalogView>,
+    ) -> Result<StartedPart> {
+        let plan = self.context.plan_search(search, scope, catalog);
+        let outcome =
+            self.part_queue.submit_searches(smallvec![(catalog.clone(), plan.clone())])?;
+        Ok(StartedPart { catalog: catalog.clone(), plan, outcome })
     }
 
     /// Runs both rounds of `search` on the runs of `part`: in the next batch if it `is_batched`, and
@@ -49,14 +77,17 @@ impl Evaluator {
     pub async fn execute_part(
         &self,
         search: &PreparedSearch,
-        scope: Scope,
+        (plan_id, scope): (u128, Scope),
         part: SnapshotView,
         (lane, is_batched): (Lane, bool),
     ) -> Result<ExecutedSearch> {
         if is_batched {
-            let plan = self.context.plan_search(search, scope, &part.catalog);
-            let batch = self.part_queue.join_batch(smallvec![(part.catalog.clone(), plan.clone())]);
-            if let Some(fetched) = batch.await?.swap_remove(0) {
+            let StartedPart { plan, outcome, .. } =
+                match self.prefetched.take_part(plan_id, &part.catalog) {
+                    Some(started) => started,
+                    None => self.start_part(search, scope, &part.catalog)?,
+                };
+            if let Some(fetched) = outcome.await??.swap_remove(0) {
                 return Ok(ExecutedSearch {
                     fetched,
                     ..ExecutedSearch::new(plan, part, is_batched)

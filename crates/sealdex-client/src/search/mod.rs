@@ -31,6 +31,7 @@ mod outdated;
 mod pacing;
 mod permits;
 mod plan;
+mod prefetch;
 mod ranking;
 mod request;
 mod results;

@@ -18,6 +18,8 @@ pub(super) const MAX_FOREGROUND_CANDIDATES: u64 = 1 << 17;
 
 /// What the runs in `scope` are searched for.
 pub(super) struct SearchPlan {
+    /// Random. Parts are prefetched under it.
+    pub id: u128,
     pub formula: Plan<Condition>,
     pub text: TextPlan,
     pub scope: Scope,
@@ -42,6 +44,7 @@ impl SearchPlan {
         let mut formula = Plan::new(formula, |keyword| catalog.estimate_count(keyword));
         formula.resolve_residency(|keyword| catalog.is_resident(keyword));
         Arc::new(Self {
+            id: rand::random(),
             text,
             formula,
             scope,

@@ -49,7 +49,7 @@ pub(super) type SearchProgress = ControlFlow<SearchResults, PendingSearch>;
 pub(crate) struct Searcher {
     context: Arc<SearchContext>,
     evaluator: Arc<Evaluator>,
-    scatter: Scatter,
+    scatter: Arc<Scatter>,
     queue: BatchQueue<PlannedSearch, Option<ExecutedSearch>>,
     large_searches: LargeSearchLimit,
     /// The searches that have sent a scan or a probe.
@@ -62,16 +62,29 @@ impl Searcher {
     pub fn start(snapshots: Arc<Snapshots>) -> Arc<Self> {
         let context = Arc::new(SearchContext::new(snapshots.clone()));
         let evaluator = Arc::new(Evaluator::start(context.clone()));
-        let shared_context = context.clone();
+        let scatter = Arc::new(Scatter::new(snapshots.clone()));
+        let (shared_evaluator, shared_scatter) = (evaluator.clone(), scatter.clone());
         let queue = BatchQueue::start(&snapshots, move |searches: Vec<PlannedSearch>| {
-            let context = shared_context.clone();
+            let context = shared_evaluator.context.clone();
+            // The rounds of all parts run beside the barrier, on the runs that the snapshot will probably have.
+            let expected = context.snapshots.get_cached_catalog();
+            if expected.is_partitioned() && expected.is_loaded() {
+                shared_scatter.prefetch_parts(&searches, &expected);
+                for (search, plan) in &searches {
+                    shared_evaluator.prefetch_part(
+                        search,
+                        (plan.id, plan.scope),
+                        expected.get_local_view(),
+                    );
+                }
+            }
             async move { context.snapshots.retry_read(|| context.execute_batch(&searches)).await }
         });
         Arc::new(Self {
             context,
             _service: PartService::start(evaluator.clone()),
             evaluator,
-            scatter: Scatter::new(snapshots),
+            scatter,
             queue,
             large_searches: LargeSearchLimit::new(MAX_CONCURRENT_LARGE_SEARCHES),
             server_search_count: AtomicU64::new(0),
@@ -288,8 +301,12 @@ impl Searcher {
         let weights = weigh_terms(search, &local, mask, |bits| scattered.sum_samples(bits)).await?;
         let basis = PageBasis::new(search, snapshot, weights);
         let search_local_part = async {
-            let execution =
-                self.evaluator.execute_part(search, plan.scope, local, (lane, *is_batched));
+            let execution = self.evaluator.execute_part(
+                search,
+                (plan.id, plan.scope),
+                local,
+                (lane, *is_batched),
+            );
             self.evaluator.evaluate_part(search, mask, &basis, &mut execution.await?).await
         };
         let search_other_parts = scattered.collect_results(plan, &basis, *is_batched);

@@ -102,7 +102,7 @@ impl PartCaller {
     }
 
     /// Calls the owner, and repeats that with whatever it has not cached.
-    async fn send_tasks(&self, tasks: &[&Arc<EncodedTask>]) -> Result<Vec<Outcome>> {
+    pub async fn send_tasks(&self, tasks: &[&Arc<EncodedTask>]) -> Result<Vec<Outcome>> {
         let (Owner { cluster, key, sent_sets, .. }, first) = (&*self.owner, tasks[0]);
         let (mut missing_walls, mut needs_bitmaps) = (HashSet::default(), false);
         loop {

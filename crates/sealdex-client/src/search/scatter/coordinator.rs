@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sealdex_protocol::{RunId, codec};
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
+use tokio::time::timeout;
 
 use super::call::EncodedTask;
 use super::hidden_sets::HiddenSnapshot;
@@ -13,7 +14,8 @@ use super::parts::Scatter;
 use crate::Result;
 use crate::search::batch::SnapshotView;
 use crate::search::collector::{PageBasis, PartialResults};
-use crate::search::plan::SearchPlan;
+use crate::search::plan::{PlannedSearch, SearchPlan};
+use crate::search::prefetch::PREFETCH_LIFETIME;
 use crate::search::ranking::SampleSums;
 use crate::search::request::PreparedSearch;
 use crate::search::scope::Scope;
@@ -36,7 +38,8 @@ impl ScatteredSearch<'_> {
         basis: &PageBasis,
         is_batched: bool,
     ) -> Result<Vec<PartialResults>> {
-        let goal = Goal::Results { scope: plan.scope, basis: basis.clone(), is_batched };
+        let goal =
+            Goal::Results { plan_id: plan.id, scope: plan.scope, basis: basis.clone(), is_batched };
         // A text may take many rounds.
         let outputs = self.run_task(goal, plan.scope, plan.text.is_empty()).await?;
         let partials = outputs.into_iter().map(|output| match output {
@@ -85,6 +88,31 @@ impl ScatteredSearch<'_> {
 }
 
 impl Scatter {
+    /// Has the owners start the rounds of `searches` on the runs of `catalog`. A failure costs only time.
+    pub fn prefetch_parts(&self, searches: &[PlannedSearch], catalog: &Arc<CatalogView>) {
+        let tasks = Vec::from_iter(searches.iter().map(|(search, plan)| {
+            let goal = Goal::Prefetch { plan_id: plan.id, scope: plan.scope };
+            (plan.scope, encode_without_snapshot(search, goal, catalog, Lane::Interactive))
+        }));
+        for caller in self.get_division(catalog).0.iter_callers() {
+            let shards = caller.run_indexes.iter().map(|&index| catalog.runs[index].run.shard);
+            let needed = tasks
+                .iter()
+                .filter(|(scope, _)| shards.clone().any(|shard| scope.overlaps_shard(shard)));
+            let needed = Vec::from_iter(needed.map(|(_, task)| task.clone()));
+            if !needed.is_empty() {
+                let shared_caller = caller.clone();
+                caller.owner.cluster.spawn_task(async move {
+                    _ = timeout(
+                        PREFETCH_LIFETIME,
+                        shared_caller.send_tasks(&Vec::from_iter(&needed)),
+                    )
+                    .await;
+                });
+            }
+        }
+    }
+
     /// Returns the candidates of `search` in each of the foreign runs at `run_indexes`.
     pub async fn list_candidates(
         &self,
@@ -92,15 +120,7 @@ impl Scatter {
         catalog: &Arc<CatalogView>,
         run_indexes: Vec<usize>,
     ) -> Result<Vec<(RunId, OrdinalSet)>> {
-        let task = Task { search: search.clone(), wall_keys: Vec::new(), goal: Goal::Candidates };
-        let task = Arc::new(EncodedTask {
-            bytes: codec::encode(&task).into(),
-            search: task.search,
-            catalog: catalog.clone(),
-            hidden: None,
-            lane: Lane::Large,
-            is_small: false,
-        });
+        let task = encode_without_snapshot(search, Goal::Candidates, catalog, Lane::Large);
         let division = self.divide_runs(catalog, &run_indexes, &[]);
         let outputs = self.run_task(&division, &task, Scope::ALL).await?;
         let sets = outputs.into_iter().flat_map(|output| match output {
@@ -109,4 +129,22 @@ impl Scatter {
         });
         Ok(sets.collect())
     }
+}
+
+/// Encodes a task that applies no hidden set and no wall.
+fn encode_without_snapshot(
+    search: &Arc<PreparedSearch>,
+    goal: Goal,
+    catalog: &Arc<CatalogView>,
+    lane: Lane,
+) -> Arc<EncodedTask> {
+    let task = Task { search: search.clone(), wall_keys: Vec::new(), goal };
+    Arc::new(EncodedTask {
+        bytes: codec::encode(&task).into(),
+        search: task.search,
+        catalog: catalog.clone(),
+        hidden: None,
+        lane,
+        is_small: false,
+    })
 }

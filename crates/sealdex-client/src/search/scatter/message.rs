@@ -23,7 +23,7 @@ const MAX_PADDED_BYTES: usize = 1 << 20;
 #[derive(Serialize, Deserialize)]
 pub(super) struct PartRequest {
     pub segments: Vec<SegmentId>,
-    /// `None` only for [`Goal::Candidates`].
+    /// `None` only for [`Goal::Prefetch`] and [`Goal::Candidates`].
     pub hidden: Option<HiddenSets>,
     /// [`Tasks`], from [`encode_padded`].
     pub tasks: Bytes,
@@ -47,14 +47,27 @@ pub(super) struct Task {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Goal {
-    Results { scope: Scope, basis: PageBasis, is_batched: bool },
-    SampleSums { bit_count: u32 },
+    /// Starts the rounds for a later [`Self::Results`], which does not depend on this.
+    Prefetch {
+        plan_id: u128,
+        scope: Scope,
+    },
+    Results {
+        plan_id: u128,
+        scope: Scope,
+        basis: PageBasis,
+        is_batched: bool,
+    },
+    SampleSums {
+        bit_count: u32,
+    },
     Candidates,
 }
 
 /// The variant is that of the [`Goal`].
 #[derive(Serialize, Deserialize)]
 pub(super) enum Output {
+    Prefetch,
     Results(Box<PartialResults>),
     SampleSums(SampleSums),
     Candidates(Vec<(RunId, OrdinalSet)>),
@@ -130,5 +143,53 @@ impl From<TaskFailure> for Error {
             TaskFailure::Overloaded { reason } => Self::Overloaded { reason },
             TaskFailure::Unavailable { reason } => Self::Unavailable { reason },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sealdex_scheme::keys::{Keys, MasterKey};
+    use sealdex_text::query::parse_query;
+
+    use super::*;
+    use crate::formula::Wall;
+    use crate::search::batch::SnapshotView;
+    use crate::search::collector::ResultCollector;
+    use crate::search::matches::Matches;
+    use crate::{FacetRequest, FieldOrder, SearchRequest, SortOrder};
+
+    /// During an upgrade, gateways of two releases search for each other. The encoding has no field
+    /// names, so one would misread a change. After a release, a change needs a new `METHOD` beside it.
+    #[test]
+    fn encoding_of_tasks_and_results_is_unchanged() {
+        let keys = &Keys::new(&MasterKey::from_bytes([1; 32]), [0; 16]);
+        let snapshot = SnapshotView::from_runs(Arc::default(), Arc::default());
+        let text = "(\"a b\" OR c w/3 dog*) lease* -e date:2002 amount:1..99999 client:*";
+        let mut hasher = blake3::Hasher::new();
+        for (text, sort, limit) in [
+            (text, SortOrder::Hash, None),
+            (text, SortOrder::Date, Some(5)),
+            (text, SortOrder::Field, Some(5)),
+            ("client:acme lease", SortOrder::Relevance, Some(5)),
+        ] {
+            let request = SearchRequest {
+                query: Some(parse_query(text).unwrap()),
+                sort,
+                limit,
+                field_order: FieldOrder { field: "amount".into(), is_descending: true },
+                facets: Some(FacetRequest { fields: vec!["client".into()], ..Default::default() }),
+                ..SearchRequest::default()
+            };
+            let search = Arc::new(PreparedSearch::new(keys, request).unwrap());
+            let basis = PageBasis::new(&search, &snapshot, None);
+            let matches = &mut Matches::from_tail(Arc::default(), Vec::new());
+            let collector = ResultCollector::new(keys, &search, &basis);
+            let partial = collector.collect_matches(matches, &snapshot, None).unwrap();
+            let wall = Wall::new(keys, &parse_query("client:acme -public").unwrap());
+            let goal = Goal::Results { plan_id: 1, scope: Scope::ALL, basis, is_batched: true };
+            let task = Task { search, wall_keys: vec![wall.key], goal };
+            hasher.update(&codec::encode(&(task, wall, Output::Results(partial.into()))));
+        }
+        assert_eq!(&hasher.finalize().to_hex()[..16], "ab7520baef783d94");
     }
 }

@@ -33,6 +33,12 @@ pub(super) struct Division {
     orphaned_indexes: Vec<usize>,
 }
 
+impl Division {
+    pub fn iter_callers(&self) -> impl Iterator<Item = &Arc<PartCaller>> {
+        self.parts.iter().map(|part| &part.caller)
+    }
+}
+
 struct Part {
     caller: Arc<PartCaller>,
     /// Its owner, and those that were asked for its runs before.

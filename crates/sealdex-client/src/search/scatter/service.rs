@@ -101,6 +101,16 @@ impl PartService {
                     .into(),
             })?;
         let catalog = Arc::new(snapshots.get_sample_catalog().await?.create_subset(runs));
+        if tasks.iter().all(|task| matches!(task.goal, Goal::Prefetch { .. })) {
+            // These precede the tasks of the next call, which a spawned task might not.
+            for Task { search, goal, .. } in &tasks {
+                if let &Goal::Prefetch { plan_id, scope } = goal {
+                    self.evaluator.prefetch_part(search, (plan_id, scope), &catalog);
+                }
+            }
+            let outcomes = Vec::from_iter(tasks.iter().map(|_| Outcome::Ok(Output::Prefetch)));
+            return Ok(PartReply::Outcomes(encode_padded(&outcomes)));
+        }
         let running = tasks.into_iter().map(|task| {
             let walls = task.wall_keys.iter().map(|key| walls_by_key[key].clone());
             let walls = walls.collect::<Option<_>>().expect("no wall is missing");
@@ -137,10 +147,15 @@ impl PartService {
         let walls = Vec::from_iter(walls.iter().map(|wall| &**wall));
         let load_mask = Mask::load(context, wall_cache, &search, walls, &catalog);
         match goal {
-            Goal::Results { scope, basis, is_batched } => {
+            Goal::Prefetch { .. } => Ok(Output::Prefetch),
+            Goal::Results { plan_id, scope, basis, is_batched } => {
                 let mask = load_mask.await?;
-                let execution =
-                    self.evaluator.execute_part(&search, scope, part, (lane, is_batched));
+                let execution = self.evaluator.execute_part(
+                    &search,
+                    (plan_id, scope),
+                    part,
+                    (lane, is_batched),
+                );
                 let executed = &mut execution.await?;
                 let (partial, _) =
                     self.evaluator.evaluate_part(&search, &mask, &basis, executed).await?;

@@ -209,3 +209,30 @@ async fn owner_that_answers_pings_but_reaches_no_server_is_replaced_by_the_other
         assert_eq!(search_ids(&cluster.get_client(index), "half0 third1").await, expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_parts_scan_before_the_snapshot_and_apply_its_deletions() {
+    let cluster = start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
+    let client = cluster.get_client(0);
+    let mut expected = search_ids(&client, "half0").await;
+    let scanned = Arc::new(Mutex::new(Vec::new()));
+    for index in 0..3 {
+        let scanned = scanned.clone();
+        let interceptor: sealdex_testkit::Interceptor = Arc::new(move |request| {
+            if let sealdex_protocol::message::Request::Evaluate(requests) = request {
+                scanned.lock().extend(requests.iter().map(|request| request.segment));
+            }
+            Box::new(|_| {})
+        });
+        cluster.servers.set_interceptor(index, Some(interceptor));
+    }
+    let advancing = client.0.snapshots.advancing.lock().await;
+    let deletions = expected.drain(..100).map(Operation::Delete).collect();
+    cluster.reference.apply_batch(deletions, None).await.unwrap();
+    let release_snapshot = async {
+        wait_until(async || BTreeSet::from_iter(scanned.lock().clone()).len() == 1 << LEAF_DEPTH)
+            .await;
+        drop(advancing);
+    };
+    assert_eq!(join(search_ids(&client, "half0"), release_snapshot).await.0, expected);
+}

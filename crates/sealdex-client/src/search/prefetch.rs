@@ -1,0 +1,56 @@
+//! Keeps the rounds that parts have started beside their coordinator's barrier.
+//!
+//! The replies depend only on the plan and the segments, so they hold for any snapshot with those.
+
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use itertools::equal;
+use parking_lot::Mutex;
+use sealdex_protocol::{RunId, SegmentId};
+use sealdex_scheme::search::FetchedLists;
+use tokio::time::{Instant, sleep};
+
+use super::dispatch::PendingOutcomes;
+use super::plan::SearchPlan;
+use crate::snapshot::CatalogView;
+
+/// A part that no search has claimed is dropped after this long, or at most twice that.
+pub(super) const PREFETCH_LIFETIME: Duration = Duration::from_secs(1);
+
+pub(super) struct StartedPart {
+    pub catalog: Arc<CatalogView>,
+    pub plan: Arc<SearchPlan>,
+    pub outcome: PendingOutcomes<Option<Vec<FetchedLists>>>,
+}
+
+/// By the ID of the coordinator's plan.
+#[derive(Default)]
+pub(super) struct PrefetchedParts(Mutex<HashMap<u128, (Instant, StartedPart)>>);
+
+fn iter_segments(catalog: &CatalogView) -> impl Iterator<Item = (RunId, SegmentId)> {
+    catalog.runs.iter().map(|view| (view.run.id, view.run.segment.id))
+}
+
+impl PrefetchedParts {
+    pub fn insert_part(&self, plan_id: u128, part: StartedPart) {
+        self.0.lock().insert(plan_id, (Instant::now(), part));
+    }
+
+    /// Returns the part of `plan_id`, if it has exactly the runs of `catalog`, in their order.
+    pub fn take_part(&self, plan_id: u128, catalog: &CatalogView) -> Option<StartedPart> {
+        let mut parts = self.0.lock();
+        let Entry::Occupied(entry) = parts.entry(plan_id) else { return None };
+        equal(iter_segments(&entry.get().1.catalog), iter_segments(catalog))
+            .then(|| entry.remove().1)
+    }
+
+    pub async fn remove_expired(parts: Weak<Self>) {
+        while let Some(parts) = parts.upgrade() {
+            parts.0.lock().retain(|_, (start_time, _)| start_time.elapsed() < PREFETCH_LIFETIME);
+            sleep(PREFETCH_LIFETIME).await;
+        }
+    }
+}
