@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measure searches on 8 gateways that hold all of 64 segments, or divide them.
 
-Apply switches.patch and build first. `measure.py load` creates the cluster. Each further argument
+Apply switches.patch to f2c18ee3 and build.
+`measure.py load` creates the cluster. Each further argument
 starts it once, as in `1,SPACING=2:plain,ranked`: whether it is partitioned, the environment
 variables of the patch without their prefix, and the steps.
 """
