@@ -51,4 +51,4 @@ Not tested: HTTPS between gateways, zones, the removal after 5 minutes, and more
 | | The retention is set through that gateway | **It deletes all its earlier files.** The reader reports them as missing |
 | | A clock that was behind by more than the retention | **The records of that time are deleted, and the log counts as complete** |
 
-The last two remain, because a gateway has no second clock to compare with.
+A gateway has no second clock to compare with. The first is fixed by counting the later files, and the second is [open](../bugs/open/late-clock-expires-audit-records.md).

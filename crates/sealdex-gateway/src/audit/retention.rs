@@ -15,8 +15,6 @@ const RETENTION_SETTING: &str = "audit-retention";
 pub(crate) struct Retention {
     /// The full days that are kept before the current one. `None` keeps all.
     pub day_count: Option<u32>,
-    /// The first day that was kept when an admin set this.
-    pub first_day_when_set: Day,
 }
 
 impl Retention {
@@ -33,8 +31,7 @@ impl Retention {
         attempt: &Attempt,
         day_count: Option<u32>,
     ) -> Result<Self, ApiError> {
-        let mut retention = Self { day_count, ..Self::default() };
-        retention.first_day_when_set = retention.get_first_day();
+        let retention = Self { day_count };
         let request = codec::encode(&(RETENTION_SETTING, day_count));
         loop {
             let version = client.get_setting_version(RETENTION_SETTING);
@@ -51,18 +48,14 @@ impl Retention {
         Day(today.0.saturating_sub(self.day_count.unwrap_or(u32::MAX)))
     }
 
-    /// Returns those of the ascending `days` whose files are deleted now. The clock may have jumped,
-    /// so a day that has expired since the admin's request goes only if `is_next_due`, and alone.
-    pub(super) fn select_expired(
-        self,
-        days: impl Iterator<Item = Day>,
-        is_next_due: bool,
-    ) -> Vec<Day> {
+    /// Returns those of the ascending `days` whose files have expired. The clock may be ahead, so
+    /// the files of as many later days must exist too.
+    pub(super) fn select_expired(self, mut days: Vec<Day>) -> Vec<Day> {
+        let kept_count = self.day_count.unwrap_or(u32::MAX) as usize + 1;
+        days.truncate(days.len().saturating_sub(kept_count));
         let first_day = self.get_first_day();
-        let mut expired = Vec::from_iter(days.take_while(|&day| day < first_day));
-        let certain_count = expired.partition_point(|&day| day < self.first_day_when_set);
-        expired.truncate(certain_count + usize::from(is_next_due));
-        expired
+        days.retain(|&day| day < first_day);
+        days
     }
 }
 
@@ -70,12 +63,25 @@ impl Retention {
 mod tests {
     use super::*;
 
+    const RETENTION: Retention = Retention { day_count: Some(3) };
+
+    fn list_recent_days(count: u32) -> Vec<Day> {
+        let today = Day::from(SystemTime::now());
+        (today.0 + 1 - count..=today.0).map(Day).collect()
+    }
+
     #[test]
-    fn clock_that_is_years_ahead_expires_one_further_day_at_a_time() {
-        let days = || (98..104).map(Day);
-        let retention = Retention { day_count: Some(30), first_day_when_set: Day(100) };
-        assert_eq!(retention.select_expired(days(), false), [98, 99].map(Day));
-        assert_eq!(retention.select_expired(days(), true), [98, 99, 100].map(Day));
-        assert_eq!(Retention::default().select_expired(days(), true), []);
+    fn clock_that_is_years_ahead_expires_no_more_than_one_day_would() {
+        let days = [(97..=100).map(Day).collect(), list_recent_days(1)].concat();
+        assert_eq!(RETENTION.select_expired(days.clone()), [Day(97)]);
+        assert_eq!(Retention::default().select_expired(days), []);
+    }
+
+    /// See `journal/bugs/open/late-clock-expires-audit-records.md`.
+    #[test]
+    #[should_panic(expected = "it was written yesterday")]
+    fn file_from_a_clock_that_was_years_behind_is_kept() {
+        let days = [vec![Day(0)], list_recent_days(4)].concat();
+        assert!(!RETENTION.select_expired(days).contains(&Day(0)), "it was written yesterday");
     }
 }

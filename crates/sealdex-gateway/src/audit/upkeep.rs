@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use sealdex_client::Client;
 use sealdex_protocol::codec;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::chain::Day;
 use super::reader::{find_longer_chains, read_chain_ends};
@@ -15,8 +15,6 @@ use super::writer::AuditLog;
 use crate::error::ApiError;
 
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
-/// See [`Retention::select_expired`].
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(60 * 60);
 /// The oldest chains beyond this number lose their stored ends. A gateway begins one at each start
 /// and each midnight.
 const MAX_STORED_CHAINS: usize = 4096;
@@ -60,18 +58,19 @@ async fn recover_chain_ends(client: &Client, log: &Arc<AuditLog>) -> Result<(), 
     Ok(())
 }
 
-async fn delete_expired_files(
-    client: &Client,
-    log: &Arc<AuditLog>,
-    is_next_due: bool,
-) -> Result<(), ApiError> {
+async fn delete_expired_files(client: &Client, log: &Arc<AuditLog>) -> Result<(), ApiError> {
     let list_expired = async || -> Result<_, ApiError> {
         let (retention, log) = (Retention::read(client)?, log.clone());
         if retention.day_count.is_none() {
             return Ok(Vec::new());
         }
-        let files = tokio::task::spawn_blocking(move || log.files.list_files()).await?;
-        Ok(retention.select_expired(files.map_err(ApiError::internal)?.into_keys(), is_next_due))
+        let list_files = move || {
+            // Expiry counts files, so an idle day needs one too.
+            log.files.begin_append(SystemTime::now().into())?;
+            log.files.list_files()
+        };
+        let files = tokio::task::spawn_blocking(list_files).await?.map_err(ApiError::internal)?;
+        Ok(retention.select_expired(files.into_keys().collect()))
     };
     if list_expired().await?.is_empty() {
         return Ok(());
@@ -94,17 +93,12 @@ pub(crate) async fn run_upkeep(client: Client, log: Arc<AuditLog>) {
 }
 
 async fn run_periodic_tasks(client: &Client, log: &Arc<AuditLog>) {
-    let mut next_expiry_time = Instant::now() + EXPIRY_INTERVAL;
     loop {
         sleep(UPKEEP_INTERVAL).await;
         if let Err(error) = store_chain_ends(client, log).await {
             tracing::debug!(%error, "cannot store the end of the audit log");
         }
-        let is_next_due = Instant::now() >= next_expiry_time;
-        if is_next_due {
-            next_expiry_time = Instant::now() + EXPIRY_INTERVAL;
-        }
-        if let Err(error) = delete_expired_files(client, log, is_next_due).await {
+        if let Err(error) = delete_expired_files(client, log).await {
             tracing::warn!(%error, "cannot delete expired audit files");
         }
     }

@@ -177,12 +177,14 @@ async fn files_of_earlier_releases_are_read_and_expire_only_with_a_retention() {
     let route = "PUT /v1/audit/retention";
     api.request(route).json(&json!({"days": 0})).expect_error(400, "at least 1").await;
     api.request(route).json(&json!({})).expect_error(400, "days").await;
-    api.request(route).json(&json!({"days": 30})).expect_json().await;
+    let later_path = path.with_file_name("2020-01-02.v1.jsonl");
+    std::fs::write(&later_path, "").unwrap();
+    api.request(route).json(&json!({"days": 1})).expect_json().await;
     // The reader's clock may be wrong, so it omits no file that exists.
     let (records, _) = read_cluster_log(&api, "until=2020-01-01").await;
     assert!(records.len() == 1 || !path.exists());
     wait_until(async || !path.exists()).await;
     let (records, summary) = read_cluster_log(&api, "").await;
     assert_eq!(summary["complete"], true);
-    assert!(records.iter().any(|record| record["target"] == json!({"days": 30})));
+    assert!(records.iter().any(|record| record["target"] == json!({"days": 1})));
 }
