@@ -2,7 +2,7 @@
 """Measure searches on 8 gateways that hold all of 64 segments, or divide them.
 
 Apply switches.patch to f2c18ee3 and build.
-`measure.py load` creates the cluster. Each further argument
+`measure_partitioning.py load` creates the cluster. Each further argument
 starts it once, as in `1,SPACING=2:plain,ranked`: whether it is partitioned, the environment
 variables of the patch without their prefix, and the steps.
 """

@@ -7,7 +7,7 @@ The targets are 350 µs a search at 3,000 searches and 800 updates a second, and
 `94bc5d00` against `da97612c`, whose constants were read from the environment, on an otherwise idle 32-core EPYC virtual machine: 1,000,000 documents, 5 servers, and `day` with 300 users.
 
 ```sh
-experiments/search-costs/measure.py --data-dir DIR --step "--mix day --users 300 --duration 3 --warmup 0.5" OLD NEW
+experiments/search-costs/measure_search_costs.py --data-dir DIR --step "--mix day --users 300 --duration 3 --warmup 0.5" OLD NEW
 ```
 
 The variants alternated three times, in steps of only 1.5 to 3 s. No request failed, and no answer was wrong. The host took 28 to 55 s from the machine's cores in half of the rounds. Steps that it visibly stalled are in parentheses.
