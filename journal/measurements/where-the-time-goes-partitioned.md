@@ -63,3 +63,8 @@ Another 390 got 429 in the two seconds before the zone failed, without a known c
 - **The import takes 3 times its limit,** not 4.6. Seven gateways ended within 280 s. The last had equal work and CPU time, and 11% steal; its delay was not examined.
 
 **My expectations.** The hop added 17 ms at p99 without updates, but 150 with them. A gateway holds 39% of what it did. The partitioned limit is 13,000 a second, not 20,000.
+
+## The second run
+
+**The questions, written before it.** Since then, owners start their rounds beside the barrier (`36cadd36`) and no longer wait for their own snapshot (`8714e909`), and a partitioned gateway's admission tolerates 500 ms (`77cc272a`).
+None of that shows without round trips between machines. What do they gain together beside `e9a5a675` on the same machines, and does the loss of an owner or a zone still refuse searches?
