@@ -522,29 +522,29 @@ Existing fault tests changed only in their error patterns, which now have named 
 
 Not checked: lying servers, partitions, power loss, full disks, membership changes, zones, the 429 after 60 s, sign-on, the web page, leakage and latency.
 
-## Model audit of issues 19 and 20
+## Model audit of retries, holds, walls and input
 
 A model that wrote none of the product used the CLI, HTTP and Chromium on local clusters with default settings, with its
 own recorder, checker and mock identity provider. The binary is be73b14 unless stated. Main at 4066be6 got no campaign.
 
 | Promise | Evidence | Result |
 |---|---|---|
-| I6: nothing applies after its retry (19.1-3) | 125 pauses around changes by query and 6 in restores, with and without a key; a 13 s pause hidden from the monotonic clock | held |
+| I6: nothing applies after its retry | 125 pauses around changes by query and 6 in restores, with and without a key; a 13 s pause hidden from the monotonic clock | held |
 | A retry with the same key ends in 200 | campaigns; one key sent to three gateways | **failed**, finding 1 |
 | I6-I9: durable, atomic, exact, current and never partial | campaigns | held |
 | I1: no plaintext on servers | two markers in their files and logs after each campaign | held |
-| I10: a starting gateway reports a rollback (19.5) | an old disk under a one-server cluster | held |
-| I5: false segments are reported and replaced (19.6) | overwritten blocks with valid checksums, one server | exact again after 3.6 s |
+| I10: a starting gateway reports a rollback | an old disk under a one-server cluster | held |
+| I5: false segments are reported and replaced | overwritten blocks with valid checksums, one server | exact again after 3.6 s |
 | I4: files reveal only what the docs name | three corpora of equal size | **failed**, finding 4 |
-| I13: backup and restore (19.2, 19.7) | campaigns; 20 backups during changes of walls, each restored | held, but for finding 3 |
-| I13: holds, imports without content, wall labels (19.8, 19.10-11) | 12, 24 and 9 variants | held |
-| Every row of "Shared drives" (19.9) | 11 directory layouts | the rows held; **variants failed**, finding 2 |
-| Every row of "Access" (19.11-12, 20.4) | three providers' claims, renames, sign-out, prefixes, `monitor`, `bundle`, `protect-key` | held |
-| I11: every row of "Queries" (20.1) | about 100 spellings, 19 mails and archives, holds stored by fab3d6f | the rows held; **variants failed**, findings 5 and 6 |
-| I11: files (20.2) | 89 of 89 case lines, and 10 generated files | held |
-| The page and exports (20.3, 20.5) | lost replies, a new wall, three tabs, expiry; three separators; Java's reader | held |
+| I13: backup and restore | campaigns; 20 backups during changes of walls, each restored | held, but for finding 3 |
+| I13: holds, imports without content, wall labels | 12, 24 and 9 variants | held |
+| Every row of "Shared drives" | 11 directory layouts | the rows held; **variants failed**, finding 2 |
+| Every row of "Access" | three providers' claims, renames, sign-out, prefixes, `monitor`, `bundle`, `protect-key` | held |
+| I11: every row of "Queries" | about 100 spellings, 19 mails and archives, holds stored by fab3d6f | the rows held; **variants failed**, findings 5 and 6 |
+| I11: files | 89 of 89 case lines, and 10 generated files | held |
+| The page and exports | lost replies, a new wall, three tabs, expiry; three separators; Java's reader | held |
 
-Not tried: lying servers (19.4), deletions by a gateway without a head, I2, I3, I12, partitions, membership changes, power
+Not tried: lying servers, deletions by a gateway without a head, I2, I3, I12, partitions, membership changes, power
 loss, nginx, real providers and Firefox.
 
 ### Campaigns
@@ -600,7 +600,7 @@ forger has 17 kinds of lies instead of 16.
 | `walls.rs` | as exact as before, and stricter on the bytes of walls; it no longer bounds the bytes of paged exclusions |
 | `pair_matrices.rs` | deleted with its format |
 
-## Model audit after the last fixes of issues 19 and 20
+## Model audit after the last fixes of retries, holds, walls and input
 
 A second model that wrote none of the product reran the previous section's scripts. It was given a release binary, built while main was 9df96ce.
 
@@ -626,25 +626,25 @@ Test changes, by reading:
 
 Not covered: lying servers, partitions, power loss, membership changes, overload, prefix limits at 500,000 documents, the page, generated scans and false segments.
 
-## Model audit of issue 19 at its close
+## Model audit of retries, holds and walls, repeated
 
 A model that wrote none of the product used HTTP and the CLI on local clusters, with its own scripts, recorder, checker and mock
 identity provider. The first pass ran a release binary of f5d69f9 on a machine with a load of 60 to 80 on 32 cores.
 
 | Promise | Evidence | Result |
 |---|---|---|
-| Nothing applies after its retry (19.1-3) | 40 paused changes by query of 4,500 documents; 14 paused restores; 10 paused imports of several chunks; a 13 s pause hidden from the monotonic clock | held |
+| Nothing applies after its retry | 40 paused changes by query of 4,500 documents; 14 paused restores; 10 paused imports of several chunks; a 13 s pause hidden from the monotonic clock | held |
 | Updates are durable and atomic, and reads are exact and current | campaigns; the recorder | held |
-| The model check finds 19.4 | both fixes were reverted: "a minority has forked a gateway", and "a read lacks a head that its gateway knew" | held |
-| A starting gateway reports a rollback (19.5) | an old disk under a one-server cluster | held |
-| False replicas are replaced (19.6) | only the project's `false_files` tests | passed |
-| A restore installs protections first, keeps walled and held labels, and revives no key or hold (19.2, 19.7) | nine forms of labels, in the tail and in runs; reads and deletes during a restore; 16 walls created during one; a backup of fab3d6f | held |
-| A held file stays held (19.8) | imports without its words through 18 routes and forms; unread files, also after an upgrade, an export and a restore | held |
-| A file stays behind its wall (19.9) | 23 changes on 4 layouts; a lost mount; 189 runs of `--sync --delete` under 68 faults | **failed**, findings 1 and 2 |
-| An import erases no content (19.10) | 18 forms; 90 races with a put. The page's case was not tried | held |
-| Only an admin removes a wall's label (19.11) | 15 spellings on 11 routes, in the tail, a run and a segment; 24 requests that were in progress at a wall, hold or revocation | held |
-| Walls follow people (19.11) | a rename, `--person` keys, grants, `/firm/tax` | held, but for finding 3 |
-| Prefix refusals, `monitor`, a replaced admin key, `protect-key` (19.12) | one schedule each | held, but for finding 6 |
+| The model check finds the faults of lying servers | both fixes were reverted: "a minority has forked a gateway", and "a read lacks a head that its gateway knew" | held |
+| A starting gateway reports a rollback | an old disk under a one-server cluster | held |
+| False replicas are replaced | only the project's `false_files` tests | passed |
+| A restore installs protections first, keeps walled and held labels, and revives no key or hold | nine forms of labels, in the tail and in runs; reads and deletes during a restore; 16 walls created during one; a backup of fab3d6f | held |
+| A held file stays held | imports without its words through 18 routes and forms; unread files, also after an upgrade, an export and a restore | held |
+| A file stays behind its wall | 23 changes on 4 layouts; a lost mount; 189 runs of `--sync --delete` under 68 faults | **failed**, findings 1 and 2 |
+| An import erases no content | 18 forms; 90 races with a put. The page's case was not tried | held |
+| Only an admin removes a wall's label | 15 spellings on 11 routes, in the tail, a run and a segment; 24 requests that were in progress at a wall, hold or revocation | held |
+| Walls follow people | a rename, `--person` keys, grants, `/firm/tax` | held, but for finding 3 |
+| Prefix refusals, `monitor`, a replaced admin key, `protect-key` | one schedule each | held, but for finding 6 |
 | A retried creation of a key returns the same secret | 20 races of four attempts; the recorder | held |
 
 The recorder has five writers with three documents each, beside 20,000 others, on five servers and three gateways. They use every changing route
