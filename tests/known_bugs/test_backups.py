@@ -227,7 +227,6 @@ def test_trusted_restore_gives_a_returning_member_the_walled_label_of_its_contai
     assert not cluster.search_ids("merger OR agenda", api_key=walled_key)
 
 
-@known_bug("repeated-restore-omits-container-label")
 def test_label_of_a_partly_restored_mailbox_reaches_its_other_members(start_cluster, directory):
     (directory / "nas").mkdir()
     settings = {"backup_stores": {"nas": {"directory": str(directory / "nas")}}}

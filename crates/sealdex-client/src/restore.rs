@@ -6,6 +6,11 @@ use crate::record::Record;
 use crate::{Body, Client, Document, EncodedDocuments, Result};
 
 impl Client {
+    /// Whether nothing is stored in this client's replica, not even a deletion.
+    pub fn is_cluster_empty(&self) -> bool {
+        self.0.cluster.read_state(|state| state.catalog.runs.is_empty() && state.tail.is_empty())
+    }
+
     /// `analyzer_version` has indexed each [`Body::Text`] in the backup's cluster. The backup's holds
     /// must be installed.
     pub fn encode_restored_documents(

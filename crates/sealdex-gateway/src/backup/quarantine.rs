@@ -23,6 +23,9 @@ pub(crate) struct Quarantine {
     origin: Option<Tombstone>,
     /// Whether this cluster has had the backup's documents, so that an absent one was deleted here.
     is_known: Arc<AtomicBool>,
+    /// Whether the cluster was empty at the restore's start. Otherwise it may have a container of a
+    /// restore that failed, whose later protected labels its absent members must get.
+    pub was_empty: bool,
 }
 
 impl Quarantine {
@@ -31,7 +34,8 @@ impl Quarantine {
         // This decides for a backup without an origin, because a new cluster denies nothing yet.
         let has_denials = state.access.directory.list_replica_entries()?.iter().any(is_denial);
         let is_known = Arc::new(AtomicBool::new(has_denials));
-        Ok(Self { state, trusts_labels, origin: None, is_known })
+        let was_empty = state.client.is_cluster_empty();
+        Ok(Self { state, trusts_labels, origin: None, is_known, was_empty })
     }
 
     /// Takes each entry of the newest backup, before that entry is installed.
@@ -63,11 +67,11 @@ impl Quarantine {
     /// Returns the argument of [`sealdex_client::Importer::keep_labels`].
     pub fn build_label_source(&self) -> impl Fn() -> sealdex_client::Result<KeptLabels> + use<> {
         let (state, is_known) = (self.state.clone(), self.is_known.clone());
-        let trusts_labels = self.trusts_labels;
+        let Self { trusts_labels, was_empty, .. } = *self;
         move || {
-            let has_had_documents = is_known.load(Relaxed);
-            let selection = list_protected_labels(&state, has_had_documents && !trusts_labels)?;
-            Ok(KeptLabels { selection, has_had_documents })
+            let is_known = is_known.load(Relaxed);
+            let selection = list_protected_labels(&state, is_known && !trusts_labels)?;
+            Ok(KeptLabels { selection, has_had_documents: is_known || !was_empty })
         }
     }
 

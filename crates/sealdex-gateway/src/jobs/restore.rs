@@ -35,6 +35,8 @@ pub(crate) struct RestoreArguments {
 struct Protections {
     /// See [`Quarantine::is_known`].
     is_known: bool,
+    /// See [`Quarantine::was_empty`].
+    was_empty: bool,
     /// The holds that do not bind the versions which the cluster had before them.
     exempting_hold_ids: Vec<Tombstone>,
     warnings: Vec<String>,
@@ -106,8 +108,12 @@ impl RestoreTask<'_> {
         warnings.truncate(MAX_WARNINGS);
         let exempting_hold_ids =
             hold_exemptions.into_iter().flat_map(|next| next.hold_ids).collect();
-        let protections =
-            Protections { is_known: self.quarantine.is_known(), exempting_hold_ids, warnings };
+        let protections = Protections {
+            is_known: self.quarantine.is_known(),
+            was_empty: self.quarantine.was_empty,
+            exempting_hold_ids,
+            warnings,
+        };
         Ok(self.worker.commit_plan(self.index.group_parts().len(), &protections, None).await?)
     }
 
@@ -127,9 +133,10 @@ impl RestoreTask<'_> {
         Ok(settings)
     }
 
-    async fn import_group(&self, group_index: usize) -> Result<(), ApiError> {
+    async fn import_group(&mut self, group_index: usize) -> Result<(), ApiError> {
         let protections: Protections = self.worker.job.decode_output(JobTask::Plan)?;
         self.quarantine.set_known(protections.is_known);
+        self.quarantine.was_empty = protections.was_empty;
         let sources =
             self.list_needed_versions(self.index.group_parts().swap_remove(group_index)).await?;
         if sources.is_empty() {
