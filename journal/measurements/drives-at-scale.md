@@ -39,3 +39,19 @@ The whole run with photographs took 71 s before and 152 s after, at loads of 113
 - **A plan holds every changed file,** at about 0.9 KB each. Planning in chunks of the walk would store a copy before its walled original is known, so the differences must be sorted on disk by hash first.
 - **A large file, or a member of a container, still waits behind OCR,** and so does every file on a gateway of four cores or fewer, whose eight extraction slots the large files fill (from the limits, not measured).
   Storing a file before its OCR would end that, but walls and holds on words need the text first.
+
+## An independent test of the fork server
+
+A model tester sent signals to the processes of a running gateway during uploads over HTTP. Its scripts are not kept.
+
+| Check | Result |
+|---|---|
+| `/proc` of a parser | One seccomp filter, an empty environment, limits on data, CPU time and core dumps, three pipes, and no shared mapping |
+| A parser gets `SIGABRT` or `SIGXCPU` | Its file gets a warning, and the fork server is replaced |
+| A parser or its fork server is killed | That file gets 503, and the next one succeeds |
+| A parser or its fork server is stopped | That file gets 503 after 120 s or 64 s, and the stopped process is killed. Other uploads go on |
+| 6,131 uploads of messages with a unique word each, during 192 random kills | 126 got 503 and were not stored. Each other word finds exactly its own file |
+| 250 public files, against `bb3acdab` | The same word counts and warnings |
+| The gateway is killed while a parser runs, is stopped or has finished | No process remains. Only a fork server that is itself stopped remains, with its stopped parser |
+
+Not tested: a file that reaches the limit on memory or CPU time, and containers.

@@ -40,6 +40,19 @@ The first run also reported some updates as errors, because the test's own holds
 While both owners of a slot were gone, the deletion of a mailbox got 503, and some imports 504. Once a search got 503 for an unreadable object; its retry succeeded, and the cause was not examined.
 Not tested: HTTPS between gateways, zones, the removal after 5 minutes, and more than 16 leaves.
 
+### The prefetch
+
+Another model tester read `36cadd36`, and compared a build that has it with `bb3acdab`. Only the soak's script is kept.
+
+| Check | Result |
+|---|---|
+| The soak for 240 s with seed 41: 14 kills, 11 of them with an empty or old disk, and 2 compactions | 8,496 pages and 144 rounds of rules, none wrong |
+| Its workload with 78 pauses of gateways or servers for 0.05 to 2.2 s, around a prefetch's lifetime, and 19 compactions | 7,276 pages and 122 rounds, none wrong |
+| A paused coordinator misses the revocation of two gateways, and then reaches no server | Its search got 503, but **each revoked gateway received 74 KB of prefetch calls,** which contain the queries. With `bb3acdab`, at most 2 bytes. The fix came after this test |
+| 24 clients send multi-searches of 32 over 60,000 documents, and half of the requests are abandoned after 50 ms. Three alternated runs | The coordinator peaks at 775, 609 and 670 MiB, against 378, 389 and 377, and has at most 304 MiB 3 s later. Without abandonment, both take 372 to 399. Unclaimed prefetches are bounded by time, not by bytes |
+
+What servers receive was read in the code, not traced: a prefetch that expires or names other segments repeats the search's rounds, as a retry does.
+
 ## The audit log
 
 | Promise | Check | Result |
