@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use futures::future::{join, join_all};
 use rand::prelude::*;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::*;
 
@@ -211,7 +211,7 @@ async fn owner_that_answers_pings_but_reaches_no_server_is_replaced_by_the_other
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn all_parts_scan_before_the_snapshot_and_apply_its_deletions() {
+async fn all_parts_scan_before_the_snapshot_but_only_after_a_recent_barrier() {
     let cluster = start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
     let client = cluster.get_client(0);
     let mut expected = search_ids(&client, "half0").await;
@@ -226,13 +226,30 @@ async fn all_parts_scan_before_the_snapshot_and_apply_its_deletions() {
         });
         cluster.servers.set_interceptor(index, Some(interceptor));
     }
-    let advancing = client.0.snapshots.advancing.lock().await;
-    let deletions = expected.drain(..100).map(Operation::Delete).collect();
-    cluster.reference.apply_batch(deletions, None).await.unwrap();
-    let release_snapshot = async {
-        wait_until(async || BTreeSet::from_iter(scanned.lock().clone()).len() == 1 << LEAF_DEPTH)
-            .await;
-        drop(advancing);
-    };
-    assert_eq!(join(search_ids(&client, "half0"), release_snapshot).await.0, expected);
+    // On a slow machine, the barrier of the first search may be too old for the second.
+    wait_until(async || {
+        search_ids(&client, "half0").await;
+        let advancing = client.0.snapshots.advancing.lock().await;
+        let deletion = Operation::Delete(expected.pop().unwrap());
+        cluster.reference.apply_batch(vec![deletion], None).await.unwrap();
+        scanned.lock().clear();
+        let release_snapshot = async {
+            let count_scanned = || BTreeSet::from_iter(scanned.lock().clone()).len();
+            let scans = wait_until(async || count_scanned() == 1 << LEAF_DEPTH);
+            let has_scanned = timeout(Duration::from_secs(2), scans).await.is_ok();
+            drop(advancing);
+            has_scanned
+        };
+        let (ids, has_scanned) = join(search_ids(&client, "half0"), release_snapshot).await;
+        assert_eq!(ids, expected);
+        has_scanned
+    })
+    .await;
+
+    cluster.servers.set_refused_gateway(Some(&cluster.gateways[0].config.tls));
+    sleep(Duration::from_millis(1100)).await;
+    scanned.lock().clear();
+    let outcome = timeout(Duration::from_millis(500), client.search(create_search("half0"))).await;
+    assert!(!matches!(outcome, Ok(Ok(_))));
+    assert!(scanned.lock().is_empty(), "an owner received the query");
 }
