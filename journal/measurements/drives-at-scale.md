@@ -5,7 +5,7 @@ Wall times there vary by a factor of four, so compare CPU times. *Before* is e9a
 
 | Goal | Measured | Result |
 |---|---|---|
-| `add` within twice the time of `import` | 100,000 text files, before: 208 s and 566 CPU s, against 9.3 s and 48 CPU s. After, at 10,000: see below | **Missed** |
+| `add` within twice the time of `import` | 100,000 text files, before: 208 s and 566 CPU s, against 9.3 s and 48 CPU s. After, at 10,000: 4 to 6 times for text files, and 8 to 10 times for messages | **Missed** |
 | An unchanged drive at 20,000 files a second | 100,000 files in 1.4 s and, with `--delete`, 1.1 s. Not measured at 1,000,000 | Met at 100,000 |
 | Constant memory under 300 MB | Unchanged, 100,000 files: 94 MB. First `add`: 205 MB at 100,000, and 1,036 MB for a dry run at 1,000,000 | **Missed** above about 200,000 changed files (interpolated) |
 | OCR holds up no other file | 500 small messages behind 70 with a synthetic photograph were stored after 57 s before, and 5 s after | Met for files of up to 256 KiB outside containers |
@@ -23,7 +23,19 @@ Neither resuming nor the edit that keeps its size and times was measured. `sync_
 | `import` of 10,000 such texts | gateway and servers | 6.0; 5.4; 4.6 | 7.6; 6.6; 6.4 |
 
 The import ran last, on the same cluster, so it includes the merges that the earlier commands left.
-The whole run with photographs took 71 s before and 152 s after, at loads of 113 and 156, with 670 and 698 CPU s in niced OCR processes. It was not repeated at equal load.
+The whole run with photographs took 71 s before and 152 s after, at loads of 113 and 156, with 670 and 698 CPU s in niced OCR processes. At loads of 64 and 52, it took 32 s and 27 s, with 621 CPU s in both.
+
+## Wall seconds for 10,000 files
+
+On new clusters at a load of 40 to 70, with the import first. The first pair had the worst contention, and there the new binary was slower in everything, the import included.
+
+| Command | Before | After |
+|---|---|---|
+| `import` | 1.1; 1.5; 1.2 | 2.2; 1.1; 1.1 |
+| `add` of text files | 4.7; 5.5; 5.7 | 13.0; 4.7; 5.2 |
+| `add` of messages | 10.4; 11.8; 11.7 | 21.8; 8.9; 9.5 |
+
+So the saving in CPU time gives little wall time while cores are free. No run on a quiet machine was completed.
 
 ## What each change gains
 

@@ -14,5 +14,6 @@ Workers of one server share its address layout and hash seeds. A server is there
 
 A server has one worker at a time, so a worker that is slow to die blocks no other. It reaps the worker only when asked, which keeps the process ID valid for sampling.
 An idle server has about 10 MB, which the memory budget does not count. Parsing for a waiting reader still executes the program, to keep that thread's priority, and so does OCR.
+A server that is under SIGSTOP when its gateway is killed remains, with its worker. The 503 for a killed or hung server can name only the socket's error.
 
 [The measurements](../../measurements/drives-at-scale.md) have the runs.
