@@ -9,7 +9,7 @@ before, a permit was also held during two waits for the busy threads of small se
 
 Rejected by reasoning: a permit that is held only while a search is polled does not cover the tasks that it spawns, and one that grows with a search's age admits a whole burst of the largest.
 
-**Measurement.** `experiments/partitioning/measure.py 0,SCALE=7:single` at `f2c18ee3`, on a quiet 32-core EPYC: 512 concurrent searches on one gateway, with estimates and the limit of probes scaled to 25 million texts.
+**Measurement.** `experiments/partitioning/measure_partitioning.py 0,SCALE=7:single` at `f2c18ee3`, on a quiet 32-core EPYC: 512 concurrent searches on one gateway, with estimates and the limit of probes scaled to 25 million texts.
 53% of the searches were large.
 
 | Permits | Searches a second, three alternated runs |

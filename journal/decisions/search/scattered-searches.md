@@ -17,7 +17,7 @@ touched each loop, and one forgotten loop would have counted a run twice. The `C
 
 ## Cost
 
-`experiments/partitioning/measure.py` with `switches.patch` at `f2c18ee3`, before the prefetch. 40 servers, 8 gateways and the generator shared a quiet 32-core EPYC. 200,000 archive texts in 64 segments,
+`experiments/partitioning/measure_partitioning.py` with `switches.patch` at `f2c18ee3`, before the prefetch. 40 servers, 8 gateways and the generator shared a quiet 32-core EPYC. 200,000 archive texts in 64 segments,
 6,000 searches a second for 4 s, three alternated runs, every answer checked and none wrong. A search asks 3 owners. CPU is in ms for each search.
 
 | Search | Gateways | Gateway CPU | Server CPU | p50, ms | p99, ms | Peer calls | Peer KB |
@@ -36,9 +36,22 @@ The virtual CPUs waited 30 s for the host in the first partitioned run, and 39 s
 - **Messages are the cost, not parts.** Barriers and parts have a queue each, so a gateway sent 17 calls for a search instead of 12. Twice the spacing removes that, for 2.4 ms of the median. It is the default.
 - **The barrier: a wrong guess.** On one machine, skipping it gained at most 1.6 ms, so overlapping it seemed not worth a second call. On separate machines with round trips of 2 ms or more
   (`e9a5a675`, 10 million texts, one run), p50 was 41 ms against 21, and 71 to 79 against 29 beside 2,000 updates a second. That led to the prefetch.
-  **Its gain, and the CPU time of its calls, are not in these figures.** A test shows only that every segment is scanned before the snapshot exists.
 - **Resolving terms once.** In a profile at 64 segments, lookups of terms took about 18% of a gateway's time. In the hash tables, nearly all samples were at the two loads that miss the cache,
   so skipping repeated lookups would gain little. Looking all terms up first, so that the misses overlap, gained nothing above the noise, and was not kept.
+
+## The prefetch
+
+`22758a5e` with the prefetch switched off and on, alternated three times on a busy machine with 5 servers. A sleep of 25 ms stood for the network in each barrier, round and call.
+2,000 searches a second, a quarter ranked, none wrong.
+
+| | p50, ms | p99, ms | Gateway CPU, ms | Peer calls | Peer KB |
+|---|---|---|---|--:|--:|
+| Without | 108, 110, 109 | 166, 195, 192 | 1.82, 2.03, 1.88 | 2.7 | 10.4 |
+| With | 80, 82, 80 | 109, 113, 108 | 1.83, 2.15, 1.56 | 5.5 | 18.7 |
+| Unpartitioned, one run | 32 | 56 | 0.91 | | |
+
+It saves one of four delays, and doubles the calls. Three remain against one, probably because some search in the batch of some part nearly always needs the second round. That was not examined.
+Its first version also sent queries to a revoked gateway while the coordinator was cut off from the log, so it now needs a barrier that passed within 1 s.
 
 ## Tests
 
