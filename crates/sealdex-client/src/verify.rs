@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use sealdex_protocol::ObjectId;
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::membership::{Member, MemberState};
-use sealdex_protocol::message::{Request, Response};
+use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
-use sealdex_transport::Lane;
+use sealdex_protocol::{ObjectId, SegmentId};
+use sealdex_transport::{CallError, Lane};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -175,6 +175,16 @@ impl Client {
         }
     }
 
+    /// Whether a merge or a repair has removed the replica of `member` from the catalog.
+    async fn is_replica_removed(&self, segment: SegmentId, member: &Member) -> bool {
+        let cluster = &self.0.cluster;
+        cluster.run_barrier().await.is_ok()
+            && cluster.read_state(|state| {
+                let run = state.catalog.find_segment(segment);
+                run.is_none_or(|run| !run.segment.replicas.contains(&member.id))
+            })
+    }
+
     /// Finds the replicas that pass their servers' checks although no gateway wrote them, and starts their repair.
     async fn replace_forged_replicas(&self, ids: &RangeInclusive<[u8; 16]>) -> Result<Vec<String>> {
         let cluster = &self.0.cluster;
@@ -196,6 +206,14 @@ impl Client {
                     Ok(true) => {
                         problems.push(format!("{prefix}: no gateway wrote this file"));
                         _ = cluster.servers.scrub_replica(segment, member).await;
+                    }
+                    // The server's own check misses a segment whose publication it has not applied yet.
+                    Err(CallError::Server(
+                        error @ (ServerError::NotFound | ServerError::Corrupt { .. }),
+                    )) => {
+                        if !self.is_replica_removed(segment.id, member).await {
+                            problems.push(format!("{prefix}: {error}"));
+                        }
                     }
                     Err(error) => {
                         problems.push(format!("{prefix}: {error}"));

@@ -1,9 +1,14 @@
 //! Honest servers hold segment files that are false, although every block has a valid checksum.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
+use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::message::{Request, ServerError};
 use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
+use sealdex_protocol::storage_message::StorageRequest;
 use sealdex_segment::format::blocks::{BLOCK_BYTES, insert_checksums};
+use sealdex_testkit::ResultEditor;
 
 use super::*;
 
@@ -88,4 +93,27 @@ async fn replica_that_fails_a_search_is_replaced_by_a_true_copy() {
         })
         .await;
     }
+}
+
+/// A server that has just restarted may not have applied the segment's publication.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_reports_an_unreadable_replica_that_its_server_has_not_checked() {
+    let (servers, client) = start_cluster(3).await;
+    import_replicated_corpus(&client).await;
+    let refuse_segment_reads = |request: &mut Request| -> ResultEditor {
+        match request {
+            Request::Storage(StorageRequest::Read { key, .. })
+                if matches!(key.id, FileId::Segment(_)) =>
+            {
+                Box::new(|result| *result = Err(ServerError::NotFound))
+            }
+            _ => Box::new(|_| ()),
+        }
+    };
+    servers.set_interceptor(0, Some(Arc::new(refuse_segment_reads)));
+    let problems = client.verify().await.unwrap().problems;
+    assert!(
+        matches!(&problems[..], [problem] if problem.ends_with("not on this server")),
+        "{problems:?}"
+    );
 }

@@ -67,15 +67,7 @@ impl Servers {
         let range = segment.length.saturating_sub(TRAILER_BYTES as u64)..segment.length;
         let key = FileKey::for_segment(segment.id);
         let bytes =
-            match read_file(&self.context.connections, &member.address, key, range, Lane::Bulk)
-                .await
-            {
-                // The server's own check finds these.
-                Err(CallError::Server(ServerError::NotFound | ServerError::Corrupt { .. })) => {
-                    return Ok(false);
-                }
-                result => result?,
-            };
+            read_file(&self.context.connections, &member.address, key, range, Lane::Bulk).await?;
         let Some(trailer) = SegmentTrailer::from_bytes(&bytes) else { return Ok(true) };
         // `blake3::Hash` compares in constant time.
         Ok(self.context.keys.get_data_keys().iter_keys().all(|keys| {
@@ -90,7 +82,11 @@ impl Servers {
         segment: &SegmentLayout,
         member: &Member,
     ) -> Result<(), CallError> {
-        let is_forged = self.is_replica_forged(segment, member).await?;
+        let is_forged = match self.is_replica_forged(segment, member).await {
+            // The server's own check finds these.
+            Err(CallError::Server(ServerError::NotFound | ServerError::Corrupt { .. })) => false,
+            result => result?,
+        };
         let request =
             Request::Storage(StorageRequest::ScrubSegment { segment: segment.id, is_forged });
         self.context.connections.call(&member.address, Lane::Bulk, &request, SCRUB_TIMEOUT).await?;
