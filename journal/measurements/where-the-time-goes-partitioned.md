@@ -68,3 +68,22 @@ Another 390 got 429 in the two seconds before the zone failed, without a known c
 
 **The questions, written before it.** Since then, owners start their rounds beside the barrier (`36cadd36`) and no longer wait for their own snapshot (`8714e909`), and a partitioned gateway's admission tolerates 500 ms (`77cc272a`).
 None of that shows without round trips between machines. What do they gain together beside `e9a5a675` on the same machines, and does the loss of an owner or a zone still refuse searches?
+
+`7a46ab87` on new machines of the same sizes, with 8,000,000 texts. Two rounds of echoes had a p99 of 42 to 135 ms, by gateway. Only the gateways were switched to `e9a5a675`. **Each ran once,** with
+6,000 searches and 2,000 updates a second. No request failed, and all 65,592 sampled answers were right. The steps without updates did not start, because I passed an invalid option, so the limit of 13,000 a second was not measured again.
+
+| | p50 / p99 / p99.9, ms | Gateways' CPU ms a search |
+|---|--:|--:|
+| `e9a5a675`, 25 s | 76 / 295 / 741 | 3.39 |
+| `7a46ab87`, 25 s | 65 / 205 / 297 | 3.44 |
+
+| `7a46ab87` through six gateways | Highest p99 of a second, ms | Failed |
+|---|--:|--:|
+| 12 s before any failure | 389 | 0 |
+| One owner is killed, and restarted 8 s later | 610 | 0 |
+| A zone is killed: 10 servers and 2 owners | 453 | 0 |
+
+So T7 is met for a zone, whose limit is 1 s, and missed for one process, whose limit of 150 ms the steady load already exceeds. T1 is missed for plain searches.
+The median is still over twice the unpartitioned one of the first run. I suspect that each search waits for the slowest of four uneven machines, but have not shown it.
+
+Six gateways imported their million texts in 175 to 204 s, and the other two in 269 and 368 s. Those two had the fewest texts per CPU-second.
