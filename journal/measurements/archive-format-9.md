@@ -69,3 +69,19 @@ from 100000 matches: 780 µs, with facets 1655 µs
 ```
 
 The third line is out of order, so single figures may be off by a third. The last is the query `*`.
+
+## After the work on fixed costs
+
+`981d2855` and `985dbd90`, alternated three times on an idle machine: `scripts/benchmark_archive.py --documents 1000000 --duration 10 --seed 8401 --steps searches updates`. No error and no wrong answer.
+
+| | `981d2855` | `985dbd90` |
+|---|---|---|
+| CPU ms a search, with updates | 0.767, 0.769, 0.761 | 0.570, 0.592, 0.542 |
+| p50 / p99, ms | 1.8 / 4.4, 1.9 / 4.6, 1.8 / 4.6 | 2.4 / 6.4, 2.4 / 7.0, 2.4 / 5.8 |
+| Without updates: CPU ms | 0.575, 0.592, 0.602 | 0.409, 0.437, 0.420 |
+| p99 | 2.6, 3.2, 3.1 | 3.7, 4.4, 4.1 |
+| Import, s | 77, 64, 67 | 68, 75, 77 |
+| Stored bytes a text | 19,068, 19,200, 19,334 | 21,859, 21,727, 21,901 |
+
+A quarter less CPU time has cost about 2 ms at p99, which is now above its target. Fewer threads and the wait for a batch are the likely causes; they were not separated at this size.
+The import is no faster on one machine with 32 cores. The larger index is the price of one size for each text list.
