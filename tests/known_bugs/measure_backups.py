@@ -110,6 +110,7 @@ def measure_all(directory, file_count, gateway_count, settings):
 if __name__ == "__main__":
     root, gateway_total = Path(sys.argv[1]).resolve(), int(sys.argv[3]) if len(sys.argv) > 3 else 4
     (root / "store").mkdir(parents=True)
+    (root / "store/.sealdex-store").touch()
     os.sched_setaffinity(0, CORES[gateway_total * CORES_PER_GATEWAY :])
     with run_minio(root) as minio_port:
         stores = {

@@ -229,6 +229,7 @@ def test_trusted_restore_gives_a_returning_member_the_walled_label_of_its_contai
 
 def test_label_of_a_partly_restored_mailbox_reaches_its_other_members(start_cluster, directory):
     (directory / "nas").mkdir()
+    (directory / "nas/.sealdex-store").touch()
     settings = {"backup_stores": {"nas": {"directory": str(directory / "nas")}}}
     source = start_cluster(1, name="source", settings=settings)
     head = "From a Tue Mar  4 10:00:00 2031\nFrom: a@a.example\nSubject: Note\n\nlease "

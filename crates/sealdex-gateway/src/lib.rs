@@ -45,7 +45,7 @@ mod startup_listener;
 mod upload;
 
 pub use access::generate_api_key;
-pub use backup::stores::{BackupStoreConfig, Credential, S3Config};
+pub use backup::stores::{BackupStoreConfig, Credential, S3Config, STORE_MARKER_NAME};
 pub use config::{GatewayConfig, GatewayError, HttpsConfig};
 pub use key_files::KeyFiles;
 pub use server::{Gateway, run_gateway};

@@ -7,6 +7,7 @@
 //! ```
 
 use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -55,6 +56,8 @@ pub(crate) struct StoredFile {
 pub(crate) struct StoreAccess {
     store: Arc<dyn ObjectStore>,
     store_name: String,
+    /// Only a directory has a marker.
+    marker_path: Option<PathBuf>,
     pub user: UserShare,
 }
 
@@ -84,6 +87,7 @@ impl StoreAccess {
         Ok(Self {
             store,
             store_name: store_name.to_owned(),
+            marker_path: state.backup_stores.get_marker_path(store_name),
             user: state.admission.get_user_share(""),
         })
     }
@@ -101,8 +105,22 @@ impl StoreAccess {
         Ok(others.try_next().await.map_err(|error| self.describe_error(error))?.is_some())
     }
 
-    /// Fails if the store cannot be listed.
+    /// Fails if the store is a directory without its marker, as an empty mount point is.
+    pub async fn check_marker(&self) -> Result<(), ApiError> {
+        let Some(path) = &self.marker_path else { return Ok(()) };
+        tokio::fs::metadata(path).await.map(drop).map_err(|error| {
+            let message = format!(
+                "the backup store {:?} is not mounted on this gateway, or is new: {path:?}: {error}. \
+                 Mount its file system; in a new store, create that empty file once",
+                self.store_name
+            );
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
+    }
+
+    /// Fails if the store cannot be listed, or lacks its marker.
     pub async fn check_access(&self, name: &str) -> Result<(), ApiError> {
+        self.check_marker().await?;
         let listing = self.store.list_with_delimiter(Some(&Path::from(name))).await;
         listing.map(drop).map_err(|error| self.describe_error(error))
     }
@@ -136,6 +154,7 @@ impl StoreAccess {
                 result?.map_err(|error| self.describe_error(error))?;
             }
             if chunk_bytes == 0 {
+                self.check_marker().await?;
                 return Ok((file, value.await.map_err(ApiError::internal)?));
             }
             let (store, path) =
@@ -170,8 +189,11 @@ impl StoreAccess {
             encode_file(key.clone(), rand::random(), true, |output| write_bytes(output, bytes))
                 .await?;
         let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::internal)?;
-        let result = self.store.put(&Path::from_iter([name, INDEX_NAME]), bytes.into()).await;
-        result.map(drop).map_err(|error| self.describe_error(error))
+        let path = Path::from_iter([name, INDEX_NAME]);
+        self.store.put(&path, bytes.into()).await.map_err(|error| self.describe_error(error))?;
+        // The file system may have been unmounted during the write, and even mounted again.
+        self.store.head(&path).await.map_err(|error| self.describe_error(error))?;
+        self.check_marker().await
     }
 
     /// Opens `file`, which has one of `keys`.

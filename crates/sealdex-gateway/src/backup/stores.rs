@@ -18,6 +18,9 @@ use serde::Deserialize;
 
 use crate::error::{ApiError, ErrorCode};
 
+/// The file that tells a directory store from the empty mount point below it. An operator creates
+/// it, because a gateway cannot know whether the file system is mounted.
+pub const STORE_MARKER_NAME: &str = ".sealdex-store";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For one chunk. A slower store fails the task, which runs again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -27,7 +30,7 @@ const MAX_RETRIES: usize = 5;
 #[derive(Clone, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum BackupStoreConfig {
-    /// An absolute path that exists.
+    /// An absolute path that exists. To be written, it must have the file [`STORE_MARKER_NAME`].
     Directory(PathBuf),
     /// A bucket of an S3-compatible service.
     S3(S3Config),
@@ -76,6 +79,14 @@ impl BackupStores {
             Ok((name.clone(), store))
         });
         stores.collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Returns the path of the marker, if `name` is a directory.
+    pub fn get_marker_path(&self, name: &str) -> Option<PathBuf> {
+        match self.0.get(name)? {
+            Store::Directory(path) => Some(path.join(STORE_MARKER_NAME)),
+            Store::S3(_) => None,
+        }
     }
 
     pub fn open_store(&self, name: &str) -> Result<Arc<dyn ObjectStore>, ApiError> {

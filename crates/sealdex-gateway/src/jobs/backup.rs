@@ -50,14 +50,20 @@ pub(super) async fn run_task(
 ) -> Result<(), ApiError> {
     let arguments: BackupJobBody = worker.job.decode_arguments()?;
     let access = StoreAccess::open(state, &arguments.store).map_err(ApiError::into_unavailable)?;
+    access.check_marker().await?;
     let job = Tombstone::new("backup job", &(state.backup_origin, worker.job.id));
     let directory = BackupDirectory::new(&arguments.name, job);
     let task = BackupTask { state, worker, arguments, access, directory };
-    match worker.task {
+    let result = match worker.task {
         JobTask::Plan => task.plan_backup().await,
         JobTask::Part(index) => task.write_part(index).await,
         JobTask::Completion => task.write_index().await,
+    };
+    if result.is_err() {
+        // Files that are missing because of a lost mount must not end the job.
+        task.access.check_marker().await?;
     }
+    result
 }
 
 impl BackupTask<'_> {

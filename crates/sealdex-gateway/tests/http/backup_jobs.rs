@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rand::{RngCore, SeedableRng};
-use sealdex_gateway::{BackupStoreConfig, Gateway};
+use sealdex_gateway::{BackupStoreConfig, Gateway, STORE_MARKER_NAME};
 use sealdex_protocol::command::{Command, Task};
 use sealdex_protocol::message::Request;
 use sealdex_testkit::ResultEditor;
@@ -20,6 +20,7 @@ const FILE_BYTES: usize = 300_000;
 
 /// Starts a cluster whose gateway has `directory` as the store `nas`.
 async fn start_with_store(directory: &Path) -> (TestSystem, Api) {
+    std::fs::write(directory.join(STORE_MARKER_NAME), "").unwrap();
     let system = TestSystem::start(1).await;
     let mut config = system.build_config("gateway");
     config.backup_stores.insert("nas".into(), BackupStoreConfig::Directory(directory.into()));
@@ -245,6 +246,60 @@ async fn backup_fails_if_another_takes_its_name_during_its_plan() {
     system.cluster.set_interceptor(0, Some(Arc::new(write_other_file)));
     expect_failure(&api, "backup", name_backup("sunday"), "already has a backup").await;
     assert!(!store.path().join("sunday/index").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_with_an_empty_mount_point_writes_no_backup() {
+    let [store, mount_point] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (system, api) = start_with_store(store.path()).await;
+    let mut config = system.build_config("unmounted");
+    let directory = BackupStoreConfig::Directory(mount_point.path().into());
+    config.backup_stores.insert("nas".into(), directory);
+    let unmounted = system.start_gateway_with(config).await;
+    upload_scan(&api, "a.bin", 1, "x").await;
+    // Either gateway can claim each plan.
+    for name in (0..8).map(|index| index.to_string()) {
+        finish_job(&api, "backup", name_backup(&name)).await;
+        assert!(store.path().join(name).join("index").exists());
+    }
+    let request = unmounted.request("POST /v1/backup-jobs").json(&name_backup("refused"));
+    request.expect_error(503, "is not mounted on this gateway").await;
+    assert_eq!(mount_point.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_waits_for_a_store_that_is_unmounted_during_its_plan() {
+    let root = TempDir::new().unwrap();
+    let [store, share, local] = ["store", "share", "local"].map(|name| root.path().join(name));
+    std::fs::create_dir(&store).unwrap();
+    let (system, api) = start_with_store(&store).await;
+    upload_scan(&api, "a.bin", 1, "x").await;
+    let paths = (store.clone(), share.clone());
+    let unmount_store = move |request: &mut Request| -> ResultEditor {
+        if let Request::Propose(proposal) = request
+            && matches!(*proposal.command, Command::OpenSession(Task::Scan))
+            && !paths.1.exists()
+        {
+            std::fs::rename(&paths.0, &paths.1).unwrap();
+            std::fs::create_dir(&paths.0).unwrap();
+        }
+        Box::new(|_| ())
+    };
+    system.cluster.set_interceptor(0, Some(Arc::new(unmount_store)));
+    let job = api.request("POST /v1/backup-jobs").json(&name_backup("full")).expect_json().await;
+    let route = format!("GET /v1/jobs/{}", job["id"]);
+    wait_until(async || {
+        let job = api.request(&route).expect_json().await;
+        assert_eq!(job["status"], "running", "{job}");
+        job["error"].as_str().is_some_and(|error| error.contains("is not mounted"))
+    })
+    .await;
+    system.cluster.set_interceptor(0, None);
+    std::fs::rename(&store, local).unwrap();
+    std::fs::rename(share, &store).unwrap();
+    wait_until(async || api.request(&route).expect_json().await["status"] == "finished").await;
+    let (_system, target) = start_with_store(&store).await;
+    assert_eq!(finish_job(&target, "restore", name_backup("full")).await["restored"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -419,6 +419,7 @@ fn build_config(system: &TestSystem, gateway_name: &str) -> GatewayConfig {
 }
 
 fn add_store(mut config: GatewayConfig, store: &TempDir) -> GatewayConfig {
+    std::fs::write(store.path().join(sealdex_gateway::STORE_MARKER_NAME), "").unwrap();
     config.backup_stores.insert("nas".into(), BackupStoreConfig::Directory(store.path().into()));
     config
 }
