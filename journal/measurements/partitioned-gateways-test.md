@@ -64,4 +64,4 @@ What servers receive was read in the code, not traced: a prefetch that expires o
 | | The retention is set through that gateway | **It deletes all its earlier files.** The reader reports them as missing |
 | | A clock that was behind by more than the retention | **The records of that time are deleted, and the log counts as complete** |
 
-A gateway has no second clock to compare with. The first is fixed by counting the later files, and the second is [open](../bugs/open/late-clock-expires-audit-records.md).
+A gateway has no second clock to compare with. The first is fixed by counting the later files, and the second by [the order of their writes](../bugs/fixed/access/late-clock-expires-audit-records.md).

@@ -15,7 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::audit::{AuditLog, run_upkeep, store_chain_ends};
+use crate::audit::{AuditLog, run_upkeep, store_audit_state};
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::{ArrivalTracker, Connection, ConnectionSlots, RefusalLimiter};
 use crate::containers::expander::run_expander;
@@ -126,7 +126,7 @@ impl Gateway {
         let _ = timeout(SHUTDOWN_TIMEOUT, slots.wait_until_all_closed()).await;
         drop(audit_upkeep);
         audit_log.flush().await;
-        let _ = timeout(AUDIT_END_TIMEOUT, store_chain_ends(client, audit_log)).await;
+        let _ = timeout(AUDIT_END_TIMEOUT, store_audit_state(client, audit_log)).await;
     }
 
     async fn accept_connections(&self, slots: &mut ConnectionSlots) {

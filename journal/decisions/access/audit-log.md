@@ -62,9 +62,7 @@ A model tester then made the check pass wrongly in three ways (`journal/measurem
 | A forged line with a used sequence number was printed | A failed rollback can repeat lines, so the check skipped them | The output skips them too |
 | A reader whose clock was ten years ahead returned no record | The retention selected the days | It only excuses absent files |
 
-A gateway whose clock is ahead while an admin sets a retention through it still deletes its files at once, and so does one that wrote them under a clock that was behind by more than the retention.
-
 ## Expiry
 
 My first rule deleted everything before the admin's cutoff at once, and later days at one an hour, against clock jumps. A model tester set the retention through a gateway whose clock was ahead, and lost all its files.
-Now a file also needs as many later files as the retention has days. A jump adds one file, so it costs one day. That rule replaced both earlier ones.
+Now a file also needs as many later files as the retention has days. A jump adds one file, so it costs one day. That rule replaced both earlier ones. "Later" is by [the order of the writes](../../bugs/fixed/access/late-clock-expires-audit-records.md), since a clock can also be behind.

@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use sealdex_api::{AuditProblem, AuditSummary};
 use sealdex_client::{Client, Error, PeerRequest};
-use sealdex_protocol::{KeyFingerprint, codec};
+use sealdex_protocol::KeyFingerprint;
 use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ use super::chain::{ChainEnd, ChainEnds, ChainId, Day};
 use super::files::AuditFiles;
 use super::record::LineHead;
 use super::retention::Retention;
+use super::stored_state::StoredState;
 use super::writer::AuditLog;
 use crate::error::{ApiError, ErrorCode};
 use crate::response::{BodyWriter, append_json};
@@ -186,14 +187,6 @@ impl CompletenessCheck {
     }
 }
 
-pub(super) fn read_chain_ends(
-    client: &Client,
-    gateway: KeyFingerprint,
-) -> Result<ChainEnds, ApiError> {
-    let Some(setting) = client.get_audit_state(gateway)? else { return Ok(ChainEnds::new()) };
-    codec::decode(&setting.value).map_err(ApiError::internal)
-}
-
 /// Returns the chains in this gateway's `files` that are intact and longer than their `stored_ends`.
 pub(super) async fn find_longer_chains(
     client: &Client,
@@ -228,14 +221,15 @@ pub(crate) async fn write_cluster_log(
     writer: &mut BodyWriter,
 ) -> Result<(), ApiError> {
     // This gateway's clock may be wrong, so the retention excuses absent files, and hides none.
-    let first_kept_day = Retention::read(client)?.get_first_day();
+    let retention = Retention::read(client)?;
+    let first_kept_day = retention.get_first_day();
     let gateways = client.list_gateway_members();
     if gateways.iter().all(|gateway| gateway.key != client.get_fingerprint()) {
         return Err(ApiError::new(ErrorCode::Unavailable, "this gateway is not registered yet"));
     }
     // The files only grow, so they include every end that was read before their lengths.
-    let stored_ends = gateways.iter().map(|gateway| read_chain_ends(client, gateway.key));
-    let stored_ends: Vec<_> = stored_ends.collect::<Result<_, _>>()?;
+    let states = gateways.iter().map(|gateway| StoredState::read(client, gateway.key));
+    let states: Vec<_> = states.collect::<Result<_, _>>()?;
     let listings = gateways
         .iter()
         .map(|gateway| client.call_peer(gateway.key, Lane::Large, &ListFiles, CALL_TIMEOUT));
@@ -243,10 +237,16 @@ pub(crate) async fn write_cluster_log(
 
     let mut check = CompletenessCheck::default();
     let mut file_lengths = Vec::new();
-    for ((gateway, mut ends), listing) in gateways.iter().zip(stored_ends).zip(listings) {
+    for ((gateway, (state, _)), listing) in gateways.iter().zip(states).zip(listings) {
+        let (written_days, mut ends) = (state.list_written_days(), state.ends);
+        // A gateway that is gone writes no later files, so its files expire by their days alone.
+        let recent_days =
+            if listing.is_ok() { retention.select_recent(&written_days) } else { &[] };
         let has_file = |day| listing.as_ref().is_ok_and(|(_, lengths)| lengths.contains_key(&day));
         ends.extend(listing.iter().flat_map(|(running_ends, _)| running_ends));
-        ends.retain(|ChainId { day, .. }, _| *day >= first_kept_day || has_file(*day));
+        ends.retain(|ChainId { day, .. }, _| {
+            *day >= first_kept_day || has_file(*day) || recent_days.contains(day)
+        });
         match listing {
             Ok((_, lengths)) => file_lengths.push((gateway.key, lengths)),
             // A revoked gateway adds no records, so its stored ends say what is missing.

@@ -48,11 +48,17 @@ impl Retention {
         Day(today.0.saturating_sub(self.day_count.unwrap_or(u32::MAX)))
     }
 
-    /// Returns those of the ascending `days` whose files have expired. The clock may be ahead, so
-    /// the files of as many later days must exist too.
-    pub(super) fn select_expired(self, mut days: Vec<Day>) -> Vec<Day> {
+    /// Returns those of `written_days`, which are in the order of their last writes, whose files are
+    /// kept whatever the clock says.
+    pub(super) fn select_recent(self, written_days: &[Day]) -> &[Day] {
         let kept_count = self.day_count.unwrap_or(u32::MAX) as usize + 1;
-        days.truncate(days.len().saturating_sub(kept_count));
+        &written_days[written_days.len().saturating_sub(kept_count)..]
+    }
+
+    /// Returns those of `days`, in the order of their last writes, whose files have expired. The clock
+    /// may be ahead, or have been behind, so as many files must have been written later too.
+    pub(super) fn select_expired(self, mut days: Vec<Day>) -> Vec<Day> {
+        days.truncate(days.len() - self.select_recent(&days).len());
         let first_day = self.get_first_day();
         days.retain(|&day| day < first_day);
         days
@@ -61,7 +67,10 @@ impl Retention {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
+    use crate::audit::stored_state::StoredState;
 
     const RETENTION: Retention = Retention { day_count: Some(3) };
 
@@ -77,11 +86,21 @@ mod tests {
         assert_eq!(Retention::default().select_expired(days), []);
     }
 
-    /// See `journal/bugs/open/late-clock-expires-audit-records.md`.
     #[test]
-    #[should_panic(expected = "it was written yesterday")]
-    fn file_from_a_clock_that_was_years_behind_is_kept() {
-        let days = [vec![Day(0)], list_recent_days(4)].concat();
-        assert!(!RETENTION.select_expired(days).contains(&Day(0)), "it was written yesterday");
+    fn file_from_a_clock_that_was_years_behind_is_kept_for_the_retention() {
+        let (mut state, mut lengths) = (StoredState::default(), BTreeMap::new());
+        let mut write_and_expire = |day| {
+            *lengths.entry(day).or_default() += 1;
+            state.record_lengths(lengths.clone());
+            RETENTION.select_expired(state.list_written_days())
+        };
+        // The second pass appends to a file that has expired.
+        list_recent_days(4).into_iter().for_each(|day| _ = write_and_expire(day));
+        for _ in 0..2 {
+            assert_eq!(write_and_expire(Day(0)), []);
+            let expired =
+                Vec::from_iter(list_recent_days(4).into_iter().map(&mut write_and_expire));
+            assert_eq!(expired, [vec![], vec![], vec![], vec![Day(0)]]);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Stores the ends of this gateway's chains in the cluster, and deletes expired files.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -9,8 +10,9 @@ use sealdex_protocol::codec;
 use tokio::time::sleep;
 
 use super::chain::Day;
-use super::reader::{find_longer_chains, read_chain_ends};
+use super::reader::find_longer_chains;
 use super::retention::Retention;
+use super::stored_state::StoredState;
 use super::writer::AuditLog;
 use crate::error::ApiError;
 
@@ -21,18 +23,28 @@ const MAX_STORED_CHAINS: usize = 4096;
 /// A crashed process has written its last records on at most two days, and this one may have added a third.
 const MAX_RECOVERED_DAYS: usize = 3;
 
-/// Writes nothing if no record was added.
-pub(crate) async fn store_chain_ends(client: &Client, log: &AuditLog) -> Result<(), ApiError> {
-    let gateway = client.get_fingerprint();
-    let version = client.get_audit_state(gateway)?.map_or(0, |setting| setting.version);
-    let stored = read_chain_ends(client, gateway)?;
-    let mut ends = stored.clone();
-    ends.extend(log.list_chain_ends());
-    while ends.len() > MAX_STORED_CHAINS {
-        ends.pop_first();
+async fn list_files(log: &Arc<AuditLog>) -> Result<BTreeMap<Day, u64>, ApiError> {
+    let log = log.clone();
+    tokio::task::spawn_blocking(move || log.files.list_files()).await?.map_err(ApiError::internal)
+}
+
+/// Writes nothing if no record and no file was added.
+pub(crate) async fn store_audit_state(
+    client: &Client,
+    log: &Arc<AuditLog>,
+) -> Result<(), ApiError> {
+    let (stored, version) = StoredState::read(client, client.get_fingerprint())?;
+    let mut state = stored.clone();
+    state.ends.extend(log.list_chain_ends());
+    while state.ends.len() > MAX_STORED_CHAINS {
+        state.ends.pop_first();
     }
-    if ends != stored {
-        client.put_audit_state(version, &codec::encode(&ends)).await?;
+    // The ends matter most when the directory is unreadable.
+    if let Ok(lengths) = list_files(log).await {
+        state.record_lengths(lengths);
+    }
+    if state != stored {
+        client.put_audit_state(version, &codec::encode(&state)).await?;
     }
     Ok(())
 }
@@ -41,7 +53,7 @@ pub(crate) async fn store_chain_ends(client: &Client, log: &AuditLog) -> Result<
 /// records could be changed at any later time.
 async fn recover_chain_ends(client: &Client, log: &Arc<AuditLog>) -> Result<(), ApiError> {
     client.synchronize().await?;
-    let stored_ends = read_chain_ends(client, client.get_fingerprint())?;
+    let stored_ends = StoredState::read(client, client.get_fingerprint())?.0.ends;
     let today = Day::from(SystemTime::now());
     let last_stored_day = stored_ends.keys().map(|chain| chain.day).rfind(|&day| day <= today);
     let (days, shared_log) = (last_stored_day.unwrap_or_default()..=today, log.clone());
@@ -60,17 +72,20 @@ async fn recover_chain_ends(client: &Client, log: &Arc<AuditLog>) -> Result<(), 
 
 async fn delete_expired_files(client: &Client, log: &Arc<AuditLog>) -> Result<(), ApiError> {
     let list_expired = async || -> Result<_, ApiError> {
-        let (retention, log) = (Retention::read(client)?, log.clone());
+        let retention = Retention::read(client)?;
         if retention.day_count.is_none() {
             return Ok(Vec::new());
         }
-        let list_files = move || {
-            // Expiry counts files, so an idle day needs one too.
-            log.files.begin_append(SystemTime::now().into())?;
-            log.files.list_files()
-        };
-        let files = tokio::task::spawn_blocking(list_files).await?.map_err(ApiError::internal)?;
-        Ok(retention.select_expired(files.into_keys().collect()))
+        // Expiry counts files, so an idle day needs one too.
+        let shared_log = log.clone();
+        let create_file = move || shared_log.files.begin_append(SystemTime::now().into());
+        tokio::task::spawn_blocking(create_file).await?.map_err(ApiError::internal)?;
+        let lengths = list_files(log).await?;
+        let (mut state, _) = StoredState::read(client, client.get_fingerprint())?;
+        state.record_lengths(lengths.clone());
+        let mut days = retention.select_expired(state.list_written_days());
+        days.retain(|day| lengths.contains_key(day));
+        Ok(days)
     };
     if list_expired().await?.is_empty() {
         return Ok(());
@@ -95,7 +110,7 @@ pub(crate) async fn run_upkeep(client: Client, log: Arc<AuditLog>) {
 async fn run_periodic_tasks(client: &Client, log: &Arc<AuditLog>) {
     loop {
         sleep(UPKEEP_INTERVAL).await;
-        if let Err(error) = store_chain_ends(client, log).await {
+        if let Err(error) = store_audit_state(client, log).await {
             tracing::debug!(%error, "cannot store the end of the audit log");
         }
         if let Err(error) = delete_expired_files(client, log).await {

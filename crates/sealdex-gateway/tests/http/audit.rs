@@ -164,6 +164,11 @@ async fn records_of_a_crashed_process_are_checked_after_the_restart() {
     wait_until(async || read_cluster_log(&api, "").await.1["unchained_count"] == 0).await;
     std::fs::write(&path, &lines[0]).unwrap();
     assert_eq!(read_cluster_log(&api, "").await.1["missing_count"], 1);
+
+    // Its clock may have been behind, so a retention does not excuse the last written file.
+    api.request("PUT /v1/audit/retention").json(&json!({"days": 1})).expect_json().await;
+    std::fs::remove_file(&path).unwrap();
+    wait_until(async || read_cluster_log(&api, "").await.1["missing_count"] == 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
