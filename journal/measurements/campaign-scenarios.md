@@ -2,7 +2,7 @@
 
 Model testers found a [second log after a growth](../bugs/fixed/log/second-log-after-growth.md), and three ways to lose the evidence of a longer log, while
 thousands of random faults had found none of them. Each needs every other kind of evidence to be absent: write counts in the peers' logs,
-the gateways' own heads, and deposited heads. So each got a [scenario](../../docs/testing.md#scenarios) that leaves only one.
+the gateways' own heads, and deposited heads. So each got a [scenario](../../docs/internals/testing.md#fault-campaigns) that leaves only one.
 
 ## With the fixes removed
 

@@ -1,7 +1,7 @@
 # Cryptography review
 
 This is a model review, by a model that wrote none of the code. It is no proof and no outside audit.
-It compared `docs/security.md` and `docs/internals/scheme.md` with the scheme, the index, the client, the TLS
+It compared `docs/reference/security.md` and `docs/internals/scheme.md` with the scheme, the index, the client, the TLS
 roles, API keys, backups and key files. Timing and cache side channels were not examined. The OXT and
 ODXT columns of the comparison were not checked against the papers.
 
@@ -76,8 +76,8 @@ The other findings come from reading the code.
 |---|---|---|
 | Medium | If a sketch collision overestimates an absent s-term, the choice of tokens shows which x-terms are common. Before, every token was sent and none opened a list | Open. Sending every token fixes dictionary lists; columns need a masked index, or documentation |
 | Medium | A token whose list was dropped bounds the x-term's count from both sides in one search. Before, it gave an upper bound | Open. Sending every token fixes it |
-| Medium | `docs/internals/scheme.md` and `docs/security.md` describe the previous format. They omit that a column marks one of the 256 commonest keywords, that the matrix kind bounds the s-term's estimate, and that a folded column's x-term is also probed | Open |
-| Medium | The padding of compressed replies is deterministic. Someone who adds chosen IDs to a result and sees TLS lengths can move a frame to a padding boundary, and learn a bit about the other IDs from each repeat. The CLI asked for compression by default | The CLI now needs `--compress`. `docs/security.md` does not list the channel yet |
+| Medium | `docs/internals/scheme.md` and `docs/reference/security.md` describe the previous format. They omit that a column marks one of the 256 commonest keywords, that the matrix kind bounds the s-term's estimate, and that a folded column's x-term is also probed | Open |
+| Medium | The padding of compressed replies is deterministic. Someone who adds chosen IDs to a result and sees TLS lengths can move a frame to a padding boundary, and learn a bit about the other IDs from each repeat. The CLI asked for compression by default | The CLI now needs `--compress`. `docs/reference/security.md` does not list the channel yet |
 | Low | A transition reads the manifest of a new run, whose blocks give its document count to 1,024. The segment pads that count in steps of up to 8,192 | Open. Read the padded length |
 | Low | Pages, counts and traced searches have a separate, later round 2, which identifies them. A batch that crosses a catalog switch scans both old and new runs, which links tokens even across a full compaction; that is not new | Open, for the docs |
 
@@ -216,7 +216,7 @@ documents scanned `c`, and those of 30 or more the years.
 
 ## Sixth model review: verified segments, the authenticated log and sign-on
 
-This model review compared `docs/security.md` and `docs/internals/scheme.md` with segment format 6, the search path, run tables, the log's chain,
+This model review compared `docs/reference/security.md` and `docs/internals/scheme.md` with segment format 6, the search path, run tables, the log's chain,
 deletion orders, repair checks, the head exchange and sign-on. Its author wrote none of that code. It did not cover side channels, TLS, backups,
 key wrapping, Raft's own messages or the comparison with OXT and ODXT, and did not repeat the measurement of keyword recovery.
 
@@ -254,7 +254,7 @@ a length of 8, so no stored tag includes that statement. The fuzzer must have re
 
 ## Seventh model review: segment format 7
 
-This model review compared `docs/internals/scheme.md` and `docs/security.md` with filter columns, padding, the resident index, text lists, the client's
+This model review compared `docs/internals/scheme.md` and `docs/reference/security.md` with filter columns, padding, the resident index, text lists, the client's
 search path, its disk cache and the segment trailer. Its author wrote none of that code. It did not cover side channels, the codecs of resident lists,
 label arrays and text partitions, the builders of phrase lists and fuse tables, or keyword recovery.
 
@@ -302,7 +302,7 @@ No wrong answer was observed. Each finding is a leak or a limit that the docs de
 
 ## Eighth model review: cross-tag buckets and proved declines
 
-This model review compared `docs/internals/scheme.md` and `docs/security.md` with segment format 7 at `2d1975a`. Its author wrote none of that code.
+This model review compared `docs/internals/scheme.md` and `docs/reference/security.md` with segment format 7 at `2d1975a`. Its author wrote none of that code.
 It measured no timing and no keyword recovery, and did not cover the codecs of resident lists and label arrays, or the choice of a phrase's lists.
 
 ### What held
@@ -343,7 +343,7 @@ No wrong answer was observed.
 
 ## Ninth model review: common residents, distance lists and updates without a barrier
 
-This model review compared `docs/security.md` and `docs/internals/` with `cbddd10`, `0eef7de`, `4f04eac`, `0ba1529`, `9c50521`, `d119448`, `bd40b06`, `ddd8f5a` and `8a76d0a`.
+This model review compared `docs/reference/security.md` and `docs/internals/` with `cbddd10`, `0eef7de`, `4f04eac`, `0ba1529`, `9c50521`, `d119448`, `bd40b06`, `ddd8f5a` and `8a76d0a`.
 Its author wrote none of that code. Everything below comes from reading it: no check was disabled, and no traffic, timing or keyword recovery was measured.
 
 ### What held
@@ -371,7 +371,7 @@ No wrong answer was found, and no code was changed.
 
 ## Tenth model review: key rotation and the copies of a word's positions
 
-This model review compared `docs/security.md` and `docs/internals/` with `a3d30b5..37d1f33`. Its author wrote none of that code, and changed none.
+This model review compared `docs/reference/security.md` and `docs/internals/` with `a3d30b5..37d1f33`. Its author wrote none of that code, and changed none.
 It did not cover the rotation's HTTP routes, key files and backups, which were not written yet. It ran two temporary tests and one simulation, and read the rest.
 
 ### What held

@@ -97,6 +97,6 @@ quarters of the updates. In the first 10 s after the import, at 100 a second, ha
 
 ## Upgrades
 
-These two single runs were first reported in `docs/upgrading.md`. From 0.1.0 to the second release, with 10,000,000 documents without
+These two single runs were first reported in `docs/operations/upgrading.md`. From 0.1.0 to the second release, with 10,000,000 documents without
 contents on 40 servers and 8 gateways, searches failed for 94 s: 21 s to restart every process and 73 s to rebuild. From the second
 release to segment format 7, with 50,000,000 documents on 8 gateways, they failed for 146 s.

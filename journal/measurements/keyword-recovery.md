@@ -4,7 +4,7 @@
 
 A simulation suggested that a server with similar documents recovers most searched keywords from segment format 5, and 32% from format 6.
 The goal was 5% after 30,000 searches of three keywords. `experiments/keyword-recovery` measures it on a running cluster;
-`docs/security.md` has the setup. I tuned the attack on seed 0 and report seeds 1 to 3.
+`docs/reference/security.md` has the setup. I tuned the attack on seed 0 and report seeds 1 to 3.
 
 ## The attack
 

@@ -14,7 +14,7 @@ A model tester, which wrote neither, tested [the evidence of a recovery](../deci
 | No file is deleted that a recovery needs | every content and `verify` after a compaction and a rollback |
 | Recovery is unaided with all servers, or with a majority and all gateways. One dead gateway stops no update | recoverable restarts, directed schedules |
 | The status names whom a server waits for, and `node accept-loss` loses nothing unless a disk is old | directed schedules |
-| A retry repeats no step, keeps [the writes since its job began](../../docs/jobs.md#what-a-retry-keeps), and respects holds and walls | jobs, histories |
+| A retry repeats no step, keeps [the writes since its job began](../../crates/sealdex-client/src/jobs/concurrent_writes.rs), and respects holds and walls | jobs, histories |
 | A canceled or expired job applies nothing further, and its retry gets 410 | jobs, directed schedules |
 | The CLI reports an expired retry as an unknown outcome, and applies it once | a proxy that drops the reply, for 8 commands |
 | A retry from before the upgrade changes nothing | 7 finished or interrupted requests of `d5e956bc` |
@@ -66,4 +66,4 @@ The tests that replace those of the withdrawn promise and of the earlier release
 - The retries of the Python client and of the page. The former was only read.
 - The limits on open jobs and on recorded writes.
 - Rust clients under random faults. They ran in six directed schedules.
-- A gateway's old disk together with a server's, unless another gateway had the head. That is beyond [the claim](../../docs/internals/consistency.md#limits).
+- A gateway's old disk together with a server's, unless another gateway had the head. That is beyond [the claim](../../crates/sealdex-server/src/log/recovery/decision.rs).

@@ -73,7 +73,7 @@ cargo run --release --manifest-path experiments/peers/Cargo.toml -- --seed 7201 
 | | Three runs | 0.1.0 | Goal |
 |---|---|---|---|
 | `firm`, closed loop: searches per CPU-second | 18,662; 16,980; 18,488 | 33,153; 26,591; 27,612 | no lower: **missed** |
-| with [32 searches a request](../../docs/http-api.md#several-searches) | 25,030; 28,381; 27,517 | 43,738; 43,787; 41,602 | |
+| with [32 searches a request](../../docs/reference/http-api.md#search) | 25,030; 28,381; 27,517 | 43,738; 43,787; 41,602 | |
 | `firm`, closed loop: searches a second | 44,642; 40,397; 44,012 | 70,682; 59,585; 61,859 | |
 | Search kernel on one core, times plaintext Tantivy's speed: `firm` | 1.97; 2.08; 1.95 | 2.55; 2.65; 2.65 | 2: **missed** |
 | `common` | 12.4; 11.5; 14.8 | 15.5; 14.3; 16.1 | 2 |

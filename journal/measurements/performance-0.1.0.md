@@ -1,7 +1,7 @@
 # Performance of 0.1.0
 
-These figures precede verified replies. [Performance](../../docs/performance.md) has the current ones.
-[Benchmarking](../../docs/benchmarking.md) defines the workload and the figures.
+These figures precede verified replies. [Performance](../../docs/reference/performance.md) has the current ones.
+[Benchmarking](../../docs/internals/benchmarking.md) defines the workload and the figures.
 
 ## One machine
 
@@ -21,7 +21,7 @@ or more, a merge raised p99 by [up to 14 times](../decisions/resources/backgroun
 | | 25 times Findex's best case | 80; 93; 96 | 80 | met |
 | | 500 times OXT | 1,400; 19,000; 21,000 | 1,400 | met |
 | | 0.5 times Tantivy in one process | 0.35; 0.37; 0.37 | 0.35 | **missed** |
-| | the same with [32 searches in each request](../../docs/http-api.md#several-searches) | 0.54; 0.59; 0.60 | 0.54 | reached only this way |
+| | the same with [32 searches in each request](../../docs/reference/http-api.md#search) | 0.54; 0.59; 0.60 | 0.54 | reached only this way |
 | S2 | search kernel: 2 times Tantivy on `firm` | 2.34; 2.58; 2.36 | 2.34 | met |
 | | 2 times on `common` | 13.4; 14.1; 14.6 | 13.4 | met |
 | | 1 times on `real` | 1.26; 1.21; 1.21, and [twelve more](older-processor.md) | 1.05 | met |

@@ -55,7 +55,7 @@ streamed results, exports and one instant across groups, which these campaigns c
    operation. Skipping every overwritten operation would have fixed final states only, so the whole
    update is now refused with 403. After that, 0 of 2,000 races beside seals and compactions were wrong.
 2. **A restricted update can override an unfinished import** that adds a denied keyword. It is now a
-   [documented limit](../../docs/guarantees.md#imports-and-concurrent-updates).
+   [documented limit](../../docs/reference/guarantees.md#imports-and-concurrent-updates).
 3. **The log's purge timer restarted with the gateway.** One that never ran for an eighth of the
    deadline never purged: 2 MB of deleted records remained after twice the deadline. The first purge
    is now due within 60 s of the start. That fix was read, not measured.
@@ -152,8 +152,8 @@ the first review did not check applies here too.
 
 A model audit of commit 66ca380, by another model that wrote none of the product. It read the changes since
 946af51 to snapshots, searches and connections, and part of those to the segment format. It checked the promises
-of the [guarantees](../../docs/guarantees.md), the [HTTP API](../../docs/http-api.md) and
-[access control](../../docs/access-control.md) on real processes, with several clusters at once on eight cores.
+of the [guarantees](../../docs/reference/guarantees.md), the [HTTP API](../../docs/reference/http-api.md) and
+[access control](../../docs/guides/access-control.md) on real processes, with several clusters at once on eight cores.
 **It found no wrong answer, lost update, hang, panic or plaintext.**
 
 | Promise | Evidence | Result |
@@ -228,7 +228,7 @@ Reading every change to the crates since 66ca380 found no wrong answer, data los
 
 - The only new `unsafe` is a `prefetchw` instruction, which changes no memory.
 - Every pair token now has a selector. So a server can also open the column of an alternative or an exclusion
-  that it does not apply, which the [leakage table](../../docs/internals/scheme.md#leakage) covers.
+  that it does not apply, which the [leakage table](../../crates/sealdex-scheme/src/segment/mod.rs) covers.
 - `aes` went from 0.8 to 0.9, and a search of the crates found no known-answer test for it. As a check, the current build
   answered 1,500 queries exactly from a segment of 40,000 documents that a build with 0.8 had written.
 - No changed test is weaker. The three planted bugs that the previous audit's tests missed now each fail a test,
@@ -340,7 +340,7 @@ Each ran once, on new seeds, sharing 20 cores. **No promise was broken.**
 
 For a power loss, a preloaded library recorded each chunk's synced length, and the rest was truncated or zeroed from a random
 offset. A control on an earlier commit dropped synced bytes too, and the check reported the lost puts. By reading, a
-last record with a hole counts as corruption; [the log's documentation](../../docs/internals/storage.md#the-log) now says so.
+last record with a hole counts as corruption; [the log's documentation](../../crates/sealdex-server/src/log/disk/mod.rs) now says so.
 
 ### Tests that changed since d532339
 
@@ -664,7 +664,7 @@ a wall, must equal a state between its start and its end. Faults pause or kill u
 
 ### Campaigns
 
-Each seed ran once. "Second" is the mode of `docs/testing.md` that reaches the servers' segments.
+Each seed ran once. "Second" is the mode of `docs/internals/testing.md` that reaches the servers' segments.
 
 | Binary | Mode | Seeds | Faults | Checked operations | Violations |
 |---|---|---|--:|--:|--:|
@@ -808,7 +808,7 @@ All are open at 5b8e4b7.
 |--:|---|
 | 1 | `rotate-key` keeps waiting if its status poll fails over to a gateway that missed the switch, which answers 200 with the old epoch. In 2 of 2 runs it still waited 60 s after the rotation had finished, and returned when that gateway restarted with the key |
 | 2 | With that gateway's URL first, `status --check` fails with "the cluster has no leader" on a healthy cluster (3 of 3). Its status counted 1 document of 20,001 |
-| 3 | Of a ZIP member of 257 MiB, not even the first word is indexed, although `docs/files.md` promises the text before a limit. The file gets its warning |
+| 3 | Of a ZIP member of 257 MiB, not even the first word is indexed, although `docs/guides/files.md` promises the text before a limit. The file gets its warning |
 
 ### Documented limits
 
@@ -880,6 +880,6 @@ Another model that wrote none of the product read b942282 and ran its release bi
 
 | | State at b942282 | Evidence |
 |--:|---|---|
-| 4 | Fixed for text; open again for a DOCX with fewer than 16 non-ASCII characters before the split | The word was extracted from 40 of 40 gzip truncations, and from short truncated text, HTML, XML, JSON, CSV and EML files, which are displayed in a legacy encoding. But `office/xml.rs` uses `decode_file`, which has no alternative reading: searches for `договор` and `müller` missed an oversized DOCX, although `docs/files.md` promises the text before a limit. It gets its warning, and a hold refused its delete (409). A split character after only ASCII still gives `cafÃ` |
+| 4 | Fixed for text; open again for a DOCX with fewer than 16 non-ASCII characters before the split | The word was extracted from 40 of 40 gzip truncations, and from short truncated text, HTML, XML, JSON, CSV and EML files, which are displayed in a legacy encoding. But `office/xml.rs` uses `decode_file`, which has no alternative reading: searches for `договор` and `müller` missed an oversized DOCX, although `docs/guides/files.md` promises the text before a limit. It gets its warning, and a hold refused its delete (409). A split character after only ASCII still gives `cafÃ` |
 | 5 | Open for a nested member | Not repeated; the commit does not change archives |
 | 6 | Fixed | Searches find `josé`, `café`, `рік` and `andré`, and a hold on `café` refuses the delete (409). `extract --all` has the correct text for 189 of the 291 short legacy files, the same ones as at 5b8e4b7 |

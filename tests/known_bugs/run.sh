@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the tests of open bugs, which are expected to fail, and of fixed ones: see docs/testing.md.
+# Runs the tests of open bugs, which are expected to fail, and of fixed ones: see docs/internals/testing.md.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 source clients/python/prepare-tests.sh

@@ -1,6 +1,6 @@
 //! Seeded workloads and an answer-checking load generator for Sealdex.
 //!
-//! [`run_bench`] implements `sealdex bench`. `docs/benchmarking.md` describes the method.
+//! [`run_bench`] implements `sealdex bench`. `docs/internals/benchmarking.md` describes the method.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,4 @@
-//! Extracts the text of a file. `docs/files.md` lists the formats.
+//! Extracts the text of a file. `docs/guides/files.md` lists the formats.
 //!
 //! [`extract_file`] detects the `format` and starts a `worker`, which enters the `sandbox` and calls
 //! a parser through `dispatch`. Parsers write to an `output`, and their events return through `ocr`

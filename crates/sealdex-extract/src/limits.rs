@@ -1,4 +1,4 @@
-//! The bounds of one extraction. `docs/files.md` lists them.
+//! The bounds of one extraction. `docs/reference/limits.md` lists the main ones.
 
 /// Size of a file that a parser holds in memory. Plain text is streamed and has no limit.
 pub(super) const MAX_FILE_BYTES: u64 = 1 << 30;

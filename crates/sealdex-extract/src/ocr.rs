@@ -1,4 +1,17 @@
 //! Replaces the images among a parser's events by the text that tesseract recognizes in them.
+//!
+//! A PDF page is recognized if it has a picture, outlined letters or a word with a glyph without a
+//! Unicode mapping, unless the invisible text of an earlier OCR covers them. A Bates stamp or a
+//! court's header therefore does not hide a scan. A page gets a warning if tesseract is unsure of
+//! more than 1% of its words, cannot decode it or lacks a language. A tilted page is straightened,
+//! and one with pale, highlighted or inverted text is read a second time with its contrast
+//! normalized. So is an area that tesseract takes for a photograph, such as a ruled table. A page
+//! with a line through some letters is also read in the versions of a redline, and its file gets a
+//! warning. Every picture of at least 33 by 8 pixels is read. One of under 60,000 pixels is
+//! probably a logo, so its uncertain words cause no warning unless it has several certain ones. A
+//! logo or stamp is tried in all four orientations. Outlined letters count only if they have a
+//! certain word of three letters, or adjacent shorter ones such as `PX 42`. Of an animation, 25
+//! frames are read.
 
 use std::collections::VecDeque;
 use std::env;

@@ -3,6 +3,20 @@
 //! `third-⏎party` keeps its hyphen and `main-⏎tenance` loses it, and a file does not say which is
 //! meant. A parser writes both readings. The likelier one is displayed, and the passages in which
 //! the other differs are indexed too, with enough context for phrases and proximity.
+//!
+//! | In the file | Found by |
+//! |---|---|
+//! | `third-` and `party` on two lines of a PDF | `"third party"`, `thirdparty` |
+//! | a sentence that line numbers, another column, or a page's footer and header interrupt, in a PDF, a scan or plain text | the uninterrupted phrase |
+//! | a cell of a PDF table that continues on the next page | the uninterrupted phrase |
+//! | a line at a page break that may be a header | the phrases with and without it |
+//! | `force&nbsp;majeure` in Markdown or other text | `"force majeure"` |
+//! | a superscript, as in negligence⁴ and 1ˢᵗ | `negligence`, `1st` |
+//! | a change of the underline or color inside a word, also in a PPT | the word, and each part |
+//! | undeclared Windows-1250, displayed as `s¹d` | `sąd` |
+//! | `From: Roth, Eli <eli@example.com>`, without quotes | `from:"Roth, Eli"` |
+//! | a tracked change from "best" to "reasonable" | `"best efforts"`, `"reasonable efforts"` |
+//! | the same in a printed or compared redline, where "best" is struck and "reasonable" underlined or colored; in a scan, unless the struck word is very short | `"best efforts"`, `"reasonable efforts"`, `bestreasonable` |
 
 use std::hash::BuildHasher;
 use std::mem;

@@ -2,6 +2,17 @@
 //!
 //! Placement is a pure function of the membership and the shard, so gateways that upload and
 //! servers that repair agree without coordination. The catalog records where replicas really are.
+//!
+//! | Servers | Placement |
+//! |---|---|
+//! | 1 to 3 | Every server holds every segment. |
+//! | 4 or 5 | Shards rotate over the servers. With 4 or more shards, no server holds them all. |
+//! | 6 or more | Servers 1 to 3 form a group, 4 to 6 the next, and so on. A search needs one server of each group. |
+//! | with zones | Each group takes its servers from different zones, and so do substitutes. The groups are stored in the membership, so a change moves few servers. |
+//!
+//! The shard counts of any two groups differ by at most one at each shard depth. A new group takes
+//! shards from the others, and none moves between existing groups. Up to two servers belong to no
+//! group: they hold fragments, act as substitutes, and take the position of a removed server.
 
 use std::cmp::Reverse;
 

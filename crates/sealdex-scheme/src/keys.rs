@@ -1,4 +1,16 @@
 //! All key derivation.
+//!
+//! Every key is BLAKE3, keyed with the master key, of the length-prefixed cluster ID, key epoch,
+//! scope and purpose. The scope of an encryption key is a random segment ID, object ID or message
+//! salt of 128 bits, which is never used for a second plaintext. A segment's keys derive in the
+//! same way from a key of its run, so one run's segment is invalid in another.
+//!
+//! | Data | Protection |
+//! |---|---|
+//! | Updates, records, contents, ID tables, run descriptors, deletion deltas, summaries, resident indexes, a gateway's index cache, settings, backups | AES-256-GCM. Each message or object is padded to a multiple of 256 bytes and to one of eight sizes in each power of two |
+//! | A content, inside the object of its pack | AES-256-GCM under a random key in its record, after compression and the same padding |
+//! | Postings, columns, cross-tags, the dictionary | AES-128 masks, and 64-bit tags of which a reply carries the sum |
+//! | Commands, their order, and the whole state | A 256-bit BLAKE3 chain, and keyed BLAKE3 tags on commands and checkpoints |
 
 use std::fmt;
 use std::ops::Deref;

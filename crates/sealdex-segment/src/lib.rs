@@ -2,7 +2,7 @@
 //!
 //! [`Segment`] answers requests as a pure function of an immutable file and holds no secret key.
 //! [`mod@format`] defines the file and message encodings, which the key-holding builder and reader
-//! in `sealdex-scheme` share. `docs/internals/scheme.md` describes both.
+//! in `sealdex-scheme` share. `docs/internals/scheme.md` introduces the scheme.
 
 #[cfg(target_endian = "big")]
 compile_error!("the segment format treats an AES block as a little-endian u128");

@@ -1,4 +1,4 @@
-//! Parses requests. `docs/internals/scheme.md` gives the grammar.
+//! Parses requests. [`crate::format`] gives the grammar.
 
 use std::ops::Range;
 

@@ -1,4 +1,36 @@
 //! Encodes an object and stores its fragments.
+//!
+//! With `N` servers, the largest minority is `f = (N - 1) / 2`, rounded down. An object is split
+//! into `k` data fragments, and each further server gets a parity fragment. Any `k` fragments
+//! restore it. It is **durable** when `k + f` servers have fsynced a fragment, and the log refuses
+//! to reference an object that is not. During a membership change this must hold for the old set
+//! and for the new set.
+//!
+//! A writer that can reach `live` servers uses `k = max(1, (live - f) * 2 / 3)`. A small object has
+//! only as many data fragments as it has disk blocks, but at least 2, so that a read needs few
+//! calls.
+//!
+//! | Servers | Up | `k` | Fsyncs awaited | Bytes stored per byte |
+//! |---|---|---|---|---|
+//! | 3 | 3 | 1 | 2 | 3 |
+//! | 5 | 5 | 2 | 4 | 2.5 |
+//! | 5 | 3 | 1 | 3 | 3 |
+//! | 9 | 9 | 3 | 7 | 3 |
+//! | 40 | 40 | 14 | 33 | 2.9 |
+//! | 40 | 30 | 7 | 26 | 4.3 |
+//! | 40 | 21 | 1 | 20 | 21 |
+//!
+//! **Writes.** A durable write waits for the remaining servers for 10 ms plus half its duration. If
+//! too many servers refuse, or are silent for 0.5 s (longer for large objects and under load), the
+//! writer encodes the object again for those that answered. It then leaves the others out until
+//! they answer a probe. Each encoding has its own random **generation**, so no fragment is ever
+//! overwritten.
+//!
+//! **Reads.** Data fragments are contiguous parts of the object, so a small range comes from one
+//! server. If that server fails, or is silent for 100 ms (longer for large ranges), the reader
+//! fetches the same range from `k` others and decodes it. If the result fails authentication, the
+//! reader fetches all fragments and decodes sets that agree with each other until one is authentic.
+//! It then quarantines the holders of wrong fragments and removes them from the layout.
 
 use std::time::Duration;
 

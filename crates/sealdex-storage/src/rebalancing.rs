@@ -1,4 +1,20 @@
 //! Decides which fragments the servers that lack one should get, and stores those.
+//!
+//! Gateways give every server that is up a fragment of every durable object that is 15 s old. They
+//! authenticate the object and compute the fragment themselves, so the new layout needs no
+//! verification. It replaces the old one in one command, and only if it is durable. `status` has
+//! the remaining objects and their bytes under `rebalancing`.
+//!
+//! | The server | Gets | Transfers per byte, with 40 servers |
+//! |---|---|---|
+//! | has a new disk, lost a fragment or missed the write | its own fragment, in the same generation | 1.07 |
+//! | has a new incarnation, but the right file | its entry in the layout | 1.07 |
+//! | was added, or was down during the write | further parity, if `k` stays the same and the code leaves the stored parity unchanged | 1.07 |
+//! | the same otherwise, once all servers are up | a fragment of a new encoding, whose larger `k` frees space on the others | 3.9 |
+//!
+//! Each gateway transfers at most `indexer.rebalancing_bytes_per_second`, and an object counts as
+//! at least 1 MiB. By calculation, 8 gateways fill one disk of a cluster with 15 TB in 5.6 hours,
+//! and encode all of it again in 20.
 
 use bytes::Bytes;
 use sealdex_protocol::catalog::ObjectLayout;

@@ -1,4 +1,21 @@
 //! Decides which files need repair, and which server does it.
+//!
+//! | Condition | Action | Starts |
+//! |---|---|---|
+//! | A replica's server is marked down | A substitute copies the segment. | After 3 s plus 40 s per GB; after 3 s if only one replica is up |
+//! | Every replica of a segment is down | A gateway rebuilds it, and uploads a large one to one server, or a second if that is slow. Meanwhile, all copies wait 80 s more per GB. | At once |
+//! | A preferred server lacks a segment | It copies the segment, and then the surplus replica is dropped. | At once |
+//! | A preferred server is up but makes no copy, and fewer than 3 exist, or they could span another zone | The next server in rank copies the segment. | After 20 s plus 200 s per GB |
+//! | A gateway reaches no holder of a segment, although they are up | A server that it reaches copies the segment, and keeps it while the gateway asks. | After about 6 s |
+//! | An object is not durable: holders were replaced or removed or lost fragments, or the cluster grew | It is encoded again for the servers that are up. | At once |
+//! | An object's `k` is at most two thirds of the present value | It is encoded again, to save space. | When the membership has been stable for 30 s |
+//! | A file is missing, or fails a checksum or its hash | Its server removes it from the catalog, and the rows above apply. | On a read, a search, a scrub or `sealdex verify`. Each server also looks for the names of 1,024 files a second, and creates a deleted `files` directory again |
+//! | A replica fails a search | The gateway checks the tag on the hash in the file's last 64 bytes, and the server checks that hash. A false file is replaced. If all replicas fail, the segment is rebuilt, and `status --check` fails until then. | At once, or on `sealdex verify` |
+//!
+//! Servers that are only down cause no object repair: they are part of the minority that every
+//! object already tolerates. The servers that are up divide the objects among themselves by ID, and
+//! take over from one that makes no progress for 5 s. Each server copies segments at up to 100
+//! MB/s, encodes objects at up to 24 MB/s and scrubs at 4 MB/s on average.
 
 use std::ops::Bound;
 

@@ -49,7 +49,7 @@ impl Language {
     const ALL: [Self; 4] = [Self::English, Self::French, Self::German, Self::Spanish];
 
     /// Returns the sets of endings that one root can take. The first ending of each gives the base
-    /// form, and `-` is the empty one. `docs/searching.md` lists them too.
+    /// form, and `-` is the empty one.
     fn list_paradigms(self) -> &'static [&'static str] {
         match self {
             Self::English => &[

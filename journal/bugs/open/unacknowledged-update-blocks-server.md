@@ -7,7 +7,7 @@ correctly on the gateways' heads. The returning server refuses the leader, and c
 
 **Cause.** `log/applied` protects every applied update, because a server does not learn which ones were acknowledged.
 
-**Why it stays.** Following the leader would be right within the [claim](../../../docs/internals/consistency.md#a-servers-start). But if a gateway's disk
+**Why it stays.** Following the leader would be right within the [claim](../../../crates/sealdex-server/src/log/recovery/decision.rs). But if a gateway's disk
 was old too, this server has the last copy, and its refusal is the only sign. Not tried: a gateway could let the server rejoin if none of its
 deposited heads is missing from the log. Deposits lag by up to 7 s, so that would give up the sign for the newest updates.
 

@@ -25,6 +25,6 @@ side by side for 90 s, one under `SCHED_BATCH`, with which the product keeps nic
 | Wait of the bulk threads for a core, for each second that they ran (`schedstat`) | 22 | 7 |
 
 So those requests wait for a core that other programs hold, and nothing in the gateway is stuck. The 88 s were also measured on a busy machine, but left no logs, so this cause is inferred for them.
-The priority stays, because it protects searches. `docs/deployment.md` names its effect.
+The priority stays, because it protects searches. `docs/operations/deployment.md` names its effect.
 
 **Test.** None: the two that remain cannot be reproduced.

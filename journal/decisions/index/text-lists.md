@@ -1,7 +1,7 @@
 # Text lists
 
 **Problem.** Each candidate of a phrase or proximity was a read of its record, of 30 KB. That made `text` searches move megabytes, showed servers
-the matches, and needed limits on counts. `docs/internals/text-lists.md` describes the lists that replaced it.
+the matches, and needed limits on counts. `crates/sealdex-scheme/src/segment/text/mod.rs` describes the lists that replaced it.
 
 ## Before and after
 

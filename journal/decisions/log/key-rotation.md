@@ -1,7 +1,7 @@
 # Online rotation of the master key
 
 **Problem.** The only way to replace a stolen master key was a plaintext export into a new cluster, which lost API keys, walls and holds.
-`docs/internals/integrity.md` has the protocol.
+`crates/sealdex-protocol/src/chain/mod.rs` has the protocol.
 
 ## Decisions
 
@@ -18,7 +18,7 @@ These alternatives were compared by reasoning, not built.
 | Installing the key | A second file and a rolling restart | A route that receives the key, which bypasses passphrases and the KMS |
 
 Request IDs were keyed directly by the master key, so they needed a key of their own. While the first key is installed, a request that the log remembers under
-the earlier derivation keeps it. After the key is gone, such a retry is a new request; the audit reproduced that, and `docs/guarantees.md` names it.
+the earlier derivation keeps it. After the key is gone, such a retry is a new request; the audit reproduced that, and `docs/reference/guarantees.md` names it.
 
 ## What went wrong
 
@@ -33,7 +33,7 @@ Thirteen checks were each removed in turn. Three removals first passed all tests
 
 ## At full size
 
-`docs/performance.md` has the run. Each gateway rewrote one leaf in about 45 s, and no leaf was rewritten in the first minute, which went to sessions, probes and settings.
+`docs/reference/performance.md` has the run. Each gateway rewrote one leaf in about 45 s, and no leaf was rewritten in the first minute, which went to sessions, probes and settings.
 The search p99 rose from 46 to 122 ms, a little more than during a compaction, but some 2 s had 1.5 to 1.9 s. I did not find their cause.
 
 My script then killed the gateways and started them while their ports were still open, so they were down until the load had ended. The figures exclude that time.

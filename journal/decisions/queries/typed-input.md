@@ -40,5 +40,5 @@ The first differences came from plain hyphens, which the analyzer joined and the
 The first fix assumed that a rename leaves its old path empty and has a new path without a document. A model audit
 showed three renames where that is false: onto a stored path, a swap, and an old path that gets a new file.
 `add` now reads every document of the given directories before it uploads, and labels follow the bytes.
-In the audit's 15 schedules, exposures fell from 9 to 6; `docs/cli.md` lists those. The cost is one more get for each
+In the audit's 15 schedules, exposures fell from 9 to 6; `docs/reference/cli.md` lists those. The cost is one more get for each
 stored file and one hash for each new or changed file, and has not been timed.

@@ -18,6 +18,6 @@ A prototype in Python, on the words of 1,863 opinions and 510 contracts. The sha
 | One row of 43 endings | 32.8 | 93.5% |
 
 One long row lost `have` and `use`, whose roots are no words. Taking only the longer splits lost `considered` for `consider`. The product takes every split, without `er` and `ent`, which name other things, and with a row for `reasonably`.
-Inverting all of Snowball's rules was not tried: its steps combine, and every form costs a probe. `docs/searching.md` has the rule and the measured share. Only English was measured.
+Inverting all of Snowball's rules was not tried: its steps combine, and every form costs a probe. `docs/guides/searching.md` has the rule and the measured share. Only English was measured.
 
 The forms of a word rank as one term. As separate alternatives, the rarest form would have the highest weight.

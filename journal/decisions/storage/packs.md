@@ -4,7 +4,7 @@
 and that merges copied each about six times. At 15 TB and the brief's deletes, that is 100 TB of writes a day. Opening a scan also repeated its OCR.
 
 **Decision.** A content has a random key and a permanent address, both only in its record. The purge rewrites records, which destroys the key.
-Space is freed separately, by a mark and a rewrite of sparse packs. `docs/internals/storage.md` has the design and the safety argument, and `docs/security.md` what it costs in leakage.
+Space is freed separately, by a mark and a rewrite of sparse packs. `docs/internals/storage.md` has the design and the safety argument, and `docs/reference/security.md` what it costs in leakage.
 
 ## When a pack is rewritten
 

@@ -1,4 +1,17 @@
 //! Finds the stored members that equal a member of another file.
+//!
+//! `sealdex add` applies the rules for copies to each new member, and to a file that equals a
+//! member. Messages are equal if they have one key, and other members if they have the same bytes.
+//!
+//! | An equal document | The new member |
+//! |---|---|
+//! | was deleted by its ID, by that of its container or by a query | is skipped by `--sync`, with a warning, unless its container is held by a label that the deleted one lacked. `add FILE --replace --keep-labels` stores it |
+//! | has or had a walled or held label | inherits that label, or `restored:unreviewed` if the wall or hold is on a range. A label of its container, such as `custodian:bob`, replaces one with that name from another container |
+//!
+//! A member inherits no label of another container if a stored equal member with its name has no
+//! walled or held label, as for a circular in a walled and a public mailbox. A member that is
+//! already stored inherits nothing from a later one. The members of a container that
+//! `--sync --delete` has deleted can return, so remove a mere duplicate that way.
 
 use sealdex_text::query::Query;
 

@@ -1,4 +1,26 @@
-//! Finds the addresses that are live. "Collection" in `docs/internals/storage.md` has the argument.
+//! Finds the addresses that are live.
+//!
+//! Each run has a table of its records' addresses. A *mark* at index `m` reads those tables and the
+//! tail, and keeps:
+//!
+//! 1. the addresses of the records in runs that no deletion set covers;
+//! 2. those of all records in the tail, superseded or not;
+//! 3. every address of a session that is open at `m`, or opens later.
+//!
+//! **Claim.** No record that is live at `m` or later has another address.
+//!
+//! **Argument.** A seal or a merge copies live records, and publishes as deleted those that were
+//! deleted meanwhile. Every other writer refuses a record whose address it has neither uploaded nor
+//! read. The log accepts an upload only while its session is open, which is case 3. It accepts a
+//! conditional update only if no seal began and no import committed since its read. So a record
+//! that such an update read before `m` is still in case 1 or 2 at `m`. For a later read, use
+//! induction.
+//!
+//! A mark thus never expires, and several gateways may collect at once. One that would exceed a
+//! 64th of the memory budget is divided into ranges of addresses. The log refuses a collection
+//! while an export or a backup from before `m` is open, unless all of the interval was uploaded
+//! after that snapshot. Only gateways can claim or replace packs, and the new pack must be durable,
+//! so no server can cause a deletion.
 
 use std::ops::Range;
 use std::sync::Arc;

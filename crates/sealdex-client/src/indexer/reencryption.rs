@@ -3,6 +3,29 @@
 //! The log accepts no envelope under the previous key, and a session that opens after the switch
 //! writes only under the current one. So once the earlier sessions have ended, the data under the
 //! previous key can only shrink. Every client finds it from the state, so any can continue.
+//!
+//! # The steps of a rotation
+//!
+//! A rotation begins an *epoch*. The *lookup keys*, which hash IDs, keywords and requests, derive
+//! from the first master key and never change. Each later master key decrypts them. The keys of
+//! commands and of the exchange of heads use epoch 0 with each master key, since a gateway needs
+//! them before it knows the epoch. So no master key may return.
+//!
+//! 1. A gateway commits `RotateKey` under the old key. It holds the lookup keys, encrypted under
+//!    the new one. The state records it in a reserved setting.
+//! 2. From then on the state machine refuses a command whose author had not seen it, and an
+//!    envelope whose first byte is not the epoch's. The author sends it again under the new key.
+//!    Gateways refuse a command under the old key, and a whole state of an earlier epoch than their
+//!    own. One without the new key stops before `RotateKey`.
+//! 3. Once the sessions from before the switch have ended, no new object or run can be under the
+//!    old key, although an old run's lost segment is rebuilt under it. Each indexer then finds the
+//!    old objects by decrypting their first blocks. It rewrites the settings, seals the tail,
+//!    merges each old run alone, replaces the deletion deltas, and rewrites every pack.
+//! 4. When no old envelope, run or object is left, it commits a checkpoint, purges the servers and
+//!    commits `FinishKeyRotation`. From then on the new key suffices.
+//!
+//! A run's descriptor names the epoch of its segment. Readers try the current key and then the
+//! previous one on envelopes and objects.
 
 use std::sync::Arc;
 

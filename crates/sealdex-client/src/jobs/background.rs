@@ -1,4 +1,14 @@
 //! Jobs that every gateway works on without a request: a plan, independent parts, and a completion.
+//!
+//! The gateways run backups, restores and verifications in this way. One of them plans about 64
+//! parts, or more of 8 GiB each. Every gateway works on 2 to 4 at a time, by its cores, and needs
+//! 64 MB of buffers for each. Another repeats the part of a gateway that has been silent for 10 s.
+//! The job has `finished_part_count` and `part_count`.
+//!
+//! A part that fails is tried again, and `error` has the cause meanwhile. The job fails at once if
+//! no retry can help, as with a damaged backup, and otherwise when nothing has succeeded for
+//! `indexer.job_expiry_seconds`. A backup keeps its snapshot until then, which delays the purge,
+//! `compact` and a key rotation: cancel one whose store will not return.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -3,6 +3,20 @@
 //! Omitting a document orders its import just before the write. That is linearizable only if the
 //! write would also have replaced the imported version: no hold covered that version then, and it
 //! satisfies the write's [`Precondition`].
+//!
+//! # What a retry keeps
+//!
+//! A retry repeats no step. For the remaining documents, it keeps what was written since the job
+//! began:
+//!
+//! | Write | Retry of an import or a restore | Retry of a change by query |
+//! |---|---|---|
+//! | A put or a delete | omits the line, unless a hold covers the line's version | skips the document |
+//! | A put by a writer who may not remove walled labels | the same, if the walls are unchanged and the line has no walled label or exactly those of the put. Otherwise the line replaces the document | skips the document |
+//! | One that depended on the stored version: a label change, a condition, a query, or a caller with a wall or a rule | omits the line if that write saw the line's version. Otherwise the line replaces the document, as in a first attempt | changes the document if it still matches |
+//! | Another import | either may win | changes the document if it still matches |
+//!
+//! An import with `?atomic=true` has one step, and applies like a batch.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};

@@ -3,6 +3,55 @@
 //! An owner is a pure function of immutable runs, so ownership needs no lease and affects no answer.
 //! A [`setting`] holds the [`table`] of owners. Each gateway's [`controller`] follows it, and changes
 //! it by the [`liveness`] that its [`probes`] find. Searches read it through [`routing`].
+//!
+//! | Data | Held by |
+//! |---|---|
+//! | The resident, ranking and facet indexes of a run | Its two owners |
+//! | Those of the runs that contain the first hash, from which counts are estimated, and of runs without a segment | Every gateway |
+//! | Tables, deletion sets and the tail | Every gateway |
+//!
+//! A gateway that fits everything holds everything, searches alone, and still serves the others. It
+//! does so until its estimate exceeds the share, and again below 70% of it. A Rust client and a
+//! cluster of one or two gateways hold everything, with the excess in temporary files.
+//!
+//! # Ownership
+//!
+//! The encrypted setting `index-owners` has one *slot* for each leaf, up to 4,096. A run belongs to
+//! the slot of its shard's first hash. Each slot names two owners and two targets
+//! (`ownership/table.rs`). Any member plans the moves that leave the members' loads within one slot
+//! of each other (`ownership/balance.rs`), and writes them by compare-and-swap. A target loads its
+//! slot, serves it, and then records itself as the owner. The former owner frees it 15 s later, as
+//! it does a run that a merge has replaced. The setting first appears when a gateway exceeds its
+//! share. From then on, gateways probe each other every second (`ownership/liveness.rs`).
+//!
+//! | Event | Reaction |
+//! |---|---|
+//! | A gateway starts | It joins once most members reach it, and takes its share from the fullest |
+//! | An owner restarts, pauses, dies, or loses the servers that others reach | Searches use the other owner. A restart reads only its own indexes, from `index-cache`. After 5 minutes a majority of the members removes it |
+//! | A gateway is revoked | It is removed at once |
+//! | Both owners of a slot are gone | Searches get 503, never a partial result. Gets and updates continue, except for containers and some imports. After 10 s a majority removes both, and the survivors load their slots |
+//! | The same without a majority, or a gateway is cut off from the others | It removes nobody. After 20 s it loads the slots that it cannot reach, into temporary files if necessary, and frees them when an owner returns |
+//! | A merge or an import | Before the publication, the indexer waits up to 60 s while the owners load the new indexes (`ownership/preload.rs`). A seal waits for nobody |
+//! | The leaves split | Both halves keep the owners of their slot |
+//!
+//! An even number of members forms two halves, each with one owner of every slot, so a search asks
+//! only the other members of its half. With an odd number it asks nearly all. The two owners are in
+//! different zones, even if that makes the shares unequal, until a member would hold twice the
+//! mean. Shares do not depend on a member's memory.
+//!
+//! # Updates and rules
+//!
+//! An update reads a replaced record only if the resident index cannot decide about it. Owners
+//! decide for the runs that a gateway lacks.
+//!
+//! | Question | Mechanism | If no owner answers |
+//! |---|---|---|
+//! | Do the caller's walls, grants and protected labels allow the version? | The gateway sends the rule and the ordinals (`ownership/version_question.rs`), so an owner's own settings do not matter | It reads the record, after at most 2 s |
+//! | May a hold cover it? | One search of each run for the holds, which is cached (`holds/coverage.rs`) | The same |
+//! | Is it a container or a member? | One byte for each document, fetched once for each run (`containers/marks.rs`) | The same, after at most 3 s. `document_count` is `null` |
+//!
+//! A build that counts keywords for the resident set loads one foreign leaf, and frees it
+//! afterwards.
 
 mod balance;
 mod controller;

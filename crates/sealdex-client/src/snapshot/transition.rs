@@ -3,6 +3,14 @@
 //! A seal or a merge moves documents but changes none. So the previous runs, with every update
 //! since their seal, still give the exact state at the latest index, and servers keep their files
 //! for a grace period. `journal/decisions/search/search-pauses.md` has the measurements.
+//!
+//! The gateway switches at once, and reads wait for the loading, if:
+//!
+//! - an import was published;
+//! - a seal removed updates that the gateway has not applied;
+//! - an update names its superseded versions in a newer catalog;
+//! - a read fails, for example because a purge has deleted the previous files;
+//! - an export or a backup begins, or a status request has waited 1 s for the loading.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

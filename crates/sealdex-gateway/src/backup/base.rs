@@ -1,4 +1,24 @@
 //! Reads the body of `POST /v1/backup`, and decides which versions the new backup may omit.
+//!
+//! Every backup ends with a manifest of its snapshot, 32 bytes a document. An incremental backup
+//! holds only the documents that are not in its base's manifest. It reads every record from the
+//! servers, but only the changed contents. Of a document whose labels changed, it has only the
+//! labels, unless an earlier release backed up the content. The base may be any backup under the
+//! master key in use, except one of version 0.1.
+//!
+//! `backup --since` refuses to replace a backup that its base may need: one that descends from the
+//! same full backup, or is that one, and is fewer steps from it than the base is. So start each
+//! week with a full backup. Chains that began with an earlier release count as one.
+//!
+//! Keep a chain in one directory. After a failed night, the base can be last week's file, whose own
+//! bases are overwritten. So a backup also includes the documents that are missing from any file
+//! beside its base that was written later and is fewer steps from a full backup. It then restores
+//! with the files that remain.
+//!
+//! Over HTTP, `POST /v1/backup` takes the base, or only its manifest and trailer, then optionally
+//! those of the backup to be replaced (or the base's again), and then those of such later files.
+//! `POST /v1/restore` takes the files concatenated, **newest first**. If their manifests and
+//! trailers precede them in the same order, it checks that order first.
 
 use sealdex_client::MemoryAccount;
 

@@ -1,4 +1,22 @@
 //! What a backup in a store consists of. Its index is written last, and names every file that a restore needs.
+//!
+//! A *body* is the hash of a document without its labels. The manifest lists it beside the version,
+//! and an incremental backup has only the labels of a document whose body is in the base.
+//!
+//! A backup in a store consists of files in this format, each cut into objects of 16 MiB and named
+//! by its `backup_id`:
+//!
+//! | File | Has | Written by |
+//! |---|---|---|
+//! | Settings | All entries but the documents | The job's plan |
+//! | Plan | The runs of the snapshot, their hidden ordinals and the tail. The job keeps that scan's session open without renewals | The plan |
+//! | Documents | Those of one part that no base has. A part is a range of one run's records, in the order of their contents | Each part |
+//! | Manifest | For each document of the part: its body, the part of the chain that stores it, and its labels if they have changed since | Each part |
+//! | `index` | The ID and length of every file of the chain | The completion |
+//!
+//! Each attempt writes new IDs, and only those that a step has committed enter the index. A restore
+//! reads each file of documents once, and takes from it what the newest manifests assign to it.
+//! Each of its parts is an import with a job of its own, which `job list` omits.
 
 use sealdex_client::{MasterKey, Tombstone};
 use sealdex_protocol::Shard;

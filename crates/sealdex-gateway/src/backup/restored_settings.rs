@@ -1,4 +1,41 @@
 //! Restores what a backup has besides documents: protections before them, and access after them.
+//!
+//! # The rules of a restore
+//!
+//! - A document of the backup replaces the one with the same ID, but keeps that one's labels that a
+//!   wall or an API key denies, or that a hold selects. It loses a `date:` label that would take a
+//!   file out of such a period. Other documents stay. A deleted document returns, in quarantine if
+//!   the cluster has walls.
+//! - Walls, holds, rules and people are installed before the first document, and API keys, groups
+//!   and the sign-on provider after the last. A hold that the restore installs does not keep it
+//!   from replacing the versions that the cluster had before that hold, nor a rerun after its
+//!   failure, for up to 50,000 of them. A version that is written under the hold is never replaced:
+//!   the restore gets 409.
+//! - A held file whose content is unchanged keeps its newer index terms, if the hold needs them and
+//!   the backup is of an earlier release.
+//! - An entry whose name is taken is skipped, with a warning if it differs. A hold or a wall that
+//!   differs is added as `NAME (restored)`, as is an earlier release's hold on words, fields or
+//!   dates beside another hold with its name and query.
+//! - A person who has signed in to both clusters keeps all names and sign-outs. Only the backup's
+//!   first holder of a name has its exceptions. The later groups apply. If earlier releases stored
+//!   both, a backup of this release replaces them, and any difference gives a warning.
+//! - If the backup's cluster has run `sign-on set` since this one got its provider, everyone is
+//!   signed out here too.
+//! - A key, group, provider, rule or hold that an admin has removed stays removed, with a warning.
+//!   One that was created again is a new entry. If the provider is skipped, so are the keys with
+//!   `--person`.
+//! - Backups carry those removals to other clusters, where they remove the key, group, provider or
+//!   rule that an older backup installed. A group, provider or rule that a release with backup
+//!   format 1 to 3 created cannot be told from another cluster's, so it stays, with a warning. A
+//!   released hold stays in force there, with a warning, and a removed wall stays too.
+//! - Releases with backup format 3 recorded only the name of a removed group or provider, and
+//!   nothing for a rule. Such a record blocks every entry of that name from those releases, and
+//!   removes none. Both give a warning.
+//! - Releases with backup format 1 or 2 recorded no removals. So such a backup's keys, groups and
+//!   provider are skipped, each with a warning, if the cluster has other data of those releases,
+//!   through an upgrade or a restore. Its holds are installed then, with a warning.
+//! - An admin to whom a wall applies gets 403. No wall applies to the built-in key.
+//! - A restored key's old secret works again. The built-in `admin` key is not in a backup.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -2,6 +2,19 @@
 //!
 //! So even all servers together can show a stale or forked log only to a gateway that is cut off from
 //! the writer. No gateway ever needs another one to serve.
+//!
+//! Gateways send each other their heads: when they start, every second, and before each
+//! acknowledgment. A read must include every head that its gateway has received. The messages are
+//! encrypted under the master key and go to `POST /internal/head` at the URLs that `sealdex status`
+//! lists, so let gateways reach each other there.
+//!
+//! | Condition | Result |
+//! |---|---|
+//! | Another gateway needs over 50 ms, or does not answer | The writer acknowledges, and stops waiting for it until it is quick again. |
+//! | Another active gateway is unreachable | Both keep serving. `status` marks it, and counts it in `unreachable_gateway_count`. |
+//! | The servers' log lacks a head | Requests fail with `log_diverged` until the servers show a log that has it. |
+//! | A starting gateway finds that, or no leader | It does not serve, and keeps sending its head to the gateways that it knew or is shown. |
+//! | Two gateways have different commands at one index | Both fail with `log_diverged`, delete no files, and report `log_forked`. An admin must accept the loss. |
 
 use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;

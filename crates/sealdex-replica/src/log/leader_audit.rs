@@ -1,4 +1,30 @@
 //! Finds out whether barriers fail because the leader lies, and then has the servers replace it.
+//!
+//! A gateway *quarantines* a server whose reply fails a check: it asks that server only when no
+//! other is left. That lasts a minute, because faulty memory also fails checks, and four times as
+//! long after each repeat, up to a day. The gateway's log and `sealdex status` give the server and
+//! the reason. The metrics are `sealdex_server_quarantined` and
+//! `sealdex_server_failed_checks_total`.
+//!
+//! A gateway *deposes* a leader by making the other servers ignore it for 3 s, in which they elect
+//! another one.
+//!
+//! | The leader | Is deposed | Is quarantined |
+//! |---|---|---|
+//! | sends a forged, replayed or misplaced command or an altered state, or reports a false commit | at once | yes |
+//! | has a shorter or different log than a majority, or that majority follows another leader | after about 1 s | yes |
+//! | claims a term in which no majority has voted | no, gateways just stop following it | yes |
+//! | has commands that no majority confirms | after about 3 s | no |
+//! | leaves a gateway's reads unanswered while a majority follows it | after 5 s, at most every 30 s | no |
+//! | refuses updates | by `sealdex node remove` | no |
+//!
+//! Servers have no key, so honest ones apply a forged command that their leader replicates. No
+//! gateway goes past that command, so nothing after it was acknowledged. A gateway then replaces
+//! the servers' state with its own, and waiting updates are sent again.
+//!
+//! Remove a server that keeps failing checks with `sealdex node remove NUMBER`. If it is the
+//! leader, the command first deposes it, provided that it has failed a check, refuses its removal,
+//! or was already leaving.
 
 use std::collections::HashSet;
 use std::sync::Arc;

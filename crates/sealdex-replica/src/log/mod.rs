@@ -1,4 +1,48 @@
 //! The verified replica of the log: barriers, proposals, heads, sessions and the leader's audit.
+//!
+//! # Updates
+//!
+//! - An update is acknowledged after its entry is fsynced and applied on a majority of all servers,
+//!   and the gateway has found it in its verified chain and made it safe from old disks. It
+//!   survives the permanent loss of any minority.
+//! - A batch is one command, so all of it applies or none.
+//! - A put or delete of one document with an `Idempotency-Key` is checked against the gateway's
+//!   replica, without a read barrier. It then applies only if no setting, such as a key, wall or
+//!   hold, has changed since, nor a version that it depends on. Otherwise the gateway runs a
+//!   barrier and checks it again.
+//! - A retry applies at most once. Servers remember the request IDs of the last 262,144 commands
+//!   (5.5 minutes at 800 updates a second), across snapshots and restarts. A retry of an older
+//!   attempt is refused. A new request with an `Idempotency-Key` older than that is applied again.
+//! - A job needs no such window. Each of its commands carries a compare-and-swap of its encrypted
+//!   progress, and is rejected once the job has ended. A step whose update readers can refuse also
+//!   holds the previous progress, and seals keep that refusal while the job names it.
+//! - If the leader changes while an update is in flight, its outcome is unknown until a retry
+//!   succeeds.
+//! - A leader could apply a request's command after it has refused it. So a refusal counts only if
+//!   the verified chain excludes the command: by a permanent conflict, or by a `Noop` with the
+//!   command's cancellation ID, which the gateway commits. If neither is shown, the outcome is
+//!   unknown. The gateway then sends no request's command until another has committed, so later
+//!   refusals are definite again. It also checks for a full tail before it sends.
+//! - An update fails after 5 to 10 s without a leader, and after 60 s of conflicts. Its commit
+//!   never takes longer than 70 s plus 4 s for each MiB of its documents, for which a conditional
+//!   update counts as 8 MiB.
+//! - The leader queues at most 16 MiB or 32,768 updates and refuses more as overloaded. Seals,
+//!   merges, repair and membership changes have another 16 MiB.
+//!
+//! # The size of the state
+//!
+//! The replicated state must stay below 2 GiB. It consists of the object table (about 40 bytes an
+//! object), the tail (96 MiB, or 128 MiB with its reserve; large updates are in objects), the
+//! catalog, the settings and 9 MB of request IDs and digests, all as of the last checkpoint, and
+//! the commands since. A gateway commits a checkpoint after a minute, or after 4 MiB of commands
+//! plus half the size of the settings and the object table.
+//!
+//! States, Raft snapshots and backlogs of commands travel in chunks of 4 MiB. The leader only names
+//! the state and its head. A gateway reads the chunks from up to two followers and then the leader,
+//! and continues at the same offset if one fails. If they do not match the checkpoint and the
+//! leader's digest, it reads the leader's own. A server encodes a state once, on a background
+//! thread, and keeps it while it is read. The state with which a gateway removes a forged command
+//! is still one message, of at most 256 MiB.
 
 mod adoption;
 mod barrier;

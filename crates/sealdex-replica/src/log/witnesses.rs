@@ -2,7 +2,32 @@
 //!
 //! A *witness* is a gateway whose stored head every server needs that restarts without all its
 //! peers. A command is safe once a witness has stored a head that includes it, or every server has
-//! applied it. `docs/internals/consistency.md` has the proof.
+//! applied it. The server's `log/recovery/decision.rs` has the proof.
+//!
+//! A gateway's *head* is the last committed entry that it has seen. It keeps that in the file
+//! `head` of its data directory: fsynced before an acknowledgment, which concurrent updates share,
+//! and within 100 ms after a read. The file also holds the latest head that another gateway has
+//! sent. The gateway never serves a state that lacks either, however many servers roll back. While
+//! no leader answers, it reports the later one to every server. A server then votes for no log that
+//! lacks it, and follows no leader of an earlier term.
+//!
+//! A gateway is a *witness* once it is registered and its head covers all that it has acknowledged.
+//! With a new or damaged `head`, or one copied from another gateway, that takes one barrier. A
+//! client acknowledges an update, and orders the deletion of a file, only when the commands so far
+//! are *safe*:
+//!
+//! | They are safe if | Which is how |
+//! |---|---|
+//! | a witness has fsynced a head that includes them | a gateway acknowledges. It needs no other gateway |
+//! | every server has applied them, or a witness has published such a head through the leader | a Rust client acknowledges, and a gateway that is not registered yet or cannot write `head`. With a server down, that takes about 0.1 s |
+//! | the state lists no witness | a cluster without gateways works |
+//!
+//! A new gateway commits its key, waits until that command is safe, and only then commits its URL,
+//! which completes the registration.
+//!
+//! Before a gateway or a Rust client accepts its first state, it asks every server that it knows or
+//! hears of. It refuses a state that lacks a deposited head, or the head of a later membership that
+//! two servers describe, or one that the state never had. It then looks for another leader.
 
 use std::sync::Arc;
 

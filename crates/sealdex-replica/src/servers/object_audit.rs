@@ -1,4 +1,15 @@
 //! Checks the objects that servers have repaired, or of which a holder has returned wrong bytes.
+//!
+//! A server cannot tell whether it has encoded the right bytes, and may lie. So when a server
+//! changes an object's layout, the catalog also keeps the last verified one, and reads and repair
+//! fall back to it. A gateway then reads every new fragment, authenticates the object and checks
+//! the parity. If enough fragments are right, it commits the layout as verified. Otherwise it
+//! encodes the object again itself. Until then the object counts under `repairs` in `status`, and
+//! occupies space twice.
+//!
+//! A fragment's checksums pass another holder's file. So gateways run the same check on every
+//! object in `verify`, on every object of a server that has returned a wrong fragment, and before a
+//! removal finishes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

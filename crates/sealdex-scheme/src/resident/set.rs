@@ -4,6 +4,23 @@
 //! last rank would be resident in only some, and that subset would identify a keyword in scans and in
 //! probes (`journal/decisions/index/resident-set.md`). No answer depends on the set: a search reads
 //! the residency of a keyword from each segment's own index.
+//!
+//! The *threshold* is the lower of `indexer.max_stored_list_documents` and the count of the keyword
+//! at rank `indexer.resident_keyword_count`. That rank doubles from 400,000 long documents, or if
+//! the mean document has 512 keywords. Counts are estimated from one shard, with the new documents
+//! of a seal or an import.
+//!
+//! | When | Change |
+//! |---|---|
+//! | The first build, or while the set is below that rank | It takes the commonest keywords, and the first build all from the threshold. If segments store many of them, it starts a generation |
+//! | A build finds a keyword with twice the threshold | It adds that keyword. Older segments store it until their next merge |
+//! | That, and the keywords from the threshold would grow the set by a quarter | It adds them all and starts a *generation*. Routine merges rewrite the segments of earlier ones |
+//! | A compaction, or a purge after a quarter of the deadline | It removes the keywords that no live document has. If a quarter of the set is below half the threshold, it removes those too and starts a generation |
+//!
+//! Builds only add, by compare-and-swap, so gateways that import different documents at once agree
+//! on the union. A restore is an import, and computes its own set. The set has at most 131,072
+//! keywords; beyond that, stored lists exceed the bound. It is padded to a power of two that
+//! follows from the settings and the pair count, unless it outgrows that.
 
 use std::cmp::Reverse;
 

@@ -1,4 +1,4 @@
-//! Requests reveal no more than `docs/internals/scheme.md` states.
+//! Requests reveal no more than the leakage function in `sealdex_scheme::segment`.
 //! Each check is also run on a planted leak.
 
 use std::collections::BTreeSet;

@@ -1,4 +1,4 @@
-//! The primitives of requests and replies. `docs/internals/scheme.md` gives the grammar.
+//! The primitives of requests and replies. The parent module gives the grammar.
 //!
 //! Each request starts with an [`opcode`]. Requests and replies are self-delimiting, so any number
 //! of them can be concatenated. Their version is that of the segment that they address.

@@ -3,6 +3,22 @@
 //! Random timeouts that are short enough for a fast failover lie closer together than one fsync
 //! when there are 40 voters, which can split the vote. So followers campaign in a fixed order that
 //! starts after the last leader, one step apart. Only a repeated campaign has a random delay.
+//!
+//! # Leader failure
+//!
+//! | The leader | Reaction | With default settings |
+//! |---|---|---|
+//! | exits, so that its connections end | followers ping it, and campaign when that fails | after 5 ms |
+//! | is paused or unreachable while a read waits | the gateway tells the followers, which ping it and then campaign | after 80 ms, or longer on a slow network |
+//! | is silent for any other reason | followers campaign | after 250 ms |
+//! | hears from no majority | refuses reads and updates, and stops its heartbeats so that the others can elect | after 1 s |
+//! | cannot write its log, or knows the gateways' heads only from its peers | transfers leadership | at its next check, every 100 ms |
+//! | needs over 30 ms for an fsync and a round trip, and 4 times as long as its successor | transfers leadership | after 4 consecutive checks, but not within 60 s of the last transfer |
+//!
+//! Followers campaign in a fixed order, 25 ms apart. A repeated campaign also waits a random time
+//! of up to 250 ms. A candidate first asks whether it would win, so a server that returns from a
+//! partition does not depose a working leader. A follower that hears from no leader for 1 s fetches
+//! committed entries from another follower.
 
 use std::sync::Arc;
 

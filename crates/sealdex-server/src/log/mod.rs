@@ -16,6 +16,31 @@
 //! | `integrity`, `scrubbing` | detection and repair of damage to the files of a running replica |
 //! | `election`, `failure_detector`, `entry_relay`, `truncation` | duties of every replica |
 //! | `leader` | group commit, timeouts, membership, leadership transfer |
+//!
+//! # Full disks
+//!
+//! A server that cannot write its log refuses entries, votes and updates, and retries the write
+//! every 250 ms. It keeps witnessing and serving files, and catches up when the write succeeds.
+//! While no majority can write, updates fail and no new leader can be elected, but reads continue
+//! under the current one, unless it has commands that neither a majority nor a gateway has applied.
+//!
+//! # Membership changes
+//!
+//! An added server copies the log as a learner and then votes. A removed server keeps voting until
+//! the remaining servers alone hold every object durably, in a layout that a gateway has verified,
+//! and every segment's replicas, and a majority of them responds. Gateways must also have read
+//! enough authentic fragments of every object from those servers since the removal began. They
+//! divide that work among themselves, and report it to the leader. A leader that is being removed
+//! transfers leadership first. Keep a removed server running until `status` reports no pending
+//! change. Each step follows from the replicated state, so a new leader continues an interrupted
+//! change.
+//!
+//! # Timeouts and snapshots
+//!
+//! No `log` setting affects safety. Heartbeats are two fifths of the election timeout apart. The
+//! liveness timeout drops to a fifth while no replica of some segment answers. The snapshot
+//! interval is at least the size of a snapshot, and the log keeps up to 2.5 intervals, on disk and
+//! in memory.
 
 mod admission;
 mod announced_peers;

@@ -1,4 +1,13 @@
 //! Checks the files of the active replica, and repairs them from memory.
+//!
+//! A running server serves its log from memory. It checks that the files are complete every 2 s and
+//! for each `status`, and checks their checksums every 10 minutes and for each `verify`. It
+//! rewrites damaged files from memory. Until then it has `log_intact: false` and counts as lost in
+//! `tolerated_server_losses`. So does a server that cannot write, whose disk is so slow that a
+//! check takes 1.5 s, whose last check of a stored file could not open it, that has heard from no
+//! leader for 1 s, or that does not reach the gateway's head within 500 ms. Its `fault` in the
+//! status says which. A violated invariant, such as a gap in the log, stops the server before it
+//! writes.
 
 use std::io;
 use std::sync::Arc;

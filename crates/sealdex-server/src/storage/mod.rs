@@ -1,6 +1,61 @@
 //! A server's fragments and segments: storing, evaluating, repairing and deleting them.
 //!
-//! `docs/internals/storage.md` describes the formats and the policies.
+//! `docs/internals/storage.md` gives an overview.
+//!
+//! # Segments
+//!
+//! A gateway uploads a segment in 4 MiB chunks and sends each chunk once, to the replicas in turn.
+//! The other two fetch it from that one. Each replica verifies its whole copy before it
+//! acknowledges.
+//!
+//! Servers map segments into memory, and lock them there while a fifth of the memory stays
+//! available: first the dictionaries and cross-tags of all segments, then their heaps, and the rest
+//! only if all of it fits. Locking needs a high `RLIMIT_MEMLOCK`. Under a container's memory limit,
+//! only dictionaries and cross-tags are locked, up to a fifth of it. Ordinary searches run on the
+//! network thread, and expensive ones on at most half the cores. While the process incurs major
+//! page faults, which means that the index exceeds memory, requests for what is not locked run on
+//! up to 128 threads so that their disk reads overlap.
+//!
+//! # Disk space
+//!
+//! Every upload belongs to a session in the log. A file is garbage when that session is closed and
+//! the catalog does not list the file. Every 2 s each gateway asks the servers for their garbage,
+//! checks it against its own verified state, and orders the deletions. So no space is freed while
+//! no gateway runs. A server lists a file no sooner than 15 s after the catalog dropped it, so that
+//! running reads can finish. A purge skips that delay. A server removes the name at once, and frees
+//! the blocks in steps of 8 MiB, because a large discard would block every fsync on its disk. The
+//! log's chunks and a gateway's cache and large temporary files are freed in the same way. A server
+//! that rejoins with an old disk keeps the files that the catalog still lists for its earlier
+//! incarnation: they do not count as durable, but reads and repair use them.
+//!
+//! | Free space | Effect |
+//! |---|---|
+//! | Under 4 GiB (a fifth of a disk smaller than 20 GiB) | The server refuses files from repair. |
+//! | Under 1 GiB (a twentieth of such a disk) | It refuses all new files with "the server's disk is full". The rest is left to the log. |
+//!
+//! Updates continue while the full servers are a minority.
+//!
+//! # Limits
+//!
+//! - With close to half the servers down, new objects are stored almost as full copies. They shrink
+//!   after the servers return.
+//! - After the loss of more than a third of a large cluster, restart the lost servers with empty
+//!   disks rather than remove them. A removal must first encode every object at that high cost, and
+//!   does not finish if the result does not fit above the repair reserve.
+//! - Gateways read about three times the size of each repaired object, which can limit the speed of
+//!   a membership change.
+//! - A read searches for up to 4 s for fragments that agree, using a random 16-bit digest of each.
+//!   With `t` liars that are not quarantined yet, it needs `C(N, k - 1) / C(N - t, k - 1)` trials
+//!   on average. For a 100 kB object on one core, that took 0.09 s with 19 liars among 40 servers
+//!   and 0.06 s with 20 among 100. With 25 among 100, 2 of 20 searches failed. Stop the suspected
+//!   servers to read such an object.
+//! - The last group holds every segment that spans all shards, so it does more work for each
+//!   search.
+//! - The scrub reads through the page cache. It finds damage on the disk only once the file is
+//!   evicted.
+//! - A media error in a mapped segment, or its truncation by another process, ends the server with
+//!   `SIGBUS`. Delete the file and restart the server, and repair restores the replica.
+//! - Each server has one file for each object, except for the small ones of recent updates.
 
 mod cached_io;
 mod directory;

@@ -2,6 +2,14 @@
 //!
 //! A page describes itself, so damage to one affects no other, and no fragment's bytes can pass for a
 //! header. A free page is all zeros. Integers are little-endian.
+//!
+//! | Bytes | Field of a page |
+//! |---|---|
+//! | 4 | CRC-32C of the page's number and of the rest |
+//! | 2 | version, 1 |
+//! | 16 + 8 + 8 | object ID, generation and session |
+//! | 4 + 2 | length of the fragment, and the index of this page in it |
+//! | 4,052 | that part of the fragment, padded with zeros |
 
 use bytes::{Buf, BufMut};
 use sealdex_protocol::catalog::FileId;

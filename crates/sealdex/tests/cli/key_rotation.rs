@@ -1,4 +1,4 @@
-//! `create-key` and `rotate-key`, in the steps of `docs/deployment.md`.
+//! `create-key` and `rotate-key`, in the steps of `docs/operations/keys.md`.
 
 use std::fs;
 use std::net::TcpStream;

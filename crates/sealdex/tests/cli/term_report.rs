@@ -1,4 +1,4 @@
-//! From a custodian's mail to a report, labels and an export, as `docs/review.md` shows it.
+//! From a custodian's mail to a report, labels and an export, as `docs/guides/review.md` shows it.
 
 use crate::harness::Cluster;
 

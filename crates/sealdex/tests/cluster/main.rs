@@ -1,4 +1,4 @@
-//! Tests of the `sealdex` binary as a cluster of real processes. See `docs/testing.md`.
+//! Tests of the `sealdex` binary as a cluster of real processes. See `docs/internals/testing.md`.
 
 mod availability;
 mod durability;

@@ -4,7 +4,7 @@ Found by a model tester.
 
 **How it shows.** In release `d5e956bc`, an API key denies the word `falcon`, which hides every mailbox that has it in one message. A backup of that release is restored into an empty cluster.
 The gateway is killed after the documents are published and before the key is installed, and the restore is run again 8 s after its restart. It succeeds without a warning about the mailboxes.
-The key then finds and downloads their other messages, which should have [inherited the denial](../../../../docs/containers.md#containers-of-earlier-releases).
+The key then finds and downloads their other messages, which should have [inherited the denial](../../../../docs/operations/upgrading.md#containers-of-earlier-releases).
 
 With 101 keys and 5 mailboxes, all 5 were exposed in each of 3 runs, one of them with `--trust-labels`. An uninterrupted restore exposed none. With one key, none of 8 kills preceded its installation.
 

@@ -2,7 +2,7 @@
 
 Found by a model tester.
 
-**How it showed.** `force&nbsp;majeure` and `Lumi&#232;re` in Markdown. docs/files.md says "with escapes decoded".
+**How it showed.** `force&nbsp;majeure` and `Lumi&#232;re` in Markdown. docs/guides/files.md says "with escapes decoded".
 
 **Cause.** `format.rs` reads Markdown as plain text.
 

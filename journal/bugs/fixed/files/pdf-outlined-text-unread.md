@@ -3,7 +3,7 @@
 Found by a model tester.
 
 **How it showed.** A watermark or WordArt in a PDF from LibreOffice (`PRIVILEGED`, or a whole sentence), or a letterhead of 14
-outlined letters, on a page with other text. docs/files.md says that a page with outlined letters is recognized.
+outlined letters, on a page with other text. docs/guides/files.md says that a page with outlined letters is recognized.
 
 **Cause.** `pdf/page.rs` counts only curves and requires 300 of them, but LibreOffice writes outlines as line segments.
 

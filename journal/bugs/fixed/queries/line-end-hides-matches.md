@@ -19,7 +19,7 @@ between two operands, and so does the builder of the lists of distances. A segme
 joins words that only U+200B separates. A count of breaks in each posting would make most postings larger.
 
 **Cost.** A proximity looks up one more list in each segment, and reads it if the segment has broken words, as it reads that of a common
-operand. `docs/security.md` lists what that shows. A compound that a line end breaks at its own hyphen counts as one word.
+operand. `docs/reference/security.md` lists what that shows. A compound that a line end breaks at its own hyphen counts as one word.
 
 **Test.** `a_broken_word_counts_once_in_a_proximity` and `a_line_end_hides_no_amount_and_no_korean_word` in
 `crates/sealdex-client/src/tests/spellings.rs`. The model test of text lists has broken words.

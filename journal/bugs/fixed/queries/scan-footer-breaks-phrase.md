@@ -3,7 +3,7 @@
 Found by a model tester.
 
 **How it showed.** A phrase across the page break of a scan with "Page 1 of 2", or across the line numbers of a transcript in
-plain text. docs/files.md does not restrict this row to text layers.
+plain text. docs/guides/files.md does not restrict this row to text layers.
 
 **Cause.** Only `pdf/flow.rs` builds that reading. `ocr.rs` and `dispatch.rs` add their lines as they are.
 

@@ -31,7 +31,7 @@ If an update overrides a concurrent import that gives the document another date,
 starve it. The catalog version in each entry of the tail would also order an update and an import, but changes the servers' state.
 
 **Cost.** A second column of about 2 bytes a document. An import that replaces documents looks them up once more for each attempt to publish. A replaced table stays stored until its run is merged,
-and shows the servers that a concurrent write concerned one of the run's documents (`docs/security.md`). No released format changes.
+and shows the servers that a concurrent write concerned one of the run's documents (`docs/reference/security.md`). No released format changes.
 
 **Test.** In `crates/sealdex-client/src/tests/date_pages.rs`, these fail without the fix: `change_during_a_repeated_import_hides_no_other_document`,
 `put_through_a_gateway_that_has_not_loaded_an_import_keeps_the_stamp`, `import_hides_no_document_that_got_the_same_date_after_its_build` and

@@ -1,4 +1,4 @@
-//! Random texts and queries, and the score of `docs/internals/ranking.md` on their plaintext.
+//! Random texts and queries, and the score of `sealdex_scheme::ranking` on their plaintext.
 
 use std::collections::{BTreeMap, BTreeSet};
 

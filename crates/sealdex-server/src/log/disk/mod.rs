@@ -1,4 +1,23 @@
 //! The files of the log, in the subdirectory `log` of the data directory.
+//!
+//! `log/` holds the files `identity` and `snapshot`, which are replaced atomically and carry the
+//! format version, 8. Files and entries of versions 5 to 7 are read too, and `identity` is
+//! converted at startup. `applied` has the position of the last applied change. `log/wal/` holds
+//! the write-ahead log in chunks of about 4 MiB, each named by its byte offset in the whole log.
+//! Every fsync appends one record:
+//!
+//! | Bytes | Field |
+//! |---|---|
+//! | 4 + 4 | length of the payload, and its complement |
+//! | a multiple of 8 | payload: the write count, the vote, the last purged entry, the log's end index, and the new entries |
+//! | 8 | CRC-64 of the above |
+//!
+//! A payload with 256 aligned zeros, which could pass for an unwritten sector, is XORed with a
+//! constant, and so is the complement.
+//!
+//! At startup, a last record that is incomplete or has sectors of zeros is discarded as an
+//! interrupted write. Other damage or a missing entry makes the server rejoin from its peers. A
+//! purge starts a new chunk and deletes all earlier ones.
 
 #[cfg(test)]
 mod crash_tests;

@@ -1,6 +1,89 @@
 //! Decides whether a restarted server may take part in the log. No I/O, and no clock.
 //!
-//! `docs/internals/consistency.md` has the proof, and `model_tests` checks it.
+//! A starting server checks the checksums of its log and snapshot, and asks every server that it
+//! knows of for its count. It neither votes, acknowledges, witnesses nor serves files until each
+//! has answered or timed out, and it has heard from one of these:
+//!
+//! | Heard from | It then supports |
+//! |---|---|
+//! | a leader that a majority confirms without this server | that leader |
+//! | every other server, of which a minority may answer that its log is lost | only the longest log among them |
+//! | a majority, itself included, and as a witness every gateway that any of their logs registers and no applied state revokes, at least one | only a log with all those heads and applied entries, which one of them must have, in a far higher term than any that it may have forgotten |
+//!
+//! No timeout replaces these. Until then it still answers with its evidence, and `status` names
+//! whom it waits for. `decide_recovery` is this table, and `model_tests` checks the following
+//! claim.
+//!
+//! **Claim.** If only a minority has lost writes, every log that a restarted server supports has
+//! every safe command.
+//!
+//! **Proof.** A command is on a majority, so on one intact server. That settles the first two rows:
+//! a confirmed leader has every committed entry, and the longest of all logs does. In the third,
+//! the answering majority includes an intact server, and so does every election.
+//!
+//! 1. If every server had applied the command, that intact server votes for no log without it.
+//! 2. Every witness is asked, or is revoked by an entry that the server requires. Use induction
+//!    over the order of registrations. A witness's key was committed safely: on every server, so an
+//!    answering log has it; or in the head of an earlier witness, which an answering log must
+//!    reach; or before any witness existed, so that every witness's head follows it.
+//! 3. So a command that a witness has stored precedes a required entry, as does one from before the
+//!    first witness.
+//! 4. A report counts only if it repeats a random *challenge* of the server's process, so it
+//!    follows the server's start. The previous process may still have confirmed a command that the
+//!    witness sees after its report. So a witness that has answered a new challenge makes nothing
+//!    safe until it has committed a new command, in which that process had no part.
+//!
+//! A majority that confirms a leader includes a voter of each election that has ended. An election
+//! that is still open cannot use a forgotten vote either: before a candidate counts a vote, it asks
+//! that voter and all earlier ones whether they are still the processes that granted theirs.
+//!
+//! A server requires the longest log that answered until it has caught up with it, and asks again
+//! every 2 s while it has no leader. It stops requiring a voter's longer log only once all
+//! witnesses have reported and that voter has failed: it does not answer, cannot write its log or
+//! reaches no majority. It then skips terms too. If only the gateways do not reach it, its peers
+//! relay its challenge and their heads, and it transfers leadership after its election.
+//!
+//! "Every other server" and "a majority" refer to the newest configuration that anyone reports. To
+//! learn of it, a restarted server without a leader first listens for 1 s. The leader, and any
+//! server without one, announces itself to silent members every 250 ms, and gateways send the
+//! members' addresses with their heads. A server whose number is higher than any in the log may
+//! send nothing else. A running server that gets such an announcement verifies its log again.
+//!
+//! | Finding | Result |
+//! |---|---|
+//! | No peer knows a higher count | The server resumes. |
+//! | A peer knows a higher count, the directory is empty, a checksum fails or a file is unreadable | The server rejoins. |
+//! | The log lacks the addition of a server, and has continued beyond it: a former majority with old disks has elected its own leader | The server rejoins. |
+//! | A leader lacks a change that the server has applied, as `log/applied` records | The server keeps its log and does not follow, until an admin accepts the loss. |
+//! | Another incarnation has replaced this one, which is intact and still a voter | The server resumes, and takes its number back. |
+//! | The directory belongs to another server or cluster, is in use, or has a valid checksum over data that this release cannot read | The server exits with an error. |
+//!
+//! To rejoin, the server waits until the leader no longer hears from its number, picks a new
+//! *incarnation* and has the leader commit it. Only then does it delete its log. It copies the
+//! state as a learner, and one joint-consensus change swaps the new incarnation for the old one.
+//! Until then it counts as a failed server. No operator is needed.
+//!
+//! A write that a power failure interrupted is not corruption: any sectors of the last record may
+//! be missing, and entries that conflict with a newer snapshot are discarded.
+//!
+//! # Limits
+//!
+//! - The claim counts a minority of each membership that a running server's disk names, and counts
+//!   a removed server that runs again as an old disk. So the only founder of a grown cluster is
+//!   beyond it. Announcements, heads and deposits still detect such a rollback if one server or
+//!   gateway that knows of it is reachable.
+//! - A witness's own disk must not be old at the same time as a server's, and a revoked gateway
+//!   must stay stopped. Each gateway needs its own bundle.
+//! - When an admin accepts a loss of updates that a gateway has seen, the heads get a new
+//!   *generation*. Gateways learn it from each other and from deposits, discard their heads and
+//!   restart. Servers and gateways ignore the heads of earlier generations.
+//! - A sector of the log's last record that is overwritten with zeros looks like an interrupted
+//!   write. It then counts as a rollback.
+//! - If half of the servers or more have empty, old or corrupt logs at once, the cluster stops and
+//!   deletes nothing. Put the original disks back, or restore a backup. Copies of data directories
+//!   that were taken at different times are not a backup.
+//! - A disk that loses fsynced writes counts as rolled back.
+//! - A server that breaks the Raft protocol itself can stop the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 
