@@ -1,4 +1,17 @@
 //! Accumulates the text, fields and warnings of one file, within their limits.
+//!
+//! # Warnings
+//!
+//! The list numbers of PPT and Word 95, and those in a rare script or in words other than English,
+//! formulas without a stored result, ActiveX controls, ZIP member names in a legacy code page, a
+//! message without headers, a declared character set that cannot be applied, an attachment that the
+//! mail program has removed, and an ambiguous date such as `3/4/2031` get a warning.
+//!
+//! So do a PDF with a corrupt compressed stream or a missing page, and text that ends inside a
+//! UTF-8 character.
+//!
+//! So does text that is neither UTF-8 nor UTF-16 and declares no encoding. It is indexed in each
+//! plausible Windows code page, and in code page 850 and Mac Roman if a letter suggests them.
 
 use std::hash::BuildHasher;
 

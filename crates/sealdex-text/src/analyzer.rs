@@ -1,4 +1,22 @@
 //! Turns a document's text into its index terms and its token stream.
+//!
+//! | Text | Is found by |
+//! |---|---|
+//! | `Nestlé`, `Łódź`, `Straße`, `İzmir`, `ﬁling`, `Acme™` | `nestle`, `lodz`, `strasse`, `izmir`, `filing`, `acme` |
+//! | `O’Brien’s`, `bob@acme.com` | `o'brien`, `brien`, `acme.com`, `bob` |
+//! | `U.S.C.`, `U. S. C.` or `USC` | any of these spellings |
+//! | `U.S.`, `U. S.` | `US` or `U.S.`; but `U.S.` does not find `us` |
+//! | `$500`, `$ 500.00`, `5 %`, `20 €` | `$500`, `5%`, `€20`, or the bare number. `$500` does not find `500` or `$500,000`, nor `5%` `2.5%` or `5.0%` |
+//! | `§1983` | `1983` or `§1983`: other symbols are punctuation |
+//! | `mis-`, a line end, `statement` | `misstatement`, `mis-statement`; a proximity counts it as one word. A soft hyphen reads alike if the text uses it as a hyphen, as in `30-day`; otherwise only the whole word matches: with or without the hyphen |
+//! | `damages² and` | `"damages and"`, `"damages² and"` |
+//! | `client:acme` | `"client acme"`; text cannot assign a label |
+//!
+//! In the `keywords`, `any_of` and `exclude` fields of the API, a string is one label or one word,
+//! with no operators. Words that are joined by one of `- ' . _ & / @`, or by a comma between
+//! digits, count as one word there: `non-compete` finds `non‑compete`, but not `non compete`.
+//! `force majeure`, `12(b)(6)`, `2A:14-1` or `4Q:2001` also matches the phrase, but a label such as
+//! `matter no:1042` or `10k:2019` does not.
 
 use std::ops::Range;
 

@@ -1,4 +1,23 @@
 //! Decides what a caller may do with a container, from the state of its members.
+//!
+//! | Request | Effect | Refused |
+//! |---|---|---|
+//! | Get a container's bytes or text | They are never edited | unless the caller may read every member (403), or once a member was deleted (404) |
+//! | Change a container's labels | The same labels are added to and removed from every member | if a member would leave a hold (409) |
+//! | Replace a container | Members that remain keep their IDs, own labels and deletions. Those that the file lacks are deleted, unless it is damaged | if a held member would change or vanish, and in an import if any is held. If a hold covers the container itself, as one on its labels does, an upload may only append to it (409) |
+//! | Delete a container, or replace it with another kind of document | Deletes its members | while any member is held (409), or if that document is an empty file over an archive or a file with a warning, which may be a damaged copy (400) |
+//! | Move a container with `add --sync` | Its members get its new ID, and keep their labels and deletions | while any member is held (409), or in a swap with another container (400) |
+//! | Change a member's labels | Changes only that member | |
+//! | Replace a member's content | | always (400) |
+//! | Delete a member | Also deletes the container's bytes | while any member is held (409), or if those bytes are the only copy of an unreadable member that is not deleted with it (400) |
+//!
+//! Only a caller who may access every member can change a container, or delete a member while the
+//! bytes exist. A deleted member stays deleted until its container is: while a replacement still
+//! has it, the new bytes are not kept either, unless they are the only copy of an unreadable
+//! member, or on hold. Its ID, and digests of its bytes and labels, remain in the cluster and in
+//! backups. `sealdex export` has the members and the container but no deletions, and omits the
+//! container for a caller who may not get its bytes. An import stores only the members whose lines
+//! it has, and reports each container that lacks some: to get those, upload the file.
 
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;

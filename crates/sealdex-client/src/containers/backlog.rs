@@ -1,4 +1,20 @@
 //! Lists the containers whose members have to be stored or changed.
+//!
+//! A request commits once, to the container, and is acknowledged when all members have followed, in
+//! batches. Each member changes atomically, and has its labels from the start. If the gateway fails
+//! in between, a retry or, after 5 s and half a minute for each GiB of a new file, any gateway
+//! finishes the change.
+//!
+//! While a container lacks members, these get 503:
+//!
+//! - a deletion or an export by query, unless the query's labels rule the container out;
+//! - a deletion of one of its members;
+//! - a request for the bytes of a new container by a caller with a wall or a rule.
+//!
+//! An import or a restore stores a container and its members in any order. While its job is open,
+//! 503 with the job's ID is the reply to a change or a deletion of a container that lacks members,
+//! and to the deletion of a member without its container. A restore from a store refuses those for
+//! every container.
 
 use std::sync::Arc;
 

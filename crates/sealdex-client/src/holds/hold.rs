@@ -1,4 +1,16 @@
 //! One hold, and the formats in which the table of holds and backups store it.
+//!
+//! A document that is waiting to be indexed again counts as covered if a search for the hold's
+//! query would wait for it. It stays covered if it no longer matches afterwards, as `U. S. C.` may
+//! no longer match `NOT USC`. A search for the hold's query then does not list it, and a put over
+//! it gets 409 even with the same content.
+//!
+//! A hold keeps the meaning that its query had when it was placed:
+//!
+//! | A hold of | Covers |
+//! |---|---|
+//! | The first four releases | only labels for `subject:`, `cc:`, `bcc:` and `has:ocr`, and only whole numbers and days for a range. With a nested proximity, also a text that nearly matches in very many ways |
+//! | The first three releases | also its later meanings: with a lower-case `or`, `not` or `to` as the operator, and with both spellings of a form such as `a OR b AND NOT c` or `client:Acme Corp`. If those differ, `hold list` warns and the API sets `has_two_meanings` |
 
 use sealdex_protocol::codec;
 use sealdex_text::ANALYZER_VERSION;

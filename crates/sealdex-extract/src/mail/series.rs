@@ -1,4 +1,10 @@
 //! Finds the later messages of a file that is not declared to be a mailbox.
+//!
+//! Text that only resembles mail, JSON or markup is indexed in both ways. A message that a text or
+//! an `.eml` file only quotes supplies words, but no `from:`, `to:` or `date:`. Each message of a
+//! text export supplies them, and so does a cover sheet with such headers. An older message after a
+//! sentence with a colon, one on the page of a memo, and one in Outlook's layout below a sentence
+//! or a later message may be either, and is read as a quotation, with a warning.
 
 use std::borrow::Cow;
 

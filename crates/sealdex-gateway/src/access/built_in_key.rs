@@ -1,5 +1,11 @@
 //! The admin key in a gateway's configuration. Once one gateway has replaced it, no gateway that
 //! has read that from the log accepts it, so an old bundle cannot bring it back.
+//!
+//! If a gateway's first start has another key than the others, the key whose file was edited last
+//! is valid. If the last file was copied with its whole bundle, both keys are refused until an
+//! operator writes a new one. A bundle from `sealdex bundle gateway` remembers an edit in the
+//! deployment directory, provided that each `api.key` with the new key is over a second newer than
+//! the `ca.pem` or `gateway.json` beside it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

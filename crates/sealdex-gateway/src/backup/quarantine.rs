@@ -2,6 +2,15 @@
 //!
 //! A purged document leaves no record of a walled label that it gained after the backup. So it returns
 //! with [`QUARANTINE_LABEL`], which is denied to every caller to whom anything is denied.
+//!
+//! A document whose stored version has other content is quarantined too, because a purge leaves
+//! nothing that tells an edit from a deletion and a put. A member of a mailbox or an archive
+//! returns with the walled and held labels of its stored container, also with `--trust-labels`,
+//! unless the cluster was empty when the restore began.
+//!
+//! The first complete restore from another cluster quarantines nothing, so labels that followed
+//! that backup are lost like any later update. A backup of format 1 to 4 does not name its cluster,
+//! and counts as this cluster's if a wall or a `deny` precedes the restore.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

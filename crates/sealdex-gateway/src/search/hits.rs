@@ -1,4 +1,10 @@
 //! Reads the hits of a page: their metadata and excerpts, as of the search's snapshot.
+//!
+//! | Case | The excerpts are from |
+//! |---|---|
+//! | A text, or a file whose text is stored, such as an uploaded scan | that text |
+//! | A file of an earlier release, or one imported from an export | the file, which is parsed again without OCR. A scan or a file over 4 MiB gives its indexed words, without capitals or punctuation |
+//! | Matches only in a tracked deletion, or after the first 4 MiB | the indexed words |
 
 use std::sync::Arc;
 

@@ -1,4 +1,14 @@
 //! Decides which peers may call this server.
+//!
+//! | Certificate | Is refused |
+//! |---|---|
+//! | of a server | unless it is a member. The first gateway that reaches a server records its key, and from then on no other key may use that number |
+//! | of a gateway | after `sealdex node revoke-gateway ID`, which must go through another gateway and cannot be undone |
+//!
+//! A server learns of a removal from the log, so one with an empty disk or no leader can accept an
+//! excluded certificate until it has caught up. A server that 0.1.0 removed is always refused if a
+//! member has a higher number. Otherwise servers refuse it only while they have a leader, until a
+//! server is added.
 
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::{Role, ServerError};

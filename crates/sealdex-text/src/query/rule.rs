@@ -5,6 +5,32 @@
 //!
 //! A new denied keyword is accepted only if it hides each term that it names. It always hides the
 //! labels among them. No word is hidden on a guess, so the refusal lists the terms instead.
+//!
+//! - A grant or `require` matches exactly its label, and never a word of the text. Quote one that
+//!   resembles a list or a typing error: `'"client: acme"'`. As in a search, the name alone may be
+//!   quoted: `'"401k":2019'`.
+//! - A denied keyword hides what `sealdex search` finds for that argument: `merger` and
+//!   `'project falcon'` also hide the documents that mention them, and a field such as `from:`,
+//!   `subject:` or `date:` those with that field. Prefer labels such as `matter:merger`: with any
+//!   other denied keyword, a request that concerns an outdated document gets 503, even with
+//!   `allow_outdated`, except for gets and updates of most texts.
+//! - A wall or key keeps its meaning across releases, as a hold does, until it is set again. A new
+//!   one cannot deny a proximity inside another.
+//! - A denied search that starts with a parenthesis also hides what it finds without its
+//!   parentheses.
+//! - A denied keyword hides everything that it may have been meant as: each label of
+//!   `matter:a|matter:b`, `matter:a,b`, `matter:a and b`, `matter:a & client:b` or
+//!   `year:2018..2021`, and `matter:a` for `matter: a`. Put a value in quotes to keep it whole:
+//!   `client:"Smith, John"`, `client:"Smith & Jones"`. What follows a label and a comma is a value
+//!   of that name, so give a word or a label without a name its own `--deny`.
+//! - `*`, `?`, an exclusion, `AND` before a word, a field or an operator that is no valid search,
+//!   such as `date:>2004`, and a list in a grant or `require` are refused. An older key that denies
+//!   a wildcard gets 403, and an older invalid search hides what each of its terms finds, unless it
+//!   is one unquoted label such as `matter:lease w/ the city`.
+//! - A keyword that names a term which it would not hide is refused, such as
+//!   `subject:sale or lease`, `status:filed not served` or `terms and conditions`. The error lists
+//!   keywords that together hide every reading, starting with the whole in quotes. An older
+//!   `subject:sale or lease` hides that label, and each value around `or` as in a list.
 
 use indexmap::IndexSet;
 
