@@ -9,14 +9,14 @@ Each test of `tests/known_bugs/test_families.py` failed before its fix.
 | What showed | Cause | Fix |
 |---|---|---|
 | A wall or a hold on the sender or subject of an attached message missed that message's attachments | They took only the fields of the outermost message | They take those of each message that they are in |
-| A sender's own header `X-Gmail-Labels: public` gave `folder:public`, which a key required | Any such header counted | Only one above the first `Received` does. A mailbox whose messages have no `Received` [still trusts it](../bugs/open/sender-assigns-folder-label.md) |
+| A sender's own header `X-Gmail-Labels: public` gave `folder:public`, which a key required | Any such header counted | Only one above the first `Received` does. A mailbox whose messages have no `Received` [trusted it](../bugs/fixed/files/sender-assigns-folder-label.md) |
 | After 512 bytes of a PST file were zeroed, `add --replace` deleted an intact message with its attachments. The damaged version lacked its walled label, as did the intact one after a repair | The key hashes the readable parts, and the split counted as complete | A replacement keeps the stored items of a damaged one's day. A new item that may be a version of one gets `restored:unreviewed` |
 
 A key without the bodies and attachments would survive damage, but different drafts would then be equal, and the deletion of one would skip the other.
 
 ## Not changed
 
-- An [unexpanded copy](../bugs/open/unexpanded-copy-reveals-attachment.md) of a message inherits no label or deletion of an attachment, and a [damaged version](../bugs/open/damaged-pst-item-returns.md) of a deleted PST item is stored.
+- An [unexpanded copy](../bugs/fixed/files/unexpanded-copy-reveals-attachment.md) of a message inherited no label or deletion of an attachment, and a [damaged version](../bugs/fixed/files/damaged-pst-item-returns.md) of a deleted PST item was stored. Both are fixed.
 - A wall refuses `date:2003-01..2003-12`, as the last release does, and a wall or a hold refuses `signed:2003-01..2003-12`. The errors do not name the accepted forms, `2003-01..12` and a range of days.
 - An attached message has the date of the outermost one, also in `DOCDATE`.
 

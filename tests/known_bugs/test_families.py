@@ -1,10 +1,11 @@
 """Messages whose attachments are documents."""
 
+import zipfile
 from email.message import EmailMessage
 from pathlib import Path
 
 import pytest
-from harness import check_behavior, known_bug, write_file
+from harness import check_behavior, write_file
 
 SEPARATOR = b"From a Tue Mar  4 10:00:00 2031\n"
 
@@ -65,11 +66,8 @@ def test_damage_or_repair_of_a_walled_item_neither_deletes_nor_shows_it(
         check_behavior(visible_ids == cluster.search_ids("lunch"), visible_ids)
 
 
-@known_bug("unexpanded-copy-reveals-attachment")
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_unexpanded_copy_does_not_show_a_walled_or_deleted_attachment(
-    cluster, directory, walled_key, is_deleted
-):
+def protect_attachment(cluster, directory, is_deleted):
+    """Return a message whose attachment with the word "rebate" is stored, and walled or deleted."""
     message = build_message("ann@a.example", "cover", [("prices.txt", "rebate")])
     add_mailbox(cluster, directory / "mail/a.mbox", [message], "--expand-attachments")
     (attachment_id,) = cluster.search_ids("rebate")
@@ -77,6 +75,14 @@ def test_unexpanded_copy_does_not_show_a_walled_or_deleted_attachment(
         cluster.run_cli("delete", attachment_id)
     else:
         cluster.run_cli("label", "--query=rebate", "--add=client:acme")
+    return message
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_unexpanded_copy_does_not_show_a_walled_or_deleted_attachment(
+    cluster, directory, walled_key, is_deleted
+):
+    message = protect_attachment(cluster, directory, is_deleted)
     assert not cluster.search_ids("rebate", api_key=walled_key)
     lunch = build_message("ann@a.example", "lunch")
     add_mailbox(cluster, directory / "mail/b.mbox", [message, lunch], "--sync")
@@ -84,25 +90,77 @@ def test_unexpanded_copy_does_not_show_a_walled_or_deleted_attachment(
     visible_ids = cluster.search_ids("rebate", api_key=walled_key)
     check_behavior(not visible_ids, visible_ids)
 
+    assert len(cluster.search_ids("has:warning")) == int(is_deleted)
+    copy_path = write_file(directory / "mail/c.mbox", (directory / "mail/b.mbox").read_bytes())
+    cluster.run_cli("add", copy_path, "--sync", "--expand-attachments")
+    assert len(cluster.search_ids("cover name:c.mbox NOT name:prices")) == 1
+    assert not cluster.search_ids("rebate", api_key=walled_key)
 
-@known_bug("damaged-pst-item-returns")
-def test_damaged_version_of_a_deleted_item_stays_deleted(cluster, directory):
+
+def test_walled_attachment_restricts_another_message_but_grants_nothing(
+    cluster, directory, walled_key
+):
+    message = protect_attachment(cluster, directory, is_deleted=False)
+    forward = build_message("eve@e.example", "secret", [("fwd.eml", message)])
+    for name in ["b.mbox", "c.mbox"]:
+        add_mailbox(cluster, directory / "mail" / name, [forward, build_message("a@b", "lunch")])
+    with zipfile.ZipFile(directory / "mail/d.zip", "w") as archive:
+        archive.writestr("forward.eml", forward.as_bytes())
+    cluster.run_cli("add", directory / "mail/d.zip")
+    assert len(cluster.search_ids("secret")) == 3
+    granted_key = cluster.create_api_key("granted", "--scope=read", "--require=client:acme")
+    for api_key in [walled_key, granted_key]:
+        visible_ids = cluster.search_ids("secret", api_key=api_key)
+        check_behavior(not visible_ids, visible_ids)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_message_file_with_a_walled_or_deleted_attachment_is_refused(
+    cluster, directory, walled_key, is_deleted
+):
+    message = protect_attachment(cluster, directory, is_deleted)
+    path = write_file(directory / "other/copy.eml", message.as_bytes())
+    result = cluster.try_cli("add", path, "--sync")
+    check_behavior(result.returncode and "--expand-attachments" in result.stderr, result)
+    cluster.run_cli("add", path, "--sync", "--expand-attachments")
+    assert len(cluster.search_ids("cover NOT name:prices")) == 2
+    assert not cluster.search_ids("rebate", api_key=walled_key)
+
+
+@pytest.mark.parametrize("options", [[], ["--expand-attachments"]])
+@pytest.mark.parametrize("is_repair", [False, True])
+def test_damaged_version_of_a_deleted_item_stays_deleted(cluster, directory, is_repair, options):
     intact = (Path(__file__).parent / "inputs/two-messages.pst").read_bytes()
-    path = write_file(directory / "a.pst", intact)
-    cluster.run_cli("add", path)
-    (message_id,) = cluster.search_ids("cover")
-    cluster.run_cli("delete", message_id)
+    damaged = intact.replace(b"rebate", bytes(6))
+    first, second = (damaged, intact) if is_repair else (intact, damaged)
+    path = write_file(directory / "a.pst", first)
+    cluster.run_cli("add", path, *options)
+    cluster.run_cli("delete", *cluster.search_ids("* -lunch"))
     cluster.run_cli("add", path, "--replace")
     assert not cluster.search_ids("cover")
-    cluster.run_cli("add", write_file(path, intact.replace(b"rebate", bytes(6))), "--replace")
-    returned_ids = cluster.search_ids("cover")
-    check_behavior(not returned_ids, returned_ids)
+    for _ in range(2):
+        cluster.run_cli("add", write_file(path, second), "--replace")
+        returned_ids = cluster.search_ids("cover OR prices")
+        check_behavior(not returned_ids, returned_ids)
+        (refusal_id,) = cluster.search_ids("has:warning")
+        assert "under another ID" in cluster.run_cli("get", "--json", refusal_id)
+        assert len(cluster.search_ids("lunch")) == 1
+    cluster.run_cli("add", write_file(path, first), "--replace")
+    assert cluster.search_ids("*") == cluster.search_ids("lunch")
 
 
-@known_bug("sender-assigns-folder-label")
 def test_header_of_a_message_without_received_assigns_no_folder(cluster, directory):
     forged = build_message("eve@e.example", "forged", headers=[("X-Gmail-Labels", "Public")])
     add_mailbox(cluster, directory / "a.mbox", [forged, build_message("ann@a.example", "lunch")])
-    assert len(cluster.search_ids("forged")) == 1
+    (forged_id,) = cluster.search_ids("forged")
     public_ids = cluster.search_ids("folder:public")
     check_behavior(not public_ids, public_ids)
+
+    assert cluster.search_ids('"unverified folder:public"') == {forged_id}
+    walled_key = cluster.create_api_key("walled", "--scope=read", "--deny=folder:public")
+    assert cluster.search_ids("*", api_key=walled_key) == cluster.search_ids("lunch")
+    cluster.run_cli("hold", "create", "drafts", "folder:public")
+    assert "is on the hold" in cluster.try_cli("delete", forged_id).stderr
+    add_mailbox(cluster, directory / "b.mbox", [forged, build_message("ann@a.example", "tea")])
+    granted_key = cluster.create_api_key("granted", "--scope=read", "--require=folder:public")
+    assert not cluster.search_ids("*", api_key=granted_key)

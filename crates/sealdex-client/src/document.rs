@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use sealdex_protocol::limits::{MAX_ID_BYTES, MAX_KEYWORD_BYTES};
-use sealdex_text::ExtractedText;
+use sealdex_text::{ExtractedText, UNVERIFIED_PREFIX};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -14,6 +14,13 @@ use crate::record::relation::{Relation, SplitOptions};
 
 /// Marks a restored document that may lack a walled label, until an admin has reviewed it.
 pub const QUARANTINE_LABEL: &str = "restored:unreviewed";
+
+/// Returns a label that walls and holds match like `label`, but that grants no access.
+pub fn build_unverified_label(label: &str) -> String {
+    let unverified = [UNVERIFIED_PREFIX, label].concat();
+    let is_usable = unverified.len() <= MAX_KEYWORD_BYTES && label != QUARANTINE_LABEL;
+    if is_usable { unverified } else { QUARANTINE_LABEL.into() }
+}
 
 /// A document to store.
 #[derive(Clone, Debug)]

@@ -89,6 +89,7 @@ pub use containers::{
 pub use content_check::ContentCheck;
 pub use document::{
     Body, BodyKind, Content, Document, Operation, QUARANTINE_LABEL, StoredAnalysis,
+    build_unverified_label,
 };
 pub use drives::{EntrySource, FileEntries, RecordedFile};
 pub use error::{Error, Result};

@@ -68,8 +68,8 @@ use ocr::OcrQueue;
 pub use options::ExtractOptions;
 use process::{Task, WorkerInput, WorkerLauncher};
 pub use split::{
-    ContainerMember, FamilyLink, SplitInterruption, SplitSummary, find_original_key, is_container,
-    may_be_container, split_container,
+    AttachmentDigest, ContainerMember, FamilyLink, Folders, SplitInterruption, SplitSummary,
+    find_original_key, is_container, may_be_container, split_container,
 };
 pub use worker::run_extraction_worker;
 pub use worker_command::WORKER_SUBCOMMAND;

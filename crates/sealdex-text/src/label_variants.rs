@@ -13,6 +13,8 @@ use crate::term::{
     HAS_FOREIGN_DATES, HAS_SEVERAL_DATES, HAS_VARIANT_DATE, Term, is_internal, is_range_term,
 };
 
+/// Precedes a label that an outsider may have chosen. Walls and holds match the label, but no grant does.
+pub const UNVERIFIED_PREFIX: &str = "unverified ";
 const SENTENCE_ENDS: [char; 2] = ['.', '。'];
 
 /// Returns the normalized `label` without accents, quotes, invisible characters, repeated spaces,
@@ -37,7 +39,9 @@ pub fn list_label_variants(label: &str) -> Vec<String> {
     if !may_have_variants(label.as_bytes()) {
         return Vec::new();
     }
-    let readings = list_label_readings(label);
+    let mut readings = list_label_readings(label);
+    readings
+        .extend(label.strip_prefix(UNVERIFIED_PREFIX).into_iter().flat_map(list_label_readings));
     let mut variants = Vec::from_iter(readings.iter().map(|reading| fold_label(reading)));
     // A label that was copied from a sentence keeps its period.
     let sentences = variants.iter().filter(|variant| variant.ends_with(SENTENCE_ENDS));

@@ -45,8 +45,8 @@ pub use label::remove_label_quotes;
 pub use label_input::{AmbiguousLabel, parse_typed_label};
 pub use label_selection::LabelSelection;
 pub use label_variants::{
-    build_variant_term, list_covering_terms, list_deniable_labels, list_label_variants,
-    may_have_variants,
+    UNVERIFIED_PREFIX, build_variant_term, list_covering_terms, list_deniable_labels,
+    list_label_variants, may_have_variants,
 };
 pub use normalize::normalize_keyword;
 pub use range_terms::{list_range_terms, may_have_range_terms};

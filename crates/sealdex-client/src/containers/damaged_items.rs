@@ -1,6 +1,8 @@
 //! The key of an item of a PST file is its day and a hash of its readable parts. So damage or a repair
 //! changes the key, and the stored version may be any member of that day which the file lacks.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashSet;
 
 use crate::record::relation::MEMBER_SEPARATOR;
@@ -8,15 +10,25 @@ use crate::record::relation::MEMBER_SEPARATOR;
 /// The hexadecimal digits after the day in an item's key.
 const HASH_DIGITS: usize = 16;
 
+/// What a member of the file may be another version of.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum PriorVersion {
+    Stored,
+    /// An item that is deleted, or one of whose attachments is.
+    Deleted,
+}
+
 /// Follows the members of one file, in their order.
 #[derive(Default)]
 pub(super) struct DamagedItems {
-    /// The members that were stored with damage before this split.
-    stored_ids: Vec<String>,
-    /// The ID prefixes of the days on which the file has a damaged item.
+    /// The members that were stored with damage before this split, deleted ones included.
+    damaged_ids: Vec<String>,
+    /// The deleted members that the file has not had so far.
+    unseen_deleted_ids: BTreeSet<String>,
+    /// The ID prefixes of the days on which the file has a damaged or a refused item.
     day_prefixes: HashSet<String>,
-    /// The ID of the latest item that may be a version of a stored one, and `!/`.
-    ambiguous_prefix: Option<String>,
+    /// The ID of the latest item that may be a version of another, and `!/`.
+    ambiguous_item: Option<(String, PriorVersion)>,
 }
 
 /// Returns `id` up to the end of its day, if it is that of an item.
@@ -27,30 +39,55 @@ fn find_day_prefix(id: &str) -> Option<&str> {
 }
 
 impl DamagedItems {
-    pub fn new(stored_ids: Vec<String>) -> Self {
-        Self { stored_ids, ..Self::default() }
+    pub fn new(damaged_ids: Vec<String>, deleted_ids: &HashSet<String>) -> Self {
+        let unseen_deleted_ids = deleted_ids.iter().cloned().collect();
+        Self { damaged_ids, unseen_deleted_ids, ..Self::default() }
     }
 
-    /// Returns whether the next member `id` is new, and may be a version of one of `unseen_ids` or an
-    /// attachment of such a version.
-    pub fn add_member(&mut self, id: &str, is_unread: bool, unseen_ids: &HashSet<String>) -> bool {
+    /// Records that the next member of the file is the deleted one `id`.
+    pub fn add_deleted_member(&mut self, id: &str) {
+        self.unseen_deleted_ids.remove(id);
+    }
+
+    /// Returns `None` unless the next member `id` is new, and may be a version of one of `unseen_ids` or
+    /// of a deleted member, or an attachment of such a version.
+    pub fn add_member(
+        &mut self,
+        id: &str,
+        is_unread: bool,
+        unseen_ids: &HashSet<String>,
+    ) -> Option<PriorVersion> {
         let day_prefix = find_day_prefix(id);
         self.day_prefixes.extend(day_prefix.filter(|_| is_unread).map(str::to_owned));
         if unseen_ids.contains(id) {
-            return false;
-        } else if self.ambiguous_prefix.as_ref().is_some_and(|prefix| id.starts_with(prefix)) {
-            return true;
+            return None;
+        } else if let Some((prefix, version)) = &self.ambiguous_item
+            && id.starts_with(prefix)
+        {
+            return Some(*version);
         }
-        let Some(day_prefix) = day_prefix else { return false };
-        let is_candidate = |old: &String| old.starts_with(day_prefix) && unseen_ids.contains(old);
-        let is_ambiguous = match is_unread {
-            true => unseen_ids.iter().any(is_candidate),
-            false => self.stored_ids.iter().any(is_candidate),
+        let day_prefix = day_prefix?;
+        let has_deletion = |prefix: &str| {
+            let mut later_ids = self.unseen_deleted_ids.range(prefix.to_owned()..);
+            later_ids.next().is_some_and(|deleted_id| deleted_id.starts_with(prefix))
         };
-        if is_ambiguous {
-            self.ambiguous_prefix = Some([id, MEMBER_SEPARATOR].concat());
-        }
-        is_ambiguous
+        let mut damaged_ids = self.damaged_ids.iter().filter(|old| old.starts_with(day_prefix));
+        let (is_deleted, is_stored) = match is_unread {
+            true => {
+                (has_deletion(day_prefix), unseen_ids.iter().any(|old| old.starts_with(day_prefix)))
+            }
+            false => (
+                damaged_ids.clone().any(|old| has_deletion(old)),
+                damaged_ids.any(|old| unseen_ids.contains(old)),
+            ),
+        };
+        let version = match is_deleted {
+            true => PriorVersion::Deleted,
+            false => is_stored.then_some(PriorVersion::Stored)?,
+        };
+        self.day_prefixes.extend(is_deleted.then(|| day_prefix.to_owned()));
+        self.ambiguous_item = Some(([id, MEMBER_SEPARATOR].concat(), version));
+        Some(version)
     }
 
     /// Whether the stored member `id` may be the intact version of a damaged item, or its attachment.

@@ -133,8 +133,9 @@ pub(super) fn adapt_delete(
 ) -> Option<Record> {
     let relation = old.get_relation()?;
     let (role, pending) = match relation.role {
-        Role::Member { suffix_bytes, .. } | Role::DeletedMember { suffix_bytes } => {
-            (has_container.then_some(Role::DeletedMember { suffix_bytes })?, None)
+        Role::Member { suffix_bytes, is_unread: was_unread }
+        | Role::DeletedMember { suffix_bytes, was_unread } => {
+            (has_container.then_some(Role::DeletedMember { suffix_bytes, was_unread })?, None)
         }
         Role::Single if relation.pending.is_none() => return None,
         role => {

@@ -3,33 +3,44 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use sealdex_protocol::limits::{MAX_KEYWORD_BYTES, MAX_MATCH_BATCH_BYTES};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::{Grammar, Query};
-use sealdex_text::{ExtractedText, normalize_keyword};
+use sealdex_text::{ExtractedText, UNVERIFIED_PREFIX, normalize_keyword};
 
 use super::change::ContainerChange;
-use super::damaged_items::DamagedItems;
+use super::damaged_items::{DamagedItems, PriorVersion};
 use super::queries::{build_member_query, hash_member_key, list_member_ids, select_members};
 use super::replacement::create_deletion;
 use crate::cluster::run_blocking;
+use crate::document::hash_content;
 use crate::holds::HoldTable;
 use crate::indexer::check_build_memory;
 use crate::record::Record;
-use crate::record::relation::{FamilyRole, IS_DELETED, IS_UNREAD, PendingChange, Relation, Role};
+use crate::record::relation::{
+    FamilyRole, IS_DELETED, IS_UNREAD, MEMBER_SEPARATOR, PendingChange, Relation, Role, WAS_UNREAD,
+};
 use crate::restriction::list_denials;
 use crate::snapshot::LoggedOperation;
 use crate::update::{Records, Uploaded};
 use crate::{
     Body, BodyKind, Client, Document, Error, QUARANTINE_LABEL, Restriction, Result, StoredDocument,
+    build_unverified_label,
 };
 
 /// The number of members whose [`SplitMember::body`] is awaited at once.
 pub const MAX_CONCURRENT_MEMBERS: usize = 8;
 
 const FOLDER_PREFIX: &str = "folder:";
+/// The directory of the empty members whose warnings say why a message is not stored.
+const REFUSAL_DIRECTORY: &str = "(not stored)";
+const DELETED_VERSION_WARNING: &str = "not stored, because it may be a damaged or repaired version of a \
+    deleted item of the same day; to review it, add the file under another ID";
+const DELETED_ATTACHMENT_WARNING: &str = "not stored, because one of its attachments equals a deleted \
+    document; to store the rest, add a copy of the file with `--sync --expand-attachments`";
 
 /// One member of a file.
 pub struct SplitMember<F> {
@@ -42,16 +53,30 @@ pub struct SplitMember<F> {
     pub family_role: Option<FamilyRole>,
     /// The values of its labels `folder:`, if it is new.
     pub folders: Vec<String>,
+    /// Whether its sender may have chosen `folders`, which then grant no access.
+    pub has_unverified_folders: bool,
     /// The SHA-256 of its bytes.
     pub content_hash: [u8; 32],
     /// Whether some of its bytes could not be read from the file.
     pub is_unread: bool,
     /// Whether an equal file or member was deleted. See [`Body::apply_copy_rules`].
     pub is_copy_of_deleted: bool,
+    /// Whether that holds for an attachment that remains in it.
+    pub has_deleted_attachment: bool,
     /// The labels that it gets besides the container's, if it is new.
     pub inherited_labels: Vec<String>,
     /// Gives its [`Body::File`]. It is awaited only if the member has to be stored.
     pub body: F,
+}
+
+/// A member that has to be stored.
+struct ChangedMember<F> {
+    /// The value of [`ContainerSplit::seen_count`] after it.
+    seen_count: u64,
+    id: String,
+    member: SplitMember<F>,
+    /// Set if an empty member with this warning stands for it.
+    refusal: Option<&'static str>,
 }
 
 /// The split of one version of a container. Its methods fail with [`Error::Superseded`] if another
@@ -78,6 +103,15 @@ struct MemberBatch {
     byte_count: usize,
 }
 
+impl<F> SplitMember<F> {
+    /// Makes this the empty member that stands for it. Its key is that of no message.
+    fn convert_to_refusal(&mut self) {
+        self.key = format!("{REFUSAL_DIRECTORY}/{}.txt", self.key);
+        (self.content_hash, self.is_unread) = (hash_content(&[]), false);
+        self.original_keys.clear();
+    }
+}
+
 impl Client {
     /// Applies the pending change of the container `id` as far as that needs no parser, and returns
     /// the split that remains. If `id` is a container of an earlier release, its members inherit its
@@ -100,15 +134,16 @@ impl Client {
         let list_ids =
             async |query| Ok::<_, Error>(HashSet::from_iter(self.list_matching_ids(query).await?));
         let unseen_ids = list_ids(build_member_query(id)).await?;
-        let unread_ids = match unseen_ids.is_empty() {
+        let deleted_ids = list_ids(select_members(id, &[IS_DELETED])).await?;
+        let unread_ids = match unseen_ids.is_empty() && deleted_ids.is_empty() {
             true => Vec::new(),
-            false => self.list_matching_ids(select_members(id, &[IS_UNREAD])).await?,
+            false => self.list_matching_ids(select_members(id, &[IS_UNREAD, WAS_UNREAD])).await?,
         };
         Ok(Some(ContainerSplit {
             template: Arc::new(document.record.replace_relation(Some(relation))),
             unseen_ids,
-            damaged_items: DamagedItems::new(unread_ids),
-            deleted_ids: list_ids(select_members(id, &[IS_DELETED])).await?,
+            damaged_items: DamagedItems::new(unread_ids, &deleted_ids),
+            deleted_ids,
             seen_count: 0,
             deleted_count: 0,
             change,
@@ -134,11 +169,14 @@ impl Client {
         // The error of a hold must not depend on members that the caller may not see.
         self.count_allowed_members(id, restriction).await?;
         let holds = self.0.holds.load_table(&self.0.cluster)?;
+        let refusal_prefix = format!("{id}{MEMBER_SEPARATOR}{REFUSAL_DIRECTORY}/");
         let keep_if_equal = |old: &Record| {
             let content_hash = content_hashes.get(&hash_member_key(&old.get_id())).copied();
             let is_unread = matches!(old.get_role(), Role::Member { is_unread: true, .. });
             let is_equal = content_hash == old.get_content_hash() && (is_extension || !is_unread);
-            Ok(is_equal.then(|| old.clone()))
+            let is_refusal = old.get_id().starts_with(&refusal_prefix)
+                && old.get_content_hash() == Some(hash_content(&[]));
+            Ok((is_equal || is_refusal).then(|| old.clone()))
         };
         self.check_member_replacements(id, (restriction, &holds), keep_if_equal).await
     }
@@ -202,11 +240,19 @@ impl ContainerSplit {
         let changed = self.select_changed_members(members).await?;
         let (client, template) = (&self.change.client, &self.template);
         let container_id_bytes = self.change.id.len();
-        let encode_member = async |(seen_count, id, member): (u64, String, SplitMember<F>)| {
+        let encode_member = async |changed: ChangedMember<F>| {
+            let ChangedMember { seen_count, id, member, refusal } = changed;
             let suffix_bytes = (id.len() - container_id_bytes) as u32;
             let role = Role::Member { suffix_bytes, is_unread: member.is_unread };
-            let (client, template, mut body) =
-                (client.clone(), template.clone(), member.body.await?);
+            let (client, template) = (client.clone(), template.clone());
+            let mut body = match refusal {
+                Some(warning) => {
+                    let extracted =
+                        ExtractedText { warning: Some(warning.into()), ..ExtractedText::default() };
+                    Body::from_extracted_file(member.key.clone(), Bytes::new(), extracted)
+                }
+                None => member.body.await?,
+            };
             let family_role = member.family_role.filter(|_| id.ends_with(&member.key));
             if let Body::File { extracted: Some(extracted), .. } = &mut body
                 && family_role != member.family_role
@@ -218,7 +264,11 @@ impl ContainerSplit {
             }
             body.set_relation(Relation { role, family_role, ..Relation::default() });
             let mut keywords = member.inherited_labels;
-            keywords.extend(member.folders.iter().filter_map(|folder| build_folder_label(folder)));
+            let folders = member.folders.iter().filter_map(|folder| build_folder_label(folder));
+            keywords.extend(folders.map(|label| match member.has_unverified_folders {
+                true => build_unverified_label(&label),
+                false => label,
+            }));
             let encode = move || encode_member(&client, &template, Document { id, keywords, body });
             Ok::<_, E>((seen_count, run_blocking(usize::MAX, encode).await??))
         };
@@ -283,37 +333,52 @@ impl ContainerSplit {
         self.change.client.apply_pending_change(&self.change.id).await.map(drop)
     }
 
-    /// Returns those of `members` that have to be stored, each with its ID and the value of
-    /// `seen_count` after it.
+    /// Returns those of `members` that have to be stored.
     async fn select_changed_members<F>(
         &mut self,
         members: Vec<SplitMember<F>>,
-    ) -> Result<Vec<(u64, String, SplitMember<F>)>> {
+    ) -> Result<Vec<ChangedMember<F>>> {
         let mut remaining = Vec::new();
+        let skips_deleted = self.change.pending.split_options.skips_deleted;
         for mut member in members {
             self.seen_count += 1;
             let mut ids = Vec::from_iter(list_member_ids(&self.change.id, &member.key));
-            if ids.iter().any(|id| self.deleted_ids.contains(id)) {
+            if let Some(id) = ids.iter().find(|id| self.deleted_ids.contains(*id)) {
+                self.damaged_items.add_deleted_member(id);
                 self.deleted_count += 1;
                 continue;
             }
-            if self.damaged_items.add_member(&ids[0], member.is_unread, &self.unseen_ids) {
-                member.inherited_labels.push(QUARANTINE_LABEL.into());
+            let prior_version =
+                self.damaged_items.add_member(&ids[0], member.is_unread, &self.unseen_ids);
+            member.inherited_labels.extend(prior_version.map(|_| QUARANTINE_LABEL.into()));
+            let is_new = !ids.iter().any(|id| self.unseen_ids.contains(id));
+            let is_deleted = member.is_copy_of_deleted && skips_deleted
+                || self.list_original_ids(&member).iter().any(|id| self.deleted_ids.contains(id));
+            let refusal = match prior_version {
+                Some(PriorVersion::Deleted) => Some(DELETED_VERSION_WARNING),
+                _ => (member.has_deleted_attachment && skips_deleted)
+                    .then_some(DELETED_ATTACHMENT_WARNING),
+            };
+            let refusal = refusal.filter(|_| is_new);
+            if is_new && is_deleted || refusal.is_some() {
+                self.deleted_count += 1;
+                member.convert_to_refusal();
+                ids = Vec::from_iter(list_member_ids(&self.change.id, &member.key));
+                let is_attachment = member.family_role.take() == Some(FamilyRole::Attachment);
+                if is_deleted || is_attachment || ids.iter().any(|id| self.deleted_ids.contains(id))
+                {
+                    continue;
+                }
             }
             if let Some(index) = ids.iter().position(|id| self.unseen_ids.remove(id)) {
                 ids = vec![ids.swap_remove(index)];
                 member.original_keys.clear();
-            } else if member.is_copy_of_deleted && self.change.pending.split_options.skips_deleted
-                || self.list_original_ids(&member).iter().any(|id| self.deleted_ids.contains(id))
-            {
-                self.deleted_count += 1;
-                continue;
             }
             if self.seen_count > self.change.pending.stored_count.unwrap_or(0) {
-                remaining.push((self.seen_count, ids, member));
+                remaining.push((self.seen_count, ids, member, refusal));
             }
         }
-        let mut ids = Vec::from_iter(remaining.iter().flat_map(|(_, ids, member)| {
+        let mut ids = Vec::from_iter(remaining.iter().flat_map(|(_, ids, member, _)| {
             ids.iter().cloned().chain(self.list_original_ids(member))
         }));
         ids.sort_unstable();
@@ -321,7 +386,7 @@ impl ContainerSplit {
         let stored = self.change.client.get_documents(&ids).await?;
         let stored = HashMap::from_iter(stored.iter().map(|stored| (&stored.id, stored)));
         let mut changed = Vec::new();
-        for (seen_count, ids, mut member) in remaining {
+        for (seen_count, ids, mut member, refusal) in remaining {
             let originals = self.list_original_ids(&member);
             let originals = originals.iter().flat_map(|id| stored.get(id));
             for old in
@@ -329,8 +394,13 @@ impl ContainerSplit {
             {
                 let mut labels = old.record.subtract_labels(&self.template);
                 // A copy is in a folder of its own.
-                labels
-                    .retain(|label| member.folders.is_empty() || !label.starts_with(FOLDER_PREFIX));
+                let is_folder = |label: &str| {
+                    label
+                        .strip_prefix(UNVERIFIED_PREFIX)
+                        .unwrap_or(label)
+                        .starts_with(FOLDER_PREFIX)
+                };
+                labels.retain(|label| member.folders.is_empty() || !is_folder(label));
                 member.inherited_labels.extend(labels);
             }
             let is_available = |id: &String| {
@@ -351,7 +421,12 @@ impl ContainerSplit {
                         (BodyKind::File { name, .. }, BodyKind::File { name: container_name, .. })
                         if name.strip_prefix(container_name).is_some_and(|rest| rest.starts_with('/')))
             });
-            changed.extend((!is_unchanged).then_some((seen_count, id, member)));
+            changed.extend((!is_unchanged).then_some(ChangedMember {
+                seen_count,
+                id,
+                member,
+                refusal,
+            }));
         }
         Ok(changed)
     }

@@ -148,7 +148,7 @@ impl Record {
         let mut parts = Parts::decode(&renamed);
         parts.details.source = self.get_details().and_then(|details| details.source);
         if let Some(Relation {
-            role: Role::Member { suffix_bytes, .. } | Role::DeletedMember { suffix_bytes },
+            role: Role::Member { suffix_bytes, .. } | Role::DeletedMember { suffix_bytes, .. },
             ..
         }) = &mut parts.details.relation
         {

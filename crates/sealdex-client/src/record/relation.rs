@@ -30,6 +30,8 @@ pub(crate) const HAS_PENDING_CHANGE: &str = "Q:pending";
 pub(crate) const HAS_PENDING_SPLIT: &str = "Q:split";
 /// Only the container has the bytes of this member.
 pub(crate) const IS_UNREAD: &str = "Q:unread";
+/// That held for this deleted member.
+pub(crate) const WAS_UNREAD: &str = "Q:was-unread";
 
 /// What a member is to a family: a message, and those of its attachments that are members too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +106,7 @@ pub(crate) enum Role {
         is_unread: bool,
     },
     /// Keeps a replacement of the container from storing the member again.
-    DeletedMember { suffix_bytes: u32 },
+    DeletedMember { suffix_bytes: u32, was_unread: bool },
 }
 
 /// What remains to be done to the members at the record's ID, in the order of the fields.
@@ -191,7 +193,7 @@ impl Role {
 
     /// Returns the start of a member's `id` that is its container's.
     pub fn get_container_id(self, id: &[u8]) -> Option<&str> {
-        let (Self::Member { suffix_bytes, .. } | Self::DeletedMember { suffix_bytes }) = self
+        let (Self::Member { suffix_bytes, .. } | Self::DeletedMember { suffix_bytes, .. }) = self
         else {
             return None;
         };
@@ -253,6 +255,7 @@ impl Relation {
             self.pending.as_ref().map(|_| HAS_PENDING_CHANGE),
             self.get_stored_count().map(|_| HAS_PENDING_SPLIT),
             matches!(self.role, Role::Member { is_unread: true, .. }).then_some(IS_UNREAD),
+            matches!(self.role, Role::DeletedMember { was_unread: true, .. }).then_some(WAS_UNREAD),
             self.family_role.map(FamilyRole::get_term),
         ];
         let mut terms = Vec::from_iter(markers.into_iter().flatten().map(Term::new));

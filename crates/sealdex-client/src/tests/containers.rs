@@ -45,6 +45,8 @@ async fn store_members(split: &mut ContainerSplit, keys: &[String], word: &str) 
             original_keys: Vec::new(),
             family_role: None,
             folders: Vec::new(),
+            has_unverified_folders: false,
+            has_deleted_attachment: false,
             inherited_labels: Vec::new(),
             body,
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use sealdex_api::{ContentDigest, EntryKey, FileState, FileStatus, hash_labels};
+use sealdex_text::UNVERIFIED_PREFIX;
 
 use super::request::Records;
 use crate::file_entry::{StoredEntry, digest_member_path, encode_path_prefix};
@@ -59,7 +60,13 @@ pub(super) fn list_member_rows(
             let state = FileState { status: FileStatus::Retired, ..FileState::default() };
             entries.push(StoredEntry { key, document: None, state, label_hashes: Vec::new() });
         }
-        let hash_own = |record: &Record| BTreeSet::from_iter(hash_labels(record.list_labels()));
+        // A copy would inherit the label itself, which grants access. It derives its own.
+        let hash_own = |record: &Record| {
+            let labels = record.list_labels().into_iter();
+            BTreeSet::from_iter(hash_labels(
+                labels.filter(|label| !label.starts_with(UNVERIFIED_PREFIX)),
+            ))
+        };
         let (old_hashes, new_hashes) = (old.map(hash_own).unwrap_or_default(), new.map(hash_own));
         for entry in entries {
             let mut hashes = BTreeSet::from_iter(entry.label_hashes.iter().copied());

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use mail_parser::{Message, MimeHeaders};
 
+use super::keys::{MAX_ATTACHMENT_NAME_BYTES, MAX_ATTACHMENT_PATH_BYTES, MemberKeys, join_path};
 use crate::error::Result;
 use crate::format::{COMPOUND_SIGNATURE, Format};
 use crate::limits::MAX_NESTING_DEPTH;
@@ -29,8 +30,37 @@ pub(super) struct Attachment {
     pub content: Vec<u8>,
 }
 
+/// Like [`remove_attachments`], but each attached message is followed by its own attachments, and each
+/// name is a distinct path.
+pub(super) fn split_attachments(message: &[u8]) -> Option<(Vec<u8>, Vec<Attachment>)> {
+    let (remainder, attachments) = remove_attachments(message)?;
+    let mut flattened = Vec::new();
+    flatten_attachments(attachments, "", &mut flattened);
+    Some((remainder, flattened))
+}
+
+/// `directory` is the path of the attached message that has `attachments`, if any.
+fn flatten_attachments(
+    attachments: Vec<Attachment>,
+    directory: &str,
+    output: &mut Vec<Attachment>,
+) {
+    let mut names = MemberKeys::default();
+    for Attachment { name, content } in attachments {
+        // The key of an attachment has no further `!/`.
+        let path = join_path(directory, &names.assign_attachment_name(name.trim_end_matches('!')));
+        // A name can also get the number of a duplicate.
+        let has_room = path.len() + MAX_ATTACHMENT_NAME_BYTES + 16 <= MAX_ATTACHMENT_PATH_BYTES;
+        let is_message = has_room && Format::detect(&content, &name).may_be_message();
+        let split = is_message.then(|| remove_attachments(&content)).flatten();
+        let (content, nested) = split.unwrap_or((content, Vec::new()));
+        output.push(Attachment { name: path.clone(), content });
+        flatten_attachments(nested, &path, output);
+    }
+}
+
 /// Returns the EML or MSG `message` without its attachments, and those, unless it has none.
-pub(super) fn remove_attachments(message: &[u8]) -> Option<(Vec<u8>, Vec<Attachment>)> {
+fn remove_attachments(message: &[u8]) -> Option<(Vec<u8>, Vec<Attachment>)> {
     let (mut remainder, mut attachments) = (Vec::new(), Vec::new());
     // The extraction of the whole message reports the same damage.
     match message.starts_with(COMPOUND_SIGNATURE) {

@@ -27,7 +27,27 @@ pub(crate) struct MemberDescription {
     pub guessed_path: Option<String>,
     pub warning: Option<String>,
     pub family: Option<FamilyLink>,
-    pub folders: Vec<String>,
+    pub folders: Folders,
+    /// The attachments that remain in the message.
+    pub attachments: Vec<AttachmentDigest>,
+}
+
+/// The folder of a message, or its labels in Gmail.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folders {
+    /// An outsider may have chosen them.
+    pub names: Vec<String>,
+    /// Whether they come from a header that the sender may have written.
+    pub is_unverified: bool,
+}
+
+/// An attachment as it would be stored if it were a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentDigest {
+    /// The names of the attached messages that contain it, and its own.
+    pub path: String,
+    /// The SHA-256 of its bytes.
+    pub content_hash: [u8; 32],
 }
 
 /// What a member is to a message whose attachments are members too.

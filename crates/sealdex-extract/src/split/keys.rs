@@ -72,6 +72,10 @@ pub fn find_original_key(key: &str) -> Option<String> {
     Some(format!("{stem}.{extension}"))
 }
 
+pub(super) fn join_path(directory: &str, name: &str) -> String {
+    if directory.is_empty() { name.to_owned() } else { format!("{directory}/{name}") }
+}
+
 pub(super) fn get_file_name(path: &str) -> String {
     shorten_text(normalize_path(path).rsplit('/').next().unwrap_or_default(), MAX_FILE_NAME_BYTES)
 }

@@ -4,6 +4,7 @@ use std::io::Read;
 
 use mail_parser::DateTime;
 
+use super::event::Folders;
 use crate::error::{ExtractError, Result};
 use crate::limits::MAX_FILE_BYTES;
 use crate::mail::envelope::{attach_envelope, unescape_sender};
@@ -167,15 +168,17 @@ fn hash_message(header_bytes: &[u8], body: &[u8]) -> blake3::Hash {
 }
 
 /// Returns the labels that Google's export has recorded for `message`. Delivery puts `Received`
-/// above all that the sender has written, and the export puts its headers above that.
-pub(super) fn list_gmail_labels(message: &[u8]) -> Vec<String> {
-    let lines = &mut split_lines(split_headers(message).0);
+/// above all that the sender has written, and the export puts its headers above that. Without
+/// `Received`, as in a draft, nothing tells the two apart.
+pub(super) fn list_gmail_labels(message: &[u8]) -> Folders {
+    let (header_bytes, _) = split_headers(message);
+    let lines = &mut split_lines(header_bytes);
     let has_name = |line: &[u8], expected: &[u8]| {
         get_header_name(line).is_some_and(|name| name.eq_ignore_ascii_case(expected))
     };
     let mut local_lines = lines.take_while(|line| !has_name(line, b"received"));
     let Some(first) = local_lines.find(|line| has_name(line, b"x-gmail-labels")) else {
-        return Vec::new();
+        return Folders::default();
     };
     let folded = lines.take_while(|line| matches!(line[0], b' ' | b'\t'));
     let value = first.splitn(2, |&byte| byte == b':').skip(1).chain(folded);
@@ -189,5 +192,8 @@ pub(super) fn list_gmail_labels(message: &[u8]) -> Vec<String> {
         is_quoted ^= next == '"';
         next == ',' && !is_quoted
     });
-    labels.map(|label| label.trim().trim_matches('"').to_owned()).collect()
+    Folders {
+        names: labels.map(|label| label.trim().trim_matches('"').to_owned()).collect(),
+        is_unverified: !split_lines(header_bytes).any(|line| has_name(line, b"received")),
+    }
 }

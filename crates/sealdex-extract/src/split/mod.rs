@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use tempfile::NamedTempFile;
 
-pub use self::event::FamilyLink;
+pub use self::event::{AttachmentDigest, FamilyLink, Folders};
 use self::event::{MemberDescription, SplitEvent};
 pub use self::keys::find_original_key;
 use self::keys::{MemberKeys, get_file_name};
@@ -47,8 +47,10 @@ pub struct ContainerMember {
     pub warning: Option<String>,
     /// Only with [`ExtractOptions::expands_attachments`].
     pub family: Option<FamilyLink>,
-    /// The folder of a message, or its labels in Gmail. An outsider may have chosen them.
-    pub folders: Vec<String>,
+    /// Empty unless it is a message of a mailbox, or an attachment of one.
+    pub folders: Folders,
+    /// The attachments in `content`, without [`ExtractOptions::expands_attachments`].
+    pub attachments: Vec<AttachmentDigest>,
 }
 
 /// The result of [`split_container`] for a container.
@@ -214,7 +216,8 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
     }
 
     fn end_member(&mut self, description: MemberDescription) -> Result {
-        let MemberDescription { path, guessed_path, warning, family, mut folders } = description;
+        let MemberDescription { path, guessed_path, warning, family, mut folders, attachments } =
+            description;
         if self.member_count == MAX_CONTAINER_MEMBERS {
             return Err(ExtractError::TooManyMembers);
         }
@@ -234,11 +237,19 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
                 key
             }
         };
-        folders.truncate(MAX_MEMBER_FOLDERS);
+        folders.names.truncate(MAX_MEMBER_FOLDERS);
         let file_name = get_file_name(guessed_path.as_deref().unwrap_or(&path));
         let (content, size_bytes) = (self.take_content()?, std::mem::take(&mut self.size_bytes));
-        let member =
-            ContainerMember { key, file_name, content, size_bytes, warning, family, folders };
+        let member = ContainerMember {
+            key,
+            file_name,
+            content,
+            size_bytes,
+            warning,
+            family,
+            folders,
+            attachments,
+        };
         (self.consume_member)(member).continue_value().ok_or(ExtractError::Cancelled)
     }
 }

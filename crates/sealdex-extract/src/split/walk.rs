@@ -8,9 +8,9 @@ use flate2::read::MultiGzDecoder;
 use sha2::{Digest, Sha256};
 use zip::ZipArchive;
 
-use super::attachments::{Attachment, remove_attachments};
-use super::event::{FamilyLink, MemberDescription, SplitEvent};
-use super::keys::{MAX_ATTACHMENT_NAME_BYTES, MAX_ATTACHMENT_PATH_BYTES, MemberKeys};
+use super::attachments::{Attachment, split_attachments};
+use super::event::{AttachmentDigest, FamilyLink, Folders, MemberDescription, SplitEvent};
+use super::keys::join_path;
 use super::mailbox::{convert_message, format_message_name, list_gmail_labels, read_messages};
 use super::zip_volumes::{SeekableInput, list_volumes};
 use crate::archive::{is_user_file, list_member_names};
@@ -142,16 +142,24 @@ impl Walker<'_> {
         &mut self,
         message: &[u8],
         path: &str,
-        folders: Vec<String>,
+        folders: Folders,
         result: Result,
     ) -> Result {
         let mut description =
             MemberDescription { path: path.into(), folders, ..Default::default() };
+        let is_inspected = self.expands_attachments || self.is_container;
         let Some((remainder, attachments)) =
-            self.expands_attachments.then(|| remove_attachments(message)).flatten()
+            is_inspected.then(|| split_attachments(message)).flatten()
         else {
             return self.send_content(message, description, result);
         };
+        if !self.expands_attachments {
+            let digests = attachments.into_iter().map(|Attachment { name, content }| {
+                AttachmentDigest { path: name, content_hash: Sha256::digest(content).into() }
+            });
+            description.attachments = digests.collect();
+            return self.send_content(message, description, result);
+        }
         if path.is_empty() {
             self.begin_container()?;
             description.path = match message.starts_with(COMPOUND_SIGNATURE) {
@@ -162,37 +170,11 @@ impl Walker<'_> {
         description.family = Some(FamilyLink::Parent(Sha256::digest(message).into()));
         let folders = description.folders.clone();
         self.send_content(&*remainder, description, result)?;
-        self.send_attachments(attachments, "", &folders)
-    }
-
-    /// `directory` is the path of the attached message that has `attachments`, if any.
-    fn send_attachments(
-        &mut self,
-        attachments: Vec<Attachment>,
-        directory: &str,
-        folders: &[String],
-    ) -> Result {
-        let mut names = MemberKeys::default();
-        for Attachment { name, content } in attachments {
-            // The key of an attachment has no further `!/`.
-            let path =
-                join_path(directory, &names.assign_attachment_name(name.trim_end_matches('!')));
-            // A name can also get the number of a duplicate.
-            let has_room = path.len() + MAX_ATTACHMENT_NAME_BYTES + 16 <= MAX_ATTACHMENT_PATH_BYTES;
-            let is_message = has_room && Format::detect(&content, &name).may_be_message();
-            let split = is_message.then(|| remove_attachments(&content)).flatten();
-            let (content, nested) = split.unwrap_or((content, Vec::new()));
-            let (family, folders) = (Some(FamilyLink::Attachment), folders.to_vec());
-            let description = MemberDescription {
-                path: path.clone(),
-                family,
-                folders: folders.clone(),
-                ..Default::default()
-            };
-            self.send_content(&*content, description, Ok(()))?;
-            self.send_attachments(nested, &path, &folders)?;
-        }
-        Ok(())
+        attachments.into_iter().try_for_each(|Attachment { name: path, content }| {
+            let (family, folders) = (Some(FamilyLink::Attachment), folders.clone());
+            let description = MemberDescription { path, family, folders, ..Default::default() };
+            self.send_content(&*content, description, Ok(()))
+        })
     }
 
     /// Sends the file of an archive at `path`, or its members if it is a container.
@@ -215,7 +197,7 @@ impl Walker<'_> {
         match format {
             Format::Mbox => self.walk_mailbox(input, path),
             Format::Gzip => self.walk_gzip(input, path),
-            _ if format.may_be_container(self.expands_attachments) => {
+            _ if format.may_be_container(true) => {
                 let mut bytes = Vec::new();
                 let result = read_limited(&mut *input, MAX_FILE_BYTES, &mut bytes);
                 if format == Format::EmailOrMbox {
@@ -228,7 +210,7 @@ impl Walker<'_> {
                     return result;
                 }
                 match format.may_be_message() {
-                    true => self.send_message(&bytes, path, Vec::new(), result),
+                    true => self.send_message(&bytes, path, Folders::default(), result),
                     false => self.send_member(&*bytes, path, result),
                 }
             }
@@ -257,7 +239,8 @@ impl Walker<'_> {
             let result =
                 item.and_then(|PstItem { bytes, date, identity, folder, completeness }| {
                     let item_path = join_path(path, &format_message_name(date, identity, "msg"));
-                    self.send_message(&bytes, &item_path, vec![folder], completeness)
+                    let folders = Folders { names: vec![folder], is_unverified: false };
+                    self.send_message(&bytes, &item_path, folders, completeness)
                 });
             self.check_sink()?;
             self.report_failure(path, result);
@@ -326,10 +309,6 @@ impl Walker<'_> {
         }
         Ok(())
     }
-}
-
-fn join_path(directory: &str, name: &str) -> String {
-    if directory.is_empty() { name.to_owned() } else { format!("{directory}/{name}") }
 }
 
 /// Also returns the bytes before an error.

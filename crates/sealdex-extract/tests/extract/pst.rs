@@ -80,7 +80,7 @@ fn split_file(bytes: &[u8], expands_attachments: bool) -> (Vec<Member>, SplitSum
             extract_bytes(&member.file_name, std::fs::read(member.content.path()).unwrap());
         members.push(Member {
             key: member.key,
-            folders: member.folders,
+            folders: member.folders.names,
             warning: member.warning,
             extraction,
         });

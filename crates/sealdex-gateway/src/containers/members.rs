@@ -7,8 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use sealdex_extract::{
-    ContainerMember, ExtractOptions, FamilyLink, HEAD_BYTES, SplitSummary, may_be_container,
-    split_container,
+    AttachmentDigest, ContainerMember, ExtractOptions, FamilyLink, Folders, HEAD_BYTES,
+    SplitSummary, may_be_container, split_container,
 };
 use sealdex_protocol::limits::{MAX_CONTAINER_BYTES, MAX_CONTENT_BYTES};
 use sha2::{Digest, Sha256};
@@ -36,7 +36,8 @@ pub(crate) struct SpooledMember {
     /// Why its bytes are missing or incomplete.
     pub warning: Option<String>,
     pub family: Option<FamilyLink>,
-    pub folders: Vec<String>,
+    pub folders: Folders,
+    pub attachments: Vec<AttachmentDigest>,
 }
 
 /// Splits a file on a thread of its own, which ends when this is dropped.
@@ -137,7 +138,8 @@ impl MemberReader {
                         size_bytes: 0,
                         warning,
                         family: None,
-                        folders: Vec::new(),
+                        folders: Folders::default(),
+                        attachments: Vec::new(),
                     })
                 });
                 group.push(rest.map_err(ApiError::from_spool_error)?);
@@ -160,11 +162,30 @@ impl MemberReader {
 
 /// Hashes the content and closes it, because a group has more members than a process may open.
 fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
-    let ContainerMember { key, file_name, content, size_bytes, warning, family, folders } = member;
+    let ContainerMember {
+        key,
+        file_name,
+        content,
+        size_bytes,
+        warning,
+        family,
+        folders,
+        attachments,
+    } = member;
     let mut hasher = Sha256::new();
     std::io::copy(&mut content.reopen()?, &mut hasher)?;
     let (path, content_hash) = (content.into_temp_path().into(), hasher.finalize().into());
-    Ok(SpooledMember { key, file_name, path, size_bytes, content_hash, warning, family, folders })
+    Ok(SpooledMember {
+        key,
+        file_name,
+        path,
+        size_bytes,
+        content_hash,
+        warning,
+        family,
+        folders,
+        attachments,
+    })
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Turns the members of mailboxes and archives into documents.
 
+pub(crate) mod attachments;
 pub(crate) mod expander;
 mod families;
 pub(crate) mod locks;

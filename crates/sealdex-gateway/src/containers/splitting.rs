@@ -136,7 +136,9 @@ impl<'a> Splitter<'a> {
                             FamilyLink::Parent(_) => FamilyRole::Parent,
                             FamilyLink::Attachment => FamilyRole::Attachment,
                         }),
-                        folders: member.folders.clone(),
+                        folders: member.folders.names.clone(),
+                        has_unverified_folders: member.folders.is_unverified,
+                        has_deleted_attachment: origin.has_deleted_attachment,
                         content_hash: member.content_hash,
                         is_unread: member.warning.is_some(),
                         body: self.load_body(member, parents, container_name),
@@ -159,7 +161,15 @@ impl<'a> Splitter<'a> {
         if !split.has_copy_rules() {
             return Ok(group.iter().map(|_| MemberOrigin::default()).collect());
         }
-        let evidence = MemberEvidence::load(self.state, split).await?;
+        let container = split.get_document();
+        let is_held = self.state.client.is_held(container)?;
+        let evidence = MemberEvidence::load(
+            self.state,
+            &container.keywords,
+            is_held,
+            split.inherits_only_own_labels(),
+        )
+        .await?;
         let members =
             group.iter().map(|member| (member.key.clone(), hex::encode(member.content_hash)));
         let members = Vec::from_iter(members);
@@ -179,6 +189,8 @@ impl<'a> Splitter<'a> {
         for (member, origin) in members.iter().zip(&mut origins) {
             evidence.exempt_public_copy(&self.state.client, member, origin).await?;
         }
+        let attachments = group.iter().map(|member| member.attachments.clone()).collect();
+        evidence.add_attachments(&self.state.client, &self.user, attachments, &mut origins).await?;
         Ok(origins)
     }
 

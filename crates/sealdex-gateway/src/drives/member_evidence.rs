@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use sealdex_api::{FileEntry, FileStatus, hash_labels};
-use sealdex_client::{Client, ContainerSplit, QUARANTINE_LABEL, StoredDocument};
+use sealdex_client::{Client, QUARANTINE_LABEL, StoredDocument, build_unverified_label};
+use sealdex_extract::AttachmentDigest;
 
 use super::evidence::{EMPTY_FILE_SHA256, Evidence};
 use super::protected_hashes::ProtectedHashes;
 use super::protection::ProtectedLabels;
+use crate::admission::UserShare;
 use crate::backup::quarantine::list_protected_labels;
 use crate::context::GatewayState;
 use crate::error::ApiError;
@@ -17,6 +19,8 @@ use crate::error::ApiError;
 pub(crate) struct MemberOrigin {
     /// Whether someone has deleted an equal document.
     pub is_deleted: bool,
+    /// Whether that holds for an attachment that remains in it.
+    pub has_deleted_attachment: bool,
     pub protected_labels: Vec<String>,
     /// Those of `protected_labels` that equal members only have from their containers.
     container_labels: Vec<String>,
@@ -35,14 +39,17 @@ pub(crate) struct MemberEvidence {
     container_hashes: Vec<u64>,
     /// The protected ones among them, if a hold covers the container.
     held_hashes: Vec<u64>,
-    /// See [`ContainerSplit::inherits_only_own_labels`].
+    /// See [`sealdex_client::ContainerSplit::inherits_only_own_labels`].
     inherits_only_own_labels: bool,
 }
 
 impl MemberEvidence {
-    pub async fn load(state: &GatewayState, split: &ContainerSplit) -> Result<Self, ApiError> {
-        let (container, inherits_only_own_labels) =
-            (split.get_document(), split.inherits_only_own_labels());
+    pub async fn load(
+        state: &GatewayState,
+        container_labels: &[String],
+        is_container_held: bool,
+        inherits_only_own_labels: bool,
+    ) -> Result<Self, ApiError> {
         let entries = state.client.load_file_entries().await?;
         // A restore also keeps the labels that only an API key denies, but `add` does not.
         let protected = if inherits_only_own_labels {
@@ -52,8 +59,8 @@ impl MemberEvidence {
             ProtectedLabels::new(&directory_entries, &state.client.get_hold_query()?).0
         };
         let evidence = Evidence { entries, protected: ProtectedHashes::new(protected) };
-        let container_hashes = hash_labels(&container.keywords);
-        let held_hashes = match state.client.is_held(container)? {
+        let container_hashes = hash_labels(container_labels);
+        let held_hashes = match is_container_held {
             true => evidence.protected.select_hashes(&container_hashes),
             false => Vec::new(),
         };
@@ -113,9 +120,42 @@ impl MemberEvidence {
             .map(|hashes| BTreeSet::from_iter(hashes.into_iter().map(find_label)));
         MemberOrigin {
             is_deleted,
+            has_deleted_attachment: false,
             protected_labels: own.union(&others).map(|&label| label.into()).collect(),
             container_labels: others.difference(&own).map(|&label| label.into()).collect(),
         }
+    }
+
+    /// Adds to each of `origins` what is recorded about the `attachments` that remain in its message.
+    /// Anyone can attach a file, so their labels restrict the message, but grant no access to it.
+    pub async fn add_attachments(
+        self,
+        client: &Client,
+        user: &UserShare,
+        attachments: Vec<Vec<AttachmentDigest>>,
+        origins: &mut [MemberOrigin],
+    ) -> Result<(), ApiError> {
+        let find_origins = move || {
+            let mut found = Vec::new();
+            for (index, attachments) in attachments.into_iter().enumerate() {
+                for AttachmentDigest { path, content_hash } in attachments {
+                    let sha256 = hex::encode(content_hash);
+                    found.push((index, self.find_origin(&path, &sha256), (path, sha256)));
+                }
+            }
+            (found, self)
+        };
+        let (found, evidence) = user.run_blocking(find_origins).await?;
+        for (index, mut attached, attachment) in found {
+            let origin = &mut origins[index];
+            origin.has_deleted_attachment |= attached.is_deleted;
+            evidence.exempt_public_copy(client, &attachment, &mut attached).await?;
+            attached.protected_labels.retain(|label| !origin.protected_labels.contains(label));
+            let labels =
+                attached.protected_labels.iter().map(|label| build_unverified_label(label));
+            origin.protected_labels.extend(labels);
+        }
+        Ok(())
     }
 
     /// Removes from `origin` the labels of other containers if a stored equal member has no protected

@@ -20,6 +20,7 @@ use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
 use crate::admission::RequestClass;
+use crate::containers::attachments::check_attachments;
 use crate::containers::members::{check_spooled_length, detect_container, read_head};
 use crate::containers::upload::ContainerUpload;
 use crate::context::{GatewayState, RequestContext};
@@ -120,6 +121,11 @@ pub(crate) async fn receive_upload(
     }
     if container_type.is_none() && file.length as u64 > MAX_CONTENT_BYTES {
         return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
+    }
+    if let Some(entry) = entry.as_ref().filter(|_| container_type.is_none() && !expands_attachments)
+    {
+        let file = (file.spool.path(), name.as_str());
+        Box::pin(check_attachments(state, &permit.user, file, &keywords, entry)).await?;
     }
     // The text is taken to be as long as the file until it is known.
     let text_bytes = if container_type.is_some() { 0 } else { file.length.min(MAX_TEXT_BYTES) };

@@ -14,6 +14,7 @@ pub fn build_message(sender: &str, body: &str, attachments: &[&str]) -> String {
     format!(
         "From {sender}@a.example Tue Mar  4 10:00:00 2031\nFrom: {sender}@a.example\n\
          Date: Tue, 4 Mar 2031 10:00:00 +0000\nX-Gmail-Labels: Inbox,\"client:acme, inc\"\n\
+         Received: by b.example\n\
          Content-Type: multipart/mixed; boundary=b\n\n--b\n\n{body}\n{}--b--\n\n",
         String::from_iter(parts)
     )

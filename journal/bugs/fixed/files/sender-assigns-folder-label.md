@@ -6,6 +6,7 @@ Found by a model tester.
 
 **Cause.** `list_gmail_labels` in `sealdex-extract` trusts the header above the first `Received`, where a sender cannot put it. Without any, nothing separates the exporter's headers from the sender's.
 
-**Left to try.** Ignore the header in such a message. A draft or a sent message that has no `Received` would then lose its folders, and escape a wall or a hold on one.
+**Fix.** Such a message gets `unverified folder:public`. That label has `folder:public` as a variant, which walls and holds match, but no grant and no search. Ignoring the header would have let a draft or a
+sent message escape a wall or a hold on its folder. The entries of members omit these labels, because an equal message would inherit the label itself.
 
-**Test.** `test_header_of_a_message_without_received_assigns_no_folder` in `tests/known_bugs/test_families.py`, marked as expected to fail.
+**Test.** `test_header_of_a_message_without_received_assigns_no_folder` in `tests/known_bugs/test_families.py`.
