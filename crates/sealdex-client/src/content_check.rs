@@ -18,7 +18,7 @@ use crate::cluster::run_concurrently;
 use crate::indexer::{DoneLines, LineState, get_bucket};
 use crate::read::TailLookup;
 use crate::record::Record;
-use crate::search::SearchContext;
+use crate::search::{CandidateSource, SearchContext};
 use crate::snapshot::{CatalogView, OrdinalSet, RunView};
 use crate::{Attempt, Client, Error, Restriction, Result};
 
@@ -232,7 +232,8 @@ pub(crate) async fn find_content_candidates(
     }
     let query = Query::any([HAS_TEXT, IS_OUTDATED].map(Query::from_term));
     let context = Arc::new(SearchContext::new(client.0.snapshots.clone()));
-    let search = context.find_candidates(query, catalog.clone(), run_indexes);
+    let search =
+        context.find_candidates(query, catalog.clone(), run_indexes, CandidateSource::Segments);
     let sets = tokio::time::timeout(SEARCH_TIMEOUT, search).await.ok()?.ok()?;
     Some(run_ids.into_iter().zip(sets).collect())
 }

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::table::HoldTable;
 use crate::formula::{get_pattern, retain_possible};
-use crate::search::SearchContext;
+use crate::search::{CandidateSource, SearchContext};
 use crate::snapshot::{CatalogView, RunView, Snapshots};
 
 /// A search that failed is repeated after this long.
@@ -32,7 +32,7 @@ pub(crate) struct CoverageCache(Mutex<Searches>);
 #[derive(Default)]
 struct Searches {
     holds_version: u64,
-    by_run: HashMap<RunId, Search>,
+    by_run: HashMap<(RunId, CandidateSource), Search>,
 }
 
 type Candidates = Arc<HashMap<RunId, OrdinalSet>>;
@@ -64,14 +64,17 @@ impl CoverageCache {
         {
             retain_possible(holds.get_formula(&snapshots.cluster.keys), index, ordinals, true);
         }
-        // The records of a run without a segment are in memory.
-        if ordinals.is_empty() || !run.run.has_segment() {
-            return;
-        }
-        let Some(search) = self.start_search(snapshots, holds, catalog, run.run.id) else { return };
-        let deadline = search.start_time + HOLD_COVERAGE_TIMEOUT;
-        if let Ok(Some(candidates)) = timeout_at(deadline, search.result).await {
-            ordinals.intersect_with(&candidates[&run.run.id]);
+        let start_time = Instant::now();
+        for source in [CandidateSource::ResidentIndexes, CandidateSource::Segments] {
+            if ordinals.is_empty() || !needs_search(run, source) {
+                continue;
+            }
+            let key = (run.run.id, source);
+            let Some(search) = self.start_search(snapshots, holds, catalog, key) else { return };
+            let deadline = search.start_time.min(start_time) + HOLD_COVERAGE_TIMEOUT;
+            if let Ok(Some(candidates)) = timeout_at(deadline, search.result).await {
+                ordinals.intersect_with(&candidates[&run.run.id]);
+            }
         }
     }
 
@@ -82,7 +85,7 @@ impl CoverageCache {
         snapshots: &Arc<Snapshots>,
         holds: &HoldTable,
         catalog: &Arc<CatalogView>,
-        run: RunId,
+        (run, source): (RunId, CandidateSource),
     ) -> Option<Search> {
         let searches = &mut *self.0.lock();
         if holds.version < searches.holds_version {
@@ -90,23 +93,26 @@ impl CoverageCache {
         } else if holds.version > searches.holds_version {
             *searches = Searches { holds_version: holds.version, by_run: HashMap::default() };
         }
-        if let Some(search) = searches.by_run.get(&run).filter(|search| !search.needs_retry()) {
+        if let Some(search) =
+            searches.by_run.get(&(run, source)).filter(|search| !search.needs_retry())
+        {
             return Some(search.clone());
         }
         searches
             .by_run
-            .retain(|&id, search| catalog.get_run(id).is_some() && !search.needs_retry());
+            .retain(|&(id, _), search| catalog.get_run(id).is_some() && !search.needs_retry());
         let run_indexes = Vec::from_iter((0..catalog.runs.len()).filter(|&index| {
-            let run = &catalog.runs[index].run;
-            run.has_segment() && !searches.by_run.contains_key(&run.id)
+            let view = &catalog.runs[index];
+            needs_search(view, source) && !searches.by_run.contains_key(&(view.run.id, source))
         }));
         let query = (holds.union.clone(), holds.get_required_analyzer());
-        let task = find_candidates(snapshots.clone(), query, catalog.clone(), run_indexes.clone());
+        let task =
+            find_candidates(snapshots.clone(), query, catalog.clone(), run_indexes.clone(), source);
         let task = AbortOnDropHandle::new(get_large_runtime().spawn(task));
         let result = task.map(|result| result.ok().flatten()).boxed().shared();
         let search = Search { start_time: Instant::now(), result };
         let ids = run_indexes.into_iter().map(|index| catalog.runs[index].run.id);
-        searches.by_run.extend(ids.map(|id| (id, search.clone())));
+        searches.by_run.extend(ids.map(|id| ((id, source), search.clone())));
         Some(search)
     }
 }
@@ -117,11 +123,17 @@ impl Search {
     }
 }
 
+/// The records of a run without a segment are in memory, and a local resident index is tested directly.
+fn needs_search(view: &RunView, source: CandidateSource) -> bool {
+    view.run.has_segment() && (source == CandidateSource::Segments || !view.is_local())
+}
+
 async fn find_candidates(
     snapshots: Arc<Snapshots>,
     (mut query, analyzer_version): (Query, u8),
     catalog: Arc<CatalogView>,
     run_indexes: Vec<usize>,
+    source: CandidateSource,
 ) -> Option<Candidates> {
     let runs = Vec::from_iter(run_indexes.iter().map(|&index| &catalog.runs[index]));
     if runs.iter().any(|run| run.descriptor.format.get_min_analyzer() < analyzer_version) {
@@ -132,6 +144,6 @@ async fn find_candidates(
         query = query.remove_leaves(|leaf| get_pattern(leaf).is_some());
     }
     let context = Arc::new(SearchContext::new(snapshots));
-    let sets = context.find_candidates(query, catalog.clone(), run_indexes).await.ok()?;
+    let sets = context.find_candidates(query, catalog.clone(), run_indexes, source).await.ok()?;
     Some(Arc::new(runs.iter().map(|run| run.run.id).zip(sets).collect()))
 }

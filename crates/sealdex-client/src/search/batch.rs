@@ -11,6 +11,7 @@ use sealdex_protocol::limits::MAX_POSTINGS_IN_FLIGHT;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::{FetchedLists, Formula};
 use sealdex_transport::Lane;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::cursor::SortOrder;
@@ -23,7 +24,7 @@ use super::tail::find_tail_candidates;
 use super::text::{count_matches, search_text, select_step};
 use super::trace::{TraceMessage, append_later_rounds};
 use crate::Result;
-use crate::formula::{Condition, convert_query};
+use crate::formula::{Condition, convert_query, retain_possible};
 use crate::snapshot::{CatalogView, HashedRecord, RunView, Snapshots, TailTexts, UpdatedDates};
 
 /// What all searches of a client share.
@@ -83,6 +84,15 @@ impl ExecutedSearch {
     pub fn new(plan: Arc<SearchPlan>, snapshot: SnapshotView, is_batched: bool) -> Self {
         Self { plan, snapshot, fetched: Vec::new(), trace: Vec::new(), is_batched }
     }
+}
+
+/// What narrows the candidates of a query.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum CandidateSource {
+    /// Only the resident indexes, so servers see nothing. Any document may have another term.
+    ResidentIndexes,
+    /// Those, and the segments on the servers.
+    Segments,
 }
 
 /// Some loaded local runs, and what they are searched for.
@@ -262,7 +272,17 @@ impl SearchContext {
         formula: Formula<Condition>,
         catalog: Arc<CatalogView>,
         run_indexes: Vec<usize>,
+        source: CandidateSource,
     ) -> Result<Vec<OrdinalSet>> {
+        if source == CandidateSource::ResidentIndexes {
+            let list_possible = |index: usize| {
+                let run = &catalog.runs[index];
+                let mut ordinals = OrdinalSet::from_all_documents(run.descriptor.document_count);
+                retain_possible(&formula, &run.get_index().resident, &mut ordinals, true);
+                ordinals
+            };
+            return Ok(run_indexes.into_iter().map(list_possible).collect());
+        }
         let plan = SearchPlan::new(&self.snapshots.cluster.keys, formula, Scope::ALL, &catalog);
         let executor = self.create_executor(vec![plan.clone()], Lane::Large, false);
         let mut fetched = Vec::from_iter(catalog.runs.iter().map(|_| FetchedLists::default()));

@@ -7,7 +7,7 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_text::query::Query;
 use tokio::try_join;
 
-use super::batch::SearchContext;
+use super::batch::{CandidateSource, SearchContext};
 use super::request::{PreparedSearch, SearchRequest};
 use super::scatter::Scatter;
 use crate::Result;
@@ -22,6 +22,7 @@ impl SearchContext {
         query: Query,
         catalog: Arc<CatalogView>,
         run_indexes: Vec<usize>,
+        source: CandidateSource,
     ) -> Result<Vec<OrdinalSet>> {
         let request = SearchRequest { query: Some(query), ..SearchRequest::default() };
         let cluster = &self.snapshots.cluster;
@@ -33,8 +34,8 @@ impl SearchContext {
         let formula = convert_query(&cluster.keys, &search.query);
         let scatter = Scatter::new(self.snapshots.clone());
         let (local_sets, foreign_sets) = try_join!(
-            self.clone().list_candidates(formula, catalog.clone(), local.clone()),
-            scatter.list_candidates(&search, &catalog, foreign),
+            self.clone().list_candidates(formula, catalog.clone(), local.clone(), source),
+            scatter.list_candidates(&search, &catalog, foreign, source),
         )?;
         let get_id = |index: usize| catalog.runs[index].run.id;
         let mut sets = HashMap::from_iter(local.into_iter().map(get_id).zip(local_sets));

@@ -11,7 +11,7 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::{Formula, Terms};
 use smallvec::SmallVec;
 
-use super::batch::{ExecutedSearch, SearchContext, SnapshotView};
+use super::batch::{CandidateSource, ExecutedSearch, SearchContext, SnapshotView};
 use super::matches::{Matches, RunMatches};
 use super::plan::SearchPlan;
 use super::request::PreparedSearch;
@@ -80,6 +80,7 @@ impl WallCache {
                 wall.formula.clone(),
                 catalog.clone(),
                 missing_indexes.clone(),
+                CandidateSource::Segments,
             );
             for (set, &run_index) in run_on_large_runtime(search.boxed())
                 .await?

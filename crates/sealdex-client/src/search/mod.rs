@@ -49,7 +49,7 @@ mod workload;
 
 use std::sync::Arc;
 
-pub(crate) use batch::SearchContext;
+pub(crate) use batch::{CandidateSource, SearchContext};
 pub use collector::{FacetCount, FacetRequest, Facets};
 pub use cursor::{FieldOrder, SortOrder};
 pub use matched_version::MatchedVersion;

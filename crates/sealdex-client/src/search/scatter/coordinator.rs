@@ -12,7 +12,7 @@ use super::hidden_sets::HiddenSnapshot;
 use super::message::{Goal, Output, Task};
 use super::parts::Scatter;
 use crate::Result;
-use crate::search::batch::SnapshotView;
+use crate::search::batch::{CandidateSource, SnapshotView};
 use crate::search::collector::{PageBasis, PartialResults};
 use crate::search::plan::{PlannedSearch, SearchPlan};
 use crate::search::prefetch::PREFETCH_LIFETIME;
@@ -119,8 +119,9 @@ impl Scatter {
         search: &Arc<PreparedSearch>,
         catalog: &Arc<CatalogView>,
         run_indexes: Vec<usize>,
+        source: CandidateSource,
     ) -> Result<Vec<(RunId, OrdinalSet)>> {
-        let task = encode_without_snapshot(search, Goal::Candidates, catalog, Lane::Large);
+        let task = encode_without_snapshot(search, Goal::Candidates(source), catalog, Lane::Large);
         let division = self.divide_runs(catalog, &run_indexes, &[]);
         let outputs = self.run_task(&division, &task, Scope::ALL).await?;
         let sets = outputs.into_iter().flat_map(|output| match output {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::hidden_sets::HiddenSets;
 use crate::Error;
 use crate::peers::PeerRequest;
+use crate::search::batch::CandidateSource;
 use crate::search::collector::{PageBasis, PartialResults};
 use crate::search::ranking::SampleSums;
 use crate::search::request::PreparedSearch;
@@ -61,7 +62,7 @@ pub(super) enum Goal {
     SampleSums {
         bit_count: u32,
     },
-    Candidates,
+    Candidates(CandidateSource),
 }
 
 /// The variant is that of the [`Goal`].

@@ -165,10 +165,11 @@ impl PartService {
                 let query = search.ranked.as_ref().expect("only a ranked search has a sample");
                 Ok(Output::SampleSums(sum_run_sample(query, &part, &load_mask.await?, bit_count)?))
             }
-            Goal::Candidates => {
+            Goal::Candidates(source) => {
                 let formula = convert_query(keys, &search.query);
                 let run_indexes = Vec::from_iter(0..catalog.runs.len());
-                let sets = context.clone().list_candidates(formula, catalog.clone(), run_indexes);
+                let sets =
+                    context.clone().list_candidates(formula, catalog.clone(), run_indexes, source);
                 let ids = catalog.runs.iter().map(|RunView { run, .. }| run.id);
                 Ok(Output::Candidates(ids.zip(sets.await?).collect()))
             }

@@ -1,5 +1,9 @@
 //! Walls, holds and containers on a gateway that lacks the indexes of most runs.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use sealdex_protocol::message::Request;
 use sealdex_text::query::Query;
 
 use super::*;
@@ -98,4 +102,29 @@ async fn a_new_wall_and_a_new_hold_bind_on_an_owner_that_is_cut_off_from_the_log
     }
     client.delete_document("d3").await.unwrap();
     assert!(owner.0.cluster.get_index() < client.0.cluster.get_index());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_on_a_label_causes_no_scan_for_documents_that_it_does_not_cover() {
+    let (servers, _files, gateways, _) = start_gateways().await;
+    let client = &gateways[0];
+    let hold = Hold::from(["hold", "client:2", "", ""].map(String::from));
+    client.add_hold(hold, &client.begin_attempt(None, None)).await.unwrap();
+    let scan_count = Arc::new(AtomicUsize::new(0));
+    let shared_count = scan_count.clone();
+    let interceptor: sealdex_testkit::Interceptor = Arc::new(move |request| {
+        if let Request::Evaluate(requests) = request {
+            shared_count.fetch_add(requests.len(), Ordering::Relaxed);
+        }
+        Box::new(|_| {})
+    });
+    servers.set_interceptor(0, Some(interceptor));
+    for number in select_numbers(|n| n % 6 != 2) {
+        client.delete_document(&format!("d{number}")).await.unwrap();
+    }
+    assert_eq!(scan_count.load(Ordering::Relaxed), 0);
+    for number in select_numbers(|n| n % 6 == 2) {
+        let result = client.delete_document(&format!("d{number}")).await;
+        assert!(matches!(result, Err(Error::OnHold { .. })), "{result:?}");
+    }
 }

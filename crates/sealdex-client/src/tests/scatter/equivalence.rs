@@ -144,7 +144,15 @@ async fn list_candidates(client: &Client, query: &Query) -> Vec<Vec<u32>> {
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
     let run_indexes = (0..catalog.runs.len()).rev().step_by(2).collect();
     let context = Arc::new(SearchContext::new(client.0.snapshots.clone()));
-    let sets = context.find_candidates(query.clone(), catalog, run_indexes).await.unwrap();
+    let sets = context
+        .find_candidates(
+            query.clone(),
+            catalog,
+            run_indexes,
+            crate::search::CandidateSource::Segments,
+        )
+        .await
+        .unwrap();
     sets.iter().map(|set| set.iter_from(0).collect()).collect()
 }
 
