@@ -34,7 +34,7 @@ impl Client {
         R: PeerRequest,
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
-        self.0.cluster.peers.register_handler(state, handler);
+        self.0.cluster.peers.service.register_handler(state, handler);
     }
 
     /// Sends `request` to `gateway` at most once. Dropping the future cancels its handler.

@@ -19,6 +19,7 @@ use sealdex_transport::process;
 use serde::Serialize;
 use tokio::time::timeout;
 
+use crate::cluster::Cluster;
 use crate::gateway_list::{GatewaySummary, list_gateways};
 use crate::ownership::{GatewayIndexStatus, get_index_status};
 use crate::snapshot::CatalogView;
@@ -194,6 +195,19 @@ pub struct ServerSummary {
     pub search_reply_bytes: u64,
 }
 
+/// Returns `None` if `member` does not answer.
+pub(crate) async fn fetch_server_status(
+    cluster: &Cluster,
+    member: &Member,
+) -> Option<ServerStatus> {
+    let connections = &cluster.context.connections;
+    match connections.call(&member.address, Lane::Large, &Request::GetStatus, STATUS_TIMEOUT).await
+    {
+        Ok(Response::Status(status)) => Some(status),
+        _ => None,
+    }
+}
+
 impl Client {
     /// Returns the cluster's status, also when no majority of the servers answers.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
@@ -223,7 +237,10 @@ impl Client {
         let contents = ContentStatus::new(&packs, self.0.indexer.count_dead_bytes());
         let membership = cluster.get_membership();
         let members = membership.members.iter();
-        let statuses = join_all(members.clone().map(|member| self.fetch_status(member)));
+        let statuses =
+            join_all(members.clone().map(async |member| {
+                fetch_server_status(cluster, member).await.unwrap_or_default()
+            }));
         let heads = join_all(members.clone().map(|member| cluster.log.has_applied(member, head)));
         let recovery = self.get_recovery();
         let waits = recovery.list_waiting_servers();
@@ -316,17 +333,6 @@ impl Client {
             }
         })
         .await?)
-    }
-
-    async fn fetch_status(&self, member: &Member) -> ServerStatus {
-        let connections = &self.0.cluster.context.connections;
-        match connections
-            .call(&member.address, Lane::Large, &Request::GetStatus, STATUS_TIMEOUT)
-            .await
-        {
-            Ok(Response::Status(status)) => status,
-            _ => ServerStatus::default(),
-        }
     }
 
     fn describe_server(

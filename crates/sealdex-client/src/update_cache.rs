@@ -74,7 +74,7 @@ impl UpdateCache {
     /// Returns an empty cache, which accepts the updates that `peers` receive.
     pub fn start(peers: &Peers) -> Arc<Self> {
         let cache = Arc::new(Self::default());
-        peers.register_handler(&cache, async |cache: Arc<Self>, _, updates| {
+        peers.service.register_handler(&cache, async |cache: Arc<Self>, _, updates| {
             cache.add_updates(updates);
             Ok(())
         });

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use sealdex_api::{ProcessRelease, UpgradeStatus};
 use sealdex_protocol::membership::{GatewayMember, Member};
-use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::version::{Release, Version};
 use sealdex_replica::Maintenance;
 use sealdex_transport::Lane;
@@ -14,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
 use crate::peers::PeerRequest;
+use crate::status::fetch_server_status;
 use crate::{Client, Error, Result};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -39,15 +39,10 @@ fn describe_process(name: String, address: &str, reply: Option<(Release, bool)>)
 }
 
 async fn describe_server(cluster: &Cluster, member: &Member, index: u64) -> ProcessRelease {
-    let connections = &cluster.context.connections;
-    let call = connections.call(&member.address, Lane::Large, &Request::GetStatus, CALL_TIMEOUT);
-    let reply = match call.await {
-        Ok(Response::Status(status)) => {
-            let is_serving = status.server == Some(member.id) && status.has_leader;
-            Some((status.release, is_serving && !member.is_down && status.applied_index >= index))
-        }
-        _ => None,
-    };
+    let reply = fetch_server_status(cluster, member).await.map(|status| {
+        let is_serving = status.server == Some(member.id) && status.has_leader;
+        (status.release, is_serving && !member.is_down && status.applied_index >= index)
+    });
     describe_process(format!("server {}", member.id.number), &member.address.address, reply)
 }
 
@@ -79,7 +74,7 @@ fn select_final_version(processes: &[ProcessRelease]) -> Result<Version> {
 
 impl Client {
     pub(crate) fn register_release_handler(&self) {
-        self.0.cluster.peers.register_handler(
+        self.0.cluster.peers.service.register_handler(
             &self.0.snapshots,
             async |snapshots: Arc<_>, _, GetRelease| {
                 let is_loaded = snapshots.load_current_runs();

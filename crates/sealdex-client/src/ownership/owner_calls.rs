@@ -55,7 +55,7 @@ pub(crate) fn register_question<Q: RunQuestion>(snapshots: &Arc<Snapshots>) {
         })
         .await
     };
-    snapshots.cluster.peers.register_handler(snapshots, answer_call);
+    snapshots.cluster.peers.service.register_handler(snapshots, answer_call);
 }
 
 /// Asks a reachable owner of each of the foreign `runs`, and the other one if that fails. Returns

@@ -26,9 +26,13 @@ impl PeerRequest for Preload {
 }
 
 pub(super) fn register_handler(snapshots: &Arc<Snapshots>) {
-    snapshots.cluster.peers.register_handler(snapshots, async |snapshots, _, request: Preload| {
-        load_local_runs(&snapshots, &request).await
-    });
+    snapshots
+        .cluster
+        .peers
+        .service
+        .register_handler(snapshots, async |snapshots, _, request: Preload| {
+            load_local_runs(&snapshots, &request).await
+        });
 }
 
 async fn load_local_runs(snapshots: &Snapshots, request: &Preload) -> Result<()> {

@@ -27,7 +27,7 @@ impl PeerRequest for GetReport {
 }
 
 pub(super) fn register_handler(snapshots: &Arc<Snapshots>, zone: Option<Zone>) {
-    snapshots.cluster.peers.register_handler(snapshots, move |snapshots, _, GetReport| {
+    snapshots.cluster.peers.service.register_handler(snapshots, move |snapshots, _, GetReport| {
         let liveness = snapshots.routing.get_liveness();
         std::future::ready(Ok(Report {
             outages: liveness.list_outages(snapshots.cluster.context.fingerprint),

@@ -36,7 +36,7 @@ pub(crate) struct Peers {
     log: Arc<Log>,
     /// The number of a gateway is its index in the membership, which never changes.
     connections: Connections,
-    service: Arc<Service>,
+    pub service: Arc<Service>,
     accepted_sockets: mpsc::UnboundedSender<(TcpStream, SocketAddr)>,
     has_accepted: AtomicBool,
     /// Starts at a random value, so that a restart repeats no ID.
@@ -76,22 +76,6 @@ impl Peers {
             has_accepted: false.into(),
             next_call_number: rand::random::<u64>().into(),
         }))
-    }
-
-    /// Makes `handler` answer the requests of type `R` while `state` exists.
-    ///
-    /// It is first polled by the connection's task, so it must not compute for long before it
-    /// suspends. It is dropped when the caller drops the call, and at the call's timeout.
-    pub fn register_handler<S, R, F>(
-        &self,
-        state: &Arc<S>,
-        handler: impl Fn(Arc<S>, PeerCall, R) -> F + Send + Sync + 'static,
-    ) where
-        S: Send + Sync + 'static,
-        R: PeerRequest,
-        F: Future<Output = Result<R::Reply>> + Send + 'static,
-    {
-        self.service.register_handler(state, handler);
     }
 
     pub fn accept_connection(&self, socket: TcpStream, address: SocketAddr) {

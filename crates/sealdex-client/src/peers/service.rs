@@ -30,7 +30,7 @@ pub struct PeerCall {
     pub lane: Lane,
 }
 
-pub(super) struct Service {
+pub(crate) struct Service {
     keys: Arc<Keyring>,
     log: Arc<Log>,
     fingerprint: KeyFingerprint,
@@ -50,6 +50,10 @@ impl Service {
         }
     }
 
+    /// Makes `handler` answer the requests of type `R` while `state` exists.
+    ///
+    /// It is first polled by the connection's task, so it must not compute for long before it
+    /// suspends. It is dropped when the caller drops the call, and at the call's timeout.
     pub fn register_handler<S, R, F>(
         &self,
         state: &Arc<S>,

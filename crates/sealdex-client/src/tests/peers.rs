@@ -40,7 +40,7 @@ fn register_test_handler(client: &Client) -> Arc<Semaphore> {
             std::future::pending().await
         }
     };
-    client.0.cluster.peers.register_handler(&permits, handler);
+    client.0.cluster.peers.service.register_handler(&permits, handler);
     permits
 }
 

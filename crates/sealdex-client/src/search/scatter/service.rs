@@ -61,10 +61,13 @@ impl PartService {
             walls: Cache::with_weighter(EXPECTED_WALLS, cache_bytes as u64, WallWeighter),
             large_searches: LargeSearchLimit::new(MAX_CONCURRENT_LARGE_SEARCHES),
         });
-        cluster.peers.register_handler(&service, Self::answer_request);
-        cluster.peers.register_handler(&cluster, |cluster, _, Ping { runs_barrier }| async move {
-            if runs_barrier { cluster.run_barrier().await } else { Ok(()) }
-        });
+        cluster.peers.service.register_handler(&service, Self::answer_request);
+        cluster.peers.service.register_handler(
+            &cluster,
+            |cluster, _, Ping { runs_barrier }| async move {
+                if runs_barrier { cluster.run_barrier().await } else { Ok(()) }
+            },
+        );
         service
     }
 
