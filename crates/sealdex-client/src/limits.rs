@@ -1,5 +1,7 @@
 //! The client's own limits, and the relation of the analyzer's limits to those of a record.
 
+use std::time::Duration;
+
 use sealdex_protocol::limits::{MAX_DOCUMENT_KEYWORDS, MAX_KEYWORD_BYTES};
 use sealdex_text::limits::{MAX_FIELD_WORDS, MAX_FILE_WORDS, MAX_TERM_BYTES};
 
@@ -13,6 +15,10 @@ pub(crate) const MAX_STORED_WORDS: usize = 2 * MAX_TEXT_TERMS;
 
 /// Words, labels and range values in the queries of all holds. Only a new hold is checked.
 pub(crate) const MAX_HOLD_TABLE_TERMS: usize = 200_000;
+
+/// A prefetch sends queries to other gateways before its barrier, but only if an earlier one began
+/// this recently. A revocation waits as long, so a revoked gateway receives no query after it.
+pub(crate) const MAX_BARRIER_AGE: Duration = Duration::from_secs(1);
 
 /// Fields whose values one search counts.
 pub(crate) const MAX_FACET_FIELDS: usize = 64;

@@ -11,6 +11,7 @@ use sealdex_protocol::{KeyFingerprint, ServerAddress, codec};
 use sealdex_transport::Lane;
 
 use crate::attempt::{Attempt, Guard};
+use crate::limits::MAX_BARRIER_AGE;
 use crate::{Client, Error, Result};
 
 /// Each attempt without an idempotency key writes this setting, which invalidates the command of
@@ -73,14 +74,15 @@ impl Attempt {
         self.change_membership(MembershipCommand::SetZone { number, zone }).await
     }
 
-    /// Makes the servers refuse the gateway certificate `id` for good.
+    /// Makes the servers refuse the gateway certificate `id` for good. No gateway sends it a
+    /// search that arrives after the return.
     pub async fn revoke_gateway(&self, id: KeyFingerprint) -> Result<()> {
         if id == self.get_cluster().context.fingerprint {
             let reason = "names the gateway that received this request: send it to another one";
             return Err(Error::from_input("id", reason));
         }
         self.change_membership(MembershipCommand::RevokeGateway(id)).await?;
-        self.wait_for_snapshots().await;
+        tokio::join!(self.wait_for_snapshots(), tokio::time::sleep(MAX_BARRIER_AGE));
         Ok(())
     }
 

@@ -48,15 +48,19 @@ impl Evaluator {
         Self { context, walls, part_queue, prefetched }
     }
 
-    /// Starts the rounds that [`Self::execute_part`] will probably need for `plan_id`.
-    pub fn prefetch_part(
+    /// Starts the rounds that [`Self::execute_part`] will probably need for the plan IDs of `parts`.
+    pub fn prefetch_parts<'a>(
         &self,
-        search: &PreparedSearch,
-        (plan_id, scope): (u128, Scope),
+        parts: impl Iterator<Item = (&'a PreparedSearch, u128, Scope)>,
         catalog: &Arc<CatalogView>,
     ) {
-        if let Ok(part) = self.start_part(search, scope, catalog) {
-            self.prefetched.insert_part(plan_id, part);
+        if !self.prefetched.has_capacity() {
+            return;
+        }
+        for (search, plan_id, scope) in parts {
+            if let Ok(part) = self.start_part(search, scope, catalog) {
+                self.prefetched.insert_part(plan_id, part);
+            }
         }
     }
 

@@ -151,6 +151,9 @@ impl Executor {
             let has_operations = !round.is_empty();
             let sent = round.send_requests(|[reply_index, plan_index, leaf_index], reply| {
                 let fetched = &mut replies[reply_index].fetched[plan_index];
+                self.plans[plan_index]
+                    .reply_bytes
+                    .fetch_add(reply.count_bytes(), Ordering::Relaxed);
                 match reply {
                     Reply::Postings(postings) => fetched.add_postings(leaf_index, postings),
                     Reply::Declined => {

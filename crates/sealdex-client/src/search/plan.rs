@@ -1,7 +1,7 @@
 //! Stage 2: orders the terms of a search once for all runs.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
@@ -27,6 +27,8 @@ pub(super) struct SearchPlan {
     pub is_too_large: AtomicBool,
     /// Set once a server has been asked.
     pub has_used_servers: AtomicBool,
+    /// The size of the servers' replies in its two rounds so far.
+    pub reply_bytes: AtomicUsize,
 }
 
 /// A search with its plan.
@@ -50,6 +52,7 @@ impl SearchPlan {
             scope,
             is_too_large: false.into(),
             has_used_servers: false.into(),
+            reply_bytes: 0.into(),
         })
     }
 

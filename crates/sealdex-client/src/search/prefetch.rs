@@ -3,6 +3,7 @@
 //! The replies depend only on the plan and the segments, so they hold for any snapshot with those.
 
 use std::collections::hash_map::Entry;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,6 +21,11 @@ use crate::snapshot::CatalogView;
 /// A part that no search has claimed is dropped after this long, or at most twice that.
 pub(super) const PREFETCH_LIFETIME: Duration = Duration::from_secs(1);
 
+/// No prefetch starts while the unclaimed parts have more bytes.
+const MAX_PREFETCHED_BYTES: usize = 64 << 20;
+/// The memory of a part besides its replies.
+const PART_BYTES: usize = 8 << 10;
+
 pub(super) struct StartedPart {
     pub catalog: Arc<CatalogView>,
     pub plan: Arc<SearchPlan>,
@@ -35,6 +41,13 @@ fn iter_segments(catalog: &CatalogView) -> impl Iterator<Item = (RunId, SegmentI
 }
 
 impl PrefetchedParts {
+    /// Whether more parts may start.
+    pub fn has_capacity(&self) -> bool {
+        let parts = self.0.lock();
+        let sizes = parts.values().map(|(_, part)| part.plan.reply_bytes.load(Ordering::Relaxed));
+        PART_BYTES * parts.len() + sizes.sum::<usize>() < MAX_PREFETCHED_BYTES
+    }
+
     pub fn insert_part(&self, plan_id: u128, part: StartedPart) {
         self.0.lock().insert(plan_id, (Instant::now(), part));
     }
@@ -52,5 +65,27 @@ impl PrefetchedParts {
             parts.0.lock().retain(|_, (start_time, _)| start_time.elapsed() < PREFETCH_LIFETIME);
             sleep(PREFETCH_LIFETIME).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sealdex_scheme::keys::{Keys, MasterKey};
+    use sealdex_scheme::search::Formula;
+
+    use super::*;
+    use crate::search::scope::Scope;
+
+    #[test]
+    fn unclaimed_replies_stop_further_prefetches() {
+        let keys = &Keys::new(&MasterKey::from_bytes([1; 32]), [0; 16]);
+        let (parts, catalog) = (PrefetchedParts::default(), Arc::<CatalogView>::default());
+        let plan = SearchPlan::new(keys, Formula::All(Vec::new()), Scope::ALL, &catalog);
+        let outcome = tokio::sync::oneshot::channel().1;
+        parts.insert_part(1, StartedPart { catalog: catalog.clone(), plan: plan.clone(), outcome });
+        assert!(parts.has_capacity());
+        plan.reply_bytes.store(MAX_PREFETCHED_BYTES, Ordering::Relaxed);
+        assert!(!parts.has_capacity());
+        assert!(parts.take_part(1, &catalog).is_some() && parts.has_capacity());
     }
 }

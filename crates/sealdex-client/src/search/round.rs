@@ -66,6 +66,16 @@ pub(super) enum Reply {
     Blocks(Blocks),
 }
 
+impl Reply {
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::Postings(postings) => size_of_val(postings.survivors()),
+            Self::Declined => 0,
+            Self::Blocks(blocks) => blocks.count_bytes(),
+        }
+    }
+}
+
 fn get_reader(run: &RunView) -> &SegmentReader {
     run.get_reader().expect("a round has only runs with a segment")
 }

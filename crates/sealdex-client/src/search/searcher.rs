@@ -4,10 +4,9 @@ use std::mem::take;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::FutureExt;
-use parking_lot::Mutex;
 use sealdex_scheme::ranking::Weights;
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
@@ -29,10 +28,6 @@ use super::scope::Scope;
 use super::workload::Workload;
 use crate::Result;
 use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
-
-/// A prefetch sends queries before its barrier, so it needs an earlier one that began this recently.
-/// Otherwise a gateway that is cut off from the log would keep sending them to a revoked owner.
-const MAX_BARRIER_AGE: Duration = Duration::from_secs(1);
 
 /// A search that has yet to get its results in `scope`.
 pub(super) struct PendingSearch {
@@ -70,29 +65,23 @@ impl Searcher {
         let evaluator = Arc::new(Evaluator::start(context.clone()));
         let scatter = Arc::new(Scatter::new(snapshots.clone()));
         let (shared_evaluator, shared_scatter) = (evaluator.clone(), scatter.clone());
-        let last_barrier_time = Arc::new(Mutex::new(None::<Instant>));
         let queue = BatchQueue::start(&snapshots, move |searches: Vec<PlannedSearch>| {
             let context = shared_evaluator.context.clone();
             // The rounds of all parts run beside the barrier, on the runs that the snapshot will probably have.
             let expected = context.snapshots.get_cached_catalog();
-            let (start_time, last_barrier_time) = (Instant::now(), last_barrier_time.clone());
-            let has_recent_barrier =
-                last_barrier_time.lock().is_some_and(|time| start_time < time + MAX_BARRIER_AGE);
-            if has_recent_barrier && expected.is_partitioned() && expected.is_loaded() {
+            let start_time = Instant::now();
+            if expected.is_partitioned()
+                && expected.is_loaded()
+                && context.snapshots.has_recent_barrier()
+            {
                 shared_scatter.prefetch_parts(&searches, &expected);
-                for (search, plan) in &searches {
-                    shared_evaluator.prefetch_part(
-                        search,
-                        (plan.id, plan.scope),
-                        expected.get_local_view(),
-                    );
-                }
+                let parts = searches.iter().map(|(search, plan)| (&**search, plan.id, plan.scope));
+                shared_evaluator.prefetch_parts(parts, expected.get_local_view());
             }
             async move {
                 let outcomes =
                     context.snapshots.retry_read(|| context.execute_batch(&searches)).await?;
-                let mut last_time = last_barrier_time.lock();
-                *last_time = Some(start_time).max(*last_time);
+                context.snapshots.record_barrier(start_time);
                 Ok(outcomes)
             }
         });

@@ -66,6 +66,7 @@ pub(crate) use updates::{
 
 use crate::Result;
 use crate::cluster::{Cluster, POLL_INTERVAL};
+use crate::limits::MAX_BARRIER_AGE;
 use crate::ownership::Routing;
 
 /// For this long after a batch of searches, large builds use fewer threads.
@@ -76,6 +77,8 @@ pub(crate) struct Snapshots {
     pub cluster: Arc<Cluster>,
     /// When a batch last succeeded. Failed searches do not count, because they may need a rebuild.
     last_search: parking_lot::Mutex<Option<Instant>>,
+    /// The latest start of a barrier that has passed.
+    last_barrier_time: parking_lot::Mutex<Option<Instant>>,
     pub table_store: Arc<TableStore>,
     pub routing: Routing,
     locality: parking_lot::Mutex<Locality>,
@@ -112,6 +115,7 @@ impl Snapshots {
             table_store: Arc::new(TableStore::new(table_directory, max_table_bytes)),
             cluster,
             last_search: parking_lot::Mutex::default(),
+            last_barrier_time: parking_lot::Mutex::default(),
             routing: Routing::default(),
             locality: parking_lot::Mutex::default(),
             locality_generation: AtomicU64::new(0),
@@ -208,6 +212,17 @@ impl Snapshots {
 
     pub fn has_recent_search(&self) -> bool {
         self.last_search.lock().is_some_and(|time| time.elapsed() < SEARCH_ACTIVITY_PERIOD)
+    }
+
+    /// Records that a barrier which began at `start_time` has passed.
+    pub fn record_barrier(&self, start_time: Instant) {
+        let mut last_time = self.last_barrier_time.lock();
+        *last_time = Some(start_time).max(*last_time);
+    }
+
+    /// Whether the replica has every command that was acknowledged [`MAX_BARRIER_AGE`] ago.
+    pub fn has_recent_barrier(&self) -> bool {
+        self.last_barrier_time.lock().is_some_and(|time| time.elapsed() < MAX_BARRIER_AGE)
     }
 
     /// Returns the view of the replica's catalog.
@@ -323,7 +338,9 @@ impl Snapshots {
     }
 
     async fn follow_log(self: &Arc<Self>) -> Result<()> {
+        let start_time = Instant::now();
         self.cluster.run_barrier().await?;
+        self.record_barrier(start_time);
         let catalog = self.lock_snapshot().await?.catalog.clone();
         // A large table or an unreachable segment must not delay the next barrier.
         if let Ok(guard) = self.prefetch.clone().try_lock_owned() {

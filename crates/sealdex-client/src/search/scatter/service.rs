@@ -106,11 +106,11 @@ impl PartService {
         let catalog = Arc::new(snapshots.get_sample_catalog().await?.create_subset(runs));
         if tasks.iter().all(|task| matches!(task.goal, Goal::Prefetch { .. })) {
             // These precede the tasks of the next call, which a spawned task might not.
-            for Task { search, goal, .. } in &tasks {
-                if let &Goal::Prefetch { plan_id, scope } = goal {
-                    self.evaluator.prefetch_part(search, (plan_id, scope), &catalog);
-                }
-            }
+            let parts = tasks.iter().filter_map(|task| match task.goal {
+                Goal::Prefetch { plan_id, scope } => Some((&*task.search, plan_id, scope)),
+                _ => None,
+            });
+            self.evaluator.prefetch_parts(parts, &catalog);
             let outcomes = Vec::from_iter(tasks.iter().map(|_| Outcome::Ok(Output::Prefetch)));
             return Ok(PartReply::Outcomes(encode_padded(&outcomes)));
         }

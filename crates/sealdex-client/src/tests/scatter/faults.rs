@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use futures::future::{join, join_all};
 use rand::prelude::*;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -252,4 +253,36 @@ async fn all_parts_scan_before_the_snapshot_but_only_after_a_recent_barrier() {
     let outcome = timeout(Duration::from_millis(500), client.search(create_search("half0"))).await;
     assert!(!matches!(outcome, Ok(Ok(_))));
     assert!(scanned.lock().is_empty(), "an owner received the query");
+}
+
+/// The start of a request for a part.
+#[derive(Serialize, Deserialize)]
+struct AnyPart;
+
+impl crate::PeerRequest for AnyPart {
+    const METHOD: &'static str = "search-part";
+    type Reply = ();
+}
+
+/// Makes `owner` answer no request for a part. Returns the count of those requests.
+fn stall_parts(owner: &Client) -> Arc<AtomicUsize> {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    owner.register_peer_handler(&request_count, |count, _, AnyPart| {
+        count.fetch_add(1, Ordering::Relaxed);
+        std::future::pending()
+    });
+    request_count
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revoked_owner_gets_no_query_from_a_coordinator_that_is_cut_off_from_the_log() {
+    let cluster = start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
+    let [client, revoked] = [0, 1].map(|index| cluster.get_client(index));
+    search_ids(&client, "half0").await;
+    let request_count = stall_parts(&revoked);
+    cluster.servers.set_refused_gateway(Some(&cluster.gateways[0].config.tls));
+    cluster.reference.revoke_gateway(revoked.get_fingerprint()).await.unwrap();
+    let outcome = timeout(Duration::from_millis(500), client.search(create_search("half0"))).await;
+    assert!(!matches!(outcome, Ok(Ok(_))));
+    assert_eq!(request_count.load(Ordering::Relaxed), 0);
 }

@@ -20,6 +20,13 @@ pub struct Blocks {
     plaintext: Vec<u8>,
 }
 
+impl Blocks {
+    /// Returns the size of the plaintext.
+    pub fn count_bytes(&self) -> usize {
+        self.plaintext.len()
+    }
+}
+
 impl BlockRequest {
     /// Appends the request to `message`.
     pub fn write_request(&self, message: &mut Vec<u8>) {
