@@ -10,9 +10,12 @@ use crate::config::GatewayConfig;
 /// Returns the URL at which other machines reach a gateway that is bound to `address`.
 pub(crate) async fn build_public_url(config: &GatewayConfig, mut address: SocketAddr) -> String {
     let scheme = if config.https.is_some() { "https" } else { "http" };
-    if let Some(public_address) =
-        config.public_address.as_ref().filter(|_| !address.ip().is_loopback())
-    {
+    // A loopback listener is reachable only from its own machine, directly or through a relay there.
+    let is_reachable = |public_address: &&String| {
+        !address.ip().is_loopback()
+            || public_address.parse().is_ok_and(|relay: SocketAddr| relay.ip().is_loopback())
+    };
+    if let Some(public_address) = config.public_address.as_ref().filter(is_reachable) {
         return format!("{scheme}://{public_address}");
     }
     if address.ip().is_unspecified()
