@@ -90,7 +90,9 @@ def wait_for_division(arguments: argparse.Namespace, urls: list[str]) -> None:
             output = subprocess.run(command, capture_output=True, check=False).stdout
             index = output and json.loads(output)["gateway_index"]
             is_divided = index and index["owner_count"] == len(urls) and index["partitioned"]
-            if index and (arguments.unpartitioned or is_divided and not index["pending_move_count"]):
+            if index and (
+                arguments.unpartitioned or (is_divided and not index["pending_move_count"])
+            ):
                 break
             if time.monotonic() > deadline:
                 sys.exit(f"{url} has not divided the indexes: {index!r}")
@@ -98,7 +100,9 @@ def wait_for_division(arguments: argparse.Namespace, urls: list[str]) -> None:
 
 
 @contextlib.contextmanager
-def pause_periodically(gateways: list[subprocess.Popen[bytes]], shares: list[float]) -> Iterator[None]:
+def pause_periodically(
+    gateways: list[subprocess.Popen[bytes]], shares: list[float]
+) -> Iterator[None]:
     """Pause each of `gateways` for its share of the time."""
     has_ended = threading.Event()
 
@@ -148,7 +152,9 @@ def run_step(
     ):
         if has_failure:
             time.sleep(start_time + 5 - time.time())
-            gateways[FAILED_INDEX].send_signal(signal.SIGSTOP if "pause" in words else signal.SIGKILL)
+            gateways[FAILED_INDEX].send_signal(
+                signal.SIGSTOP if "pause" in words else signal.SIGKILL
+            )
             time.sleep(4)
             if "pause" in words:
                 gateways[FAILED_INDEX].send_signal(signal.SIGCONT)
@@ -159,7 +165,9 @@ def run_step(
     summary = benchmark_archive.summarize_step(report)
     if has_failure:
         seconds = report["steps"][0]["measurements"]["timeline"].values()
-        latencies = [f"{second['search']['p99_ms']:.0f}" for second in seconds if "search" in second]
+        latencies = [
+            f"{second['search']['p99_ms']:.0f}" for second in seconds if "search" in second
+        ]
         summary += f", p99 by second: {' '.join(latencies)}"
     return summary
 
@@ -191,7 +199,9 @@ def main() -> None:
         urls = [f"http://{get_direct_address(gateway)}" for gateway in manifest["gateways"]]
         wait_for_division(arguments, urls)
         for step in arguments.steps:
-            print(f"{step}: {run_step(arguments, step, manifest['gateways'], gateways)}", flush=True)
+            print(
+                f"{step}: {run_step(arguments, step, manifest['gateways'], gateways)}", flush=True
+            )
     finally:
         for process in gateways + others:
             process.kill()

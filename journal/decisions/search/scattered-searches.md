@@ -57,3 +57,10 @@ Its first version also sent queries to a revoked gateway while the coordinator w
 
 Ten mutations of the code, such as dropping the walls, the sums, the hedge or the runs without an owner, each made a test fail or hang. They also showed a weakness:
 with runs of 50 documents, bitmaps were smaller than differences, so the test of constant counts passed although the owner ignored differences. The tests now have larger runs; the mutations were not repeated on them.
+
+## Two leaks that the first design had
+
+| Leak | Now | Rejected, by reasoning |
+|---|---|---|
+| A prefetch could send queries to a gateway for 1 s after its revocation | The revocation returns only after that second, as one waits out a lease | Encrypting the prefetch under a key that follows the barrier would prevent its rounds |
+| With a hold on a label, the first update of a foreign document started a search on the servers | Owners first return what their resident indexes leave possible, once for each run. Servers are asked only about a document in that set, as without partitions | Asking the owners in each update would add a round trip and the formula of all holds to each |

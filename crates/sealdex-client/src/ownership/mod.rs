@@ -47,7 +47,7 @@
 //! | Question | Mechanism | If no owner answers |
 //! |---|---|---|
 //! | Do the caller's walls, grants and protected labels allow the version? | The gateway sends the rule and the ordinals (`ownership/version_question.rs`), so an owner's own settings do not matter | It reads the record, after at most 2 s |
-//! | May a hold cover it? | One search of each run for the holds, which is cached (`holds/coverage.rs`) | The same |
+//! | May a hold cover it? | A test of each run's resident index, and only if that is not enough a search. Both are cached (`holds/coverage.rs`) | The same |
 //! | Is it a container or a member? | One byte for each document, fetched once for each run (`containers/marks.rs`) | The same, after at most 3 s. `document_count` is `null` |
 //!
 //! A build that counts keywords for the resident set loads one foreign leaf, and frees it

@@ -10,9 +10,9 @@
 //! coordinator merges their partial results. The parts run their rounds beside the barrier: when a
 //! batch starts, the coordinator has the owners *prefetch* the replies of their servers
 //! (`search/prefetch.rs`). The call after the barrier needs no prefetch, and uses one only if it
-//! names the same segments. A coordinator prefetches only within 1 s of a barrier that passed, so a
-//! revoked owner receives queries for at most that long. Under load, partitioning adds one round
-//! trip, and two calls for each owner and batch.
+//! names the same segments. A coordinator prefetches only within 1 s of a barrier that passed, and a
+//! revocation returns only after that long. Under load, partitioning adds one round trip, and
+//! two calls for each owner and batch.
 //!
 //! | A call has | How |
 //! |---|---|
