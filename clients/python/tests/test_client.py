@@ -69,6 +69,9 @@ def test_phrases_sorting_and_explanations(client: Client) -> None:
     assert (result.ids, result.count) == (["newer", "older"], None)
     result = client.search_documents(query="liquidat* zebra", explain=True)
     assert result.unmatched_terms == ["zebra"]
+    result = client.search_documents(query="liquidatd damages", explain=True)
+    assert result.suggested_query == "liquidated damages"
+    assert client.search_documents(query="liquidatd~1 damages").count == 2
 
 
 def test_search_many_returns_results_in_order(client: Client) -> None:

@@ -72,7 +72,7 @@ pub struct SearchBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub list_fields: Option<bool>,
     /// If nothing matches, search for each required term by itself, to fill `unmatched_terms`.
-    /// Also fill `hints`.
+    /// Also fill `suggested_query` and `hints`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub explain: Option<bool>,
     /// After an upgrade, search whole words among those that the older version read from each file,
@@ -159,6 +159,10 @@ pub struct ReplySummary {
     /// set `explain` and nothing matches.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unmatched_terms: Option<Vec<String>>,
+    /// `query` with other spellings of words in `unmatched_terms`. Present if the caller may read
+    /// texts in which those spellings are common.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub suggested_query: Option<String>,
     /// Parts of `query` that were searched as text, but may have been meant as operators. Present
     /// if the request set `explain` and there are any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -43,6 +43,7 @@ import { createCheckboxes, LABELS_CHANGED_EVENT, renderSelection } from "./selec
  * @property {number} count Absent if the request had `count: false`.
  * @property {string | null} cursor
  * @property {string[]} [unmatched_terms]
+ * @property {string} [suggested_query]
  * @property {string[]} [hints]
  * @property {import("./cluster.js").TraceMessage[]} [trace]
  */
@@ -246,13 +247,19 @@ export async function refreshCount() {
 }
 
 /** @param {SearchReply} reply @param {import("./address.js").View} view */
-function renderSummary({ ids, cursor, unmatched_terms = [], hints = [] }, { cursors, count }) {
+function renderSummary(reply, { cursors, count }) {
+  const { ids, cursor, unmatched_terms = [], suggested_query, hints = [] } = reply;
   const explanation = unmatched_terms.length
     ? `Nothing that you can read matches ${unmatched_terms.join(", ")}.`
     : "No document matches the whole search.";
   const notes = hints.map((hint) => `Note: ${hint}.`);
   if (!ids.length) notes.push(explanation);
   setText("result-hint", notes.join(" "));
+  if (suggested_query) {
+    const link = createElement("a", {}, suggested_query);
+    setLinkTarget(link, { query: suggested_query, documentId: "" });
+    getElement("result-hint").append(" Did you mean ", link, "?");
+  }
   getElement("paging").hidden = !ids.length;
   Object.assign(getElement("previous-page"), {
     disabled: !cursors.length,

@@ -31,6 +31,7 @@ pub mod previous_version;
 pub mod query;
 mod range_terms;
 mod restore;
+pub mod spelling;
 pub mod stream;
 pub mod term;
 mod time_zone;

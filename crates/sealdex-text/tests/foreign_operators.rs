@@ -103,6 +103,8 @@ fn facet_of_dates_and_wildcard_after_has_are_refused() {
 fn new_hold_or_rule_with_a_form_of_searches_is_refused() {
     for query in [
         "lease~",
+        "lease~1",
+        "rent name:lease~1",
         "trade secret~",
         "\"trade secret~\"",
         "\"a lease\"~",

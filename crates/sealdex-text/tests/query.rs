@@ -107,7 +107,7 @@ fn refusals_give_the_position_and_the_problem() {
         ("a *tion", 3, UnsupportedWildcard),
         ("wom*n", 1, UnsupportedWildcard),
         ("from:*", 1, UnsupportedWildcard),
-        ("lease~2", 1, UnsupportedFuzziness),
+        ("lease~2", 1, UnsupportedEditDistance),
         ("\"a b\"~5", 1, UnsupportedFuzziness),
         ("a^2", 1, UnsupportedBoost),
         ("client:ac*", 1, InexactLabel),
@@ -272,9 +272,10 @@ fn exclusions_alone_are_unbounded() {
     {
         assert_eq!(parse_query(query).unwrap().is_bounded(), expected, "{query}");
     }
-    let operands = list_required_operands("a (b OR c) -d e w/2 f", Default::default()).unwrap();
+    let query = "a (b OR c) -d e w/2 f";
+    let operands = list_required_operands(query, Default::default()).unwrap();
     assert_eq!(
-        Vec::from_iter(operands.iter().map(|(text, _)| *text)),
+        Vec::from_iter(operands.into_iter().map(|(span, _)| &query[span])),
         ["a", "(b OR c)", "e w/2 f"]
     );
 }

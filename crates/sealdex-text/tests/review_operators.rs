@@ -1,7 +1,9 @@
-//! `?` and `NOT w/5`, which lists of search terms have.
+//! `?`, `~1` and `NOT w/5`, which lists of search terms have.
 
 use sealdex_text::Analyzer;
-use sealdex_text::query::{DocumentText, Grammar, Query, parse_query, parse_stored_query};
+use sealdex_text::query::{
+    DocumentText, Grammar, Query, QueryHint, list_hints, parse_query, parse_stored_query,
+};
 use sealdex_text::term::{Field, HAS_TEXT};
 
 fn matches_text(query: &Query, field: Field, text: &str) -> bool {
@@ -20,9 +22,16 @@ fn matches_text(query: &Query, field: Field, text: &str) -> bool {
 }
 
 fn assert_matches(field: Field, cases: &[(&str, &str, &str)]) {
+    for (text, ..) in cases {
+        let expected = vec![parse_query(text).unwrap()];
+        assert_eq!(parse_stored_query(text, Grammar::V5), Ok(expected), "{text}");
+    }
+    assert_search_matches(field, cases);
+}
+
+fn assert_search_matches(field: Field, cases: &[(&str, &str, &str)]) {
     for (text, matching, others) in cases {
         let query = parse_query(text).unwrap();
-        assert_eq!(parse_stored_query(text, Grammar::V5), Ok(vec![query.clone()]), "{text}");
         for (texts, expected) in [(matching, true), (others, false)] {
             for content in texts.split('|') {
                 assert_eq!(matches_text(&query, field, content), expected, "{text} in {content}");
@@ -84,5 +93,80 @@ fn a_negated_proximity_needs_one_occurrence_that_is_far_from_all_others() {
 fn the_fourth_grammar_has_neither() {
     for text in ["wom?n", "apple NOT w/2 pie"] {
         assert!(parse_stored_query(text, Grammar::V4).is_err(), "{text}");
+    }
+}
+
+/// The optimal string alignment distance.
+fn compute_edit_distance(left: &[u8], right: &[u8]) -> usize {
+    let ([left_first, left_rest @ ..], [right_first, right_rest @ ..]) = (left, right) else {
+        return left.len() + right.len();
+    };
+    let mut distance = (1 + compute_edit_distance(left_rest, right))
+        .min(1 + compute_edit_distance(left, right_rest))
+        .min(usize::from(left_first != right_first) + compute_edit_distance(left_rest, right_rest));
+    if left_rest.first() == Some(right_first) && right_rest.first() == Some(left_first) {
+        distance = distance.min(1 + compute_edit_distance(&left[2..], &right[2..]));
+    }
+    distance
+}
+
+#[test]
+fn edit_distance_of_all_short_words_equals_the_reference() {
+    let (mut words, mut longest) = (Vec::new(), vec![String::new()]);
+    for _ in 0..4 {
+        longest = longest
+            .iter()
+            .flat_map(|word| ["a", "z", "0"].map(|last| word.clone() + last))
+            .collect();
+        words.extend(longest.clone());
+    }
+    for word in &words {
+        let query = parse_query(&format!("{word}~1")).unwrap();
+        for other in &words {
+            let expected = compute_edit_distance(word.as_bytes(), other.as_bytes()) <= 1;
+            assert_eq!(matches_text(&query, Field::Text, other), expected, "{word}~1 in {other}");
+        }
+    }
+}
+
+#[test]
+fn edit_distance_applies_to_folded_words_fields_and_proximity() {
+    assert_search_matches(
+        Field::Text,
+        &[
+            ("Smith~1", "smith|Smyth|smiht|smit|O'Smiths|sm1th", "smythe|sm ith|smi"),
+            ("Müller~1,", "Mueller|muller|Möller", "Moeller"),
+            ("straße~1", "Strase|Strassen", "Stras"),
+            ("договор~1", "Договора|догвор", "договорами"),
+            ("λόγος~1", "λογοσ|λόγους", "λόγια"),
+            ("lease -draft~1", "lease|lease drafted", "lease darft"),
+            ("trade pre/1 secret~1", "trade secert", "secert trade|trade a secret"),
+            ("smith~1 NOT w/2 jones~1", "Smyth a b Janes", "Smyth and Janes"),
+            ("\"progra~1\"", "PROGRA~1", "program"),
+        ],
+    );
+    assert_search_matches(Field::From, &[("from:smith~1", "Ann Smyth", "Smythe")]);
+    assert_search_matches(Field::Subject, &[("Subject:lease~1", "Laese", "lessee")]);
+    assert!(list_hints("\"trade secret~1\"") == [QueryHint::QuotedEditDistance]);
+}
+
+#[test]
+fn edit_distance_that_cannot_be_exact_is_refused() {
+    let long_word = "ab".repeat(16);
+    assert!(parse_query(&format!("{long_word}~1")).is_ok());
+    for (text, expected) in [
+        ("lease~2", "the only edit distance is 1"),
+        ("lease~0.8", "the only edit distance is 1"),
+        ("o'brien~1", "the only edit distance is 1"),
+        ("leas*~1", "the only edit distance is 1"),
+        ("東京~1", "the only edit distance is 1"),
+        ("leaseд~1", "the only edit distance is 1"),
+        (&format!("{long_word}a~1"), "at most 32 letters"),
+        (&format!("{long_word}~1 {long_word}~1"), "more than 4096 words"),
+        ("\"trade secret\"~1", "a w/5 b"),
+        ("client:acme~1", "a label matches whole"),
+    ] {
+        let message = parse_query(text).unwrap_err().to_string();
+        assert!(message.contains(expected), "{text}: {message}");
     }
 }

@@ -180,9 +180,10 @@ class FacetValue:
 class SearchResult:
     """One page of IDs. `count` is the exact total, and `cursor` is None on the last page.
 
-    `count` is None if the search skipped it. With `explain`, an empty result has `unmatched_terms`,
-    and `hints` names text in the query that may have been meant as an operator. `hits` follow
-    `ids`. `facets` and `fields`, the number of matches with each field, have the commonest first.
+    `count` is None if the search skipped it. With `explain`, an empty result has `unmatched_terms`
+    and perhaps a `suggested_query` with other spellings of them, and `hints` names text in the
+    query that may have been meant as an operator. `hits` follow `ids`. `facets` and `fields`, the
+    number of matches with each field, have the commonest first.
     """
 
     count: int | None
@@ -193,6 +194,7 @@ class SearchResult:
     hits: list[Hit] | None = None
     facets: dict[str, list[FacetValue]] | None = None
     fields: dict[str, int] | None = None
+    suggested_query: str | None = None
 
 
 @dataclass(frozen=True)

@@ -45,6 +45,7 @@ mod text;
 mod text_plan;
 mod trace;
 mod versions;
+mod word_counts;
 mod workload;
 
 use std::sync::Arc;

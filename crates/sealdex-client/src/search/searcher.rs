@@ -20,7 +20,7 @@ use super::evaluate::Evaluator;
 use super::mask::Mask;
 use super::permits::{LargeSearchLimit, MAX_CONCURRENT_LARGE_SEARCHES, MAX_WEIGHT};
 use super::plan::{PlannedSearch, SearchPlan};
-use super::ranking::{SampleSums, compute_weights};
+use super::ranking::{MIN_SAMPLE_TEXTS, SampleSums, sum_sample};
 use super::request::PreparedSearch;
 use super::results::SearchResults;
 use super::scatter::{PartService, Scatter, ScatteredSearch};
@@ -291,6 +291,33 @@ impl Searcher {
         Ok(ScopeOutcome { results, next_scope, has_used_servers })
     }
 
+    /// Returns, for each term of the ranked `search`, the visible texts in which it is prominent, in
+    /// the sample that admits `min_text_count` texts.
+    pub(super) async fn count_prominent_texts(
+        &self,
+        search: &Arc<PreparedSearch>,
+        min_text_count: u64,
+    ) -> Result<Vec<u64>> {
+        let query = &**search.ranked.as_ref().expect("the search is ranked");
+        let mut _caller_permit = None;
+        if let Some(limit) = &search.caller_limit {
+            _caller_permit = Some(limit.acquire_permit(MAX_WEIGHT, "this caller").await?);
+        }
+        let _permit = self.large_searches.acquire_permit(MAX_WEIGHT, "this gateway").await?;
+        let (context, lane) = (&self.context, Lane::Large);
+        let snapshot = &mut context.execute_unbatched(search, Scope::ALL, lane).await?.snapshot;
+        let local = snapshot.take_local_part();
+        let walls = search.restriction.get_walls(&context.snapshots.cluster.keys);
+        let mask = Mask::load(context, &self.evaluator.walls, search, &*walls, &local.catalog);
+        let wall_keys = walls.iter().map(|wall| wall.key).collect();
+        let scattered =
+            ScatteredSearch { scatter: &self.scatter, search, wall_keys, snapshot, lane };
+        let sum_foreign_runs = |bit_count| scattered.sum_samples(bit_count);
+        let mask = &mask.await?;
+        let sums = sum_sample(search, (query, min_text_count), &local, mask, sum_foreign_runs);
+        Ok(sums.await?.into_sums().prominent_counts)
+    }
+
     /// Searches the local runs and the tail, while owners search the other runs.
     async fn gather_parts(
         &self,
@@ -324,7 +351,7 @@ impl Searcher {
     }
 }
 
-/// Returns the weights of a ranked search: those in its cursor, or else see [`compute_weights`].
+/// Returns the weights of a ranked search: those in its cursor, or else see [`sum_sample`].
 async fn weigh_terms<F: Future<Output = Result<Vec<SampleSums>>>>(
     search: &PreparedSearch,
     local: &SnapshotView,
@@ -335,7 +362,8 @@ async fn weigh_terms<F: Future<Output = Result<Vec<SampleSums>>>>(
         (None, _) => None,
         (Some(_), Some(after)) => Some(after.weights.clone()),
         (Some(query), None) => {
-            Some(Box::pin(compute_weights(search, query, local, mask, sum_foreign_runs)).await?)
+            let sums = sum_sample(search, (query, MIN_SAMPLE_TEXTS), local, mask, sum_foreign_runs);
+            Some(Box::pin(sums).await?.compute_weights())
         }
     })
 }

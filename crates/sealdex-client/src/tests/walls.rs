@@ -75,6 +75,25 @@ async fn overlapping_walls_of_a_thousand_labels_are_exact_and_cached() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn counts_of_sampled_texts_omit_walled_ones_and_send_nothing() {
+    let servers = InProcessCluster::start(1).await;
+    let mut config = create_config(&servers);
+    config.indexer.resident_keyword_count = 1;
+    let client = Client::connect(config).await.unwrap();
+    let create = |number| Document {
+        body: crate::Body::Text(format!("all word{}", number % 50)),
+        ..create_document(&format!("d{number}"), &format!("client:{}", number % 4))
+    };
+    import_documents(&client, (0..1000).map(create).collect()).await;
+    let restriction = Restriction::new(&[], &["client:1".into()]).unwrap();
+    let earlier_bytes = sum_reply_bytes(&client).await;
+    let words = ["word1", "word2", "absent"].map(Into::into).into();
+    assert_eq!(client.count_sampled_texts(words, restriction, None).await.unwrap(), [10, 20, 0]);
+    assert_eq!(sum_reply_bytes(&client).await, earlier_bytes);
+    assert!(measure_reply_bytes(&client, create_search("word1")).await > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn walls_on_labels_send_nothing_and_hide_documents_with_several_clients() {
     let servers = InProcessCluster::start(3).await;
     let mut config = create_config(&servers);

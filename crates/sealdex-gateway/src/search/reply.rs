@@ -9,7 +9,7 @@ use crate::access::Caller;
 use crate::context::RequestContext;
 use crate::error::ApiError;
 use crate::response::BodyWriter;
-use crate::search::explanation::RequiredTerms;
+use crate::search::explanation::{Explanation, RequiredTerms};
 use crate::search::facets::FacetNames;
 use crate::search::hits::{HitOptions, HitReader};
 use crate::search::matches::{include_families, resolve_family};
@@ -35,7 +35,7 @@ pub(crate) struct ReplyOptions {
 pub(crate) struct SearchReply {
     results: SearchResults,
     options: ReplyOptions,
-    unmatched_terms: Option<Vec<String>>,
+    explanation: Explanation,
     hits: Option<Vec<Hit>>,
 }
 
@@ -98,20 +98,19 @@ impl SearchReply {
         mut results: SearchResults,
         mut options: ReplyOptions,
     ) -> Result<Self, ApiError> {
-        let mut unmatched_terms = None;
+        let mut explanation = Explanation::default();
         if let Some(explained) = options.explained.take()
             && results.is_complete()
             && results.count() == 0
         {
             let (terms, search) = *explained;
-            unmatched_terms =
-                Some(Box::pin(terms.find_unmatched(client, search, &mut results)).await?);
+            explanation = Box::pin(terms.explain_results(client, search, &mut results)).await?;
         }
         let hits = match options.hit_reader.take() {
             Some(reader) => Some(Box::pin(reader.read_hits(&mut results)).await?),
             None => None,
         };
-        Ok(Self { results, options, unmatched_terms, hits })
+        Ok(Self { results, options, explanation, hits })
     }
 
     /// Returns a bound on the number of IDs that the reply is as large as, which is `usize::MAX` if servers still
@@ -150,14 +149,15 @@ impl SearchReply {
     }
 
     fn finish_json(&mut self, encoder: ReplyEncoder, json: &mut Vec<u8>) {
-        let Self { results, options, unmatched_terms, hits } = self;
+        let Self { results, options, explanation, hits } = self;
         let summary = ReplySummary {
             count: (!options.skips_count).then(|| results.count()),
             cursor: results.cursor().map(str::to_owned),
             facets: results.facets().and_then(|facets| options.facet_names.format_values(facets)),
             fields: results.facets().and_then(|facets| options.facet_names.format_fields(facets)),
             hits: hits.take(),
-            unmatched_terms: unmatched_terms.take(),
+            unmatched_terms: explanation.unmatched_terms.take(),
+            suggested_query: explanation.suggested_query.take(),
             hints: options.hints.iter().map(ToString::to_string).collect(),
             trace: options
                 .is_traced

@@ -44,6 +44,7 @@ mod restored_sign_ins;
 mod restores;
 mod resumed_imports;
 mod retries;
+mod spelling;
 mod startup;
 mod term_report;
 mod time_zone;

@@ -71,7 +71,7 @@ async fn words_match_their_forms_only_on_request() {
 
     for (endpoint, body, expected) in [
         ("POST /v1/search", json!({ "query": "a", "language": "latin" }), "language must be"),
-        ("POST /v1/search", json!({ "query": "secret~1" }), "`~`"),
+        ("POST /v1/search", json!({ "query": "secret~2" }), "edit distance"),
         ("POST /v1/search", json!({ "query": "from:ann~" }), "`~`"),
         ("POST /v1/search", json!({ "query": "client:acme~" }), "label"),
         ("POST /v1/holds", json!({ "name": "a", "query": "secret~" }), "`~`"),

@@ -989,6 +989,15 @@ def test_trace_covers_the_count(page):
     expect(page.locator("#trace li")).to_have_count(len(page_trace) + len(count_trace))
 
 
+def test_suggested_spelling_is_a_link_to_its_search(page):
+    submit_search(page, "litigaton")
+    expect(page.locator("#result-hint")).to_contain_text("Did you mean litigation?")
+    page.locator("#result-hint a").click()
+    expect(page.locator("#query")).to_have_value("litigation")
+    expect(page.locator("#results li").first).to_be_visible()
+    expect(page.locator("#result-hint")).to_be_empty()
+
+
 def test_explanation_is_traced(cluster, browser):
     def count_messages(explain):
         body = {"query": '"litigation notes" filler1', "trace": True, "explain": explain}

@@ -25,7 +25,7 @@ pub struct TextSums {
     pub text_count: u64,
     total_length: u64,
     /// For each term, the texts in which it is prominent.
-    prominent_counts: Vec<u64>,
+    pub prominent_counts: Vec<u64>,
 }
 
 /// All that a score depends on besides its document.
@@ -49,7 +49,11 @@ impl<'a> Statistics<'a> {
         self.sums.total_length += lengths.map(|length| u64::from(length as u32)).sum::<u64>();
         let mut codes = Vec::new();
         for (term, count) in self.terms.iter().zip(&mut self.sums.prominent_counts) {
-            read_codes(&index.find_lists(term), ordinals, &mut codes);
+            let lists = index.find_lists(term);
+            if lists.is_empty() {
+                continue;
+            }
+            read_codes(&lists, ordinals, &mut codes);
             *count += codes.iter().filter(|&&code| code != 0).count() as u64;
         }
     }

@@ -2,8 +2,6 @@
 //!
 //! The index has digests of whole words, so the operand becomes the alternatives of its spellings.
 
-use std::sync::LazyLock;
-
 use foldhash::HashMap;
 
 use super::check::{Check, Condition};
@@ -13,22 +11,14 @@ use super::lexer::Syntax;
 use super::operand::{Operand, lower_operand, mask_quoted};
 use super::pattern::Pattern;
 use super::tree::Query;
-use crate::fold::{fold_words, is_letter, is_letter_or_digit};
+use crate::fold::{is_letter, is_letter_or_digit};
 use crate::limits::MAX_QUERY_WORDS;
+use crate::spelling::find_alphabet;
 use crate::term::{Term, can_be_word, is_label_only};
 
 /// Takes the place of `?` while the operand is lowered. It is a letter that folding keeps.
 const PLACEHOLDER: char = 'ʔ';
 const MAX_WILDCARDS_PER_WORD: usize = 2;
-
-/// The digits and the folded letters of the Latin, the Greek and the Cyrillic script.
-static ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
-    let is_folded =
-        |next: &char| is_letter(*next) && fold_words(&next.to_string()).chars().eq([*next]);
-    let scripts = [vec!['a'..='z', 'ß'..='ž'], vec!['α'..='ω'], vec!['а'..='џ']];
-    scripts
-        .map(|ranges| ('0'..='9').chain(ranges.into_iter().flatten().filter(is_folded)).collect())
-});
 
 /// An [`Extension`](super::extensions::Extension). In quotes, `?` also remains punctuation.
 pub(super) fn add_character_wildcards(source: &str, lowered: Lowered) -> Lowered {
@@ -117,9 +107,8 @@ fn list_spellings(term: &str) -> Result<Vec<Term>, SyntaxProblem> {
     let letters = term
         .chars()
         .filter(|&next| is_letter(next) && next != PLACEHOLDER && !next.is_ascii_uppercase());
-    let alphabet =
-        ALPHABETS.iter().find(|alphabet| letters.clone().all(|next| alphabet.contains(&next)));
-    let alphabet = alphabet.filter(|_| term.matches(PLACEHOLDER).count() <= MAX_WILDCARDS_PER_WORD);
+    let alphabet = find_alphabet(letters)
+        .filter(|_| term.matches(PLACEHOLDER).count() <= MAX_WILDCARDS_PER_WORD);
     let alphabet = alphabet.ok_or(SyntaxProblem::UnsupportedWildcard)?;
     let mut parts = term.split(PLACEHOLDER);
     let starts = Vec::from_iter(parts.next().map(Term::from));

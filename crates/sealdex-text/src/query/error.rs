@@ -127,9 +127,14 @@ pub enum SyntaxProblem {
     LongPrefix,
     #[error(
         "`~` can only end a word of Latin letters or a phrase, and no hold or rule takes it; write \
-         `lease~`, `leas*` or `a w/5 b`, or put the text in quotes"
+         `lease~`, `lease~1`, `leas*` or `a w/5 b`, or put the text in quotes"
     )]
     UnsupportedFuzziness,
+    #[error(
+        "the only edit distance is 1, after one Latin, Greek or Cyrillic word of at most 32 letters \
+         and digits; write `smith~1`, `sm??h` or `smith|smyth`, or put the text in quotes"
+    )]
+    UnsupportedEditDistance,
     #[error(
         "a hold or a rule takes no `~`, no `*` without a word and no wide range; list the words or \
          labels, as in `lease|leases`"

@@ -12,6 +12,8 @@ use crate::label::QUOTES;
 pub enum QueryHint {
     #[error("* inside a word is not a wildcard; write \"licen* fee\"")]
     QuotedWildcard,
+    #[error("~1 inside quotes is text; for a phrase, write trade pre/1 secret~1")]
+    QuotedEditDistance,
     #[error("only double quotes make a phrase, as in \"force majeure\"")]
     UnsupportedQuotes,
 }
@@ -27,8 +29,9 @@ pub fn list_hints(query: &str) -> Vec<QueryHint> {
         let source = &query[lexeme.span.clone()];
         let has_successor = index + 1 < lexemes.len();
         let quoted_parts = source.split(QUOTES).skip(1).step_by(2);
-        if quoted_parts.flat_map(str::split_whitespace).any(has_inner_wildcard) {
-            hints.insert(QueryHint::QuotedWildcard);
+        for word in quoted_parts.flat_map(str::split_whitespace) {
+            hints.extend(has_inner_wildcard(word).then_some(QueryHint::QuotedWildcard));
+            hints.extend(has_edit_distance(word).then_some(QueryHint::QuotedEditDistance));
         }
         let unquoted = source.trim_start_matches(['\'', '‘', '`', '«', '»', '＂']);
         if has_successor && unquoted.len() < source.len() && unquoted.starts_with(is_letter) {
@@ -36,6 +39,10 @@ pub fn list_hints(query: &str) -> Vec<QueryHint> {
         }
     }
     hints.into_iter().collect()
+}
+
+fn has_edit_distance(word: &str) -> bool {
+    matches!(word.rsplit_once('~'), Some((start, "1" | "2")) if start.ends_with(is_letter))
 }
 
 fn has_inner_wildcard(word: &str) -> bool {

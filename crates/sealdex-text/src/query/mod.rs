@@ -6,7 +6,9 @@
 mod arguments;
 mod character_wildcard;
 mod check;
+mod correction;
 mod denied_terms;
+mod edit_distance;
 mod error;
 mod excerpt;
 mod existence;
@@ -40,6 +42,7 @@ mod word_operators;
 
 pub use arguments::{check_query_argument, join_arguments, read_spaced_name};
 pub use check::{Check, Condition, DocumentText, PartMatches};
+pub use correction::Correction;
 pub use error::{AmbiguityKind, QueryError, SyntaxProblem};
 pub use excerpt::{Excerpter, format_opening};
 pub use existence::is_file_field;

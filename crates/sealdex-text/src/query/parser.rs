@@ -12,6 +12,7 @@
 use std::ops::Range;
 
 use super::character_wildcard::add_character_wildcards;
+use super::edit_distance::add_edit_distance;
 use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
 use super::existence::add_existence;
 use super::extensions::{Extension, add_finer_labels};
@@ -47,7 +48,8 @@ pub fn parse_stemmed_query(query: &str, stemming: Stemming) -> Result<Query, Que
 /// Parses a query that is not stored, and so has further extensions.
 fn parse_search_clauses(query: &str, stemming: Stemming) -> Result<Vec<Clause>, QueryError> {
     let add_word_forms = |source: &str, lowered| stemming.add_word_forms(source, lowered);
-    let extensions = [Grammar::default().list_extensions(), &[&add_existence, &add_word_forms]];
+    let search_extensions: &[Extension] = &[&add_existence, &add_word_forms, &add_edit_distance];
+    let extensions = [Grammar::default().list_extensions(), search_extensions];
     Parser::parse_clauses(query, Syntax::Current, &extensions.concat())
 }
 
@@ -80,7 +82,13 @@ pub fn parse_label_meaning(query: &str) -> Option<Query> {
     parse_with_extensions(
         query,
         Syntax::Current,
-        &[&add_finer_labels, &add_character_wildcards, &add_existence, &add_word_forms],
+        &[
+            &add_finer_labels,
+            &add_character_wildcards,
+            &add_existence,
+            &add_word_forms,
+            &add_edit_distance,
+        ],
     )
     .ok()
 }
@@ -110,14 +118,14 @@ pub(super) fn read_lexemes(query: &str, syntax: Syntax) -> Result<Vec<Lexeme>, Q
     Ok(lexemes)
 }
 
-/// Returns the text and the query of each part of `query` that every match must satisfy, without
+/// Returns the span and the query of each part of `query` that every match must satisfy, without
 /// the exclusions.
 pub fn list_required_operands(
     query: &str,
     stemming: Stemming,
-) -> Result<Vec<(&str, Query)>, QueryError> {
+) -> Result<Vec<(Range<usize>, Query)>, QueryError> {
     let clauses = parse_search_clauses(query, stemming)?.into_iter();
-    let operands = clauses.map(|clause| (&query[clause.span], clause.operand.query));
+    let operands = clauses.map(|clause| (clause.span, clause.operand.query));
     Ok(operands.filter(|(_, query)| query.is_bounded()).collect())
 }
 

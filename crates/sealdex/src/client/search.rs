@@ -82,7 +82,8 @@ pub struct SearchArguments {
     /// Skip the total, so that a page of a common phrase reads fewer documents
     #[arg(long)]
     no_count: bool,
-    /// If nothing matches, do not search for each term by itself to name those that match nothing
+    /// If nothing matches, do not search for each term by itself to name those that match nothing,
+    /// and suggest no spelling
     #[arg(long)]
     no_explain: bool,
     /// After an upgrade, search whole words as the older version read them, instead of waiting
@@ -215,6 +216,9 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
     }
     for term in reply.unmatched_terms.iter().flatten() {
         eprintln!("hint: no document matches {}", escape_text(term));
+    }
+    if let Some(query) = &reply.suggested_query {
+        eprintln!("hint: did you mean {}", escape_text(query));
     }
     Ok(())
 }

@@ -85,3 +85,13 @@ fn search_prints_hits_facets_and_fields() {
     assert_eq!(search("* -date:* --list-fields"), "1  client\n");
     cluster.run_command("search * --facets client:acme").assert_failure(&["no `:`"]);
 }
+
+#[test]
+fn misspelled_word_gets_a_suggestion_and_matches_within_one_edit() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("contract", "force majeure");
+    cluster.run_command("add contract").assert_success();
+    let output = cluster.run_command("search force majuere");
+    assert!(output.stderr.contains("hint: did you mean force majeure"), "{}", output.stderr);
+    assert_eq!(cluster.search_ids("force majuere~1"), ["contract"]);
+}

@@ -11,5 +11,5 @@ mod sample;
 mod scores;
 
 pub(super) use query::RankedQuery;
-pub(super) use sample::{SampleSums, compute_weights, sum_run_sample};
+pub(super) use sample::{MIN_SAMPLE_TEXTS, SampleSums, sum_run_sample, sum_sample};
 pub(super) use scores::Ranking;

@@ -9,6 +9,7 @@ use sealdex_scheme::keys::{KeywordDigest, LookupKeys};
 use sealdex_scheme::ranking::{MAX_RANKED_TERMS, RankedTerm};
 use sealdex_text::extract_words;
 use sealdex_text::query::{Pattern, Query};
+use sealdex_text::spelling::count_leading_spellings;
 use sealdex_text::term::{Term, can_be_word, is_internal, strip_title_tag};
 use sealdex_text::word_forms::count_leading_forms;
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,16 @@ impl RankedQuery {
         ranked
     }
 
+    /// Makes each of `words` a term that is only weighed.
+    pub fn set_words(&mut self, words: Vec<Term>) {
+        self.terms = Vec::from_iter(words.into_iter().map(|word| RankedTerm {
+            words: [word].into(),
+            is_prefix: false,
+            is_alternative: false,
+            is_joint: false,
+        }));
+    }
+
     /// Finds the terms in the `searched` query, which also has the labels that `restriction` requires.
     pub fn locate_terms(
         mut self,
@@ -103,7 +114,8 @@ impl RankedQuery {
             }
             Query::Any(parts) => {
                 let mut parts = &parts[..];
-                while let Some(group) = parts.split_off(..count_leading_forms(iter_words(parts))) {
+                while let Some(group) = parts.split_off(..count_leading_variants(iter_words(parts)))
+                {
                     match group {
                         [part] => self.add_leaves(part, numbers),
                         _ => self.add_terms(
@@ -199,6 +211,11 @@ fn create_term<'a>(
     Some(RankedTerm { words, is_prefix, is_alternative, is_joint: false })
 }
 
+/// Returns how many of the leading `terms` stand for one word, as its forms or its close spellings.
+fn count_leading_variants<'a>(terms: impl Iterator<Item = &'a str> + Clone) -> usize {
+    count_leading_forms(terms.clone()).max(count_leading_spellings(terms.map(strip_tag)))
+}
+
 /// Iterates over the leading `parts` that are terms.
 fn iter_words(parts: &[Query]) -> impl Iterator<Item = &str> + Clone {
     parts.iter().map_while(|part| if let Query::Term(term) = part { Some(&**term) } else { None })
@@ -209,7 +226,7 @@ fn collect_pattern_terms(pattern: &Pattern, is_alternative: bool, terms: &mut Ve
     terms.extend(create_term(pattern.get_term().map(Term::as_str), is_prefix, is_alternative));
     let (parts, is_any) = (pattern.get_matched_parts(), matches!(pattern, Pattern::Any(_)));
     let words = parts.iter().map_while(|part| part.get_term()).map(Term::as_str);
-    if is_any && parts.len() > 1 && count_leading_forms(words.clone()) == parts.len() {
+    if is_any && parts.len() > 1 && count_leading_variants(words.clone()) == parts.len() {
         return terms.extend(create_term(words, false, is_alternative));
     }
     parts.iter().for_each(|part| collect_pattern_terms(part, is_alternative || is_any, terms));

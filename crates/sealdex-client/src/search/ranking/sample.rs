@@ -5,7 +5,7 @@
 //! documents. Ordinals ascend with the hash, so it is the start of the first shard's runs.
 //! For a caller who sees few texts it extends to other shards, whose owners send their sums.
 
-use sealdex_scheme::ranking::{RankingIndex, Statistics, TextSums, Weights};
+use sealdex_scheme::ranking::{RankingIndex, Statistics, TextSums};
 
 use super::query::RankedQuery;
 use crate::Result;
@@ -17,7 +17,7 @@ use crate::search::tail::create_wall_test;
 use crate::snapshot::{RunTable, TailText, TailTexts, get_hash_prefix};
 
 /// The unit tests have small collections, which must be sampled too.
-const MIN_SAMPLE_TEXTS: u64 = if cfg!(test) { 64 } else { 4096 };
+pub(in crate::search) const MIN_SAMPLE_TEXTS: u64 = if cfg!(test) { 64 } else { 4096 };
 
 /// Some ascending ordinals of a run.
 type RunTexts<'a> = (&'a RunTable, &'a RankingIndex, Vec<u32>);
@@ -35,17 +35,18 @@ struct Sample<'a> {
     tail: Vec<(u32, &'a TailText)>,
 }
 
-/// `snapshot` has the local runs. `sum_foreign_runs` gives [`sum_run_sample`] of all the others.
-pub(in crate::search) async fn compute_weights<F: Future<Output = Result<Vec<SampleSums>>>>(
+/// Sums the sample that admits `min_text_count` texts. `snapshot` has the local runs, and
+/// `sum_foreign_runs` gives [`sum_run_sample`] of all the others.
+pub(in crate::search) async fn sum_sample<'a, F: Future<Output = Result<Vec<SampleSums>>>>(
     search: &PreparedSearch,
-    query: &RankedQuery,
+    (query, min_text_count): (&'a RankedQuery, u64),
     snapshot: &SnapshotView,
     mask: &Mask<'_>,
     sum_foreign_runs: impl Fn(u32) -> F,
-) -> Result<Weights> {
+) -> Result<Statistics<'a>> {
     let mut statistics = Statistics::new(&query.terms);
     if query.terms.is_empty() {
-        return Ok(statistics.compute_weights());
+        return Ok(statistics);
     }
     let tail = snapshot.tail_texts.as_ref().expect("the search is ranked");
     let take_sample = |bit_count| {
@@ -58,15 +59,16 @@ pub(in crate::search) async fn compute_weights<F: Future<Output = Result<Vec<Sam
         }
     };
     // The first guess affects only the time.
-    let excess = snapshot.catalog.stored_document_count / MIN_SAMPLE_TEXTS;
+    let excess = snapshot.catalog.stored_document_count / min_text_count;
     let mut sample = take_sample(u32::BITS.saturating_sub(excess.max(1).ilog2())).await?;
     while sample.bit_count < u32::BITS
-        && let text_count @ ..MIN_SAMPLE_TEXTS = sample.count_texts(sample.bit_count)
+        && let text_count = sample.count_texts(sample.bit_count)
+        && text_count < min_text_count
     {
-        let shortfall = MIN_SAMPLE_TEXTS / (text_count + 1);
+        let shortfall = min_text_count / (text_count + 1);
         sample = take_sample(u32::BITS.min(sample.bit_count + shortfall.ilog2() + 1)).await?;
     }
-    while sample.bit_count > 0 && sample.count_texts(sample.bit_count - 1) >= MIN_SAMPLE_TEXTS {
+    while sample.bit_count > 0 && sample.count_texts(sample.bit_count - 1) >= min_text_count {
         sample.bit_count -= 1;
     }
     for (table, index, ordinals) in &sample.runs {
@@ -76,7 +78,7 @@ pub(in crate::search) async fn compute_weights<F: Future<Output = Result<Vec<Sam
         statistics.add_text(text.get_codes());
     }
     sample.select_foreign(sample.bit_count).for_each(|sums| statistics.add_sums(sums));
-    Ok(statistics.compute_weights())
+    Ok(statistics)
 }
 
 /// Sums the visible texts in the runs of `snapshot` whose hash prefixes have at most `bit_count` bits.

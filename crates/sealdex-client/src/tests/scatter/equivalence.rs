@@ -156,6 +156,12 @@ async fn list_candidates(client: &Client, query: &Query) -> Vec<Vec<u32>> {
     sets.iter().map(|set| set.iter_from(0).collect()).collect()
 }
 
+async fn count_sampled_texts(client: &Client) -> Vec<u64> {
+    let words = ["wor1", "wor90", "absent"].map(Into::into).into();
+    let restriction = Restriction::new(&[], &split_words("client:1")).unwrap();
+    client.count_sampled_texts(words, restriction, None).await.unwrap()
+}
+
 /// Returns the counts of a report, which has a list of IDs and the operators of reviewers.
 async fn report_terms(client: &Client) -> Vec<Vec<u64>> {
     let mut ids = Vec::from_iter((0..DOCUMENT_COUNT).step_by(7).map(|n| format!("d{n}").into()));
@@ -243,6 +249,9 @@ async fn every_form_of_search_has_the_same_answer_for_any_division_of_the_runs()
         let expected = report_terms(reference).await;
         assert!(expected.iter().all(|row| row[0] > 0), "{expected:?}");
         assert_eq!(report_terms(client).await, expected);
+        let expected = count_sampled_texts(reference).await;
+        assert!(expected[0] > expected[1] && expected[1] > 0 && expected[2] == 0, "{expected:?}");
+        assert_eq!(count_sampled_texts(client).await, expected);
         assert!(client.0.searcher.server_search_count.load(Ordering::Relaxed) > 0);
     }
     assert!(id_count > 10_000 && cursor_count > 100, "{id_count} IDs, {cursor_count} cursors");
