@@ -63,3 +63,42 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "The p99 of searches is above 500 ms." }
+      - alert: SealdexServerFaulty
+        expr: max by (server) (sealdex_server_faulty) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Server {{ $labels.server }} counts as lost. `sealdex status` says why." }
+      - alert: SealdexDiskNearlyFull
+        expr: min by (server) (sealdex_server_free_disk_bytes / sealdex_server_total_disk_bytes) < 0.15
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "Server {{ $labels.server }} has less than 15% of its disk free." }
+      - alert: SealdexDiskSlow
+        expr: >-
+          max by (server) (rate(sealdex_server_log_sync_seconds_total[5m])
+          / rate(sealdex_server_log_syncs_total[5m])) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The fsyncs of server {{ $labels.server }} take more than 50 ms on average." }
+      - alert: SealdexRequestsStall
+        expr: increase(sealdex_long_waits_total{reason=~"barrier|commit|audit_log|pause"}[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The gateway keeps waiting over a second for: {{ $labels.reason }}." }
+      - alert: SealdexPurgeOverdue
+        expr: sealdex_purge_age_seconds > sealdex_purge_deadline_seconds / 2
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Four purges were missed, so deleted documents may outlast their deadline." }
+      - alert: SealdexMergesBehind
+        expr: >-
+          sealdex_pending_merge_pairs > 2 * sealdex_pending_merge_pairs offset 3h
+          and min_over_time(sealdex_pending_merge_pairs[3h]) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "Merges fall behind the updates, so searches read more segments." }
+      - alert: SealdexJobStalled
+        expr: max by (job_id, kind) (changes(sealdex_job_finished_part_count[15m])) == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "The {{ $labels.kind }} job {{ $labels.job_id }} finishes no part." }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use sealdex_protocol::limits::{DEDUPLICATION_WINDOW, SESSION_TIMEOUT};
+use sealdex_transport::waits::{WaitReason, record_wait};
 use tokio::sync::watch;
 
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
@@ -107,6 +108,7 @@ impl ArrivalClock {
         let system_time = SystemTime::now();
         let system_gap = system_time.duration_since(samples.last_system_time).unwrap_or_default();
         let gap = system_gap.max(instant - samples.last_instant);
+        record_wait(WaitReason::Pause, gap);
         if gap >= MIN_PAUSE {
             samples.indexes_before_pauses.push_front(samples.last_index);
             samples.indexes_before_pauses.truncate(MAX_RECORDED_PAUSES);

@@ -118,7 +118,9 @@ pub use search::{
     SearchRequest, SearchResults, SortOrder, TraceMessage,
 };
 pub use settings::{Setting, SettingsSnapshot};
-pub use status::{ClusterStatus, ContentStatus, PendingRebalancing, PendingRepairs, ServerSummary};
+pub use status::{
+    ClusterStatus, ContentStatus, PendingRebalancing, PendingRepairs, ServerSummary, WaitSummary,
+};
 pub use tombstones::Tombstone;
 pub use update::{Condition, LabelChange, MatchChange, QueryUpdate, Relabeled, VersionSet};
 pub use verify::VerifyReport;

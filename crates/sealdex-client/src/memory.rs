@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -254,6 +255,7 @@ impl MemoryAccount {
     /// Waits for `bytes`, or for [`Self::get_max_bytes`] if that is less, after the account's
     /// earlier waiters. The caller must hold no reservation that only it can release.
     pub async fn reserve(&self, bytes: usize) -> MemoryReservation {
+        let _wait = begin_wait(WaitReason::Memory);
         let _first_in_queue = self.0.queue.lock().await;
         loop {
             let released = self.0.pool.released.notified();
@@ -273,6 +275,7 @@ impl MemoryAccount {
     ) -> Result<MemoryReservation> {
         let bytes = bytes.min(self.get_max_bytes());
         let mut remaining = max_wait;
+        let _wait = begin_wait(WaitReason::Memory);
         loop {
             tokio::select! {
                 biased;
@@ -354,6 +357,7 @@ impl MemoryReservation {
         let deadline = Instant::now() + max_wait;
         let account = self.account.clone();
         let mut pending = None;
+        let _wait = begin_wait(WaitReason::Memory);
         loop {
             let released = account.pool.released.notified();
             let error = match self.try_resize(bytes) {

@@ -11,11 +11,12 @@ use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response, ServerStatus};
 use sealdex_protocol::state::{ClusterState, PackTable};
 use sealdex_protocol::zone::Zone;
-use sealdex_protocol::{ObjectId, ServerId};
+use sealdex_protocol::{ObjectId, ServerId, codec};
 use sealdex_storage::rebalancing::iter_missing_holders;
 use sealdex_storage::repair_plan;
 use sealdex_transport::Lane;
 use sealdex_transport::process;
+use sealdex_transport::waits::{LongWaits, list_long_waits};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -56,6 +57,8 @@ pub struct ClusterStatus {
     pub object_count: usize,
     /// Their bytes before erasure coding.
     pub object_bytes: u64,
+    /// Bytes of the replicated state, which every server and gateway holds in memory.
+    pub state_bytes: u64,
     /// The packs among those objects.
     pub contents: ContentStatus,
     /// How many of the servers without a `fault` can still be destroyed without loss of data or majority.
@@ -68,6 +71,14 @@ pub struct ClusterStatus {
     pub voters: BTreeSet<u16>,
     /// Merges that are due or running.
     pub pending_merges: usize,
+    /// Keyword-document pairs that those merges must read.
+    pub pending_merge_pairs: u64,
+    /// The time since the last periodic purge of the servers' files. `None` before any run or purge.
+    pub purge_age_seconds: Option<u64>,
+    /// This client's setting, an eighth of which separates two purges.
+    pub purge_deadline_seconds: u64,
+    /// The waits of a second or more in this process.
+    pub long_waits: Vec<WaitSummary>,
     /// The kind of each task that is running in the cluster.
     pub active_tasks: Vec<&'static str>,
     /// This client's tasks that make no progress.
@@ -96,6 +107,35 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerSummary>,
     /// The gateway certificates that have been used or revoked.
     pub gateways: Vec<GatewaySummary>,
+}
+
+/// The waits of one process for one reason that have taken a second or more.
+#[derive(Clone, Debug, Serialize)]
+pub struct WaitSummary {
+    /// The name of the reason.
+    pub reason: &'static str,
+    /// What the process has waited for.
+    pub description: &'static str,
+    /// Those that have ended since the process started.
+    pub ended_count: u64,
+    /// Those that have not ended.
+    pub running_count: u64,
+    /// The duration of the oldest running one. Without any, the longest of those that ended last.
+    pub seconds: f64,
+    /// The time since the end of that one.
+    pub age_seconds: u64,
+}
+
+fn summarize_waits(waits: Vec<LongWaits>) -> Vec<WaitSummary> {
+    let summarize = |waits: LongWaits| WaitSummary {
+        reason: waits.reason.get_name(),
+        description: waits.reason.get_description(),
+        ended_count: waits.ended_count,
+        running_count: waits.running_count,
+        seconds: waits.duration_ms as f64 / 1e3,
+        age_seconds: waits.age_seconds,
+    };
+    waits.into_iter().map(summarize).collect()
 }
 
 /// The compressed contents, before erasure coding.
@@ -189,6 +229,20 @@ pub struct ServerSummary {
     pub segment_count: usize,
     /// Bytes in its files.
     pub disk_bytes: u64,
+    /// Bytes that it can still write to the file system of its files.
+    pub free_disk_bytes: Option<u64>,
+    /// The size of that file system.
+    pub total_disk_bytes: Option<u64>,
+    /// The fsyncs of its log since it started.
+    pub log_sync_count: u64,
+    /// Their total time, with that of their writes.
+    pub log_sync_seconds: f64,
+    /// The time of the last one, or of the running one if that is longer.
+    pub last_log_sync_seconds: f64,
+    /// Its waits of a second or more.
+    pub long_waits: Vec<WaitSummary>,
+    /// Resident memory of its process.
+    pub memory_bytes: u64,
     /// User and system time of its process.
     pub cpu_seconds: f64,
     /// Bytes that it has returned to searches since it started.
@@ -267,7 +321,12 @@ impl Client {
         let describe =
             |((member, status), has_head)| self.describe_server(member, status, has_head, &catalog);
         let servers = Vec::from_iter(members.zip(statuses).zip(heads).map(describe));
-        let pending_merges = self.0.indexer.plan_merges(&catalog, 0).len();
+        let merges = self.0.indexer.plan_merges(&catalog, 0);
+        let inputs = merges.iter().flat_map(|merge| &merge.inputs);
+        let inputs = inputs.filter_map(|&run| catalog.get_run(run));
+        let pending_merge_pairs = inputs.map(|run| run.descriptor.pair_count).sum();
+        let purge_age_seconds = self.0.indexer.get_purge_age_seconds();
+        let purge_deadline_seconds = self.0.indexer.config.purge_deadline_seconds;
         let stalled_tasks = self.0.indexer.watchdog.list_stalled_tasks();
         let restarted_task_count = self.0.indexer.watchdog.count_restarts();
         let state = cluster.read_state(ClusterState::clone);
@@ -304,6 +363,7 @@ impl Client {
                 index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
                 object_count: state.objects.count_objects(),
                 object_bytes: state.objects.count_bytes(),
+                state_bytes: codec::measure_bytes(&state) as u64,
                 contents,
                 tolerated_server_losses: losses.count_tolerated_losses(None).unwrap_or(0),
                 tolerates_zone_loss: losses.check_zone_losses().map(|is_tolerated| {
@@ -312,7 +372,11 @@ impl Client {
                 membership_change_pending: membership.is_changing()
                     || voters.iter().any(|&number| membership.is_removed(number)),
                 voters,
-                pending_merges,
+                pending_merges: merges.len(),
+                pending_merge_pairs,
+                purge_age_seconds,
+                purge_deadline_seconds,
+                long_waits: summarize_waits(list_long_waits()),
                 active_tasks: state.sessions.values().map(|open| name_task(&open.task)).collect(),
                 stalled_tasks,
                 restarted_task_count,
@@ -369,6 +433,13 @@ impl Client {
             log_intact: status.is_log_intact,
             segment_count: segments.filter(|segment| segment.replicas.contains(&member.id)).count(),
             disk_bytes: status.disk_bytes,
+            free_disk_bytes: status.disk_space.map(|(free_bytes, _)| free_bytes),
+            total_disk_bytes: status.disk_space.map(|(_, total_bytes)| total_bytes),
+            log_sync_count: status.log_syncs.count,
+            log_sync_seconds: status.log_syncs.total_micros as f64 / 1e6,
+            last_log_sync_seconds: status.log_syncs.last_micros as f64 / 1e6,
+            long_waits: summarize_waits(status.long_waits),
+            memory_bytes: status.memory_bytes,
             cpu_seconds: status.cpu_seconds,
             search_reply_bytes: status.search_reply_bytes,
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use sealdex_client::ClientConfig;
 use sealdex_extract::ExtractOptions;
@@ -43,6 +43,8 @@ pub struct GatewayConfig {
     pub extract_options: ExtractOptions,
     /// Where backup jobs may write and restore jobs may read, by name.
     pub backup_stores: BTreeMap<String, BackupStoreConfig>,
+    /// A search that takes this long is logged with the time of each stage.
+    pub slow_search_time: Duration,
 }
 
 /// The TLS identity of the HTTP API.

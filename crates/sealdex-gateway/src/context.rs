@@ -27,6 +27,7 @@ use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
 use crate::metrics::Metrics;
 use crate::response::append_json;
 use crate::shared_barrier::SharedBarrier;
+use crate::slow_searches::SlowSearchLog;
 
 /// State that all requests of a gateway share. The alignment keeps it off the cache line of its
 /// reference count, which every request writes.
@@ -38,6 +39,7 @@ pub(crate) struct GatewayState {
     pub audit_log: Arc<AuditLog>,
     pub container_locks: ContainerLocks,
     pub metrics: Metrics,
+    pub slow_searches: SlowSearchLog,
     pub health_barrier: SharedBarrier,
     pub key_files: KeyFiles,
     /// Identifies this cluster in its backups.
@@ -70,6 +72,7 @@ impl GatewayState {
             audit_log,
             container_locks: ContainerLocks::default(),
             metrics: Metrics::new(),
+            slow_searches: SlowSearchLog::new(config.slow_search_time),
             key_files: config.key_files.clone(),
             backup_origin: sealdex_client::Tombstone::new("origin", &config.client.cluster_id),
             backup_stores,

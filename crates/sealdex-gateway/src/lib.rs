@@ -41,6 +41,7 @@ mod routes;
 mod search;
 mod server;
 mod shared_barrier;
+mod slow_searches;
 mod startup_listener;
 mod upload;
 

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use sealdex_api::LOG_INDEX_HEADER;
 use sealdex_client::Arrival;
 use sealdex_transport::runtimes::get_bulk_runtime;
+use sealdex_transport::waits::{Timeline, WaitReason, begin_wait};
 use tower_service::Service;
 
 use crate::access::CallerKind;
@@ -29,6 +30,8 @@ use crate::request::read_query_parameters;
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
 use crate::routes::{cluster, drives, openapi, sign_in, web};
+
+const SEARCH_PATHS: [&str; 2] = ["/v1/search", "/v1/multi-search"];
 
 /// Turns requests into responses.
 #[derive(Clone)]
@@ -111,6 +114,24 @@ async fn serve_request(
     read: &PendingRead,
     request: Request,
 ) -> Response {
+    let response = pin!(run_request(&state, endpoint, peer, read, request));
+    if !SEARCH_PATHS.contains(&endpoint.path) {
+        return response.await;
+    }
+    let (start_time, timeline) = (Instant::now(), Timeline::default());
+    let response = timeline.observe_future(response).await;
+    let outcome = (endpoint.operation, response.status().as_u16());
+    state.slow_searches.record_search(outcome, start_time.elapsed(), &timeline);
+    response
+}
+
+async fn run_request(
+    state: &Arc<GatewayState>,
+    endpoint: &'static Endpoint,
+    peer: SocketAddr,
+    read: &PendingRead,
+    request: Request,
+) -> Response {
     let start_time = Instant::now();
     if let Err(error) = state.audit_log.check_capacity() {
         return error.into_response();
@@ -119,7 +140,7 @@ async fn serve_request(
     let reports_log_index =
         !endpoint.class.is_read() && request.headers().contains_key(LOG_INDEX_HEADER);
     let (result, mut context) =
-        match authenticate_request(&state, endpoint, peer, request.headers()).await {
+        match authenticate_request(state, endpoint, peer, request.headers()).await {
             Ok(mut context) => {
                 let result = {
                     let handler = pin!(run_handler(&mut context, endpoint, request));
@@ -151,6 +172,7 @@ async fn serve_request(
     };
     let may_have_applied = !is_safe && !endpoint.class.is_read() && context.is_some();
     drop(context);
+    let _wait = begin_wait(WaitReason::AuditLog);
     match audit_write.wait_until_durable().await {
         Ok(()) => response,
         Err(error) => error.qualify(may_have_applied).into_response(),

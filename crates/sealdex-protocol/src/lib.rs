@@ -22,6 +22,7 @@ pub mod segment_trailer;
 pub mod state;
 pub mod storage_message;
 pub mod version;
+pub mod wait;
 pub mod zone;
 
 pub use ids::{

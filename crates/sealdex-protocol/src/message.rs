@@ -16,6 +16,7 @@ use crate::recovery::{Challenge, HeadReport, RecoveryWait};
 use crate::removal::{ObjectRanges, Removal};
 use crate::storage_message::{StorageRequest, StorageResponse, StoredHead};
 use crate::version::{Release, Version};
+use crate::wait::LongWaits;
 use crate::{EntryId, KeyFingerprint, SegmentId, ServerAddress, ServerId};
 
 /// A request to a server. It has no `Debug`, so that tokens cannot be logged.
@@ -255,6 +256,21 @@ pub struct ServerStatus {
     pub gateway_contacts: Vec<GatewayContact>,
     /// What the process runs.
     pub release: Release,
+    /// The available and the total bytes of the file system of its files, if it can read them.
+    pub disk_space: Option<(u64, u64)>,
+    /// Resident memory of the process.
+    pub memory_bytes: u64,
+    pub log_syncs: LogSyncs,
+    pub long_waits: Vec<LongWaits>,
+}
+
+/// The writes of a server's log with their fsyncs, since it opened that log.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LogSyncs {
+    pub count: u64,
+    pub total_micros: u64,
+    /// The duration of the last one, or of the running one if that is longer.
+    pub last_micros: u64,
 }
 
 /// The last request that a server received under one gateway certificate.

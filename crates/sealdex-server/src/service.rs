@@ -11,7 +11,8 @@ use sealdex_protocol::message::{
 };
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_protocol::version::Release;
-use sealdex_transport::process::get_cpu_seconds;
+use sealdex_transport::process::{get_cpu_seconds, get_memory_bytes};
+use sealdex_transport::waits::list_long_waits;
 use sealdex_transport::{Connections, Handler, Lane, Peer};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -145,9 +146,11 @@ impl Service {
 
     async fn get_status(&self) -> ServerStatus {
         let check_space = async { self.get_storage()?.handle(StorageRequest::CheckSpace).await };
-        let (is_log_intact, space) = tokio::join!(
+        let read_disk_space = async { self.get_storage()?.read_disk_space().await };
+        let (is_log_intact, space, disk_space) = tokio::join!(
             timeout(DISK_CHECK_TIMEOUT, self.log.is_intact()),
-            timeout(DISK_CHECK_TIMEOUT, check_space)
+            timeout(DISK_CHECK_TIMEOUT, check_space),
+            timeout(DISK_CHECK_TIMEOUT, read_disk_space)
         );
         let (log, storage) = self.log.get_handle().ok().zip(self.get_storage().ok()).unzip();
         ServerStatus {
@@ -160,6 +163,10 @@ impl Service {
                 && log.as_ref().is_some_and(LogHandle::is_writable),
             can_access_files: storage.as_ref().is_some_and(|storage| storage.can_access_files()),
             has_leader: log.as_ref().is_some_and(LogHandle::has_leader),
+            disk_space: disk_space.ok().and_then(Result::ok),
+            memory_bytes: get_memory_bytes(),
+            log_syncs: log.as_ref().map(LogHandle::get_sync_counters).unwrap_or_default(),
+            long_waits: list_long_waits(),
             disk_bytes: log.map_or(0, |log| log.get_disk_bytes())
                 + storage.map_or(0, |storage| storage.get_disk_bytes()),
             is_log_intact: is_log_intact.unwrap_or(true),

@@ -15,6 +15,7 @@ pub mod process;
 pub mod runtimes;
 pub mod tls;
 pub mod traffic;
+pub mod waits;
 
 use std::time::Duration;
 

@@ -1,6 +1,7 @@
 //! `sealdex gateway`: one gateway from its bundle.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use sealdex_client::ClientConfig;
@@ -12,6 +13,8 @@ use sealdex_protocol::ClusterId;
 
 use crate::deployment::bundle::{self, GatewaySettings, KeyEdit};
 use crate::deployment::{KeySet, WRONG_KEY_HINT, read_api_key, read_api_key_time};
+
+const DEFAULT_SLOW_SEARCH_TIME: Duration = Duration::from_millis(500);
 
 pub async fn run_gateway(
     arguments: ServiceArguments,
@@ -40,6 +43,9 @@ pub async fn run_gateway(
         admin_api_key_time: key_edit.as_ref().map_or(write_time, |edit| edit.time),
         is_admin_api_key_edited: key_edit.is_some(),
         backup_stores: settings.backup_stores,
+        slow_search_time: settings
+            .slow_search_milliseconds
+            .map_or(DEFAULT_SLOW_SEARCH_TIME, Duration::from_millis),
         https: read_https_config(bundle)?,
         extract_options: ExtractOptions {
             worker_program: Some(std::env::current_exe()?),

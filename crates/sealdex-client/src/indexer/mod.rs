@@ -56,7 +56,7 @@ const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 pub(crate) struct Indexer {
     cluster: Arc<Cluster>,
     snapshots: Arc<Snapshots>,
-    config: IndexerConfig,
+    pub config: IndexerConfig,
     pub hold_coverage: CoverageCache,
     workers: workers::BuildWorkers,
     resident_set: resident_setting::ResidentSetting,

@@ -62,9 +62,14 @@ impl Indexer {
         errors.into_iter().next().map_or(Ok(()), Err)
     }
 
-    /// Whether no client has purged for `interval`. Before the first purge, the oldest run stands
-    /// for the last one.
+    /// Whether no client has purged for `interval`.
     pub(super) fn is_purge_overdue(&self, interval: Duration) -> bool {
+        self.get_purge_age_seconds().is_some_and(|seconds| seconds > interval.as_secs())
+    }
+
+    /// Returns the time since any client's last periodic purge. Before the first purge, the oldest
+    /// run stands for the last one.
+    pub fn get_purge_age_seconds(&self) -> Option<u64> {
         let stored = get_setting(&self.cluster, PURGE_TIME_SETTING).and_then(decode_setting::<u64>);
         let time = match stored {
             Ok((1.., time)) => Some(time),
@@ -73,7 +78,7 @@ impl Indexer {
                 catalog.runs.iter().map(|run| run.descriptor.purged.unix_seconds).min()
             }
         };
-        time.is_some_and(|time| get_unix_seconds().abs_diff(time) > interval.as_secs())
+        time.map(|time| get_unix_seconds().abs_diff(time))
     }
 
     /// Returns the errors of the servers that are up and did not purge within `timeout`. The log

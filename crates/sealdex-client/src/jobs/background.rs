@@ -108,7 +108,8 @@ impl BackgroundJob {
         }
     }
 
-    pub(super) fn count_finished_parts(&self) -> u32 {
+    /// Returns the number of parts that have their output.
+    pub fn count_finished_parts(&self) -> u32 {
         self.iter_parts().filter_map(|task| self.get_output(task)).count() as u32
     }
 

@@ -15,6 +15,7 @@ use sealdex_protocol::{KeyFingerprint, ServerAddress};
 use sealdex_replica::{Context, Keyring, Log};
 use sealdex_scheme::keys::Keys;
 use sealdex_transport::tls::{TlsError, TlsIdentity};
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use sealdex_transport::{CallError, Connections, Handler, Lane, serve_gateway_sockets};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
@@ -110,6 +111,7 @@ impl Peers {
             return read_reply(&keys.current, gateway, &message, response);
         }
         let address = self.find_address(gateway)?;
+        let _wait = begin_wait(WaitReason::GatewayCall);
         let cancel_on_drop = scopeguard::guard((), |()| {
             let message = encrypt_request(&keys.current, gateway, &Header::Cancel(id), &());
             let (connections, address) = (self.connections.clone(), address.clone());

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sealdex_transport::waits::{Timeline, WaitReason, begin_wait};
 use smallvec::SmallVec;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -31,10 +32,22 @@ const MAX_SPARSE_SERVER_BATCHES: usize = 30;
 /// The searches of one call, which join the same batch. Usually there is one.
 struct QueuedSearches<S, O> {
     searches: SmallVec<[S; 1]>,
-    reply: oneshot::Sender<Result<SmallVec<[O; 1]>>>,
+    reply: oneshot::Sender<BatchReply<O>>,
 }
 
-pub(super) type PendingOutcomes<O> = oneshot::Receiver<Result<SmallVec<[O; 1]>>>;
+/// The outcomes of one call, and the waits of its batch.
+type BatchReply<O> = (Result<SmallVec<[O; 1]>>, Timeline);
+
+pub(super) struct PendingOutcomes<O>(oneshot::Receiver<BatchReply<O>>);
+
+impl<O> PendingOutcomes<O> {
+    pub async fn receive_outcomes(self) -> Result<SmallVec<[O; 1]>> {
+        let _wait = begin_wait(WaitReason::Batch);
+        let (outcomes, timeline) = self.0.await?;
+        timeline.add_to_current();
+        outcomes
+    }
+}
 
 /// Takes searches of type `S`, and returns an outcome `O` for each.
 pub(super) struct BatchQueue<S, O>(mpsc::Sender<QueuedSearches<S, O>>);
@@ -56,12 +69,12 @@ impl<S: Send + 'static, O: Send + 'static> BatchQueue<S, O> {
             let reason = format!("{MAX_QUEUED_CALLS} searches are waiting");
             return Err(Error::Overloaded { reason });
         }
-        Ok(outcomes)
+        Ok(PendingOutcomes(outcomes))
     }
 
     /// Executes `searches` in the next batch.
     pub async fn join_batch(&self, searches: SmallVec<[S; 1]>) -> Result<SmallVec<[O; 1]>> {
-        self.submit_searches(searches)?.await?
+        self.submit_searches(searches)?.receive_outcomes().await
     }
 }
 
@@ -112,7 +125,8 @@ async fn dispatch_batches<
         // Barriers and parts then have a queue each (`journal/decisions/search/scattered-searches.md`).
         let queue_count = if snapshots.get_cached_catalog().is_partitioned() { 2 } else { 1 };
         let spacing = MIN_SPACING_PER_20_SERVERS * (server_count / 20) * queue_count;
-        let (snapshots, execution) = (snapshots.clone(), execute_batch(searches));
+        let (snapshots, timeline) = (snapshots.clone(), Timeline::default());
+        let execution = timeline.observe_future(execute_batch(searches));
 
         let batch = tokio::spawn(async move {
             let abandonment = async {
@@ -132,11 +146,14 @@ async fn dispatch_batches<
                     snapshots.record_search();
                     let mut all = all.into_iter();
                     for (reply, search_count) in replies {
-                        _ = reply.send(Ok(all.by_ref().take(search_count).collect()));
+                        let outcomes = all.by_ref().take(search_count).collect();
+                        _ = reply.send((Ok(outcomes), timeline.clone()));
                     }
                 }
                 Err(error) => {
-                    replies.into_iter().for_each(|(reply, _)| _ = reply.send(Err(error.clone())))
+                    for (reply, _) in replies {
+                        _ = reply.send((Err(error.clone()), timeline.clone()));
+                    }
                 }
             }
         });

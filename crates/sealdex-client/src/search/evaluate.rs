@@ -91,7 +91,7 @@ impl Evaluator {
                     Some(started) => started,
                     None => self.start_part(search, scope, &part.catalog)?,
                 };
-            if let Some(fetched) = outcome.await??.swap_remove(0) {
+            if let Some(fetched) = outcome.receive_outcomes().await?.swap_remove(0) {
                 return Ok(ExecutedSearch {
                     fetched,
                     ..ExecutedSearch::new(plan, part, is_batched)

@@ -3,6 +3,7 @@
 //! A search waits for servers most of its time. So it counts by its estimated work, since a bound on
 //! their number leaves cores idle (`journal/decisions/search/large-search-weights.md`).
 
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -29,6 +30,7 @@ impl LargeSearchLimit {
         weight: u32,
         subject: &str,
     ) -> Result<SemaphorePermit<'_>> {
+        let _wait = begin_wait(WaitReason::LargeSearchPermit);
         match timeout(OPERATION_TIMEOUT, self.0.acquire_many(weight)).await {
             Ok(permit) => Ok(permit?),
             Err(_) => Err(Error::Overloaded {

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use sealdex_scheme::ranking::Weights;
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
+use sealdex_transport::waits::inherit_timeline;
 use smallvec::SmallVec;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -219,7 +220,7 @@ impl Searcher {
         PendingSearch { scope, mut batched }: PendingSearch,
     ) -> Result<ScopeOutcome> {
         let searcher = self.clone();
-        let task = get_large_runtime().spawn(async move {
+        let task = get_large_runtime().spawn(inherit_timeline(async move {
             let searcher = &searcher;
             let search = &search;
             let snapshots = &searcher.context.snapshots;
@@ -247,7 +248,7 @@ impl Searcher {
                 }
             });
             attempts.await
-        });
+        }));
         AbortOnDropHandle::new(task).await?
     }
 

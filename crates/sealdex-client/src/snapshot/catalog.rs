@@ -9,6 +9,7 @@ use sealdex_protocol::catalog::Catalog;
 use sealdex_scheme::keys::{KeywordDigest, Purpose};
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_transport::Lane;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 
 use super::deletions::DeletionDelta;
 use super::local_shards::Locality;
@@ -223,6 +224,7 @@ impl CatalogView {
     pub async fn load_runs(&self, cluster: &Arc<Cluster>) -> Result<()> {
         let runs = self.runs.iter().filter(|run| !run.is_loaded() && !run.is_outdated());
         let loads = runs.map(|run| run.load_local_parts(cluster));
+        let _wait = begin_wait(WaitReason::IndexLoad);
         run_concurrently(MAX_CONCURRENT_LOADS, loads.collect()).await?;
         let outdated_count = self.runs.iter().filter(|run| run.is_outdated()).count();
         if outdated_count > 0 {

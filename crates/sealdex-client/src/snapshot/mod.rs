@@ -55,6 +55,7 @@ pub(crate) use run::{
 pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable, get_hash_prefix};
 pub(crate) use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use table_store::TableStore;
 pub(crate) use tail_records::TailRecords;
 pub(crate) use tail_texts::{TailText, TailTexts};
@@ -274,6 +275,7 @@ impl Snapshots {
             }
             let (index, catalog) = (snapshot.index, snapshot.catalog.clone());
             drop(snapshot);
+            let _wait = begin_wait(WaitReason::Snapshot);
             match advancing {
                 None => advancing = Some(self.advancing.lock().await),
                 Some(_) => self.advance_snapshot(index, catalog).await?,

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use sealdex_client::{
     LargeSearchLimit, MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare,
 };
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::class::RequestClass;
@@ -85,6 +86,7 @@ impl UserShare {
         let (ticket, turn) = self.queues.lock().insert_ticket(&self.resources.name, class)?;
         let mut slot = Slot { user: self.clone(), class, ticket, start_time: None };
         if let Some(Turn { receiver, shedding_time }) = turn {
+            let _wait = begin_wait(WaitReason::Admission);
             if !class.is_shed_under_overload() {
                 _ = receiver.await;
             } else if Box::pin(timeout_at(shedding_time, receiver)).await != Ok(Ok(())) {

@@ -62,11 +62,16 @@ pub(crate) async fn get_status(context: &mut RequestContext, _: Request) -> Hand
     description = "Request and cluster metrics", content_type = "application/openmetrics-text")))]
 pub(crate) async fn get_metrics(context: &mut RequestContext, _: Request) -> HandlerResult {
     context.caller.check_unrestricted("/metrics")?;
-    let status = timeout(MONITORING_TIMEOUT, context.state.client.get_status()).await;
+    let client = &context.state.client;
+    let (status, jobs) = tokio::join!(
+        timeout(MONITORING_TIMEOUT, client.get_status()),
+        timeout(MONITORING_TIMEOUT, client.list_background_jobs())
+    );
     let text = context.state.metrics.encode_text(
         status.ok().and_then(Result::ok).as_ref(),
-        context.state.client.count_server_searches(),
-        context.state.client.get_key_status().is_rotating,
+        &jobs.ok().and_then(Result::ok).unwrap_or_default(),
+        client.count_server_searches(),
+        client.get_key_status().is_rotating,
     );
     Ok(respond_with_body(METRICS_MEDIA_TYPE, text))
 }

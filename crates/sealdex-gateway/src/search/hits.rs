@@ -16,6 +16,7 @@ use sealdex_client::{
     ContentAccess, MatchedVersion, MemoryReservation, SearchRequest, SearchResults, StoredDocument,
 };
 use sealdex_text::query::{Excerpter, Query};
+use sealdex_transport::waits::{WaitReason, begin_wait};
 
 use crate::access::Caller;
 use crate::admission::UserShare;
@@ -111,6 +112,7 @@ impl HitReader {
         if self.options.needs_all_matches && results.cursor().is_some() {
             return Err(build_limit_error());
         }
+        let _wait = begin_wait(WaitReason::Hits);
         let versions = results.take_hits();
         let ids = Result::<Vec<_>, _>::from_iter(versions.iter().map(MatchedVersion::get_id))?;
         let audit_writes = Vec::from_iter(ids.iter().map(|id| self.append_audit_record(id)));

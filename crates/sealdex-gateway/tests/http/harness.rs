@@ -59,6 +59,7 @@ impl TestSystem {
             https: None,
             extract_options: Default::default(),
             backup_stores: Default::default(),
+            slow_search_time: std::time::Duration::MAX,
         }
     }
 

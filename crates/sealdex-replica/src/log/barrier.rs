@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sealdex_protocol::ServerId;
 use sealdex_protocol::message::Witness;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -22,6 +23,7 @@ const OVERLAP_DELAY: Duration = Duration::from_millis(1);
 impl Log {
     /// Applies every command that was committed before the call.
     pub async fn run_barrier(&self) -> Result<()> {
+        let _wait = begin_wait(WaitReason::Barrier);
         self.context.run_until_shutdown(self.barriers.add_waiter(Freshness::Committed)).await??
     }
 
@@ -34,6 +36,7 @@ impl Log {
             }
             self.barriers.add_waiter(Freshness::Index(index))
         };
+        let _wait = begin_wait(WaitReason::Barrier);
         receiver.await?
     }
 
@@ -50,6 +53,7 @@ impl Log {
             (!queue.is_backing_off()).then(|| queue.begin_barrier(Freshness::Acknowledged));
         let barrier = async move {
             let Some((running, result)) = started else { return self.run_read_barrier().await };
+            let _wait = begin_wait(WaitReason::Barrier);
             self.drive_barrier(
                 BarrierOptions {
                     running,
@@ -67,6 +71,7 @@ impl Log {
 
     /// Like [`Self::begin_read_barrier`], for a read that brings no witnesses.
     pub async fn run_read_barrier(&self) -> Result<()> {
+        let _wait = begin_wait(WaitReason::Barrier);
         self.context.run_until_shutdown(self.barriers.add_waiter(Freshness::Acknowledged)).await??
     }
 

@@ -7,6 +7,7 @@ use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::CallError;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Log;
@@ -113,6 +114,7 @@ impl Log {
         mut may_apply: bool,
         deadline: Instant,
     ) -> Result<Result<CommitClaim, Rejection>> {
+        let _wait = begin_wait(WaitReason::Commit);
         // A leader that has refused a request's command still has it.
         let mut is_received = false;
         loop {
@@ -251,6 +253,7 @@ impl Log {
 
     /// Returns once the commands up to `index` may be acknowledged.
     pub async fn record_acknowledgment(&self, index: u64) -> Result<()> {
+        let _wait = begin_wait(WaitReason::Acknowledgment);
         let (recorded, secured) = tokio::join!(self.record_head(index), self.secure_index(index));
         recorded.and(secured)
     }

@@ -10,6 +10,7 @@ use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::message::{SegmentRequest, ServerError, Witness};
 use sealdex_scheme::segment::SchemeError;
 use sealdex_transport::Lane;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -63,6 +64,7 @@ impl<'a> Fanout<'a> {
         mut self,
         mut check_reply: impl FnMut(usize, &SegmentReply) -> Result<T, SchemeError>,
     ) -> Result<Vec<T>> {
+        let _wait = begin_wait(WaitReason::SearchRound);
         let mut checked = Vec::from_iter(self.items.iter().map(|_| None));
         let (servers, lane, membership) =
             (self.servers, self.lane, self.servers.log.get_membership());

@@ -12,6 +12,7 @@ use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
 use sealdex_storage::read_object;
 use sealdex_transport::Lane;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
 
@@ -110,6 +111,7 @@ async fn upload_object(
 ) -> Result<Upload> {
     let cipher = ObjectCipher::new(&servers.context.keys.get_data_keys().current, object.0);
     let bytes = run_blocking(plaintext.len(), move || cipher.encrypt_object(&plaintext)).await?;
+    let _wait = begin_wait(WaitReason::ObjectWrite);
     let _permit = servers.reserve_transfer(bytes.len()).await?;
     let membership = servers.log.get_membership();
     let write = sealdex_storage::write_object(
@@ -159,6 +161,7 @@ impl Servers {
         earlier: &Layouts,
         lane: Lane,
     ) -> Result<Bytes> {
+        let _wait = begin_wait(WaitReason::ObjectRead);
         let reads: Vec<_> = extents
             .0
             .iter()

@@ -10,7 +10,7 @@ use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal};
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::limits::{CHUNK_BYTES, DEPOSITION_PERIOD, DIGEST_WAIT};
 use sealdex_protocol::message::{
-    Changes, DigestReply, Response, Role, ServerError, SyncReply, Witness,
+    Changes, DigestReply, LogSyncs, Response, Role, ServerError, SyncReply, Witness,
 };
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::removal::{ObjectRanges, Removal};
@@ -258,6 +258,10 @@ impl LogHandle {
         timeout(PURGE_TIMEOUT, purge).await.map_err(|_| ServerError::NotReady {
             reason: format!("index {index} was not purged in {PURGE_TIMEOUT:?}"),
         })?
+    }
+
+    pub(crate) fn get_sync_counters(&self) -> LogSyncs {
+        self.0.store.get_sync_counters()
     }
 
     pub(crate) fn get_disk_bytes(&self) -> u64 {

@@ -154,13 +154,19 @@ impl Directory {
 
     /// Fails with `DiskFull` unless `byte_count` more bytes leave the reserve free.
     pub fn check_space(&self, byte_count: u64, is_repair: bool) -> Result<(), ServerError> {
-        let disk = fs4::statvfs(&self.path).map_err(convert_io_error)?;
+        let (available_bytes, total_bytes) = self.read_disk_space()?;
         let factor = if is_repair { REPAIR_RESERVE_FACTOR } else { 1 };
-        let reserve = RESERVE_BYTES.min(disk.total_space() / 20) * factor;
-        if disk.available_space() < byte_count.saturating_add(reserve) {
+        let reserve = RESERVE_BYTES.min(total_bytes / 20) * factor;
+        if available_bytes < byte_count.saturating_add(reserve) {
             return Err(ServerError::DiskFull);
         }
         Ok(())
+    }
+
+    /// Returns the available and the total bytes of the file system.
+    pub fn read_disk_space(&self) -> Result<(u64, u64), ServerError> {
+        let disk = fs4::statvfs(&self.path).map_err(convert_io_error)?;
+        Ok((disk.available_space(), disk.total_space()))
     }
 
     /// Opens the file of `key`.

@@ -13,6 +13,7 @@ use sealdex_protocol::storage_message::FileKey;
 use sealdex_segment::{MemoryTier, Segment};
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 
 use super::Storage;
 use super::segment_mapping::convert_index_error;
@@ -55,6 +56,7 @@ impl Storage {
             compute_reply(state.load_mapping(&storage.directory, key)?, &body, is_resident)
         };
         if !is_resident {
+            let _wait = begin_wait(WaitReason::Paging);
             return self.run_blocking(&pools.paging_pool, evaluate).await;
         } else if lane == Lane::Interactive {
             // This takes less time than waking another thread.

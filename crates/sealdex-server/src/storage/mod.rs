@@ -98,6 +98,7 @@ use sealdex_protocol::storage_message::{
     ChunkSource, FileKey, NewFile, StorageRequest, StorageResponse, StoredHead,
 };
 use sealdex_transport::runtimes::get_bulk_runtime;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use sealdex_transport::{Connections, Lane};
 use suspect_files::SuspectFiles;
 use tokio::sync::{mpsc, oneshot};
@@ -195,6 +196,11 @@ impl Storage {
         self.directory.get_total_bytes()
     }
 
+    /// Returns the available and the total bytes of the file system.
+    pub async fn read_disk_space(self: &Arc<Self>) -> Result<(u64, u64), ServerError> {
+        self.run_blocking(&self.read_pool, |storage| storage.directory.read_disk_space()).await
+    }
+
     /// Returns the heads that gateways have deposited.
     pub fn list_head_deposits(&self) -> Vec<StoredHead> {
         self.head_deposits.list_deposits()
@@ -264,6 +270,7 @@ impl Storage {
             FileId::Object(_) => fragment_file::read(directory, key, range),
             FileId::Segment(_) => segment_file::read(directory, key, range),
         };
+        let _wait = begin_wait(WaitReason::FileRead);
         let result = self.run_blocking(&self.read_pool, read).await;
         result.inspect_err(|error| self.report_file_error(key, error))
     }
@@ -296,6 +303,7 @@ impl Storage {
                     })?
             }
         };
+        let _wait = begin_wait(WaitReason::FileWrite);
         self.access_files(move |directory| {
             segment_file::write_chunk(directory, &file, chunk_index, &data)
         })

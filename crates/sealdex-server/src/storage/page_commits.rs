@@ -8,6 +8,7 @@ use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::NewFile;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -25,6 +26,7 @@ impl Storage {
         file: NewFile,
         data: Bytes,
     ) -> Result<(), ServerError> {
+        let _wait = begin_wait(WaitReason::FileWrite);
         if self.belongs_in_pages(&file, &data) && self.write_pages(file, data.clone()).await? {
             return Ok(());
         }

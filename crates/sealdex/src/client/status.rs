@@ -12,6 +12,9 @@ use super::output::{
     format_count, format_table, format_value, print_json, start_spinner, write_output,
 };
 
+/// An earlier wait is only in the JSON.
+const MAX_WAIT_AGE_SECONDS: u64 = 600;
+
 #[derive(clap::Args)]
 pub struct ReportArguments {
     /// Print the full report as JSON
@@ -173,6 +176,10 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
             rows.push(["Warning".to_owned(), format!("server {} {fault}", server["number"])]);
         }
     }
+    rows.extend(format_waits("this gateway", status));
+    for server in servers {
+        rows.extend(format_waits(&format!("server {}", server["number"]), server));
+    }
     let waiting_servers = status["waiting_servers"].as_array().into_iter().flatten();
     rows.extend(waiting_servers.map(|wait| ["WAITING".to_owned(), format_value(&wait["message"])]));
     if status["waiting_servers"].get(0).is_some() {
@@ -193,6 +200,22 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
         rows.push(["Membership", "a change is in progress"].map(str::to_owned));
     }
     format_table(&rows)
+}
+
+/// Returns a row for each reason for which `process` waits, or has recently waited, for long.
+fn format_waits(name: &str, process: &Value) -> Vec<[String; 2]> {
+    let format_row = |waits: &Value| {
+        let (seconds, age_seconds) = (waits["seconds"].as_f64()?, waits["age_seconds"].as_u64()?);
+        let text = format!("{name}, {seconds:.1} s for {}", waits["description"].as_str()?);
+        match waits["running_count"].as_u64()? {
+            0 if age_seconds > MAX_WAIT_AGE_SECONDS => None,
+            0 => Some(["Waited".to_owned(), format!("{text}, {age_seconds} s ago")]),
+            count => {
+                Some(["Waiting".to_owned(), format!("{text} ({})", format_count(count, "wait"))])
+            }
+        }
+    };
+    process["long_waits"].as_array().into_iter().flatten().filter_map(format_row).collect()
 }
 
 fn format_gateway_index(index: &Value) -> Vec<[String; 2]> {
@@ -221,7 +244,17 @@ fn format_gateway_index(index: &Value) -> Vec<[String; 2]> {
 
 fn format_servers(status: &Value, servers: &[Value]) -> String {
     let zone_header = if status["tolerates_zone_loss"].is_null() { "" } else { "ZONE" };
-    let header = ["SERVER", "ADDRESS", "STATE", "REACHABLE", "SEGMENTS", "DISK", zone_header];
+    let header = [
+        "SERVER",
+        "ADDRESS",
+        "STATE",
+        "REACHABLE",
+        "SEGMENTS",
+        "DISK",
+        "FREE",
+        "FSYNC",
+        zone_header,
+    ];
     let mut rows = vec![header.map(str::to_owned)];
     rows.extend(servers.iter().map(|server| {
         let role = if server["number"] == status["leader"] { ", leader" } else { "" };
@@ -232,6 +265,11 @@ fn format_servers(status: &Value, servers: &[Value]) -> String {
             if server["reachable"] == true { "yes" } else { "NO" }.to_owned(),
             format_value(&server["segment_count"]),
             format_bytes(&server["disk_bytes"]),
+            format_bytes(&server["free_disk_bytes"]),
+            server["last_log_sync_seconds"]
+                .as_f64()
+                .filter(|&seconds| seconds > 0.0)
+                .map_or("unknown".to_owned(), |seconds| format!("{:.1} ms", 1e3 * seconds)),
             server["zone"].as_str().unwrap_or_default().to_owned(),
         ]
     }));

@@ -50,6 +50,8 @@ pub struct GatewaySettings {
     pub memory_budget_bytes: Option<usize>,
     #[serde(default, skip_serializing)]
     pub backup_stores: std::collections::BTreeMap<String, sealdex_gateway::BackupStoreConfig>,
+    #[serde(default, skip_serializing)]
+    pub slow_search_milliseconds: Option<u64>,
     /// The edit that produced the admin key. It is ignored if `api.key` holds another key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub admin_key_edit: Option<KeyEdit>,

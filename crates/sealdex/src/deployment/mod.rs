@@ -174,6 +174,7 @@ impl Deployment {
             zone,
             indexer: Default::default(),
             backup_stores: Default::default(),
+            slow_search_milliseconds: None,
             admin_key_edit: self.find_key_edit(&api_key),
             seeds: servers.clone(),
             tls: authority.issue_gateway()?,

@@ -125,10 +125,14 @@ impl Cluster {
         self.manifest["gateways"][index]["url"].as_str().unwrap().trim_start_matches("http://")
     }
 
-    /// Kills the process at `index` of the manifest's list `kind`.
     pub fn kill_process(&self, kind: &str, index: usize) {
+        self.send_signal(kind, index, Signal::KILL);
+    }
+
+    /// Sends `signal` to the process at `index` of the manifest's list `kind`.
+    pub fn send_signal(&self, kind: &str, index: usize, signal: Signal) {
         let pid = self.manifest[kind][index]["pid"].as_i64().unwrap();
-        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+        kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
     }
 
     pub fn kill_gateway(&self, index: usize) {

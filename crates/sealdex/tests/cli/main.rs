@@ -17,6 +17,7 @@ mod key_rotation;
 mod label_variants;
 mod local;
 mod membership;
+mod monitoring;
 mod operation;
 mod process;
 mod queries;

@@ -9,6 +9,7 @@ use openraft::{EntryPayload, StorageError};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sealdex_protocol::ServerAddress;
+use sealdex_transport::waits::{LONG_WAIT, LongWaits, WaitReason, list_long_waits};
 use tempfile::TempDir;
 
 use super::*;
@@ -269,4 +270,25 @@ fn snapshot_is_not_replaced_if_only_its_fsync_fails() {
     std::os::unix::fs::symlink("/dev/null", path.with_extension("new")).unwrap();
     let error = file::write_file(&path, b"second").unwrap_err();
     assert_eq!((error.kind(), fs::read(&path).unwrap()), (io::ErrorKind::InvalidInput, expected));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_write_is_reported_as_a_wait_and_counted_after_its_end() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = LogStore::open(directory.path().into()).unwrap();
+    {
+        let _stall = store.block_writes();
+        store.count_start();
+        let is_reported =
+            |waits: &LongWaits| waits.reason == WaitReason::LogSync && waits.running_count > 0;
+        let deadline = std::time::Instant::now() + 30 * LONG_WAIT;
+        while store.get_flush_latency() < LONG_WAIT || !list_long_waits().iter().any(is_reported) {
+            assert!(std::time::Instant::now() < deadline, "the wait is not reported");
+            std::thread::sleep(LONG_WAIT / 10);
+        }
+    }
+    store.wait_for_writes().await.unwrap();
+    let syncs = store.get_sync_counters();
+    assert!(syncs.count > 0 && u128::from(syncs.total_micros) >= LONG_WAIT.as_micros());
+    store.close();
 }

@@ -9,6 +9,7 @@ use sealdex_protocol::chain::HashedProposal;
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::proposal::Proposal;
+use sealdex_transport::waits::{WaitReason, begin_wait};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::schedule::wait_for_leadership;
@@ -103,6 +104,7 @@ async fn commit_entry(
     replica: &Replica,
     data: EntryData,
 ) -> Result<Vec<Result<u64, Rejection>>, ServerError> {
+    let _wait = begin_wait(WaitReason::Replication);
     loop {
         let term = check_leadership(replica)?;
         let result = tokio::select! {

@@ -18,8 +18,9 @@ use openraft::LogIdOptionExt;
 use openraft::storage::IOFlushed;
 use openraft::type_config::TypeConfigExt;
 use parking_lot::{Condvar, Mutex};
-use sealdex_protocol::message::ServerError;
+use sealdex_protocol::message::{LogSyncs, ServerError};
 use sealdex_transport::priority::{ThreadPriority, set_thread_priority};
+use sealdex_transport::waits::{WaitReason, begin_wait};
 
 use super::file::{CheckDepth, create_corruption_error, is_disk_full};
 use super::frame::are_frames_intact;
@@ -52,6 +53,8 @@ struct Memory {
     failure: Option<ServerError>,
     flush_start: Option<Instant>,
     last_flush_duration: Duration,
+    flush_count: u64,
+    total_flush_duration: Duration,
 }
 
 /// What the next fsync must do, besides storing the metadata.
@@ -148,6 +151,13 @@ impl LogStore {
         running.max(memory.last_flush_duration)
     }
 
+    pub fn get_sync_counters(&self) -> LogSyncs {
+        let last_micros = self.get_flush_latency().as_micros() as u64;
+        let memory = self.memory.lock();
+        let total_micros = memory.total_flush_duration.as_micros() as u64;
+        LogSyncs { count: memory.flush_count, total_micros, last_micros }
+    }
+
     pub fn visit_entries(&self, visit: impl FnMut(&Entry)) {
         self.memory.lock().entries.iter().for_each(visit);
     }
@@ -233,6 +243,7 @@ impl LogStore {
     }
 
     fn write_record(&self, record: &WalRecord, write: &PendingWrite) -> io::Result<()> {
+        let _wait = begin_wait(WaitReason::LogSync);
         let mut wal = self.wal.lock();
         let wal = wal.as_mut().ok_or_else(create_closed_error)?;
         wal.must_count |= write.is_start;
@@ -281,7 +292,10 @@ impl LogStore {
     fn record_success(&self) {
         let mut memory = self.memory.lock();
         if let Some(start) = memory.flush_start.take() {
-            memory.last_flush_duration = start.elapsed();
+            let duration = start.elapsed();
+            memory.last_flush_duration = duration;
+            memory.flush_count += 1;
+            memory.total_flush_duration += duration;
         }
         if memory.failure.take().is_some() {
             tracing::info!("the log is writable again");
