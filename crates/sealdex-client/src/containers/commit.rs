@@ -58,6 +58,8 @@ impl Client {
             let hash_record =
                 |old: Record| (cluster.keys.hash_document_id(old.get_header().id), old);
             let replaced = Records::from_iter(replaced.into_iter().map(hash_record));
+            let absent = records.iter_mut().filter(|new| !replaced.contains_key(&new.hash));
+            self.add_later_labels(absent.map(|new| &mut new.record).collect()).await?;
             for new in records {
                 let old = replaced.get(&new.hash);
                 new.record = adapt_put(old, &new.record)?;
@@ -120,6 +122,8 @@ impl Client {
             }
         }
         related.link_moves(operations)?;
+        let absent = operations.iter_mut().filter(|put| !related.0.contains_key(&put.get_hash()));
+        self.add_later_labels(absent.flat_map(|put| &mut put.record).collect()).await?;
         for operation in operations.iter() {
             if let Some(new) = &operation.record {
                 let old = related.0.get(&operation.get_hash());

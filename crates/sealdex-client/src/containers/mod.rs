@@ -14,6 +14,7 @@ mod copies;
 mod damaged_items;
 mod deletions;
 mod families;
+mod late_members;
 mod marks;
 mod moves;
 mod queries;

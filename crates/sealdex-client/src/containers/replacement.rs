@@ -181,6 +181,9 @@ fn replace_container(
         removed.extend(change.removed_labels.iter().cloned());
         releases_inherited |= change.releases_inherited;
     }
+    let later_labels = old_relation.later_labels.iter().chain(&added);
+    let later_labels = BTreeSet::from_iter(later_labels.cloned());
+    relation.later_labels = later_labels.intersection(&new_labels).cloned().collect();
     let change = PendingChange {
         added_labels: added.intersection(&new_labels).cloned().collect(),
         removed_labels: removed.difference(&new_labels).cloned().collect(),

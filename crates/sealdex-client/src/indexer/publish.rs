@@ -17,7 +17,6 @@ use super::build::BuiltRun;
 use super::import::job::ImportJob;
 use super::import::label_keeper::LabelKeeper;
 use super::import::lines::PendingPart;
-use crate::Result;
 use crate::cluster::{
     ObjectWriter, POLL_INTERVAL, Payload, SessionGuard, retry_operation, run_blocking,
 };
@@ -27,6 +26,7 @@ use crate::ownership::preload_runs;
 use crate::packs::check_addresses;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{DateStamp, encode_run_identity, find_ordinals};
+use crate::{Error, Result};
 
 /// After this many deltas, the next one is cumulative and replaces them.
 const MAX_DELTAS: usize = 64;
@@ -105,7 +105,14 @@ impl Indexer {
             let (mut omitted, mut next_step) = (Vec::new(), None);
             if let Some(((job, part), holds)) = import {
                 let records = imported_records.iter().map(|new| (new.hash, &new.record));
-                let plan = job.plan_part(part, records, holds).await?;
+                let plan = job.plan_part(part, records.clone(), holds).await?;
+                let ids =
+                    Box::pin(job.client.list_omitted_containers(records, &plan.omitted)).await?;
+                if !ids.is_empty() && pending.excludes_conditional_updates {
+                    let reason = "a container was deleted while it was being imported".into();
+                    return Err(Error::Unavailable { reason });
+                }
+                Box::pin(job.client.delete_orphaned_members(ids)).await?;
                 (omitted, next_step) = (plan.omitted, Some(plan.step));
             }
             let mut deletions = match &pending.replaces {
@@ -172,6 +179,10 @@ impl Indexer {
                 && !std::mem::replace(&mut pending.excludes_conditional_updates, true)
             {
                 self.order_after_conditional_updates(pending.session.id, imported_records).await?;
+                // The tail would hide a container that was deleted since the plan, but not its members.
+                if imported_records.iter().any(|new| new.record.get_role().keeps_members()) {
+                    continue;
+                }
             }
             let contents = pending.contents.clone();
             let result = match pending.import.as_ref().zip(next_step) {

@@ -186,7 +186,18 @@ impl ConcurrentWrites {
         let mut writes = self.writes.lock().await;
         let list_writes =
             |hash| writes.get(&hash).cloned().unwrap_or_else(|| self.list_earlier_writes(hash));
-        let written = records.map(|(hash, record)| (hash, (record, list_writes(hash))));
+        let written = records.map(|(hash, record)| {
+            let mut listed = list_writes(hash);
+            // A write that replaces a container, whatever its version, replaces its members too.
+            if let Some(id) = record.get_container_id() {
+                let hash = self.snapshots.cluster.keys.hash_document_id(id.as_bytes());
+                let container_writes = list_writes(hash).into_iter();
+                listed.extend(
+                    container_writes.filter(|write| write.precondition == Precondition::None),
+                );
+            }
+            (hash, (record, listed))
+        });
         let last_records =
             BTreeMap::from_iter(written.filter(|(_, (_, listed))| !listed.is_empty()));
         let mut replaced = Vec::new();

@@ -83,6 +83,9 @@ pub(crate) struct Relation {
     /// Whether the attachments in this container are members. Its later versions keep that.
     pub expands_attachments: bool,
     pub family_role: Option<FamilyRole>,
+    /// The ascending labels that were added to this container after it was stored, which a member gets
+    /// if an import stores it later. No export or backup has them.
+    pub later_labels: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

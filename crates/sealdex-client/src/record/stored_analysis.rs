@@ -37,7 +37,8 @@ impl Record {
 
 impl StoredAnalysis {
     pub(super) fn encode(words: Vec<&str>, details: Details) -> Self {
-        let details = Details::default().replace_analysis(details);
+        let mut details = Details::default().replace_analysis(details);
+        details.relation.iter_mut().for_each(|relation| relation.later_labels.clear());
         Self(Bytes::from(codec::encode(&(words, details))))
     }
 

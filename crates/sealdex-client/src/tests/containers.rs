@@ -6,6 +6,7 @@ use bytes::Bytes;
 use sealdex_api::EntryOperation;
 use sealdex_text::ExtractedText;
 
+use super::deletes_during_imports::RunningImport;
 use super::*;
 use crate::document::hash_content;
 
@@ -218,4 +219,82 @@ async fn import_removes_from_members_a_label_that_their_container_gains_during_t
     assert_eq!(client.get_document("box").await.unwrap().unwrap().keywords, ["all"]);
     assert_eq!(search_ids(&client, "all").await.len(), 3);
     assert!(search_ids(&client, "late").await.is_empty());
+}
+
+/// Returns the documents `ids` as an export has them.
+async fn export_documents(client: &Client, ids: &str) -> Vec<Document> {
+    let mut documents = Vec::new();
+    for id in split_words(ids) {
+        let stored = client.get_document(&id).await.unwrap().unwrap();
+        let body = Body::Analyzed {
+            kind: stored.kind.clone(),
+            content: Bytes::from(read_bytes(client, &stored).await).into(),
+            source: stored.source.clone(),
+            analysis: stored.get_stored_analysis().unwrap(),
+        };
+        documents.push(Document { id, keywords: stored.keywords, body });
+    }
+    documents
+}
+
+/// Imports `documents`, as one step of an import that has further ones.
+async fn publish_documents(import: &mut RunningImport, documents: Vec<Document>) {
+    import.add_documents(documents).await;
+    if let RunningImport::Bulk(importer) = import {
+        importer.publish_received_documents().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_of_a_container_that_an_import_has_yet_to_store_includes_its_members() {
+    let (_source_servers, source) = start_cluster(1).await;
+    add_container(&source, "box", "a b c", "lease").await;
+    add_container(&source, "other", "a", "lease").await;
+    for is_bulk in [true, false] {
+        for [before, after] in [
+            ["other", "box!/a box!/b box box!/c other!/a"],
+            ["box!/a other!/a", "box!/b box box!/c other"],
+        ] {
+            let (_servers, client) = start_cluster(1).await;
+            let mut import = RunningImport::begin(&client, is_bulk).await;
+            publish_documents(&mut import, export_documents(&source, before).await).await;
+            client.delete_document("box").await.unwrap();
+            for id in split_words(after) {
+                publish_documents(&mut import, export_documents(&source, &id).await).await;
+            }
+            import.finish(Vec::new()).await;
+            assert_eq!(search_ids(&client, "lease").await, ["other!/a"], "{is_bulk}, {before}");
+            assert_eq!(client.get_status().await.unwrap().document_count, Some(2));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imported_member_gets_the_labels_that_its_container_gained_without_it() {
+    let (_source_servers, source) = start_cluster(1).await;
+    add_container(&source, "box", "a b c", "lease").await;
+    for is_bulk in [true, false] {
+        let (_servers, client) = start_cluster(1).await;
+        import_documents(&client, export_documents(&source, "box box!/a").await).await;
+        let hash_body =
+            async || client.get_document("box").await.unwrap().unwrap().compute_body_hash();
+        let body_hash = hash_body().await;
+        change_labels(&client, "box", "walled temporary", "").await;
+        change_labels(&client, "box", "", "temporary").await;
+        client.compact().await.unwrap();
+        let import = RunningImport::begin(&client, is_bulk).await;
+        import.finish(export_documents(&source, "box!/b box!/c").await).await;
+        assert_eq!(search_ids(&client, "walled").await, ["box!/a", "box!/b", "box!/c"]);
+        assert!(search_ids(&client, "temporary").await.is_empty());
+        assert_eq!(hash_body().await, body_hash, "a backup would store the container again");
+
+        // A member keeps its own labels in a copy of the cluster, although its container arrives first.
+        change_labels(&client, "box!/c", "", "walled").await;
+        let (_copy_servers, copy) = start_cluster(1).await;
+        for ids in ["box", "box!/a box!/b box!/c"] {
+            let import = RunningImport::begin(&copy, is_bulk).await;
+            import.finish(export_documents(&client, ids).await).await;
+        }
+        assert_eq!(search_ids(&copy, "walled").await, ["box!/a", "box!/b"]);
+    }
 }

@@ -3,21 +3,22 @@
 use super::*;
 
 /// A bulk import, or one in batches.
-enum RunningImport {
+pub(super) enum RunningImport {
     Bulk(Box<Importer>),
     Batches(BatchImporter),
 }
 
 impl RunningImport {
-    async fn begin(client: &Client, is_bulk: bool) -> Self {
+    pub async fn begin(client: &Client, is_bulk: bool) -> Self {
         if is_bulk {
             return Self::Bulk(client.begin_import().await.unwrap().into());
         }
-        let attempt = client.begin_attempt(Some("import"), None);
+        let attempt =
+            client.begin_attempt(Some(&format!("import-{}", rand::random::<u64>())), None);
         Self::Batches(client.begin_batch_import(attempt, Restriction::default()).await.unwrap())
     }
 
-    async fn add_documents(&mut self, documents: Vec<Document>) {
+    pub async fn add_documents(&mut self, documents: Vec<Document>) {
         match self {
             Self::Bulk(importer) => {
                 let mut encoded = EncodedDocuments::default();
@@ -28,7 +29,7 @@ impl RunningImport {
         }
     }
 
-    async fn finish(self, documents: Vec<Document>) {
+    pub async fn finish(self, documents: Vec<Document>) {
         match self {
             Self::Bulk(importer) => finish_import(*importer, documents).await,
             Self::Batches(mut importer) => _ = importer.finish(documents).await.unwrap(),

@@ -16,6 +16,6 @@ An import or the restore of a file has the same gap between its publications, an
 **Fix.** Those requests get 503 with the job's ID, while an import or a restore is open and the container is absent or lacks members. A restore from a store refuses them for every container, because the
 backup may have members that a complete container lacks. Applying the change to later members would need a record of each label change and deletion, which the job does not have.
 
-**Still possible.** A change [after an import has failed](../../open/repeated-import-omits-container-label.md). By reading, also one during an import or the restore of a file, if the container has lost its bytes, and so its count of members.
+**Still possible.** By reading, a deletion or the removal of a label during an import or the restore of a file, if the container has lost its bytes, and so its count of members.
 
 **Test.** `container_cannot_change_while_an_import_may_store_a_part_of_it`. Without the fix it fails at its first refusal.

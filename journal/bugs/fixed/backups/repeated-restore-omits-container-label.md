@@ -3,7 +3,7 @@
 Found by a model tester.
 
 **How it shows.** The first restore into a new cluster fails or is canceled after it has stored a mailbox and some of its members. An admin gives the mailbox a walled label, and runs the restore again.
-The remaining members lack the label, so the wall does not hide them. A repeated import [behaves alike](../../open/repeated-import-omits-container-label.md).
+The remaining members lack the label, so the wall does not hide them. A repeated import [behaved alike](repeated-import-omits-container-label.md).
 
 **Cause.** An absent member takes the protected labels of its stored container only if the cluster has had the backup's documents, which is recorded at the end of a complete restore.
 The [refusal of such a change](container-changes-during-restore.md) ends with the job.

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use sealdex_scheme::keys::DocumentHash;
+
 use super::job::{ImportJob, PartPlan, hash_input_document};
 use super::lines::{LineState, PendingPart};
 use crate::cluster::run_blocking;
@@ -156,6 +158,8 @@ impl BatchImporter {
         let all = Arc::new(all);
         let mut plan = plan_batch(&self.import, &part, &all).await?;
         loop {
+            let ids = self.client.list_omitted_containers(iter_puts(&all), &plan.omitted).await?;
+            self.client.delete_orphaned_members(ids).await?;
             let mut batch = PreparedBatch::clone(&all);
             batch.operations.retain(|put| plan.omitted.binary_search(&put.get_hash()).is_err());
             batch.import_holds = Some(self.import.load_holds()?);
@@ -199,8 +203,10 @@ async fn plan_batch(
     part: &PendingPart,
     batch: &PreparedBatch,
 ) -> Result<PartPlan> {
+    import.plan_part(part, iter_puts(batch), &*import.load_holds()?).await
+}
+
+fn iter_puts(batch: &PreparedBatch) -> std::vec::IntoIter<(DocumentHash, &Record)> {
     let puts = batch.operations.iter();
-    let records =
-        Vec::from_iter(puts.filter_map(|put| Some((put.get_hash(), put.record.as_ref()?))));
-    import.plan_part(part, records.into_iter(), &*import.load_holds()?).await
+    Vec::from_iter(puts.filter_map(|put| Some((put.get_hash(), put.record.as_ref()?)))).into_iter()
 }

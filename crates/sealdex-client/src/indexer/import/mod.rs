@@ -201,6 +201,13 @@ impl Importer {
         Ok(())
     }
 
+    /// Publishes the documents so far, as a full spool does.
+    #[cfg(test)]
+    pub(crate) async fn publish_received_documents(&mut self) -> Result<()> {
+        let receiver = self.take_receiver()?;
+        self.publish_chunk(receiver, false).await
+    }
+
     /// Returns the bytes of records and packs that the import keeps in memory while it receives them.
     pub fn get_buffer_bytes(&self) -> usize {
         self.indexer.get_receiver_bytes() as usize
