@@ -1,4 +1,4 @@
-"""Replaces files of 300 KB under faults and backups, and reports what the cluster stores.
+"""Replaces files of 300 KB under faults, disk replacements and backups, and reports what the cluster stores.
 
 SEALDEX_BIN=target/release/sealdex python soak_contents.py DIRECTORY [SECONDS]
 """
@@ -6,10 +6,13 @@ SEALDEX_BIN=target/release/sealdex python soak_contents.py DIRECTORY [SECONDS]
 import contextlib
 import hashlib
 import random
+import re
+import shutil
 import signal
 import sys
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,6 +25,7 @@ FILE_COUNT = 1500
 WRITER_COUNT = 8
 REPLACEMENTS_PER_SECOND = 12
 SETTINGS = {"indexer": {"purge_deadline_seconds": 40}}
+BACKUPS_PER_CHAIN = 3
 
 
 def create_content(name):
@@ -31,11 +35,13 @@ def create_content(name):
 class Soak:
     """Each writer owns the slots of `names` that equal its index, modulo `WRITER_COUNT`."""
 
-    def __init__(self, cluster):
-        self.cluster = cluster
+    def __init__(self, cluster, store_directory):
+        self.cluster, self.store_directory = cluster, store_directory
         self.names = [f"f{slot}-0" for slot in range(FILE_COUNT)]
         self.put_count = self.read_count = self.fault_count = self.backup_count = 0
+        self.job_count = self.disk_count = 0
         self.errors = []
+        self.retried_replies = Counter()
         self.fault_lock = threading.Lock()
 
     def send_until_answered(self, method, path, body=None, **options):
@@ -48,6 +54,8 @@ class Soak:
                 )
                 if reply.status_code in (200, 404):
                     return reply
+                cause = re.sub(r"\b[0-9a-f]*\d[0-9a-f]*\b", "N", reply.text)
+                self.retried_replies[f"{method} {reply.status_code} {cause}"] += 1
             time.sleep(0.2)
         self.errors.append(f"{method} {path} had no answer")
         raise TimeoutError(path)
@@ -103,6 +111,32 @@ class Soak:
             except httpx.HTTPError as error:
                 self.errors.append(f"a backup failed: {error!r}")
 
+    def run_backup_job(self, *_):
+        """Faults go on meanwhile. A full backup deletes the previous chain."""
+        index = self.job_count
+        base = [f"--since=b{index - 1}"] if index % BACKUPS_PER_CHAIN else []
+        for earlier in [] if base else range(max(index - BACKUPS_PER_CHAIN, 0), index):
+            shutil.rmtree(self.store_directory / f"b{earlier}")
+        result = self.cluster.try_cli("backup", "--store=store", f"b{index}", *base, timeout=600)
+        if result.returncode:
+            self.errors.append(f"a backup job failed: {result.stderr}")
+        self.job_count += not result.returncode
+
+    def replace_disk(self, *_):
+        with self.fault_lock:
+            self.cluster.wait_until_ready()
+            server = random.choice(self.cluster.servers)
+            self.cluster.erase_disk(server)
+            self.cluster.restart_process(server)
+            self.disk_count += 1
+
+    def measure_state_bytes(self):
+        sizes = [0]
+        for server in self.cluster.servers:
+            with contextlib.suppress(FileNotFoundError):
+                sizes.append(Path(server["data_dir"], "log/snapshot").stat().st_size)
+        return max(sizes)
+
     def print_sizes(self, seconds):
         status = self.send_until_answered("GET", "/v1/status").json()
         contents = status["contents"]
@@ -112,8 +146,11 @@ class Soak:
             f"{seconds:5.0f} s: {self.put_count} puts, {status['object_count']} objects, "
             f"{contents['pack_count']} packs; MB: {contents['stored_bytes'] / 1e6:.0f} stored, "
             f"{contents['dead_bytes'] / 1e6:.0f} dead, {disk_bytes / 1e6:.0f} on disks, "
-            f"{contents['uploaded_bytes'] / 1e6:.0f} uploaded, {written_bytes / 1e6:.0f} written; "
-            f"{self.fault_count} faults, {self.backup_count} backups, errors: {self.errors}",
+            f"{contents['uploaded_bytes'] / 1e6:.0f} uploaded, {written_bytes / 1e6:.0f} written, "
+            f"{self.measure_state_bytes() / 1e6:.1f} of state; {self.fault_count} faults, "
+            f"{self.disk_count} new disks, {self.backup_count} backups, "
+            f"{self.job_count} backup jobs, errors: {self.errors}; "
+            f"retried: {dict(self.retried_replies)}",
             flush=True,
         )
 
@@ -126,6 +163,8 @@ class Soak:
                 repeat_in_background(self.replace_file, interval, WRITER_COUNT),
                 repeat_in_background(self.inject_fault, 20),
                 repeat_in_background(self.take_backup, 240),
+                repeat_in_background(self.run_backup_job, 170),
+                repeat_in_background(self.replace_disk, 400),
             ):
                 while time.monotonic() - start < duration:
                     self.print_sizes(time.monotonic() - start)
@@ -140,7 +179,11 @@ class Soak:
 
 
 if __name__ == "__main__":
-    with Cluster(Path(sys.argv[1]), 5, 2, settings=SETTINGS).run() as running_cluster:
-        soak = Soak(running_cluster)
+    store = Path(sys.argv[1], "store")
+    store.mkdir(parents=True)
+    (store / ".sealdex-store").touch()
+    settings = SETTINGS | {"backup_stores": {"store": {"directory": str(store)}}}
+    with Cluster(Path(sys.argv[1], "cluster"), 5, 2, settings=settings).run() as running_cluster:
+        soak = Soak(running_cluster, store)
         soak.run(int(sys.argv[2]) if len(sys.argv) > 2 else 3600)
     sys.exit(bool(soak.errors))
