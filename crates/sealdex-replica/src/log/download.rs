@@ -24,13 +24,14 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FOLLOWER_COUNT: usize = 2;
 
 impl Log {
-    /// Returns what [`Changes::Chunked`] with `start` and `state_bytes` stands for in the reply of `leader`.
+    /// Returns what [`Changes::Chunked`] with `start` and `state_bytes` stands for in the reply of `leader`,
+    /// and the hash of its state.
     pub(super) async fn download_changes(
         &self,
         leader: &Witness,
         start: ChainHead,
         state_bytes: Option<u64>,
-    ) -> Result<Changes> {
+    ) -> Result<(Changes, Option<Digest>)> {
         self.downloads.record_attempt();
         let mut sources = self.list_addresses();
         sources.extend(self.leader.current.borrow().iter().map(|(_, address)| (**address).clone()));
@@ -58,7 +59,7 @@ impl Log {
         end: ChainHead,
         start: ChainHead,
         state_bytes: Option<u64>,
-    ) -> Result<(Changes, bool)> {
+    ) -> Result<((Changes, Option<Digest>), bool)> {
         // A server keeps a state beyond the next checkpoint only once it is being read.
         let read_state = async {
             match state_bytes {
@@ -70,15 +71,18 @@ impl Log {
         };
         let ((proposals, head), base) =
             tokio::try_join!(self.read_command_chunks(sources, start, end.index), read_state)?;
-        let Some(base) = base else {
-            return Ok((Changes::Commands { previous: start.digest, proposals }, head == end));
+        let Some((base, hash)) = base else {
+            return Ok((
+                (Changes::Commands { previous: start.digest, proposals }, None),
+                head == end,
+            ));
         };
         let copy = base.clone();
-        let hash_state = move || (copy.compute_hash(), LogState::clone(&copy));
-        let (hash, state) = run_blocking(usize::MAX, hash_state).await?;
+        let state = run_blocking(usize::MAX, move || LogState::clone(&copy)).await?;
         let is_consistent = head == end && has_checkpoint(&proposals, start.index, hash);
-        *self.downloads.last_state.lock() = is_consistent.then_some(base);
-        Ok((Changes::State(CheckpointedLog { base: state, proposals }.into()), is_consistent))
+        *self.downloads.last_state.lock() = is_consistent.then_some((base, hash));
+        let changes = Changes::State(CheckpointedLog { base: state, proposals }.into());
+        Ok(((changes, Some(hash)), is_consistent))
     }
 
     /// Returns the commands from `head` to `end_index`, and the head that they lead to.
@@ -107,14 +111,15 @@ impl Log {
         Ok((proposals, head))
     }
 
+    /// Returns the state at `head` and its hash.
     async fn read_state_chunks(
         &self,
         mut sources: &[ServerAddress],
         head: ChainHead,
         state_bytes: u64,
-    ) -> Result<Arc<LogState>> {
+    ) -> Result<(Arc<LogState>, Digest)> {
         let last_state = self.downloads.last_state.lock().clone();
-        if let Some(state) = last_state.filter(|state| state.get_head() == head) {
+        if let Some(state) = last_state.filter(|(state, _)| state.get_head() == head) {
             return Ok(state);
         }
         check_size(state_bytes)?;
@@ -129,7 +134,13 @@ impl Log {
             });
             bytes.extend_from_slice(&chunk.await?);
         }
-        let decoded = run_blocking(usize::MAX, move || codec::decode(&bytes).map(Arc::new)).await?;
+        let decode_state = move || {
+            codec::decode::<LogState>(&bytes).map(|state| {
+                let hash = state.compute_hash();
+                (Arc::new(state), hash)
+            })
+        };
+        let decoded = run_blocking(usize::MAX, decode_state).await?;
         decoded.map_err(|error| describe_failure(format_args!("the state has a {error}")))
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sealdex_protocol::chain::LogState;
+use sealdex_protocol::chain::{Digest, LogState};
 use tokio::time::Instant;
 
 use crate::tasks::OPERATION_TIMEOUT;
@@ -17,8 +17,8 @@ pub(super) struct Downloads {
     start_time: Mutex<Option<Instant>>,
     /// Lets the barriers that waited for the last download end.
     end_time: Mutex<Option<Instant>>,
-    /// The last state, until the replica has it. A barrier may need a newer reply of the leader first.
-    pub last_state: Mutex<Option<Arc<LogState>>>,
+    /// The last state and its hash, until the replica has it. A barrier may need a newer reply of the leader first.
+    pub last_state: Mutex<Option<(Arc<LogState>, Digest)>>,
 }
 
 impl Downloads {

@@ -1,6 +1,7 @@
 //! Fetches the leader's new commands, and applies them to the replica.
 
 use sealdex_protocol::EntryId;
+use sealdex_protocol::chain::Digest;
 use sealdex_protocol::chain::LogState;
 use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply, Witness};
 use sealdex_transport::{CallError, Lane};
@@ -46,14 +47,14 @@ impl Log {
                 false => None,
             };
             let cause = match self.request_changes(&request, deadline, is_download).await {
-                Ok((number, Response::Synced(reply))) => {
+                Ok((number, Response::Synced(reply), state_hash)) => {
                     if after_index.is_none()
                         && let Changes::State(log) = &reply.changes
                         && !self.is_adopted(log)
                     {
                         Box::pin(self.adopt_log(number, log, is_adoption_known, deadline)).await?
                     } else {
-                        match self.verify_reply(number, after_index, reply).await? {
+                        match self.verify_reply(number, after_index, reply, state_hash).await? {
                             Ok(sync) => {
                                 sync.get_forgery()
                                     .inspect(|forgery| self.report_leader(number, forgery));
@@ -75,7 +76,7 @@ impl Log {
                         }
                     }
                 }
-                Ok((number, _)) => self.describe_and_report(number, &Violation::MalformedReply),
+                Ok((number, ..)) => self.describe_and_report(number, &Violation::MalformedReply),
                 Err(cause) => cause,
             };
             if Instant::now() >= deadline {
@@ -90,19 +91,21 @@ impl Log {
     }
 
     /// Like [`Self::call_leader`], and downloads the chunks that the reply names if `is_download`.
+    /// Also returns the hash of a downloaded state.
     async fn request_changes(
         &self,
         request: &Request,
         deadline: Instant,
         is_download: bool,
-    ) -> Result<(u16, Response), String> {
+    ) -> Result<(u16, Response, Option<Digest>), String> {
+        let mut state_hash = None;
         let mut result = self.call_leader(request, deadline).await;
         if let Ok((_, Response::Synced(reply))) = &mut result
             && let Changes::Chunked { start, state_bytes } = reply.changes
         {
             if is_download {
                 let download = Box::pin(self.download_changes(&reply.leader, start, state_bytes));
-                reply.changes = download.await.map_err(|error| error.to_string())?;
+                (reply.changes, state_hash) = download.await.map_err(|error| error.to_string())?;
             } else {
                 result = Err(ServerError::BacklogTooLarge.into());
             }
@@ -110,7 +113,8 @@ impl Log {
         if matches!(result, Err(CallError::Server(ServerError::BacklogTooLarge))) {
             self.download_requested.notify_one();
         }
-        result.map_err(|error| error.to_string())
+        let (number, response) = result.map_err(|error| error.to_string())?;
+        Ok((number, response, state_hash))
     }
 
     /// Fails if `survey` contradicts the state in `sync`, and then looks for another leader.
@@ -138,7 +142,7 @@ impl Log {
         let call =
             self.context.connections.call(&address, Lane::Interactive, &request, FOLLOWER_TIMEOUT);
         let Ok(Response::Synced(reply)) = call.await else { return None };
-        self.verify_reply(number, Some(after_index), reply).await.ok()?.ok()
+        self.verify_reply(number, Some(after_index), reply, None).await.ok()?.ok()
     }
 
     /// Like [`Self::apply_sync`], and reports the leader if a command is invalid.
@@ -189,6 +193,7 @@ impl Log {
         number: u16,
         after_index: Option<u64>,
         reply: SyncReply,
+        state_hash: Option<Digest>,
     ) -> Result<Result<VerifiedSync, Violation>> {
         if let Changes::Commands { proposals, .. } = &reply.changes
             && proposals.len() <= MAX_INLINE_COMMANDS
@@ -196,7 +201,9 @@ impl Log {
             return Ok(VerifiedSync::verify_reply(&self.context.keys, number, after_index, reply));
         }
         let keys = self.context.keys.clone();
-        let verify = move || VerifiedSync::verify_reply(&keys, number, after_index, reply);
+        let verify = move || {
+            VerifiedSync::verify_hashed_reply(&keys, number, after_index, reply, state_hash)
+        };
         run_blocking(usize::MAX, verify).await
     }
 

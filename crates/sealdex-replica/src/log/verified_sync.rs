@@ -84,6 +84,17 @@ impl VerifiedSync {
         after_index: Option<u64>,
         reply: SyncReply,
     ) -> Result<Self, Violation> {
+        Self::verify_hashed_reply(keys, number, after_index, reply, None)
+    }
+
+    /// Like [`Self::verify_reply`]. `state_hash` is set if this process has hashed the state in `reply`.
+    pub(super) fn verify_hashed_reply(
+        keys: &Keyring,
+        number: u16,
+        after_index: Option<u64>,
+        reply: SyncReply,
+        state_hash: Option<Digest>,
+    ) -> Result<Self, Violation> {
         let SyncReply { leader, voter_sets, changes } = reply;
         if leader.server.number != number {
             return Err(Violation::MalformedReply);
@@ -100,7 +111,7 @@ impl VerifiedSync {
             Changes::Chunked { .. } => return Err(Violation::MalformedReply),
         };
         if let Some(base) = &base {
-            check_checkpoint(keys, base, &proposals)?;
+            check_checkpoint(keys, base, state_hash, &proposals)?;
             if after_index >= Some(base.index) {
                 return Err(Violation::MalformedReply);
             }
@@ -300,6 +311,7 @@ fn list_keyless_indexes(
 fn check_checkpoint(
     keys: &Keyring,
     base: &LogState,
+    state_hash: Option<Digest>,
     proposals: &[HashedProposal],
 ) -> Result<(), Violation> {
     let index = base.index;
@@ -319,7 +331,9 @@ fn check_checkpoint(
             }
             _ => None,
         });
-    if checkpoint.ok_or(Violation::NoCheckpoint { index })?.state_hash != base.compute_hash() {
+    if checkpoint.ok_or(Violation::NoCheckpoint { index })?.state_hash
+        != state_hash.unwrap_or_else(|| base.compute_hash())
+    {
         return Err(Violation::AlteredState { index });
     }
     Ok(())
