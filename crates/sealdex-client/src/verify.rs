@@ -57,10 +57,8 @@ impl Client {
         let state = cluster.read_state(Clone::clone);
         let mut report = VerifyReport::default();
 
-        let request = Request::Storage(match part_count {
-            1 => StorageRequest::Verify,
-            _ => StorageRequest::VerifyRange(ids.clone()),
-        });
+        let request =
+            Request::Storage(StorageRequest::Verify { ids: ids.clone(), min_index: state.index });
         let members = &state.membership.members;
         let calls = members.iter().map(|member| {
             cluster.context.connections.call(&member.address, Lane::Bulk, &request, SERVER_TIMEOUT)
@@ -207,7 +205,7 @@ impl Client {
                         problems.push(format!("{prefix}: no gateway wrote this file"));
                         _ = cluster.servers.scrub_replica(segment, member).await;
                     }
-                    // The server's own check misses a segment whose publication it has not applied yet.
+                    // A server may lie about its own check.
                     Err(CallError::Server(
                         error @ (ServerError::NotFound | ServerError::Corrupt { .. }),
                     )) => {

@@ -90,8 +90,7 @@ impl Request {
             | Self::Storage(
                 StorageRequest::ListGarbage { .. }
                 | StorageRequest::DeleteFiles(_)
-                | StorageRequest::Verify
-                | StorageRequest::VerifyRange(_)
+                | StorageRequest::Verify { .. }
                 | StorageRequest::ScrubSegment { .. }
                 | StorageRequest::KeepReplicas(_)
                 | StorageRequest::WriteChunk { .. }

@@ -16,8 +16,9 @@ pub const CHUNKS_IN_FLIGHT: usize = 6;
 /// A request to a server's file store.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum StorageRequest {
-    /// Checks every file that the catalog assigns to the server, and starts repair of the damaged.
-    Verify,
+    /// Checks the objects and segments with `ids` that the catalog assigns to the server, and starts repair
+    /// of the damaged. The first range includes the log's files. It fails unless the server applies `min_index` soon.
+    Verify { ids: RangeInclusive<[u8; 16]>, min_index: u64 },
     /// Succeeds if the server has space for new files.
     CheckSpace,
     /// Reads a range of a fragment, of a segment, or of the received chunks of a segment.
@@ -40,16 +41,6 @@ pub enum StorageRequest {
     /// Makes the server hold a replica of these segments for the next minute, because the gateway
     /// does not reach their other holders.
     KeepReplicas(Vec<SegmentId>),
-    /// Like `Verify`, for the objects and segments whose IDs are in this range. The first range includes the log's files.
-    VerifyRange(RangeInclusive<[u8; 16]>),
-}
-
-impl StorageRequest {
-    /// Whether the server also checks the files of its log.
-    pub fn verifies_log(&self) -> bool {
-        matches!(self, Self::Verify)
-            || matches!(self, Self::VerifyRange(ids) if ids.contains(&[0; 16]))
-    }
 }
 
 /// The successful response to a [`StorageRequest`].

@@ -254,7 +254,7 @@ impl Handler for Service {
                 self.log.get_handle()?.purge_history(index).await?;
                 Response::Purged
             }
-            Request::Storage(request) if request.verifies_log() => {
+            Request::Storage(request) if matches!(&request, StorageRequest::Verify { ids, .. } if ids.contains(&[0; 16])) => {
                 Response::Storage(Box::pin(self.verify_files(request)).await?)
             }
             Request::Storage(request) => {

@@ -95,7 +95,6 @@ async fn replica_that_fails_a_search_is_replaced_by_a_true_copy() {
     }
 }
 
-/// A server that has just restarted may not have applied the segment's publication.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn verify_reports_an_unreadable_replica_that_its_server_has_not_checked() {
     let (servers, client) = start_cluster(3).await;
@@ -114,6 +113,30 @@ async fn verify_reports_an_unreadable_replica_that_its_server_has_not_checked() 
     let problems = client.verify().await.unwrap().problems;
     assert!(
         matches!(&problems[..], [problem] if problem.ends_with("not on this server")),
+        "{problems:?}"
+    );
+}
+
+/// Such a server checks only the files that it knows.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_reports_a_server_that_has_not_applied_the_latest_commands() {
+    let (servers, client) = start_cluster(3).await;
+    client.put_document(create_document("first", "lease")).await.unwrap();
+    client.synchronize().await.unwrap();
+    let put_index = client.0.cluster.get_index();
+    // The server lags by this many commands, if the request names the index of the put.
+    let add_lag = move |request: &mut Request| -> ResultEditor {
+        if let Request::Storage(StorageRequest::Verify { min_index, .. }) = request
+            && *min_index >= put_index
+        {
+            *min_index += 1_000_000;
+        }
+        Box::new(|_| ())
+    };
+    servers.set_interceptor(0, Some(Arc::new(add_lag)));
+    let problems = client.verify().await.unwrap().problems;
+    assert!(
+        matches!(&problems[..], [problem] if problem.contains("was not applied")),
         "{problems:?}"
     );
 }

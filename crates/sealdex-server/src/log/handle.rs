@@ -28,6 +28,7 @@ use super::{leader, truncation};
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The replicated log, as one incarnation of a server sees it.
 #[derive(Clone)]
@@ -247,6 +248,15 @@ impl LogHandle {
         self.read_state(|state| state.check_version(&proposal))?;
         let index = leader::commit_proposal(&self.0, proposal).await?;
         Ok(Response::Committed { index })
+    }
+
+    /// Fails unless `index` is applied within [`CATCH_UP_TIMEOUT`].
+    pub(crate) async fn require_index(&self, index: u64) -> Result<(), ServerError> {
+        timeout(CATCH_UP_TIMEOUT, self.wait_for_index(index)).await.map_err(|_| {
+            ServerError::NotReady {
+                reason: format!("index {index} was not applied in {CATCH_UP_TIMEOUT:?}"),
+            }
+        })
     }
 
     /// Waits until `index` is applied, then deletes the entries and the snapshot that precede it.

@@ -212,10 +212,10 @@ impl Storage {
         request: StorageRequest,
     ) -> Result<StorageResponse, ServerError> {
         match request {
-            StorageRequest::Verify => {
-                return self.verify_assigned_files([0; 16]..=[u8::MAX; 16]).await;
+            StorageRequest::Verify { ids, min_index } => {
+                self.log.require_index(min_index).await?;
+                return self.verify_assigned_files(ids).await;
             }
-            StorageRequest::VerifyRange(ids) => return self.verify_assigned_files(ids).await,
             StorageRequest::Read { key, range } => {
                 return self.read_range(key, range).await.map(StorageResponse::Data);
             }

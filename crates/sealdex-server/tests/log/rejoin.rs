@@ -190,7 +190,8 @@ async fn copy_from_before_a_restart_rejoins() {
 }
 
 async fn list_problems(cluster: &Cluster) -> Vec<String> {
-    match cluster.call_server(0, Request::Storage(StorageRequest::Verify)).await {
+    let request = StorageRequest::Verify { ids: [0; 16]..=[u8::MAX; 16], min_index: 0 };
+    match cluster.call_server(0, Request::Storage(request)).await {
         Ok(Response::Storage(StorageResponse::Verified { problems, .. })) => problems,
         response => panic!("expected a report, got {response:?}"),
     }

@@ -178,7 +178,8 @@ impl Fixture {
 
     /// Returns the problems that the server at `index` finds in its files.
     pub async fn verify_server(&self, index: usize) -> Vec<String> {
-        match self.call_server(index, &Request::Storage(StorageRequest::Verify)).await.unwrap() {
+        let request = StorageRequest::Verify { ids: [0; 16]..=[u8::MAX; 16], min_index: 0 };
+        match self.call_server(index, &Request::Storage(request)).await.unwrap() {
             Response::Storage(StorageResponse::Verified { problems, .. }) => problems,
             response => panic!("unexpected response: {response:?}"),
         }
