@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::membership::GatewayMember;
-use sealdex_replica::{Maintenance, format_audit_setting_name};
+use sealdex_replica::MaintenanceSetting;
 use sealdex_transport::Lane;
 
 use crate::peers::{PeerCall, PeerRequest};
-use crate::settings::{Setting, encrypt_setting};
+use crate::settings::{Setting, record_setting};
 use crate::{Client, Result};
 
 impl Client {
@@ -50,16 +50,13 @@ impl Client {
 
     /// Returns what `gateway` has stored about its audit log, as of the last read barrier.
     pub fn get_audit_state(&self, gateway: KeyFingerprint) -> Result<Option<Setting>> {
-        self.get_setting(&format_audit_setting_name(gateway))
+        self.get_setting(&MaintenanceSetting::AuditState(gateway).get_name())
     }
 
     /// Stores `value` for this gateway, unless the stored version is not `expected_version`. Unlike
     /// another setting, it does not advance [`Self::count_setting_writes`].
     pub async fn put_audit_state(&self, expected_version: u64, value: &[u8]) -> Result<()> {
-        let (cluster, gateway) = (&self.0.cluster, self.get_fingerprint());
-        let name = format_audit_setting_name(gateway);
-        let value = encrypt_setting(cluster, &name, expected_version + 1, value);
-        let command = Maintenance::RecordAuditState { gateway, expected_version, value };
-        Ok(cluster.propose_command(command).await?.map(drop)?)
+        let setting = MaintenanceSetting::AuditState(self.get_fingerprint());
+        Ok(record_setting(&self.0.cluster, setting, expected_version, value).await?.map(drop)?)
     }
 }

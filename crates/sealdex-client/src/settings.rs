@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::codec;
+use sealdex_protocol::command::Rejection;
 use sealdex_protocol::state::StoredSetting;
+use sealdex_replica::{Maintenance, MaintenanceSetting};
 use sealdex_scheme::keys::Purpose;
 
 use crate::Result;
@@ -82,4 +84,15 @@ pub(crate) fn encrypt_setting(
     value: &[u8],
 ) -> Envelope {
     cluster.servers.encrypt_envelope(Purpose::Setting, &codec::encode(&(name, version)), &value, [])
+}
+
+/// Writes `value`, unless `setting` no longer has `expected_version`.
+pub(crate) async fn record_setting(
+    cluster: &Cluster,
+    setting: MaintenanceSetting,
+    expected_version: u64,
+    value: &[u8],
+) -> Result<Result<u64, Rejection>> {
+    let value = encrypt_setting(cluster, &setting.get_name(), expected_version + 1, value);
+    cluster.propose_command(Maintenance::RecordSetting { setting, expected_version, value }).await
 }

@@ -26,10 +26,7 @@ pub use log::{
     AcceptedLoss, Backlog, HeadFile, HeadTransport, Log, Peers, Recovery, SessionGuard, UpdateFeed,
     WaitingServer, read_member_file,
 };
-pub use proposal::{
-    COLLECTION_SETTING, FencedProposal, Maintenance, OWNERS_SETTING, PURGE_TIME_SETTING,
-    REFUSALS_SETTING, RESIDENT_SET_SETTING, Reorganization, format_audit_setting_name,
-};
+pub use proposal::{FencedProposal, Maintenance, MaintenanceSetting, Reorganization};
 pub use servers::{
     Assignment, Extent, Extents, FailedServers, Fanout, Layouts, ObjectWriter, Payload,
     SegmentIndexes, SegmentReply, Servers,

@@ -3,6 +3,8 @@
 //! A command either belongs to a request, and then only the code that fences requests may wrap it,
 //! or is [`Maintenance`], which changes no document, hold, access rule or server list.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use sealdex_protocol::catalog::{Envelope, SegmentLayout};
 use sealdex_protocol::chain::ChainHead;
@@ -19,20 +21,35 @@ use sealdex_protocol::{KeyFingerprint, SegmentId, SessionId};
 
 use crate::{Error, Result};
 
-/// Lists the indexes of the sealed updates that readers refused.
-pub const REFUSALS_SETTING: &str = "refused-updates";
-/// Holds the Unix time in seconds at which the last periodic purge began.
-pub const PURGE_TIME_SETTING: &str = "purge-time";
-/// The setting that lists the keywords whose lists new segments leave to the clients.
-pub const RESIDENT_SET_SETTING: &str = "resident-set";
-/// Assigns the indexes of runs to gateways.
-pub const OWNERS_SETTING: &str = "index-owners";
-/// Holds when the last periodic collection of packs began, and the dead bytes that remain.
-pub const COLLECTION_SETTING: &str = "collection";
+/// A setting that no request writes.
+#[derive(Clone, Copy)]
+pub enum MaintenanceSetting {
+    /// Lists the indexes of the sealed updates that readers refused.
+    Refusals,
+    /// Holds the Unix time in seconds at which the last periodic purge began.
+    PurgeTime,
+    /// Lists the keywords whose lists new segments leave to the clients.
+    ResidentSet,
+    /// Assigns the indexes of runs to gateways.
+    Owners,
+    /// Holds when the last periodic collection of packs began, and the dead bytes that remain.
+    Collection,
+    /// Has the ends of the audit log of this gateway.
+    AuditState(KeyFingerprint),
+}
 
-/// Returns the name of the setting that has the ends of the audit log of `gateway`.
-pub fn format_audit_setting_name(gateway: KeyFingerprint) -> String {
-    format!("{AUDIT_SETTING_PREFIX}{gateway}")
+impl MaintenanceSetting {
+    /// Returns its name in the state.
+    pub fn get_name(self) -> Cow<'static, str> {
+        match self {
+            Self::Refusals => "refused-updates".into(),
+            Self::PurgeTime => "purge-time".into(),
+            Self::ResidentSet => "resident-set".into(),
+            Self::Owners => "index-owners".into(),
+            Self::Collection => "collection".into(),
+            Self::AuditState(gateway) => format!("{AUDIT_SETTING_PREFIX}{gateway}").into(),
+        }
+    }
 }
 
 /// A command that is harmless however late it applies. See the [`Command`] of the same name.
@@ -56,34 +73,8 @@ pub enum Maintenance {
         previous: SegmentId,
         segment: SegmentLayout,
     },
-    /// Writes [`REFUSALS_SETTING`].
-    RecordRefusals {
-        expected_version: u64,
-        value: Envelope,
-    },
-    /// Writes [`COLLECTION_SETTING`].
-    RecordCollection {
-        expected_version: u64,
-        value: Envelope,
-    },
-    /// Writes [`PURGE_TIME_SETTING`].
-    RecordPurgeTime {
-        expected_version: u64,
-        value: Envelope,
-    },
-    /// Writes [`RESIDENT_SET_SETTING`].
-    RecordResidentSet {
-        expected_version: u64,
-        value: Envelope,
-    },
-    /// Writes [`OWNERS_SETTING`].
-    RecordOwners {
-        expected_version: u64,
-        value: Envelope,
-    },
-    /// Writes the setting of [`format_audit_setting_name`].
-    RecordAuditState {
-        gateway: KeyFingerprint,
+    RecordSetting {
+        setting: MaintenanceSetting,
         expected_version: u64,
         value: Envelope,
     },
@@ -160,24 +151,8 @@ impl FencedProposal {
             Maintenance::ReplaceSegment { session, previous, segment } => {
                 Command::ReplaceSegment { session, previous, segment }
             }
-            Maintenance::RecordRefusals { expected_version, value } => {
-                Command::PutSetting { name: REFUSALS_SETTING.into(), expected_version, value }
-            }
-            Maintenance::RecordCollection { expected_version, value } => {
-                Command::PutSetting { name: COLLECTION_SETTING.into(), expected_version, value }
-            }
-            Maintenance::RecordPurgeTime { expected_version, value } => {
-                Command::PutSetting { name: PURGE_TIME_SETTING.into(), expected_version, value }
-            }
-            Maintenance::RecordResidentSet { expected_version, value } => {
-                Command::PutSetting { name: RESIDENT_SET_SETTING.into(), expected_version, value }
-            }
-            Maintenance::RecordOwners { expected_version, value } => {
-                Command::PutSetting { name: OWNERS_SETTING.into(), expected_version, value }
-            }
-            Maintenance::RecordAuditState { gateway, expected_version, value } => {
-                let name = format_audit_setting_name(gateway);
-                Command::PutSetting { name, expected_version, value }
+            Maintenance::RecordSetting { setting, expected_version, value } => {
+                Command::PutSetting { name: setting.get_name().into(), expected_version, value }
             }
             Maintenance::ReencryptSetting { name, expected_version, value, uploads } => {
                 Command::PutLargeSetting { name, expected_version, value, uploads }

@@ -9,7 +9,7 @@ use sealdex_protocol::command::Task;
 use sealdex_protocol::pack::Address;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{SessionId, codec};
-use sealdex_replica::{COLLECTION_SETTING, Maintenance};
+use sealdex_replica::MaintenanceSetting;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +21,7 @@ use crate::cluster::{
     POLL_INTERVAL, retry_long_operation, retry_operation, run_blocking, run_concurrently,
 };
 use crate::packs::{CollectionScope, plan_collection, rewrite_packs};
-use crate::settings::{decode_setting, encrypt_setting, get_setting};
+use crate::settings::{decode_setting, get_setting, record_setting};
 
 /// The periodic collection runs eight times within the purge deadline, and at least this often.
 const MAX_COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
@@ -33,7 +33,7 @@ const BUDGET_BYTES_PER_RANGE: usize = 48 * 64;
 /// Half of this exceeds the number of ranges in one pack, so that every window has a whole pack.
 const MIN_RANGE_COUNT: usize = 1 << 19;
 
-/// The value of [`COLLECTION_SETTING`].
+/// The value of [`MaintenanceSetting::Collection`].
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct LastCollection {
     start_unix_seconds: u64,
@@ -120,15 +120,13 @@ impl Indexer {
     }
 
     fn get_last_collection(&self) -> Result<(u64, LastCollection)> {
-        decode_setting(get_setting(&self.cluster, COLLECTION_SETTING)?)
+        decode_setting(get_setting(&self.cluster, &MaintenanceSetting::Collection.get_name())?)
     }
 
     /// Returns `false` if the setting no longer has `expected_version`.
     async fn store_collection(&self, expected_version: u64, last: LastCollection) -> Result<bool> {
-        let (cluster, bytes) = (&self.cluster, codec::encode(&last));
-        let value = encrypt_setting(cluster, COLLECTION_SETTING, expected_version + 1, &bytes);
-        let command = Maintenance::RecordCollection { expected_version, value };
-        Ok(cluster.propose_command(command).await?.is_ok())
+        let (setting, bytes) = (MaintenanceSetting::Collection, codec::encode(&last));
+        Ok(record_setting(&self.cluster, setting, expected_version, &bytes).await?.is_ok())
     }
 
     /// Rewrites the packs in `scope` without the contents that are dead now. It waits for the scans

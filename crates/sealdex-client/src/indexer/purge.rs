@@ -9,13 +9,13 @@ use sealdex_protocol::limits::SESSION_TIMEOUT;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::Request;
 use sealdex_protocol::state::ClusterState;
-use sealdex_replica::{Maintenance, PURGE_TIME_SETTING};
+use sealdex_replica::{Maintenance, MaintenanceSetting};
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
 
 use super::{Indexer, get_unix_seconds};
 use crate::cluster::POLL_INTERVAL;
-use crate::settings::{decode_setting, encrypt_setting, get_setting};
+use crate::settings::{decode_setting, get_setting, record_setting};
 use crate::{Error, Result};
 
 const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -53,12 +53,12 @@ impl Indexer {
         let set_error = self.purge_resident_set(max_set_age).await.err();
         let mut errors = self.request_purges(PURGE_TIMEOUT).await?;
         errors.extend(set_error);
-        let expected_version =
-            self.cluster.read_state(|state| state.get_setting_version(PURGE_TIME_SETTING));
-        let value = encrypt_setting(&self.cluster, PURGE_TIME_SETTING, expected_version + 1, &time);
+        let expected_version = self.cluster.read_state(|state| {
+            state.get_setting_version(&MaintenanceSetting::PurgeTime.get_name())
+        });
         // A conflict means that another client has just purged, or that a key rotation will.
-        let command = Maintenance::RecordPurgeTime { expected_version, value };
-        _ = self.cluster.propose_command(command).await?;
+        _ = record_setting(&self.cluster, MaintenanceSetting::PurgeTime, expected_version, &time)
+            .await?;
         errors.into_iter().next().map_or(Ok(()), Err)
     }
 
@@ -70,7 +70,8 @@ impl Indexer {
     /// Returns the time since any client's last periodic purge. Before the first purge, the oldest
     /// run stands for the last one.
     pub fn get_purge_age_seconds(&self) -> Option<u64> {
-        let stored = get_setting(&self.cluster, PURGE_TIME_SETTING).and_then(decode_setting::<u64>);
+        let stored = get_setting(&self.cluster, &MaintenanceSetting::PurgeTime.get_name())
+            .and_then(decode_setting::<u64>);
         let time = match stored {
             Ok((1.., time)) => Some(time),
             _ => {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sealdex_protocol::codec;
 use sealdex_protocol::command::Rejection;
-use sealdex_replica::{Maintenance, RESIDENT_SET_SETTING};
+use sealdex_replica::MaintenanceSetting;
 use sealdex_scheme::resident::ResidentSet;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::cluster::{Cluster, run_blocking};
-use crate::settings::{decode_setting, encrypt_setting, get_setting};
+use crate::settings::{decode_setting, get_setting, record_setting};
 
 /// Bounds the encoding of a [`StoredSet`] without its keywords.
 const FIXED_BYTES: usize = 32;
@@ -34,10 +34,13 @@ pub(super) struct ResidentSetting {
 impl ResidentSetting {
     /// Returns the version of the setting and its value.
     pub fn get_value(&self, cluster: &Cluster) -> Result<(u64, Arc<StoredSet>)> {
-        let version = cluster.read_state(|state| state.get_setting_version(RESIDENT_SET_SETTING));
+        let version = cluster.read_state(|state| {
+            state.get_setting_version(&MaintenanceSetting::ResidentSet.get_name())
+        });
         let mut latest = self.latest.lock();
         if latest.0 != version {
-            let (version, stored) = decode_setting(get_setting(cluster, RESIDENT_SET_SETTING)?)?;
+            let (version, stored) =
+                decode_setting(get_setting(cluster, &MaintenanceSetting::ResidentSet.get_name())?)?;
             *latest = (version, Arc::new(stored));
         }
         Ok(latest.clone())
@@ -59,10 +62,9 @@ impl ResidentSetting {
             };
             let mut bytes = codec::encode(&next);
             bytes.resize(FIXED_BYTES + size_of::<u32>() * next.set.get_capacity(), 0);
-            let value =
-                encrypt_setting(cluster, RESIDENT_SET_SETTING, expected_version + 1, &bytes);
-            let command = Maintenance::RecordResidentSet { expected_version, value };
-            let outcome = cluster.propose_command(command).await?;
+            let outcome =
+                record_setting(cluster, MaintenanceSetting::ResidentSet, expected_version, &bytes)
+                    .await?;
             cluster.run_barrier().await?;
             match outcome {
                 Ok(_) => return Ok(Arc::new(next)),

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use sealdex_protocol::codec;
 use sealdex_protocol::command::Rejection;
-use sealdex_replica::{Maintenance, OWNERS_SETTING};
+use sealdex_replica::MaintenanceSetting;
 
 use super::table::OwnerTable;
 use crate::Result;
 use crate::cluster::Cluster;
-use crate::settings::{encrypt_setting, get_setting};
+use crate::settings::{get_setting, record_setting};
 
 /// The setting in the replica. It is absent until the indexes first exceed a gateway's memory.
 #[derive(Default)]
@@ -21,8 +21,10 @@ pub(super) struct OwnerSetting {
 impl OwnerSetting {
     /// Decrypts the setting if it has changed.
     pub fn refresh_value(&mut self, cluster: &Cluster) -> Result<()> {
-        if cluster.read_state(|state| state.get_setting_version(OWNERS_SETTING)) != self.version
-            && let Some(setting) = get_setting(cluster, OWNERS_SETTING)?
+        if cluster
+            .read_state(|state| state.get_setting_version(&MaintenanceSetting::Owners.get_name()))
+            != self.version
+            && let Some(setting) = get_setting(cluster, &MaintenanceSetting::Owners.get_name())?
         {
             let table = Some(Arc::new(codec::decode(&setting.value)?));
             *self = Self { version: setting.version, table };
@@ -39,9 +41,9 @@ impl OwnerSetting {
         let expected_version = self.version;
         let bytes = codec::encode(table);
         async move {
-            let value = encrypt_setting(&cluster, OWNERS_SETTING, expected_version + 1, &bytes);
-            let command = Maintenance::RecordOwners { expected_version, value };
-            match cluster.propose_command(command).await? {
+            match record_setting(&cluster, MaintenanceSetting::Owners, expected_version, &bytes)
+                .await?
+            {
                 Ok(_) | Err(Rejection::Conflict) => cluster.run_barrier().await,
                 Err(rejection) => Err(rejection.into()),
             }

@@ -11,12 +11,12 @@ use sealdex_protocol::codec;
 use sealdex_protocol::command::Rejection;
 use sealdex_protocol::limits::DEDUPLICATION_WINDOW;
 use sealdex_protocol::state::ClusterState;
-use sealdex_replica::{Maintenance, REFUSALS_SETTING};
+use sealdex_replica::MaintenanceSetting;
 
 use super::{LatestVersions, LoggedUpdate};
 use crate::Result;
 use crate::cluster::Cluster;
-use crate::settings::{decode_setting, encrypt_setting, get_setting};
+use crate::settings::{decode_setting, get_setting, record_setting};
 
 /// Removes the operations of each refused update in `updates`, which follow those in `earlier`.
 pub(crate) fn clear_refused_updates(earlier: &LatestVersions, updates: &mut [(u64, LoggedUpdate)]) {
@@ -53,10 +53,14 @@ pub(crate) async fn record_refusals(
         }
         cluster.read_state(|state| retain_needed_refusals(&mut recorded, state));
         recorded.extend(&refused);
-        let value =
-            encrypt_setting(cluster, REFUSALS_SETTING, version + 1, &codec::encode(&recorded));
-        let command = Maintenance::RecordRefusals { expected_version: version, value };
-        match cluster.propose_command(command).await? {
+        match record_setting(
+            cluster,
+            MaintenanceSetting::Refusals,
+            version,
+            &codec::encode(&recorded),
+        )
+        .await?
+        {
             Err(Rejection::Conflict) => cluster.run_barrier().await?,
             result => _ = result?,
         }
@@ -71,7 +75,7 @@ fn retain_needed_refusals(refused: &mut BTreeSet<u64>, state: &ClusterState) {
 }
 
 pub(super) fn get_refusals(cluster: &Cluster) -> Result<(u64, BTreeSet<u64>)> {
-    decode_setting(get_setting(cluster, REFUSALS_SETTING)?)
+    decode_setting(get_setting(cluster, &MaintenanceSetting::Refusals.get_name())?)
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! All segments follow one set of resident keywords, which follows the collection.
 
-use sealdex_replica::RESIDENT_SET_SETTING;
+use sealdex_replica::MaintenanceSetting;
 use sealdex_scheme::resident::ResidentSet;
 
 use super::*;
@@ -36,7 +36,7 @@ async fn list_planned_merges(client: &Client) -> Vec<MergePlan> {
 async fn is_in_resident_set(client: &Client, keyword: &str) -> bool {
     let cluster = &client.0.cluster;
     cluster.run_barrier().await.unwrap();
-    let setting = get_setting(cluster, RESIDENT_SET_SETTING).unwrap();
+    let setting = get_setting(cluster, &MaintenanceSetting::ResidentSet.get_name()).unwrap();
     let (_, set) = decode_setting::<ResidentSet>(setting).unwrap();
     set.contains(cluster.keys.digest_keyword(keyword.as_bytes()))
 }
