@@ -1,4 +1,4 @@
-"""Replaces files of 300 KB under faults, disk replacements and backups, and reports what the cluster stores.
+"""Replaces files of 300 KB under faults, new disks and backups, and reports what is stored.
 
 SEALDEX_BIN=target/release/sealdex python soak_contents.py DIRECTORY [SECONDS]
 """
