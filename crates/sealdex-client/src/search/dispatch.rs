@@ -38,7 +38,7 @@ struct QueuedSearches<S, O> {
 /// The outcomes of one call, and the waits of its batch.
 type BatchReply<O> = (Result<SmallVec<[O; 1]>>, Timeline);
 
-pub(super) struct PendingOutcomes<O>(oneshot::Receiver<BatchReply<O>>);
+pub(super) struct PendingOutcomes<O>(pub oneshot::Receiver<BatchReply<O>>);
 
 impl<O> PendingOutcomes<O> {
     pub async fn receive_outcomes(self) -> Result<SmallVec<[O; 1]>> {

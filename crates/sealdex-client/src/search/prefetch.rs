@@ -81,7 +81,7 @@ mod tests {
         let keys = &Keys::new(&MasterKey::from_bytes([1; 32]), [0; 16]);
         let (parts, catalog) = (PrefetchedParts::default(), Arc::<CatalogView>::default());
         let plan = SearchPlan::new(keys, Formula::All(Vec::new()), Scope::ALL, &catalog);
-        let outcome = tokio::sync::oneshot::channel().1;
+        let outcome = PendingOutcomes(tokio::sync::oneshot::channel().1);
         parts.insert_part(1, StartedPart { catalog: catalog.clone(), plan: plan.clone(), outcome });
         assert!(parts.has_capacity());
         plan.reply_bytes.store(MAX_PREFETCHED_BYTES, Ordering::Relaxed);
