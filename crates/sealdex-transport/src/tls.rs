@@ -14,8 +14,8 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
 use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::message::Role;
@@ -65,14 +65,21 @@ impl CertificateAuthority {
 
     /// Issues the identity of server `number`, which both accepts and opens connections.
     pub fn issue_server(&self, number: u16) -> Result<TlsIdentity, TlsError> {
-        let usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue_identity("Sealdex server", vec![format_server_name(number)], usages)
+        self.certify_role(Role::Server(number), &KeyPair::generate()?)
     }
 
     /// Issues the identity of a gateway, which only other gateways accept from the answering end.
     pub fn issue_gateway(&self) -> Result<TlsIdentity, TlsError> {
-        let usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue_identity("Sealdex gateway", vec![GATEWAY_NAME.into()], usages)
+        self.certify_role(Role::Gateway, &KeyPair::generate()?)
+    }
+
+    /// Issues an identity for `role` with the key of `identity`, and so with its fingerprint.
+    pub fn reissue_identity(
+        &self,
+        role: Role,
+        identity: &TlsIdentity,
+    ) -> Result<TlsIdentity, TlsError> {
+        self.certify_role(role, &KeyPair::from_pem(&identity.private_key_pem)?)
     }
 
     /// Issues an HTTPS certificate for `hosts` (DNS names or IP addresses). It has no [`Role`].
@@ -81,7 +88,31 @@ impl CertificateAuthority {
             return Err(TlsError::ReservedHostName { name: host.clone() });
         }
         let usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-        self.issue_identity("Sealdex HTTPS", hosts.to_vec(), usages)
+        self.issue_identity("Sealdex HTTPS", hosts.to_vec(), usages, &KeyPair::generate()?)
+    }
+
+    /// Whether the first certificate in `chain_pem` is an HTTPS certificate of this authority.
+    pub fn has_issued_https(&self, chain_pem: &str) -> Result<bool, TlsError> {
+        let certificate = CertificateDer::from_pem_slice(chain_pem.as_bytes())?;
+        let verification = rustls::client::verify_server_cert_signed_by_trust_anchor(
+            &ParsedCertificate::try_from(&certificate)?,
+            &*parse_roots(&self.certificate_pem)?,
+            &[],
+            UnixTime::now(),
+            build_provider().signature_verification_algorithms.all,
+        );
+        Ok(verification.is_ok())
+    }
+
+    fn certify_role(&self, role: Role, key: &KeyPair) -> Result<TlsIdentity, TlsError> {
+        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        let (common_name, name, usages) = match role {
+            Role::Server(number) => {
+                ("Sealdex server", format_server_name(number), vec![ServerAuth, ClientAuth])
+            }
+            Role::Gateway => ("Sealdex gateway", GATEWAY_NAME.into(), vec![ClientAuth]),
+        };
+        self.issue_identity(common_name, vec![name], usages, key)
     }
 
     fn issue_identity(
@@ -89,6 +120,7 @@ impl CertificateAuthority {
         common_name: &str,
         names: Vec<String>,
         usages: Vec<ExtendedKeyUsagePurpose>,
+        key: &KeyPair,
     ) -> Result<TlsIdentity, TlsError> {
         let authority_key = KeyPair::from_pem(&self.private_key_pem)?;
         let issuer = Issuer::new(build_authority_parameters()?, authority_key);
@@ -97,10 +129,9 @@ impl CertificateAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = usages;
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
         Ok(TlsIdentity {
             authority_pem: self.certificate_pem.clone(),
-            certificate_pem: parameters.signed_by(&key, &issuer)?.pem(),
+            certificate_pem: parameters.signed_by(key, &issuer)?.pem(),
             private_key_pem: key.serialize_pem(),
         })
     }
@@ -109,7 +140,7 @@ impl CertificateAuthority {
 /// What one process needs to authenticate itself and its peers.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TlsIdentity {
-    /// The certificate of the cluster's authority.
+    /// The certificate of the cluster's authority, and of a second one during its replacement.
     pub authority_pem: String,
     /// The certificate of this process.
     pub certificate_pem: String,
@@ -134,7 +165,7 @@ impl TlsIdentity {
     pub fn build_client_config(&self) -> Result<Arc<ClientConfig>, TlsError> {
         let mut config = ClientConfig::builder_with_provider(build_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(self.parse_roots()?)
+            .with_root_certificates(parse_roots(&self.authority_pem)?)
             .with_client_auth_cert(self.parse_chain()?, self.parse_key()?)?;
         config.alpn_protocols = list_protocol_names(Version::SUPPORTED);
         config.resumption = rustls::client::Resumption::disabled();
@@ -150,7 +181,7 @@ impl TlsIdentity {
     }
 
     fn build_client_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, TlsError> {
-        let roots = self.parse_roots()?;
+        let roots = parse_roots(&self.authority_pem)?;
         Ok(WebPkiClientVerifier::builder_with_provider(roots, build_provider()).build()?)
     }
 
@@ -163,12 +194,6 @@ impl TlsIdentity {
         config.alpn_protocols = list_protocol_names(Version::SUPPORTED);
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))
-    }
-
-    fn parse_roots(&self) -> Result<Arc<RootCertStore>, TlsError> {
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_slice(self.authority_pem.as_bytes())?)?;
-        Ok(Arc::new(roots))
     }
 
     fn parse_chain(&self) -> Result<Vec<CertificateDer<'static>>, TlsError> {
@@ -243,6 +268,17 @@ pub(crate) fn parse_role(certificate: &CertificateDer<'_>) -> Option<Role> {
 pub(crate) fn compute_fingerprint(chain: &[CertificateDer<'_>]) -> Option<KeyFingerprint> {
     let key = webpki::EndEntityCert::try_from(chain.first()?).ok()?.subject_public_key_info();
     blake3::hash(&key).as_bytes().first_chunk().copied().map(KeyFingerprint)
+}
+
+fn parse_roots(authority_pem: &str) -> Result<Arc<RootCertStore>, TlsError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(authority_pem.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    match roots.is_empty() {
+        true => Err(rustls::pki_types::pem::Error::NoItemsFound.into()),
+        false => Ok(Arc::new(roots)),
+    }
 }
 
 fn format_server_name(number: u16) -> String {

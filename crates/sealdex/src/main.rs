@@ -26,6 +26,7 @@ use sealdex_process::{Allocator, ServiceArguments, fork_process, report_result, 
 use sealdex_server::bundle::run_server_from_bundle;
 use sealdex_transport::priority::ThreadPriority;
 
+use crate::deployment::authority::run_replace_authority;
 use crate::deployment::commands::{run_bundle, run_create_key, run_init, run_protect_key};
 
 #[global_allocator]
@@ -45,6 +46,8 @@ enum Command {
     Init(deployment::commands::InitArguments),
     /// Create the bundle of an additional server or gateway
     Bundle(deployment::commands::BundleArguments),
+    /// Replace the certificate authority and all certificates in three steps, without a stop
+    ReplaceAuthority(deployment::authority::ReplaceArguments),
     /// Create a master key file for `rotate-key`
     CreateKey(deployment::commands::CreateKeyArguments),
     /// Encrypt existing master key files under a passphrase or through a KMS
@@ -102,6 +105,9 @@ fn run_command(command: Command) -> ExitCode {
         Command::Local(arguments) => run_management(local::run_local(arguments)),
         Command::Init(arguments) => run_management(async { run_init(arguments) }),
         Command::Bundle(arguments) => run_management(async { run_bundle(arguments) }),
+        Command::ReplaceAuthority(arguments) => {
+            run_management(async { run_replace_authority(arguments) })
+        }
         Command::CreateKey(arguments) => run_management(async { run_create_key(arguments) }),
         Command::ProtectKey(arguments) => run_management(async { run_protect_key(arguments) }),
         Command::Node(command) => run_management(node::run_node_command(command)),

@@ -2,8 +2,10 @@
 //! process.
 
 mod admin_key;
+pub mod authority;
 pub mod bundle;
 pub mod commands;
+mod inventory;
 pub mod key_file;
 mod key_set;
 mod kms;
@@ -17,49 +19,24 @@ pub use sealdex_process::Address;
 use sealdex_process::files::{
     create_private_directory, read_json_file, write_json_file, write_private_file,
 };
+use sealdex_protocol::message::Role;
 use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{ClusterId, ServerAddress};
 use sealdex_transport::tls::CertificateAuthority;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 pub use self::admin_key::{read_api_key, read_api_key_time};
 use self::bundle::{
     API_KEY_FILE, DATA_DIRECTORY, GatewaySettings, KeyEdit, MASTER_KEY_FILE, ServerSettings,
 };
+use self::inventory::INVENTORY_FILE;
+pub use self::inventory::Inventory;
 pub use self::key_file::KeyFile;
 pub use self::key_set::{KeySet, WRONG_KEY_HINT};
 
 /// The certificate that HTTPS clients trust through `SEALDEX_CA_FILE`.
 const CA_FILE: &str = "ca.pem";
-const INVENTORY_FILE: &str = "deployment.json";
 const LOCK_FILE: &str = "deployment.lock";
-
-/// The contents of `deployment.json`.
-#[derive(Serialize, Deserialize)]
-pub struct Inventory {
-    #[serde(with = "hex")]
-    cluster_id: [u8; 16],
-    pub servers: Vec<ServerAddress>,
-    /// Numbers are never reused, because a removed server keeps its certificate.
-    last_server_number: u16,
-    /// Gateway `n` is at index `n - 1`.
-    pub gateways: Vec<Address>,
-    /// The ID of each gateway certificate, with the address for which it was issued.
-    #[serde(default)]
-    gateway_ids: BTreeMap<String, Address>,
-    authority: CertificateAuthority,
-}
-
-impl Inventory {
-    pub fn read(deployment_directory: &Path) -> Result<Self> {
-        read_json_file(&deployment_directory.join(INVENTORY_FILE))
-    }
-
-    pub fn contains_address(&self, address: &Address) -> bool {
-        let text = address.to_string();
-        self.gateways.contains(address) || self.servers.iter().any(|server| server.address == text)
-    }
-}
 
 /// A deployment directory that is locked for changes.
 pub struct Deployment {
@@ -99,6 +76,7 @@ impl Deployment {
             gateways: Vec::new(),
             gateway_ids: BTreeMap::new(),
             authority: CertificateAuthority::generate()?,
+            replacement: None,
         };
         let deployment = Self { directory: directory.into(), inventory, _lock: lock };
         for (number, address) in (1..).zip(servers) {
@@ -157,14 +135,7 @@ impl Deployment {
         let api_key = self.read_latest_api_key()?;
         write_private_file(&bundle.join(API_KEY_FILE), api_key.as_bytes())?;
         if !address.is_loopback() {
-            let hosts = [address.host.as_str(), "localhost", "127.0.0.1"].map(String::from);
-            let https = authority.issue_https(&hosts)?;
-            let (certificate, key) = (https.certificate_pem, https.private_key_pem);
-            write_private_file(
-                &bundle.join(bundle::HTTPS_CERTIFICATE_FILE),
-                certificate.as_bytes(),
-            )?;
-            write_private_file(&bundle.join(bundle::HTTPS_KEY_FILE), key.as_bytes())?;
+            write_https_files(authority, &bundle, address)?;
         }
         let settings = GatewaySettings {
             cluster_id: *cluster_id,
@@ -177,7 +148,7 @@ impl Deployment {
             slow_search_milliseconds: None,
             admin_key_edit: self.find_key_edit(&api_key),
             seeds: servers.clone(),
-            tls: authority.issue_gateway()?,
+            tls: self.inventory.trust_authorities(authority.issue_gateway()?),
         };
         write_json_file(&bundle.join(bundle::GATEWAY_SETTINGS_FILE), &settings)?;
         let id = settings.tls.compute_fingerprint()?.to_string();
@@ -197,7 +168,7 @@ impl Deployment {
     /// Returns the edit that produced the key in `directory`. An unreadable file is no evidence.
     fn find_edit_in_directory(&self, directory: &Path) -> Option<KeyEdit> {
         match directory == self.directory {
-            // Only `init` writes this file.
+            // This file keeps the time at which `init` wrote it.
             true => KeyEdit::find_after_file(directory, CA_FILE),
             false => KeyEdit::find_in_bundle(directory, &directory.join(DATA_DIRECTORY)).ok()?,
         }
@@ -234,20 +205,31 @@ impl Deployment {
     fn update_seeds(&self) -> Result<()> {
         for number in 1..=self.inventory.gateways.len() {
             let bundle = get_gateway_bundle(&self.directory, number);
-            let path = bundle.join(bundle::GATEWAY_SETTINGS_FILE);
-            if path.exists() {
-                // Untyped, so that an operator's overrides stay as they were written.
-                let mut settings: serde_json::Map<_, _> = read_json_file(&path)?;
-                settings.remove("version");
-                settings.insert("seeds".into(), serde_json::to_value(&self.inventory.servers)?);
-                // The new time of this file would hide the edit.
-                if let Some(edit) = self.find_edit_in_directory(&bundle) {
-                    settings.insert("admin_key_edit".into(), serde_json::to_value(edit)?);
-                }
-                write_json_file(&path, &settings)?;
+            if bundle.join(bundle::GATEWAY_SETTINGS_FILE).exists() {
+                self.write_setting(Role::Gateway, &bundle, "seeds", &self.inventory.servers)?;
             }
         }
         self.write_inventory()
+    }
+
+    /// Replaces the field `name` in the settings file of `bundle`.
+    fn write_setting(
+        &self,
+        role: Role,
+        bundle: &Path,
+        name: &str,
+        value: &impl Serialize,
+    ) -> Result<()> {
+        let path = get_settings_file(role, bundle);
+        // Untyped, so that an operator's overrides stay as they were written.
+        let mut settings: serde_json::Map<_, _> = read_json_file(&path)?;
+        settings.remove("version");
+        settings.insert(name.into(), serde_json::to_value(value)?);
+        // The new time of this file would hide the edit.
+        if let Some(edit) = self.find_edit_in_directory(bundle) {
+            settings.insert("admin_key_edit".into(), serde_json::to_value(edit)?);
+        }
+        write_json_file(&path, &settings)
     }
 
     fn write_server_bundle(
@@ -264,7 +246,7 @@ impl Deployment {
             listen_address: address.to_listen_address(),
             seeds: self.inventory.servers.clone(),
             founder_zones: (1..).zip(founder_zones.to_vec()).collect(),
-            tls: self.inventory.authority.issue_server(number)?,
+            tls: self.inventory.trust_authorities(self.inventory.authority.issue_server(number)?),
         };
         create_private_directory(&bundle)?;
         write_json_file(&bundle.join(bundle::SERVER_SETTINGS_FILE), &settings)?;
@@ -278,6 +260,26 @@ pub fn get_server_bundle(deployment_directory: &Path, number: u16) -> PathBuf {
 
 pub fn get_gateway_bundle(deployment_directory: &Path, number: usize) -> PathBuf {
     deployment_directory.join(format!("gateway-{number}"))
+}
+
+fn get_settings_file(role: Role, bundle: &Path) -> PathBuf {
+    bundle.join(match role {
+        Role::Server(_) => bundle::SERVER_SETTINGS_FILE,
+        Role::Gateway => bundle::GATEWAY_SETTINGS_FILE,
+    })
+}
+
+fn write_https_files(
+    authority: &CertificateAuthority,
+    bundle: &Path,
+    address: &Address,
+) -> Result<()> {
+    let hosts = [address.host.as_str(), "localhost", "127.0.0.1"].map(String::from);
+    let https = authority.issue_https(&hosts)?;
+    // The certificate is last, because it shows whether a replacement has to be repeated.
+    write_private_file(&bundle.join(bundle::HTTPS_KEY_FILE), https.private_key_pem.as_bytes())?;
+    let certificate_file = bundle.join(bundle::HTTPS_CERTIFICATE_FILE);
+    write_private_file(&certificate_file, https.certificate_pem.as_bytes())
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {
