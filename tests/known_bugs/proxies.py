@@ -101,6 +101,7 @@ class ServerRelays:
     def __init__(self, cluster):
         self.cluster, self.blocked_links, self.listeners = cluster, set(), []
         self.condition = threading.Condition()
+        self.connections = {}
 
     def __enter__(self):
         for server in self.cluster.servers:
@@ -122,8 +123,13 @@ class ServerRelays:
     def block_links(self, process, servers):
         self.blocked_links |= {(process["address"], server["address"]) for server in servers}
 
-    def unblock_links(self):
+    def unblock_links(self, drops_connections=False):
+        """With `drops_connections`, the bytes that were held back are lost."""
         with self.condition:
+            for connection, link in list(self.connections.items()) if drops_connections else []:
+                with contextlib.suppress(OSError):
+                    if link in self.blocked_links:
+                        connection.shutdown(socket.SHUT_RDWR)
             self.blocked_links = set()
             self.condition.notify_all()
 
@@ -157,6 +163,8 @@ class ServerRelays:
 
         address = "127.0.0.2", port
         with inbound, contextlib.suppress(OSError), socket.create_connection(address) as outbound:
+            self.connections |= {inbound: link, outbound: link}
             reverse_thread = start_thread(copy_bytes, outbound, inbound)
             copy_bytes(inbound, outbound)
             reverse_thread.join()
+            del self.connections[inbound], self.connections[outbound]

@@ -99,6 +99,7 @@ class Soak:
             name: self.cluster.create_api_key(name, "--scope=write", *options)
             for name, (options, _) in READERS.items()
         }
+        self.walled_key = self.cluster.create_api_key("walled", "--scope=write")
 
     def fetch_pages(self, reader, body, **options):
         """Each page comes from a random gateway."""
@@ -315,7 +316,6 @@ class Soak:
 
     def prepare_searches(self):
         self.load_corpus()
-        self.walled_key = self.cluster.create_api_key("walled", "--scope=write")
         self.create_searches()
         self.record_replies()
         self.check_planted_errors()

@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::history::Outcome;
 
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A request that did not get a complete reply with status 200.
@@ -26,6 +26,11 @@ pub struct RequestError {
 }
 
 impl RequestError {
+    /// Whether the client stopped waiting.
+    pub fn is_timeout(&self) -> bool {
+        self.message.ends_with("operation timed out")
+    }
+
     /// Whether the gateway called the request invalid.
     pub fn is_rejection(&self) -> bool {
         matches!(self.status, Some(400..=407 | 409..=428))

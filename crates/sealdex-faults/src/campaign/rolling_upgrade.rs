@@ -54,8 +54,8 @@ impl Campaign<'_> {
 
     /// Fails if a request has failed, unless its connection was to the gateway that was restarting.
     async fn replace_processes(&mut self, nodes: &[NodeId], binary: &Path) -> Result<()> {
+        let mut start_time = self.workload.get_start_time().elapsed();
         for &node in nodes {
-            let start_time = self.workload.get_start_time().elapsed();
             self.count_fault("Replace", &format!("{node} with {}", binary.display()));
             let process = self.cluster.get_node(node);
             process.terminate_process().await?;
@@ -63,10 +63,12 @@ impl Campaign<'_> {
             process.start_process()?;
             self.wait_until_ready().await?;
             self.workload.wait_for_progress(1).await?;
+            let end_time = self.workload.get_start_time().elapsed();
             let mut failures = self.workload.list_failures(start_time);
-            failures.retain(|(gateway, error)| {
-                let has_reply = error.starts_with(|first: char| first.is_ascii_digit());
-                has_reply || node != NodeId::Gateway(*gateway as u16 + 1)
+            start_time = end_time;
+            failures.retain(|failure| {
+                let has_reply = failure.message.starts_with(|first: char| first.is_ascii_digit());
+                has_reply || node != NodeId::Gateway(failure.gateway as u16 + 1)
             });
             ensure!(failures.is_empty(), "requests failed while {node} was replaced: {failures:?}");
         }

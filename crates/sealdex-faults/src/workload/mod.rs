@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
-use crate::gateway_client::{GatewayClient, REQUEST_TIMEOUT, RequestError};
+use crate::gateway_client::{GatewayClient, RequestError};
 use crate::history::{Operation, Outcome, RequestKind};
 use crate::model::{Filter, GROUP_SIZE, Namespace};
 use crate::retry::{RECOVERY_TIMEOUT, retry_until_success};
@@ -50,6 +50,17 @@ pub struct WorkloadOptions {
     pub requests_compactions: bool,
 }
 
+/// A failed attempt of a request.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// When the client saw it, since time zero of the history.
+    pub time: Duration,
+    /// The index of the gateway.
+    pub gateway: usize,
+    /// The error, which starts with the status if there was a reply.
+    pub message: String,
+}
+
 /// What all clients share.
 struct Context {
     options: WorkloadOptions,
@@ -61,6 +72,7 @@ struct Context {
     next_sequence: AtomicU32,
     start_time: Instant,
     history: Mutex<Vec<Operation>>,
+    failures: Mutex<Vec<Failure>>,
 }
 
 impl Context {
@@ -79,6 +91,11 @@ impl Context {
         }
     }
 
+    fn record_failure(&self, gateway: usize, error: &RequestError) {
+        let (time, message) = (self.start_time.elapsed(), error.message.clone());
+        self.failures.lock().push(Failure { time, gateway, message });
+    }
+
     /// Adds `operation` to the history with the outcome of `result`, and returns `result`.
     fn record_operation<T>(
         &self,
@@ -87,6 +104,9 @@ impl Context {
     ) -> Result<T, RequestError> {
         operation.end_micros = self.start_time.elapsed().as_micros() as u64;
         if let Err(error) = &result {
+            if !(operation.kind == RequestKind::Replay && error.is_timeout()) {
+                self.record_failure(operation.gateway, error);
+            }
             operation.outcome = error.outcome;
             operation.error = Some(error.message.clone());
             if error.is_rejection() {
@@ -166,6 +186,7 @@ impl Workload {
             next_sequence: AtomicU32::new(1),
             start_time: Instant::now(),
             history: Mutex::default(),
+            failures: Mutex::default(),
         });
         context.import_all_documents().await?;
 
@@ -218,24 +239,10 @@ impl Workload {
         .await
     }
 
-    /// Returns the gateway's index and the error of each failed request that began after `start_time`.
-    pub fn list_failures(&self, start_time: Duration) -> Vec<(usize, String)> {
-        let history = self.context.history.lock();
-        let recent = history
-            .iter()
-            .filter(|operation| u128::from(operation.start_micros) >= start_time.as_micros());
-        let gateway_count = self.context.gateways.len();
-        let get_failure = |operation: &Operation| {
-            // An update whose retry has succeeded has the error of the previous gateway.
-            let offset = usize::from(operation.outcome == Outcome::Succeeded);
-            let gateway = (operation.gateway + gateway_count - offset) % gateway_count;
-            let error = operation.error.clone()?;
-            let duration = Duration::from_micros(operation.end_micros - operation.start_micros);
-            // The clients abandon some attempts on purpose, with short timeouts.
-            let is_abandoned = error.ends_with("operation timed out") && duration < REQUEST_TIMEOUT;
-            (!is_abandoned).then_some((gateway, error))
-        };
-        recent.filter_map(get_failure).collect()
+    /// Returns the attempts that have failed since `start_time`, except those that a client abandoned.
+    pub fn list_failures(&self, start_time: Duration) -> Vec<Failure> {
+        let failures = self.context.failures.lock();
+        failures.iter().filter(|failure| failure.time >= start_time).cloned().collect()
     }
 
     /// Returns within a few milliseconds after any gateway has acknowledged a put that starts from now.

@@ -142,10 +142,13 @@ impl Context {
             first_attempt = first_attempt.timeout(timeout);
         }
         let mut result = send_request(first_attempt).await;
-        for _ in 1..MAX_ATTEMPTS {
+        for attempt_count in 1..MAX_ATTEMPTS {
             let Err(previous) = &result else { break };
             if !request.has_idempotency_key || request.creation_time.elapsed() > MAX_KEY_AGE {
                 break;
+            }
+            if !(attempt_count == 1 && first_timeout.is_some() && previous.is_timeout()) {
+                self.record_failure(operation.gateway, previous);
             }
             if operation.error.replace(previous.message.clone()).is_some() {
                 tokio::time::sleep(ERROR_BACKOFF).await;

@@ -30,6 +30,7 @@ mod key_rotation;
 mod labels;
 mod large_replies;
 mod log_integrity;
+mod lying_servers;
 mod metrics;
 mod multi_search;
 mod operation;
