@@ -56,6 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--rate", type=float, default=3000, help="searches a second")
     add_option("--update-rate", type=int, default=1000, help="updates a second")
     add_option("--duration", type=float, default=10, help="seconds of each step")
+    add_option("--update-duration", type=float, help="seconds of `updates`, if not --duration")
     add_option("--seed", type=int, default=1, help="seed of the corpus and the searches")
     add_option("--directory", type=Path, help="parent of the cluster's temporary directory")
     add_option("--report-directory", type=Path, help="keeps the JSON reports")
@@ -184,7 +185,8 @@ def run_steps(arguments: argparse.Namespace, report_directory: Path) -> Iterator
     for name in names:
         options, rate_share = STEPS[name]
         command = f"run --mix archive {options.format(update_rate=arguments.update_rate)}"
-        command += f" --rate {arguments.rate * rate_share} --duration {arguments.duration}"
+        duration = (name == "updates" and arguments.update_duration) or arguments.duration
+        command += f" --rate {arguments.rate * rate_share} --duration {duration}"
         report_path = report_directory / f"{name}.json"
         run_bench(arguments, f"{command} --connections 2048", report_path)
         report = json.loads(report_path.read_bytes())

@@ -23,9 +23,10 @@ call_node PUT files --data '{
         "year": {"type": "keyword", "index": false, "eager_global_ordinals": true}
     }}
 }'
+report_directory=${REPORT_DIRECTORY:-$directory}
 corpus=(--seed "${SEED:-1}" --documents "${DOCUMENTS:-1000000}")
 "$SEALDEX_BIN" bench load --archive "${corpus[@]}" --streams-per-gateway 16 --documents-per-request 2000 \
-    --wait-for-merges --report "$directory/import.json"
+    --wait-for-merges --report "$report_directory/import.json"
 call_node PUT files/_settings --data '{"refresh_interval": "1s"}'
 call_node POST files/_flush
 call_node POST files/_refresh
@@ -33,4 +34,4 @@ call_node POST files/_refresh
 "$SEALDEX_BIN" bench run --mix archive --seed 0 --concurrency 16 --update-rate 0 --duration 20 \
     --ranked-fraction 0.5 --check-fraction 0.01 >/dev/null
 "$experiment/../../scripts/benchmark_archive.py" --attach --binary "$SEALDEX_BIN" "${corpus[@]}" \
-    --report-directory "$directory" "$@"
+    --report-directory "$report_directory" "$@"
