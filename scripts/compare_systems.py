@@ -2,9 +2,9 @@
 """Run the same workloads on several systems in turn, and print one line for each import and step.
 
 A SYSTEM is `opensearch`, which runs `texts` only, or NAME=BINARY[,OPTION...] with the options
-  unranked     omit the steps that need ranking
-  first        the first version: use its own generator, and only the mixes firm and peak
-  import-once  import the texts of the first seed only, and keep that cluster in --directory
+  unranked  omit the steps that need ranking
+  first     the first version: use its own generator, and only the mixes firm and peak
+  imported  do not import texts, but copy the clusters that --import-only left in --imports
 
 Every answer is checked. A failed import or step prints FAILED, and sets the exit status to 1.
 """
@@ -16,10 +16,13 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from benchmark_archive import STEPS, run_cluster
 
@@ -27,15 +30,14 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 WORKLOADS = ("texts", "few-texts", "labels")
 IMPORT_CORE_COUNT = 12
 POSITIONAL_FORMS = ("phrase", "prefix", "proximity")
-# The options of `bench run`. The deletes of `peak` make a compaction rewrite the whole index.
+# The options of `bench run`.
 LABEL_STEPS = {
     "firm": "--mix firm --concurrency 256",
     "peak": "--mix peak --rate 3000",
-    "merges": "--mix peak --rate 3000 --background compact",
     "day": "--mix day --rate 3000 --users 600",
     "day-closed": "--mix day --concurrency 256 --users 600",
 }
-FIRST_VERSION_STEPS = ("firm", "peak", "merges")
+FIRST_VERSION_STEPS = ("firm", "peak")
 
 
 @dataclass
@@ -79,7 +81,11 @@ class Run:
         """Print the figures in the report of `step`."""
         report = json.loads((self.directory / f"{step}.json").read_bytes())
         figures = format_import(report) if step == "import" else format_step(report)
-        print(self.name, self.workload, self.seed, step, figures, flush=True)
+        self.print_line(f"{step} {figures}")
+
+    def print_line(self, text: str) -> None:
+        """Print `text` after the system, the workload and the seed."""
+        print(self.name, self.workload, self.seed, text, flush=True)
 
 
 def format_import(report: dict[str, Any]) -> str:
@@ -101,15 +107,17 @@ def format_step(report: dict[str, Any]) -> str:
     figures = [f"{step['searches_per_second']:.0f}/s"]
     if rate := step["searches_per_cpu_second"]:
         figures.append(f"{1e6 / rate:.0f}us")
-    if report["settings"]["mix"] == "archive" and (cost := step["search_cost"]) and cost["bytes"]:
-        figures.append(f"{cost['bytes']:.0f}B {cost['percent_on_servers']:.0f}%")
-        if not report["settings"]["update_rate"]:
-            figures.append(f"{step['usage']['disk_bytes'] / 1e9:.2f}GB")
+    if report["settings"]["mix"] == "archive" and (cost := step["search_cost"]):
+        if cost["bytes"]:
+            figures.append(f"{cost['bytes']:.0f}B {cost['percent_on_servers']:.0f}%")
+        figures.append(f"{step['usage']['disk_bytes'] / 1e9:.2f}GB")
     for kind in ("search", "update", *POSITIONAL_FORMS):
         if kind in latencies:
             figures.append("{} {p50_ms:.1f}/{p99_ms:.1f}".format(kind, **latencies[kind]))
-    if "compact" in latencies:
-        figures.append(f"compact {latencies['compact']['p50_ms']:.0f}")
+    if report["settings"]["mix"] == "peak":
+        timeline = step["measurements"]["timeline"].values()
+        worst = max(second["search"]["p99_ms"] for second in timeline if "search" in second)
+        figures.append(f"worst-second {worst:.1f}")
     if error_count := sum(group["count"] for group in step["measurements"]["errors"].values()):
         figures.append(f"{error_count} ERRORS")
     figures.append("wrong {wrong_answers}/{checked_answers}".format(**report["check"]))
@@ -129,14 +137,15 @@ def limit_cores(core_count: int) -> Iterator[None]:
 
 def measure_texts(run: Run) -> None:
     """Import the archive into one server, restart the cluster and run the steps."""
-    if (run.directory / "import.json").exists():
-        # The other systems' files have displaced these from the page cache.
-        command = ["find", str(run.directory), "-type", "f", "-exec", "cat", "{}", "+"]
-        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+    if "imported" in run.options:
+        source = run.arguments.imports / run.directory.name / "cluster"
+        subprocess.run(["cp", "--archive", source, run.directory], check=True)
     else:
         with run.start_cluster(1):
             options = f"--archive --documents {run.document_count} --wait-for-merges"
             run.run_bench("import", f"load {options}")
+    if run.arguments.import_only:
+        return
     steps = ["positional"] if run.workload == "few-texts" else list(STEPS)
     with run.start_cluster(1):
         for step in steps:
@@ -169,26 +178,39 @@ def measure_opensearch(run: Run) -> None:
         run.print_figures(step)
 
 
+def measure_compaction(run: Run, step: str, duration: float) -> None:
+    """Run `peak` beside one compaction, which rewrites each segment with a deleted document."""
+    started = time.monotonic()
+    with ThreadPoolExecutor(1) as executor:
+        with subprocess.Popen([run.binary, "compact"], stdout=sys.stderr) as compaction:
+            end = executor.submit(lambda: (compaction.wait(), time.monotonic() - started))
+            try:
+                run.run_bench(step, f"run {LABEL_STEPS['peak']} --duration {duration}")
+                is_finished = end.done()
+            finally:
+                compaction.terminate()
+        status, seconds = end.result()
+    if is_finished and status != 0:
+        raise subprocess.CalledProcessError(status, compaction.args)
+    run.print_line(f"compaction {'finished after' if is_finished else 'ran for'} {seconds:.0f}s")
+
+
 def measure_labels(run: Run) -> None:
     """Import labels into five servers, and run the steps on the real disk and on a slow one."""
     is_first = "first" in run.options
-    duration = f"--duration {run.arguments.duration}"
     with limit_cores(IMPORT_CORE_COUNT), run.start_cluster(5):
         run.run_bench("import", f"load --documents {run.document_count} --wait-for-merges")
     with run.start_cluster(5):
         for step in FIRST_VERSION_STEPS if is_first else LABEL_STEPS:
-            run.run_bench(step, f"run {LABEL_STEPS[step]} {duration}")
-    if is_first:
-        return
+            run.run_bench(step, f"run {LABEL_STEPS[step]} --duration {run.arguments.duration}")
+        if is_first:
+            return
+        measure_compaction(run, "merges", run.arguments.merge_duration)
     library = run.directory / "delay_syncs.so"
     source = REPOSITORY / "scripts/delay_syncs.c"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    os.environ["LD_PRELOAD"] = str(library)
-    try:
-        with run.start_cluster(5):
-            run.run_bench("slow-disk", f"run {LABEL_STEPS['merges']} {duration}")
-    finally:
-        del os.environ["LD_PRELOAD"]
+    with mock.patch.dict(os.environ, LD_PRELOAD=str(library)), run.start_cluster(5):
+        measure_compaction(run, "slow-disk", run.arguments.duration)
 
 
 def measure_system(run: Run) -> bool:
@@ -204,10 +226,10 @@ def measure_system(run: Run) -> bool:
     try:
         measure(run)
     except subprocess.CalledProcessError as error:
-        print(run.name, run.workload, run.seed, "FAILED:", error, flush=True)
+        run.print_line(f"FAILED: {error}")
         return False
     finally:
-        if "import-once" not in run.options or run.workload == "labels":
+        if not run.arguments.import_only:
             shutil.rmtree(run.directory)
     return True
 
@@ -224,8 +246,16 @@ def main() -> None:
     add_option("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one round for each")
     add_option("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
     add_option("--documents", type=int, default=1_000_000, help="`few-texts` has a tenth")
-    add_option("--duration", type=float, default=8, help="seconds of each step")
+    add_option("--duration", type=float, default=6, help="seconds of each step")
     add_option("--update-duration", type=float, default=20, help="seconds with text updates")
+    add_option(
+        "--merge-duration",
+        type=float,
+        default=42,
+        help="seconds beside a compaction. Servers delete its inputs 15 s after a merge",
+    )
+    add_option("--import-only", action="store_true", help="import texts, and keep the clusters")
+    add_option("--imports", type=Path, help="the --directory of a run with --import-only")
     arguments = parser.parse_args()
     for variable in ("SEALDEX_URL", "SEALDEX_API_KEY", "SEALDEX_CA_FILE"):
         os.environ.pop(variable, None)
