@@ -33,7 +33,7 @@ Thirteen checks were each removed in turn. Three removals first passed all tests
 
 ## At full size
 
-`docs/reference/performance.md` has the run. Each gateway rewrote one leaf in about 45 s, and no leaf was rewritten in the first minute, which went to sessions, probes and settings.
+`journal/measurements/earlier-runs.md` has the run. Each gateway rewrote one leaf in about 45 s, and no leaf was rewritten in the first minute, which went to sessions, probes and settings.
 The search p99 rose from 46 to 122 ms, a little more than during a compaction, but some 2 s had 1.5 to 1.9 s. I did not find their cause.
 
 My script then killed the gateways and started them while their ports were still open, so they were down until the load had ended. The figures exclude that time.

@@ -14,7 +14,7 @@ A word is its spelling in 128 bits, not a rank. So a typing error or two ranks t
 
 ## Calibration
 
-Two rounds, against the opinions and the contracts. `docs/internals/benchmarking.md` has the final table.
+Two rounds, against the opinions and the contracts. `crates/sealdex-bench/src/workload/archive/mod.rs` has the final table.
 
 | | First | Final | Opinions |
 |---|--:|--:|--:|

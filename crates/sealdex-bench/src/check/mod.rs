@@ -2,6 +2,10 @@
 //!
 //! An update acknowledged before a search started must be visible to it, one sent after the search
 //! ended must not be, and any other may be either.
+//!
+//! Recording takes 4 bytes an ID and about 100 bytes a search. The check of the archive regenerates
+//! the corpus in every partition, at 50 to 130 µs of CPU time a text. A failed update is counted as
+//! an error, and then retried until it applies.
 
 mod answer;
 mod archive;

@@ -1,4 +1,9 @@
 //! `sealdex bench operations`: times single operations over each interface, and checks the results.
+//!
+//! The operations are searches of 1 to 12 keywords, empty results, a keyword being written, a
+//! mostly deleted keyword, puts, gets, batches and the start of a gateway. Times include encoding
+//! the request and parsing the reply, and for the CLI the start of the process. The CLI puts a
+//! batch with `import`. The cluster must hold a loaded corpus.
 
 mod documents;
 mod interface;

@@ -1,4 +1,10 @@
 //! `sealdex bench run`: sends a request mix at each level of load, then checks the answers.
+//!
+//! Before the first step, the generator opens connections for 250 ms of its highest rate. With
+//! `--start-at` it does so 2 s before that time, so a gateway that restarts until then is measured
+//! from its first search, given `--warmup 0`. Each request goes to the gateway with the fewest in
+//! flight, and to another if its connection fails. Unlike the CLI, the generator asks for
+//! compressed replies from any gateway that is not on loopback.
 
 mod archive_model;
 mod background;

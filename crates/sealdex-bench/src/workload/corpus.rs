@@ -1,4 +1,9 @@
 //! The generated corpus. Any document is a pure function of the seed and its number.
+//!
+//! A document has a 20-byte ID and 60 keywords: one of 20,000 clients (weight 1/(i + 2)), one of 25
+//! years (in import order), and 58 distinct terms of 500,000 (weight 1/(i + 10.5)). In a correlated
+//! corpus, each client has 4 of 2,000 topics of 256 terms, and about half of a document's terms
+//! come from one of them.
 
 use rand::{Rng, RngCore};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,8 @@
 //! The users, the holds and the queries of the `day` mix.
+//!
+//! Three quarters of the searches have 3 or 4 keywords, and a fifth have no client. Each user is
+//! denied 5 clients, and one in a hundred 1,000. Their keys send the updates too, under holds on
+//! 200 clients. No update targets a held client, or one that its user is denied.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

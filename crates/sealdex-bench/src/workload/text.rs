@@ -1,4 +1,18 @@
 //! The `text` mix: documents that are synthesized from passages of real text, and their queries.
+//!
+//! A document is 16 random passages of 200 words, about 1,000 distinct words, with a date and a
+//! title of three of those words. Its text is stored.
+//!
+//! | Class | Share | Query |
+//! |---|--:|---|
+//! | `words` | 56% | 1 to 4 words of a passage |
+//! | `phrase` | 22% | 2 to 4 adjacent words of a passage |
+//! | `prefix` | 10% | the first 5 letters of a word |
+//! | `proximity` | 4% | `w/5` of two nearby words |
+//! | `rare` | 2% | the title of one document, as a phrase |
+//! | `empty` | 2% | a phrase of three unrelated words |
+//! | `unrelated` | 2% | `w/5` of two unrelated words |
+//! | `sorted` | 2% | as `words`, newest first |
 
 use std::path::Path;
 

@@ -2,7 +2,7 @@
 //!
 //! A text is a series of collocations: a content word with one of its usual contexts. Content words
 //! come from the language, from the matter, or from earlier in the text. The constants are fitted to
-//! court opinions and contracts; `docs/internals/benchmarking.md` compares the statistics.
+//! court opinions and contracts; the parent module compares the statistics.
 
 use std::sync::LazyLock;
 

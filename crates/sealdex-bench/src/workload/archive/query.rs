@@ -1,4 +1,18 @@
 //! The searches of the `archive` mix. Each is taken from one text, so it has a match.
+//!
+//! Half are from 200 busy matters. A word is the rarest of 1 to 3 random occurrences, and never a
+//! function word.
+//!
+//! | Class | Share | Labels beside the words |
+//! |---|--:|---|
+//! | `matter` | 35% | the matter, and in a fifth the type |
+//! | `client` | 25% | the client, and in half the year |
+//! | `custodian` | 10% | the custodian, and in two fifths the year |
+//! | `category` | 10% | the type or the year |
+//! | `unlabeled` | 20% | none |
+//!
+//! Positional searches are a phrase of 2 to 4 words, a prefix of 5 letters or `w/5`, as 3 : 1 : 1.
+//! Half have the matter too.
 
 use std::fmt;
 
