@@ -53,6 +53,9 @@ pub use upgrade::*;
 /// In a reply, the index that the log has reached. In a request, the last one that its client has
 /// received, or 0. It shows how long ago the request was sent.
 pub const LOG_INDEX_HEADER: &str = "sealdex-log-index";
+/// In the reply to a get, for a caller who may write the document: a hold covers it. The value is the
+/// percent-encoded name of that hold, or empty for a restricted caller.
+pub const HOLD_HEADER: &str = "sealdex-hold";
 
 /// The IDs come first, since a streamed result knows its count only at the end.
 const REPLY_START: &[u8] = br#"{"ids":["#;

@@ -3,13 +3,15 @@
 // which browsers send to no server, so that no proxy logs them.
 
 import { generateId } from "./dom.js";
+import { TAB_ID } from "./session.js";
 
 /**
  * @typedef {object} View
  * @property {string} query
  * @property {string[]} labels A match has all of these.
  * @property {string} period Empty, or the year, month or range of years of the matches.
- * @property {string} sort Empty for relevance, or "date".
+ * @property {boolean} includesFamily Whether the results have the families of the matches.
+ * @property {string} sort Empty for relevance, "date", or a label field with its direction.
  * @property {string[]} cursors The cursor of each page after the first, up to the current one.
  * @property {string} documentId
  * @property {number} [count] The number of matches when the first page was left, or -1 for a link.
@@ -42,7 +44,8 @@ function parseFragment(fragment) {
     query: parameters.get("q") ?? "",
     labels: parameters.getAll("label"),
     period: parameters.get("period")?.match(/^\d{4}(-(0[1-9]|1[0-2])|\.\.\d{4})?$/)?.[0] ?? "",
-    sort: parameters.get("sort") === "date" ? "date" : "",
+    includesFamily: parameters.has("families"),
+    sort: parameters.get("sort")?.match(/^(date|.+:(asc|desc))$/)?.[0] ?? "",
     cursors: parameters.getAll("after"),
     documentId: parameters.get("document") ?? "",
     count: -1,
@@ -58,11 +61,13 @@ export const readView = () => ({
 /** Returns a link to the current view with `changes`.
  * @param {Partial<View>} changes */
 export function buildAddress(changes) {
-  const { query, labels, period, sort, cursors, documentId } = { ...readView(), ...changes };
+  const view = { ...readView(), ...changes };
+  const { query, labels, period, includesFamily, sort, cursors, documentId } = view;
   const entries = [
     ["q", query],
     ...labels.map((label) => ["label", label]),
     ["period", period],
+    ["families", includesFamily ? "1" : ""],
     ["sort", sort],
     ...cursors.map((cursor) => ["after", cursor]),
     ["document", documentId],
@@ -105,6 +110,13 @@ export function setViewOwner(name) {
   storeViews(records.map((record) => ({ ...record, owner })));
 }
 
+/** Closes the deleted document `id` in every history entry. @param {string} id */
+export function removeDocumentFromViews(id) {
+  const records = loadViews();
+  for (const { view } of records) if (view.documentId === id) view.documentId = "";
+  storeViews(records);
+}
+
 /** @param {Partial<View>} changes @param {"pushState" | "replaceState"} method */
 export function navigateTo(changes, method = "pushState") {
   if (buildAddress(changes) === buildAddress({})) return;
@@ -113,9 +125,10 @@ export function navigateTo(changes, method = "pushState") {
 }
 
 /** Makes `link` lead to the current view with `changes`. A plain click keeps its address out of
- * the history. @param {HTMLAnchorElement} link @param {Partial<View>} changes */
+ * the history, and a new tab gets the credential from this one.
+ * @param {HTMLAnchorElement} link @param {Partial<View>} changes */
 export function setLinkTarget(link, changes) {
-  link.href = buildAddress(changes);
+  link.href = `${buildAddress(changes)}&tab=${TAB_ID}`;
   link.onclick = (event) => {
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();

@@ -140,14 +140,16 @@ export async function saveResponse(response, fileName) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
-/** Returns the metadata of `id`, and whether the caller may replace or delete it.
+/** Returns the metadata of `id`, and whether the caller may write it. If so, `hold` is null or the
+ * name of a hold that covers it, which is empty for a restricted caller.
  * @param {string} id @param {AbortSignal} [signal]
- * @returns {Promise<StoredDocument & { isWritable: boolean }>} */
+ * @returns {Promise<StoredDocument & { isWritable: boolean, hold: string | null }>} */
 export async function fetchDocument(id, signal) {
   const response = await sendRequest(buildDocumentPath(id), { signal });
   // Without the header, the gateway still refuses what is forbidden.
   const isWritable = response.headers.get("Allow")?.includes("DELETE") ?? true;
-  return { ...(await response.json()), isWritable };
+  const hold = response.headers.get("Sealdex-Hold");
+  return { ...(await response.json()), isWritable, hold: hold && decodeURIComponent(hold) };
 }
 
 /** Calls `sendAttempt` with one `Idempotency-Key` until it succeeds or is refused. An error says

@@ -20,7 +20,7 @@ import {
   sleep,
 } from "./dom.js";
 import { showNotice } from "./notices.js";
-import { getLoadedId, showDocument } from "./reader.js";
+import { getLoadedId, refreshDocument, showDocument } from "./reader.js";
 import { listHitIds, refreshCount, refreshResults, searchDocuments } from "./results.js";
 import { setSelectionPermissions } from "./selection.js";
 import {
@@ -32,11 +32,13 @@ import {
   isSignOutUnconfirmed,
   recordProviderSession,
   recordSignOut,
+  requestCredential,
   SIGN_IN_ERROR_ITEM,
   storeCredential,
 } from "./session.js";
 import {
   confirmSignOut,
+  describeSavedFiles,
   describeStoppedUpload,
   listExistingIds,
   removeHiddenUploads,
@@ -52,6 +54,8 @@ const STOPPED_UPLOAD_ITEM = "sealdex-stopped-upload";
 const DETAILED_STOPPED_UPLOAD_ITEM = "sealdex-detailed-stopped-upload";
 /** The next person at this computer must not see that ID. */
 const DETAILED_REPORT_DURATION_MS = 30_000;
+/** The caller and the report of an upload that a reload or a navigation stopped. */
+const UNLOADED_UPLOAD_ITEM = "sealdex-unloaded-upload";
 const IDENTITY_INTERVAL_MS = 3000;
 /** The limit of one request to `readable-documents`. */
 const MAX_POLLED_IDS = 32;
@@ -62,6 +66,7 @@ const UNCONFIRMED_SIGN_OUT_MESSAGE =
   "Sealdex could not confirm the sign-out. Sign out of your firm account before you leave this computer.";
 
 let shownSearch = "";
+let callerName = "";
 
 /** Only the first reply to a sign-out has the ID token in its `end_session_url`, and any tab can
  * receive that reply. Unlike `localStorage`, a channel does not retain the token. */
@@ -104,6 +109,17 @@ function showStoppedUpload() {
   setTimeout(() => (message.textContent = prefix + report), DETAILED_REPORT_DURATION_MS);
 }
 
+function storeUnloadedUpload() {
+  const summary = getCredential() && describeStoppedUpload(true);
+  const report = [callerName, `${summary} ${describeSavedFiles()}`];
+  if (summary) sessionStorage.setItem(UNLOADED_UPLOAD_ITEM, JSON.stringify(report));
+}
+
+function showUnloadedUpload() {
+  const [owner, report] = JSON.parse(takeStoredItem(UNLOADED_UPLOAD_ITEM) || "[]");
+  if (owner === callerName) showNotice(`Leaving the page stopped an upload. ${report}`, "warning");
+}
+
 async function showSignIn() {
   showStoppedUpload();
   getElement("sign-out").hidden = !hasProviderSession();
@@ -130,10 +146,12 @@ function applyIdentity(identity) {
   getElement("sidebar").hidden = identity?.restricted ?? true;
   if (shownSearch) {
     // What the page shows may now be behind a wall.
-    searchDocuments();
-    showDocument();
+    refreshResults();
+    refreshDocument();
   } else if (identity) {
+    callerName = name;
     setViewOwner(name);
+    showUnloadedUpload();
     pollStatus();
     if (!readView().query) getElement("query").focus();
     showView();
@@ -242,6 +260,8 @@ handleSubmit("search-form", () => {
 });
 getElement("sort").onchange = () =>
   navigateTo({ query: getInput("query").value, sort: getInput("sort").value, cursors: [] });
+getElement("include-family").onchange = () =>
+  navigateTo({ includesFamily: getInput("include-family").checked, cursors: [] });
 getElement("sign-on").onclick = () => {
   sessionStorage.setItem(RETURN_VIEW_ITEM, history.state ?? "");
   location.assign("v1/sign-on/start");
@@ -251,6 +271,7 @@ getElement("sign-out").onclick = () => {
   recordSignOut();
   applySignOut(true);
 };
+window.onpagehide = storeUnloadedUpload;
 window.onstorage = () => applySignOut();
 // The back-forward cache can hold a page from before a sign-out.
 window.onpageshow = (event) => event.persisted && location.reload();
@@ -262,7 +283,9 @@ window.onpopstate = () => {
 };
 window.addEventListener(NAVIGATION_EVENT, showView);
 
+const openerId = new URLSearchParams(location.hash.slice(1)).get("tab");
 if (!storeLinkedCredential() && !isSignOutPending()) storeLinkedView();
+if (openerId && !getCredential()) await requestCredential(openerId);
 if (isSignOutPending()) applySignOut();
 else if (getCredential()) showSearchPage();
 else showSignIn();

@@ -32,9 +32,10 @@ const isWithinYear = (period) => /^\d{4}(-\d\d)?$/.test(period);
 
 /** Returns the fields of a search that select the matches of `view`.
  * @param {import("./address.js").View} view */
-export const buildSelection = ({ query, labels, period }) => ({
+export const buildSelection = ({ query, labels, period, includesFamily }) => ({
   query: period ? `(${query}) AND date:${period}` : query,
   keywords: labels,
+  include_family: includesFamily,
 });
 
 /** Returns the fields of a search that count the facets of `view`.
@@ -119,6 +120,12 @@ export function renderFacets({ facets, fields = [] }, view) {
     ...(sections.length ? sections : [createElement("p", { className: "muted" }, note)]),
   );
 }
+
+/** Returns the fields of `reply` whose values are all numbers or amounts. @param {FacetReply} reply */
+export const listNumericFields = ({ facets = {}, fields = [] }) =>
+  listFieldNames(fields).filter((name) =>
+    facets[name]?.every(({ value }) => /^-?\p{Sc}?\d[\d,.]*$/u.test(value)),
+  );
 
 /** @param {string} name @param {FacetValue[] | undefined} values
  * @param {import("./address.js").View} view */

@@ -1,6 +1,6 @@
 // The dialog that shows one document as text.
 
-import { navigateTo, readView, setLinkTarget } from "./address.js";
+import { navigateTo, readView, removeDocumentFromViews, setLinkTarget } from "./address.js";
 import {
   buildDocumentPath,
   fetchDocument,
@@ -27,9 +27,19 @@ import {
 } from "./dom.js";
 import { createLabelChips } from "./facets.js";
 import { showNotice } from "./notices.js";
-import { revealFocusedHit, searchDocuments } from "./results.js";
+import { refreshResults, revealFocusedHit } from "./results.js";
 import { EXPIRY_EVENT } from "./session.js";
 
+const DOCUMENT_PARTS = [
+  "summary",
+  "container",
+  "family",
+  "keywords",
+  "hold",
+  "warning",
+  "note",
+  "content",
+];
 const MAX_LISTED_MAILBOXES = 5;
 const MEMBER_PAGE_SIZE = 200;
 let matchIndex = 0;
@@ -39,15 +49,17 @@ let runningDownloadCount = 0;
 /** The document whose details the dialog shows, or "". */
 let loadedId = "";
 export const getLoadedId = () => loadedId;
+/** The version whose text the dialog shows, or "". */
+let textEtag = "";
 
 /** Opens the document of the current view, or closes the dialog if there is none. */
 export function showDocument() {
   const { documentId, query } = readView();
   const dialog = getDialog("document");
-  loadedId = "";
+  loadedId = textEtag = "";
   setText("document-id", documentId);
-  for (const part of ["summary", "container", "family", "keywords", "warning", "note", "content"])
-    setText(`document-${part}`, "");
+  getElement("document-id").title = documentId;
+  for (const part of DOCUMENT_PARTS) setText(`document-${part}`, "");
   for (const id of ["document-actions", "matches"]) getElement(id).hidden = true;
   if (!documentId) dialog.close();
   else if (!dialog.open) dialog.showModal();
@@ -55,6 +67,16 @@ export function showDocument() {
     "document-error",
     (signal) => documentId && loadDocument(documentId, query, signal),
   );
+}
+
+/** Loads the open document again, and keeps the reading position if it has not changed. */
+export async function refreshDocument() {
+  const content = getElement("document-content");
+  const [id, etag, index, scrollTop] = [loadedId, textEtag, matchIndex, content.scrollTop];
+  await showDocument();
+  if (!etag || loadedId !== id || textEtag !== etag) return;
+  selectMatch(index);
+  content.scrollTop = scrollTop;
 }
 
 /** @param {string} id @param {string} query @param {AbortSignal} signal @returns {Promise<void>} */
@@ -74,6 +96,10 @@ async function loadDocument(id, query, signal) {
   );
   getElement("document-keywords").append(...createLabelChips(stored.keywords));
   setText("document-warning", stored.warning ? `Not fully searchable: ${stored.warning}` : "");
+  if (stored.hold !== null) {
+    const name = stored.hold && ` “${stored.hold}”`;
+    setText("document-hold", `On legal hold${name}: it cannot be deleted or replaced.`);
+  }
   if (stored.container_id)
     getElement("document-container").append("Part of ", createDocumentLink(stored.container_id));
   getElement("download").hidden = stored.kind === "empty" || stored.container === "content_deleted";
@@ -83,7 +109,7 @@ async function loadDocument(id, query, signal) {
       .catch((error) => showError(id, "Download", error))
       .finally(() => runningDownloadCount--);
   };
-  getElement("delete").hidden = !stored.isWritable;
+  getElement("delete").hidden = !stored.isWritable || stored.hold !== null;
   getElement("delete").onclick = () => deleteDocument(id, stored);
   renderDeleteButton();
   getElement("document-actions").hidden = false;
@@ -95,6 +121,7 @@ async function loadDocument(id, query, signal) {
     const headers = { "If-Match": stored.etag };
     const options = { method: "POST", body: JSON.stringify({ query }), headers, signal };
     renderText(await (await sendRequest(buildDocumentPath(id, "/text"), options)).json());
+    textEtag = stored.etag;
   } catch (error) {
     if (!signal.aborted && hasStatus(error, 412)) return showDocument();
     if (!signal.aborted) setText("document-note", "");
@@ -235,15 +262,19 @@ async function deleteDocument(id, { etag, container, container_id }) {
         headers: { ...headers, "If-Match": etag },
       }),
     );
-    if (readView().documentId === id) getDialog("document").close();
-    else showNotice(`Deleted ${id}.`, "");
+    const isOpen = readView().documentId === id;
+    removeDocumentFromViews(id);
+    if (isOpen) showDocument();
+    showNotice(`Deleted ${id}.`, "");
   } catch (error) {
+    const isOutdated = hasStatus(error, 412) && readView().documentId === id;
+    if (isOutdated) await refreshDocument();
     showError(id, "Delete", error);
   }
   progress.remove();
   deletingIds.delete(id);
   renderDeleteButton();
-  searchDocuments();
+  refreshResults();
 }
 
 getElement("previous-match").onclick = () => selectMatch(matchIndex - 1);

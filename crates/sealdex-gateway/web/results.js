@@ -1,6 +1,6 @@
 // The search and its list of hits.
 
-import { navigateTo, readView, setLinkTarget } from "./address.js";
+import { buildAddress, navigateTo, readView, setLinkTarget } from "./address.js";
 import { getLogIndex, hasStatus, RequestError, requestJson } from "./api.js";
 import { hideSidebarIfForbidden, renderTrace, setSearchProblem } from "./cluster.js";
 import {
@@ -19,6 +19,7 @@ import {
   buildFacetRequest,
   buildSelection,
   createLabelChips,
+  listNumericFields,
   renderFacets,
   renderFilters,
 } from "./facets.js";
@@ -48,6 +49,8 @@ import { createCheckboxes, LABELS_CHANGED_EVENT, renderSelection } from "./selec
  * @property {import("./cluster.js").TraceMessage[]} [trace]
  */
 
+const UNDATED_HITS_NOTE =
+  "Documents without a date come last, in no particular order. A label such as year:2024 is not a date: choose it in the same menu to sort by it.";
 const PAGE_SIZE = 12;
 const SLOW_SEARCH_MS = 2000;
 /** A count is repeated only after this many times its duration, which bounds the load of a tab. */
@@ -64,6 +67,9 @@ let nextCountTime = 0;
 let nextFacetTime = 0;
 let countedLogIndex = "";
 
+/** @type {HTMLElement | undefined} */
+let linkNotice;
+
 /** @type {string[]} */
 let hitIds = [];
 export const listHitIds = () => hitIds;
@@ -79,8 +85,9 @@ export function refreshResults() {
   const view = readView();
   const hadFocus =
     ["result-card", "facet-card"].some((id) => getElement(id).contains(document.activeElement)) &&
-    document.activeElement?.id !== "sort";
-  getInput("sort").value = view.sort;
+    !["sort", "include-family"].includes(document.activeElement?.id ?? "");
+  renderSortOptions([], view.sort);
+  getInput("include-family").checked = view.includesFamily;
   for (const id of ["search-time", "results"]) setText(id, "");
   getElement("paging").hidden = true;
   matchCount = undefined;
@@ -88,8 +95,8 @@ export function refreshResults() {
   nextCountTime = 0;
   hitIds = [];
   const link = /** @type {HTMLAnchorElement} */ (getElement("search-link"));
-  link.hidden = !view.query;
-  setLinkTarget(link, { documentId: "" });
+  link.hidden = getElement("family-option").hidden = !view.query;
+  link.href = buildAddress({ documentId: "" });
   setText("result-count", view.query ? "Searching…" : "Results");
   setText(
     "result-hint",
@@ -101,6 +108,33 @@ export function refreshResults() {
   setSearchProblem("");
   if (hadFocus) getElement("result-count").focus();
   return runAction("search-error", (signal) => view.query && runSearch(view, signal));
+}
+
+/** Offers the orders by `fields`, and selects `sort`. @param {string[]} fields @param {string} sort */
+function renderSortOptions(fields, sort) {
+  const orders = new Set([...fields.flatMap((name) => [`${name}:desc`, `${name}:asc`]), sort]);
+  const options = [...orders].flatMap((value) => {
+    const [, name, direction] = value.match(/^(.+):(asc|desc)$/) ?? [];
+    const text = `${direction === "asc" ? "Lowest" : "Highest"} ${name} first`;
+    return name ? [createElement("option", { value }, text)] : [];
+  });
+  getElement("field-orders").replaceChildren(...options);
+  getElement("field-orders").hidden = !options.length;
+  getInput("sort").value = sort;
+}
+
+/** @param {MouseEvent} event */
+async function copySearchLink(event) {
+  event.preventDefault();
+  const address = /** @type {HTMLAnchorElement} */ (event.currentTarget).href;
+  let text = "Copied the link to this search.";
+  try {
+    await navigator.clipboard.writeText(address);
+  } catch {
+    text = `Copy this link to the search: ${address}`;
+  }
+  linkNotice?.remove();
+  linkNotice = showNotice(text, "");
 }
 
 /** @param {import("./address.js").View} view @param {AbortSignal} signal */
@@ -207,6 +241,7 @@ async function showCount(reply, view, signal) {
     const trace = (counted.trace ?? []).map((next) => ({ ...next, round: next.round + lastRound }));
     renderTrace([...pageTrace, ...trace]);
     renderFacets(counted, view);
+    renderSortOptions(listNumericFields(counted), view.sort);
     if (isOnlyPage) return;
     renderCount(reply, view, counted.count);
     repeatCount = async () => {
@@ -247,13 +282,14 @@ export async function refreshCount() {
 }
 
 /** @param {SearchReply} reply @param {import("./address.js").View} view */
-function renderSummary(reply, { cursors, count }) {
-  const { ids, cursor, unmatched_terms = [], suggested_query, hints = [] } = reply;
+function renderSummary(reply, { cursors, count, sort }) {
+  const { ids, hits = [], cursor, unmatched_terms = [], suggested_query, hints = [] } = reply;
   const explanation = unmatched_terms.length
     ? `Nothing that you can read matches ${unmatched_terms.join(", ")}.`
     : "No document matches the whole search.";
   const notes = hints.map((hint) => `Note: ${hint}.`);
   if (!ids.length) notes.push(explanation);
+  if (sort === "date" && hits.some(({ date }) => !date)) notes.push(UNDATED_HITS_NOTE);
   setText("result-hint", notes.join(" "));
   if (suggested_query) {
     const link = createElement("a", {}, suggested_query);
@@ -312,4 +348,5 @@ function createHit(hit, { sort }) {
   return createElement("li", {}, heading, details, ...excerpts, labels);
 }
 
+getElement("search-link").onclick = copySearchLink;
 window.addEventListener(LABELS_CHANGED_EVENT, refreshResults);

@@ -110,7 +110,8 @@ async function labelSelection() {
 }
 
 async function exportSelection() {
-  const body = JSON.stringify({ query: buildSelection(readView()).query, ids: [...selectedIds] });
+  const { query, include_family } = buildSelection(readView());
+  const body = JSON.stringify({ query, include_family, ids: [...selectedIds] });
   const response = await sendRequest("export-by-query", { method: "POST", body }).catch((error) => {
     if (!hasStatus(error, 404)) throw error;
     throw new Error(

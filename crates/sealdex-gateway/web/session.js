@@ -1,6 +1,8 @@
 // The credential of this tab. Only a reload removes everything that a credential could read, so
 // every change of the credential ends with one.
 
+import { generateId, sleep } from "./dom.js";
+
 const CREDENTIAL_ITEM = "sealdex-api-key";
 /** In `localStorage`, the time of the last sign-out in any tab. In `sessionStorage`, its value when
  * this tab was opened or signed in. Unlike a broadcast, it also reaches a tab that is restored later. */
@@ -14,6 +16,9 @@ const SIGNED_OUT_COOKIE = "sealdex-signed-out=1; Path=/; Max-Age=31536000; SameS
 export const SIGN_IN_ERROR_ITEM = "sealdex-sign-in-error";
 /** A listener that cancels this event must reload the page itself, or call `reloadAfterExpiry`. */
 export const EXPIRY_EVENT = "sealdex-expiry";
+/** Names the channel on which this page hands its credential to the tabs that its links open. */
+export const TAB_ID = generateId();
+const HANDOVER_TIMEOUT_MS = 2000;
 
 export const getCredential = () => sessionStorage.getItem(CREDENTIAL_ITEM) ?? "";
 export const hasProviderSession = () => Boolean(localStorage.getItem(PROVIDER_SESSION_ITEM));
@@ -53,6 +58,20 @@ export function storeCredential(credential) {
   copySignOutTime();
 }
 
+/** @param {string} tabId */
+const openHandoverChannel = (tabId) => new BroadcastChannel(`sealdex-tab-${tabId}`);
+
+/** Takes the credential of the page with `tabId`, if that is still open in this browser. A sign-out
+ * meanwhile stays pending. @param {string} tabId */
+export async function requestCredential(tabId) {
+  const channel = openHandoverChannel(tabId);
+  const reply = new Promise((resolve) => (channel.onmessage = ({ data }) => data && resolve(data)));
+  channel.postMessage(null);
+  const handover = await Promise.race([reply, sleep(HANDOVER_TIMEOUT_MS)]);
+  channel.close();
+  if (handover?.credential) sessionStorage.setItem(CREDENTIAL_ITEM, handover.credential);
+}
+
 /** Discards a credential that got status 401. */
 export function expireCredential() {
   if (!getCredential()) return;
@@ -69,4 +88,7 @@ export function reloadAfterExpiry() {
   if (dispatchEvent(new Event(EXPIRY_EVENT, { cancelable: true }))) location.reload();
 }
 
+const handoverChannel = openHandoverChannel(TAB_ID);
+handoverChannel.onmessage = () =>
+  handoverChannel.postMessage({ credential: isSignOutPending() ? "" : getCredential() });
 if (sessionStorage.getItem(SIGN_OUT_TIME_ITEM) === null) copySignOutTime();

@@ -26,7 +26,7 @@ import {
   runAction,
   setText,
 } from "./dom.js";
-import { searchDocuments } from "./results.js";
+import { refreshResults } from "./results.js";
 import { EXPIRY_EVENT, getCredential, reloadAfterExpiry } from "./session.js";
 
 /**
@@ -37,16 +37,19 @@ import { EXPIRY_EVENT, getCredential, reloadAfterExpiry } from "./session.js";
  * @property {Awaited<ReturnType<typeof fetchDocument>>} [existing]
  * @property {boolean} [hasConflictingLabels]
  * @property {boolean} [isHidden] Whether the caller could read `existing`, and no longer can.
+ * @property {"saved" | "unknown"} [outcome] Absent unless the file may be stored.
+ * @property {boolean} [isUnreadable] Whether the file has changed on disk since its selection.
  * @property {HTMLElement} [row] Its line of the report.
  */
 
 /** A tab has an item with this prefix in `localStorage` while it uploads. */
 const UPLOADING_ITEM_PREFIX = "sealdex-uploading-";
 const uploadingItem = UPLOADING_ITEM_PREFIX + generateId();
+const CHANGED_FILE_MESSAGE = "It was edited or moved after you chose it. Choose the file again.";
 
 let isUploading = false;
 let isExpiryReported = false;
-const batch = { fileCount: 0, savedCount: 0, sendingId: "" };
+let sendingId = "";
 /** The files of the prompt or the report. @type {Upload[]} */
 let uploads = [];
 /** Ends the open prompt with "replace", "skip" or "cancel". @type {((choice: string) => void) | null} */
@@ -55,13 +58,29 @@ let answerPrompt = null;
 const listUploadingItems = () =>
   Object.keys(localStorage).filter((name) => name.startsWith(UPLOADING_ITEM_PREFIX));
 
-/** Says what a sign-out leaves of this tab's upload, if there is one. The gateway stores a file
+/** @param {Upload["outcome"]} outcome */
+const listIds = (outcome) => uploads.filter((next) => next.outcome === outcome).map(({ id }) => id);
+
+function summarizeUploads() {
+  const [savedCount, unknownCount] = [listIds("saved").length, listIds("unknown").length];
+  const total = formatCount(uploads.length, "file");
+  return unknownCount
+    ? `Of ${total}, ${savedCount} saved for certain, and ${unknownCount} that Sealdex could not confirm.`
+    : `Saved ${savedCount} of ${total}.`;
+}
+
+export function describeSavedFiles() {
+  const [saved, unknown] = [listIds("saved").join(", "), listIds("unknown").join(", ")];
+  return [saved && `Saved: ${saved}.`, unknown && `Unconfirmed: ${unknown}.`].join(" ").trim();
+}
+
+/** Says what a stop leaves of this tab's upload, if there is one. The gateway stores a file
  * that it has received even if the connection closes. @param {boolean} includesId */
 export function describeStoppedUpload(includesId) {
   if (!isUploading) return "";
-  const summary = `Saved ${batch.savedCount} of ${formatCount(batch.fileCount, "file")}.`;
-  const name = includesId ? batch.sendingId : "One more";
-  return batch.sendingId ? `${summary} ${name} was being sent, and may be saved too.` : summary;
+  const summary = summarizeUploads();
+  const name = includesId ? sendingId : "One more";
+  return sendingId ? `${summary} ${name} was being sent, and may be saved too.` : summary;
 }
 
 /** Returns whether to sign out, and asks first if any tab is uploading. */
@@ -157,7 +176,6 @@ async function uploadFiles() {
   setText("upload-report", "");
   setText("upload-progress", "Checking for existing documents…");
   getElement("close-upload").focus();
-  Object.assign(batch, { fileCount: uploads.length, savedCount: 0, sendingId: "" });
   setUploading(true);
   try {
     const { labels } = typedLabels.length ? await checkLabels(typedLabels) : { labels: [] };
@@ -173,17 +191,16 @@ async function uploadFiles() {
       upload.row = row;
       if (isReplaceable(upload) && choice === "skip")
         showOutcome(row, "warning", `${upload.id}: skipped`);
-      else if (!(await uploadFile(upload, labels, row))) failedFiles.items.add(upload.file);
+      else if (!(await uploadFile(upload, labels, row)) && !upload.isUnreadable)
+        failedFiles.items.add(upload.file);
     }
-    setText(
-      "upload-progress",
-      `Saved ${batch.savedCount} of ${formatCount(uploads.length, "file")}.`,
-    );
+    setText("upload-progress", summarizeUploads());
     // The form keeps its labels only for a retry, because the next files may be another client's.
-    if (failedFiles.files.length) getInput("upload-files").files = failedFiles.files;
+    if (failedFiles.files.length || uploads.some(({ isUnreadable }) => isUnreadable))
+      getInput("upload-files").files = failedFiles.files;
     else resetForm();
     showDialog();
-    if (getCredential()) searchDocuments();
+    if (getCredential()) refreshResults();
   } catch (error) {
     setText("upload-progress", "");
     showDialog();
@@ -195,7 +212,7 @@ async function uploadFiles() {
 
 /** @param {Upload} upload */
 const isReplaceable = ({ existing, hasConflictingLabels }) =>
-  existing?.isWritable && !hasConflictingLabels;
+  existing?.isWritable && existing.hold === null && !hasConflictingLabels;
 
 /** Asks once about all replaceable documents. Returns "replace", "skip" or "cancel".
  * @param {string[]} labels @returns {Promise<string>} */
@@ -242,6 +259,26 @@ const showOutcome = (row, className, textContent) => Object.assign(row, { classN
 const createLabelList = (labels) =>
   createElement("ul", { className: "chips" }, ...createChips(labels));
 
+/** Returns false if `file` has changed since its selection, which Chromium notices. Firefox notices
+ * only a shorter file, and cuts off the form of a longer one. @param {File} file */
+async function checkUnchanged(file) {
+  const start = Math.max(0, file.size - 1);
+  const end = await file
+    .slice(start)
+    .arrayBuffer()
+    .catch(() => null);
+  return end?.byteLength === file.size - start;
+}
+
+/** @param {Upload} upload */
+function describeConflict({ existing }) {
+  if (!existing?.isWritable)
+    return "that you may not replace has this ID. Enter an ID prefix to keep both";
+  return existing.hold === null
+    ? "with other labels has this ID. Enter an ID prefix to keep both, or clear the labels to replace it"
+    : "on legal hold has this ID. Enter an ID prefix to keep both";
+}
+
 /** Returns whether the file was saved.
  * @param {Upload} upload @param {string[]} labels @param {HTMLElement} row */
 async function uploadFile(upload, labels, row) {
@@ -255,11 +292,13 @@ async function uploadFile(upload, labels, row) {
     return false;
   }
   if (upload.isHidden || (existing && !isReplaceable(upload))) {
-    const reason = existing?.isWritable
-      ? "with other labels has this ID. Enter an ID prefix to keep both, or clear the labels to replace it"
-      : "that you may not replace has this ID. Enter an ID prefix to keep both";
-    showOutcome(row, "error", `${id}: not saved, because a document ${reason}.`);
+    showOutcome(row, "error", `${id}: not saved, because a document ${describeConflict(upload)}.`);
     if (existing) row.append(createLabelList(existing.keywords));
+    return false;
+  }
+  upload.isUnreadable = !(await checkUnchanged(file));
+  if (upload.isUnreadable) {
+    showOutcome(row, "error", `${id}: not saved. ${CHANGED_FILE_MESSAGE}`);
     return false;
   }
   const form = new FormData();
@@ -277,21 +316,29 @@ async function uploadFile(upload, labels, row) {
     stage.textContent = `${id}: ${fraction === 1 ? "reading its text" : "sending"}…`;
   };
   const condition = { [existing ? "If-Match" : "If-None-Match"]: existing?.etag ?? "*" };
-  batch.sendingId = id;
+  sendingId = id;
   let reply;
   try {
     reply = await retryUpdate((headers) =>
       putFile(id, form, { ...headers, ...condition }, showProgress),
     );
-    batch.savedCount++;
+    upload.outcome = "saved";
   } catch (error) {
     const hint = hasStatus(error, 403) ? " Check its labels and its ID prefix." : "";
-    if (error instanceof UnknownOutcomeError)
-      showOutcome(row, "warning", `${id}: ${error.message}`);
-    else showOutcome(row, "error", `${id}: not saved. ${describeError(error)}${hint}`);
+    if (error instanceof UnknownOutcomeError) {
+      upload.outcome = "unknown";
+      upload.isUnreadable = !(await checkUnchanged(file));
+      const cause = upload.isUnreadable ? ` ${CHANGED_FILE_MESSAGE}` : "";
+      showOutcome(row, "warning", `${id}: ${error.message}${cause}`);
+    } else {
+      upload.isUnreadable =
+        hasStatus(error, 400) && describeError(error).includes("incomplete data");
+      const cause = upload.isUnreadable ? CHANGED_FILE_MESSAGE : describeError(error) + hint;
+      showOutcome(row, "error", `${id}: not saved. ${cause}`);
+    }
     return false;
   } finally {
-    batch.sendingId = "";
+    sendingId = "";
   }
   /** @type {import("./api.js").StoredDocument | null} */
   const stored = await requestJson(buildDocumentPath(id)).catch(() => null);

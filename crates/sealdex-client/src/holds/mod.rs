@@ -61,6 +61,17 @@ impl Client {
         Ok(table.check_replacement(&document.record, None).is_err())
     }
 
+    /// Fails as a delete of `document` under `restriction` would, as of the last read barrier. It does
+    /// not check the other members of a container.
+    pub fn check_deletion(
+        &self,
+        document: &crate::StoredDocument,
+        restriction: &crate::Restriction,
+    ) -> Result<()> {
+        let table = self.0.holds.load_table(&self.0.cluster)?;
+        restriction.check_operation(Some(&document.record), None, Some(&table))
+    }
+
     /// Makes every later update look up the versions that it replaces, as it does under a hold.
     /// Servers reject an update that has not, because it names an earlier version of the holds.
     pub(crate) async fn require_guards(&self) -> Result<()> {

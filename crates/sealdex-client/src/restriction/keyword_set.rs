@@ -62,6 +62,10 @@ impl KeywordSet {
         &self.0.queries
     }
 
+    pub(super) fn get_keywords(&self) -> &[String] {
+        &self.0.keywords
+    }
+
     pub(super) fn get_walls(&self, keys: &LookupKeys) -> &[Wall] {
         self.0.walls.get_or_init(|| build_walls(keys, self.0.queries.iter()))
     }

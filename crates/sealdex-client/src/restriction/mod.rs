@@ -1,6 +1,7 @@
 //! Keyword rules that limit which documents a caller may access, and which labels it may remove.
 
 mod keyword_set;
+mod missing_labels;
 mod version_test;
 mod wall_labels;
 

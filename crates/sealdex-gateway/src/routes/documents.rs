@@ -5,8 +5,8 @@ use axum::http::{HeaderValue, header};
 use futures::TryStreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sealdex_api::access::Permission;
-use sealdex_api::{DocumentIds, DocumentResponse};
-use sealdex_client::{BodyKind, StoredDocument};
+use sealdex_api::{DocumentIds, DocumentResponse, HOLD_HEADER};
+use sealdex_client::{BodyKind, Error, StoredDocument};
 
 use crate::conditions::{attach_etag, check_read_condition, read_condition};
 use crate::context::RequestContext;
@@ -25,7 +25,9 @@ const FILE_NAME_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-')
 #[utoipa::path(get, path = "/v1/documents/{id}",
     params(("id" = String, Path), ("If-Match" = Option<String>, Header),
         ("If-None-Match" = Option<String>, Header)),
-    responses((status = 200, description = "The document", body = DocumentResponse)))]
+    responses((status = 200, description = "The document", body = DocumentResponse,
+        headers(("Sealdex-Hold" = String, description = "Only if a hold covers the document and the \
+            caller may write it: the hold's percent-encoded name, or empty for a restricted caller")))))]
 pub(crate) async fn get_document(context: &mut RequestContext, request: Request) -> HandlerResult {
     let condition = read_condition(request.headers())?;
     let document = find_permitted_document(context, request).await?;
@@ -34,9 +36,14 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
     }
     let version = document.get_version();
     let write_rule = context.state.access.find_restriction(&context.caller, Permission::Write);
-    let is_writable =
-        write_rule.is_some_and(|rule| rule.allows_document(&document).unwrap_or(false));
+    let deletion = write_rule.map(|rule| context.state.client.check_deletion(&document, &rule));
     let mut response = respond_with_json(&describe_document(&document));
+    if let Some(Err(Error::OnHold { hold, .. })) = &deletion {
+        let name = utf8_percent_encode(hold.as_deref().unwrap_or_default(), NON_ALPHANUMERIC);
+        let name = name.to_string().try_into().expect("the name is escaped");
+        response.headers_mut().insert(HOLD_HEADER, name);
+    }
+    let is_writable = matches!(deletion, Some(Ok(()) | Err(Error::OnHold { .. })));
     let methods = if is_writable { "GET, HEAD, PUT, PATCH, DELETE" } else { "GET, HEAD" };
     response.headers_mut().insert(header::ALLOW, HeaderValue::from_static(methods));
     Ok(attach_etag(response, Some(&version)))
@@ -123,6 +130,6 @@ async fn find_permitted_document(
     let restriction = context.caller.restriction.clone();
     match context.state.client.get_document(&id).await? {
         Some(document) if restriction.allows_document(&document)? => Ok(document),
-        _ => Err(sealdex_client::Error::NotFound { id }.into()),
+        _ => Err(Error::NotFound { id }.into()),
     }
 }

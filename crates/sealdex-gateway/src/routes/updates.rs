@@ -14,7 +14,7 @@ use crate::context::RequestContext;
 use crate::document::build_document;
 use crate::drives::put_file;
 use crate::endpoint::HandlerResult;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_DOCUMENT_JSON_BYTES;
 use crate::request::{read_document_id, read_json, read_json_with_limit};
 use crate::response::respond_with_json;
@@ -59,7 +59,7 @@ pub(crate) async fn put_document(
     }
     let version = match entry {
         Some(entry) => Some(Box::pin(put_file(context, document, entry, condition)).await?),
-        None => apply_conditionally(context, Operation::Put(document), condition).await?,
+        None => apply_put(context, document, condition).await?,
     };
     drop(reservation);
     if let Some(container) = &container {
@@ -166,6 +166,25 @@ async fn find_missing_ids(
     let ids = deletes.map(|operation| operation.id.clone()).collect();
     let missing = context.state.client.find_missing_ids(ids).await?;
     Ok((missing.is_empty() || !context.get_attempt().is_applied().await?).then_some(missing))
+}
+
+/// Like [`apply_conditionally`], but a refusal names the labels that the caller's rule demands.
+async fn apply_put(
+    context: &mut RequestContext,
+    document: Document,
+    condition: Condition,
+) -> Result<Option<String>, ApiError> {
+    let rule = &context.caller.restriction;
+    let needs_labels = rule.get_required_set().is_some() || !rule.get_granted_sets().is_empty();
+    let labels = needs_labels.then(|| document.keywords.clone());
+    let mut result = apply_conditionally(context, Operation::Put(document), condition).await;
+    if let (Err(ApiError { code: ErrorCode::Forbidden, message, .. }), Some(labels)) =
+        (&mut result, labels)
+        && let Some(missing) = context.caller.restriction.describe_missing_labels(&labels)
+    {
+        message.push_str(&format!("; it needs {missing}"));
+    }
+    result
 }
 
 async fn apply_conditionally(

@@ -83,11 +83,11 @@ pub(crate) fn build_search_request(
     };
     let is_bounded = search.query.as_ref().is_some_and(Query::is_bounded);
     if search.keywords.is_empty() && search.any_of.is_empty() && !is_bounded {
-        return Err(ApiError::invalid_input(
-            "a search needs at least one keyword in keywords, any_of or query that is not \
-             excluded, and so does each alternative of an OR; write `lease -draft`, or \
-             `* -draft` for all other documents",
-        ));
+        let fields = if body.query.is_some() { "" } else { " in keywords, any_of or query" };
+        return Err(ApiError::invalid_input(format!(
+            "a search needs at least one keyword{fields} that is not excluded, and so does each \
+             alternative of an OR; write `lease -draft`, or `* -draft` for all other documents"
+        )));
     }
     if search.trace {
         caller.check_unrestricted("trace")?;

@@ -1403,6 +1403,263 @@ def test_download_times_out_after_its_headers(browser, cluster, proxy):
         expect(page.locator("#document-error")).to_contain_text("cannot be reached")
 
 
+def test_second_delete_works_after_a_change_elsewhere(page, client):
+    client.put_document("codicil", [], "A codicil")
+    submit_search(page, "codicil")
+    open_hit(page, "codicil")
+    expect(page.locator("#document-content")).to_have_text("A codicil")
+    client.change_labels("codicil", ["status:final"])
+    page.on("dialog", lambda dialog: dialog.accept())
+    page.click("#delete")
+    expect(page.locator("#document-keywords")).to_have_text("status:final")
+    expect(page.locator("#document-error")).to_contain_text("Someone else has just changed")
+    page.click("#delete")
+    expect(page.locator("#result-count")).to_have_text("0 documents")
+
+
+def test_typed_query_stays_when_an_upload_ends(page):
+    submit_search(page, "litigation")
+    page.evaluate(
+        """() => {
+            window.XMLHttpRequest = class extends XMLHttpRequest {
+                send(form) { window.resumeUpload = () => super.send(form); }
+            };
+        }"""
+    )
+    page.click("#show-upload")
+    upload_files(page, {"slow.txt": b"slow"})
+    page.wait_for_function("() => window.resumeUpload")
+    page.click("#close-upload")
+    page.fill("#query", "half a que")
+    page.evaluate("resumeUpload()")
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
+    expect(page.locator("#query")).to_have_value("half a que")
+
+
+def test_new_wall_keeps_the_typed_query_and_the_current_match(page, cluster, client):
+    client.put_document("charter", [], ("A demurrage clause.\n" + "Filler\n" * 100) * 3)
+    sign_in_with_new_key(page, cluster, "broker")
+    submit_search(page, "demurrage")
+    page.fill("#query", "half a que")
+    open_hit(page, "charter")
+    page.click("#next-match")
+    content = page.locator("#document-content")
+    scroll_offset = content.evaluate("(element) => (element.scrollTop += 50, element.scrollTop)")
+    with page.expect_response(lambda response: response.url.endswith("/text")):
+        client.access.put_wall("unrelated", ["client:unrelated"], people=["broker"])
+    expect(page.locator("#match-position")).to_be_visible()
+    expect(page.locator("#match-position")).to_have_text("Match 2 of 3")
+    assert content.evaluate("(element) => element.scrollTop") == scroll_offset
+    expect(page.locator("#query")).to_have_value("half a que")
+
+
+def start_interrupted_upload(page, prefix):
+    """Upload three files, of which the second is never sent."""
+    page.evaluate(
+        """() => {
+            window.XMLHttpRequest = class extends XMLHttpRequest {
+                send(form) { if (form.get("file").name === "1.txt") super.send(form); }
+            };
+            addEventListener("beforeunload", (event) => event.stopImmediatePropagation(), true);
+        }"""
+    )
+    page.on("dialog", lambda dialog: dialog.accept())
+    page.click("#show-upload")
+    page.fill("#upload-prefix", prefix)
+    upload_files(page, {"1.txt": b"one", "2.txt": b"two", "3.txt": b"three"})
+    expect(page.locator("#upload-report")).to_contain_text("2.txt: sending")
+
+
+def test_reload_reports_the_upload_that_it_stops(page):
+    start_interrupted_upload(page, "reloaded/")
+    page.reload()
+    notices = page.locator("#notices")
+    expect(notices).to_contain_text("Saved 1 of 3 files. reloaded/2.txt was being sent")
+    expect(notices).to_contain_text("Saved: reloaded/1.txt.")
+    page.reload()
+    expect(page.locator("#query")).to_be_visible()
+    expect(notices).to_be_empty()
+
+
+def test_next_caller_does_not_get_the_report_of_a_stopped_upload(page, cluster):
+    api_key = run_command(cluster, "api-key", "create", "successor")
+    start_interrupted_upload(page, "left/")
+    page.goto(f"{cluster['url']}/style.css")
+    page.goto(f"{cluster['url']}/#key={api_key}")
+    expect(page.locator("#identity")).to_contain_text("successor")
+    expect(page.locator("#notices")).to_be_empty()
+    assert "left/" not in page.evaluate("JSON.stringify(sessionStorage)")
+
+
+@pytest.mark.parametrize("chosen_text", ["short", "a text that is longer than the next"])
+def test_file_that_is_edited_after_its_selection_is_not_sent(page, client, tmp_path, chosen_text):
+    path = tmp_path / f"edited-{chosen_text}.txt"
+    path.write_text(chosen_text)
+    os.utime(path, (1e9, 1e9))
+    page.click("#show-upload")
+    page.set_input_files("#upload-files", path)
+    page.evaluate("document.querySelector('#upload-files').files[0].size")
+    path.write_text("the second version")
+    page.click("#start-upload")
+    expect(page.locator("#upload-report .error")).to_contain_text("Choose the file again")
+    assert client.get_document(path.name) is None
+    page.set_input_files("#upload-files", path)
+    page.click("#start-upload")
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
+    assert client.get_content(path.name) == b"the second version"
+
+
+def test_summary_counts_the_uploads_with_an_unknown_outcome(page):
+    page.click("#show-upload")
+    drop_update_replies(page, 100)
+    upload_files(page, {"uncounted.txt": b"uncounted"})
+    expect(page.locator("#upload-progress")).to_have_text(
+        "Of 1 file, 0 saved for certain, and 1 that Sealdex could not confirm."
+    )
+
+
+def test_refused_upload_names_the_missing_label(page, cluster):
+    required = ["--require", "matter:71", "--require", "office:rome"]
+    sign_in_with_new_key(page, cluster, "paralegal", "--scope", "write", *required)
+    page.click("#show-upload")
+    page.fill("#upload-keywords", "Office:Rome")
+    upload_files(page, {"unlabeled.txt": b"unlabeled"})
+    expect(page.locator("#upload-report .error")).to_contain_text('needs the label "matter:71".')
+
+
+def test_held_document_shows_its_hold_and_cannot_be_deleted_or_replaced(page, cluster, client):
+    client.put_document("ledger.txt", ["matter:88"], "A preserved ledger")
+    client.create_hold("Zoë v. Harbor", "matter:88")
+    hold = page.locator("#document-hold")
+    submit_search(page, "matter:88")
+    open_hit(page, "ledger.txt")
+    expect(hold).to_contain_text("Zoë v. Harbor")
+    expect(page.locator("#download")).to_be_visible()
+    expect(page.locator("#delete")).to_be_hidden()
+    page.click("#close-document")
+    page.click("#show-upload")
+    upload_files(page, {"ledger.txt": b"another ledger"})
+    expect(page.locator("#upload-report .error")).to_contain_text("on legal hold has this ID")
+    page.click("#close-upload")
+
+    sign_in_with_new_key(page, cluster, "junior", "--scope", "write", "--deny", "client:zoe")
+    submit_search(page, "matter:88")
+    open_hit(page, "ledger.txt")
+    expect(hold).to_have_text("On legal hold: it cannot be deleted or replaced.")
+    client.release_hold("Zoë v. Harbor")
+    page.reload()
+    expect(page.locator("#delete")).to_be_visible()
+    expect(hold).to_be_hidden()
+
+
+def test_link_is_copied(page, cluster):
+    page.evaluate("void (navigator.clipboard.writeText = async (text) => (window.copied = text))")
+    submit_search(page, "litigation")
+    page.click("#search-link")
+    expect(page.locator("#notices")).to_contain_text("Copied the link")
+    assert page.evaluate("copied") == f"{cluster['url']}/#q=litigation"
+    page.evaluate("void (navigator.clipboard.writeText = () => Promise.reject(new Error()))")
+    page.click("#search-link")
+    expect(page.locator("#notices")).to_contain_text(f"{cluster['url']}/#q=litigation")
+
+
+def test_hit_opens_in_a_new_tab_only_beside_its_signed_in_tab(page, cluster):
+    sign_in_with_new_key(page, cluster, "tabs")
+    other_tab = page.context.new_page()
+    other_tab.goto(f"{cluster['url']}/#key={cluster['api_key']}")
+    expect(other_tab.locator("#identity")).to_have_text("admin")
+    page.bring_to_front()
+    submit_search(page, "year:2007 litigation")
+    address = page.locator("#results a").evaluate("(link) => link.href")
+    tab = page.context.new_page()
+    tab.goto(address)
+    expect(tab.locator("#document-content")).to_have_text("Litigation notes")
+    expect(tab.locator("#identity")).to_contain_text("tabs")
+    page.bring_to_front()
+    page.click("#sign-out")
+    expect(tab.locator("#sign-in")).to_be_visible()
+    later_tab = page.context.new_page()
+    later_tab.goto(address)
+    expect(later_tab.locator("#sign-in")).to_be_visible()
+
+
+def test_delete_is_confirmed_and_leaves_the_history(page, client):
+    client.apply_batch(Put(name, [], "A waiver") for name in ["waiver-1", "waiver-2"])
+    submit_search(page, "litigation")
+    submit_search(page, "waiver")
+    open_hit(page, "waiver-1")
+    page.once("dialog", lambda dialog: dialog.accept())
+    page.click("#delete")
+    expect(page.locator("#notices")).to_contain_text("Deleted waiver-1.")
+    for _ in range(2):
+        key = page.evaluate("history.state")
+        page.evaluate("history.back()")
+        page.wait_for_function("(key) => history.state !== key", arg=key)
+        expect(page.locator("#document")).to_be_hidden()
+    expect(page.locator("#result-count")).to_have_text("30 documents")
+
+
+def test_undated_hits_are_explained_and_sorted_by_a_label(page):
+    submit_search(page, "litigation")
+    page.select_option("#sort", "date")
+    expect(page.locator("#result-hint")).to_contain_text("without a date come last")
+    page.select_option("#sort", label="Highest year first")
+    expect(page.locator("#results a")).to_have_text(CASE_IDS[:-13:-1])
+    page.reload()
+    expect(page.locator("#sort")).to_have_value("year:desc")
+    page.click("#next-page")
+    expect(page.locator("#results a").first).to_have_text("case-17")
+
+
+def test_range_with_a_hyphen_is_explained(page):
+    submit_search(page, "year:2005-2010")
+    expect(page.locator("#result-hint")).to_contain_text("a range has two dots")
+
+
+def test_lone_exclusion_is_explained_without_the_fields_of_the_api(page):
+    submit_search(page, "NOT escrow")
+    expect(page.locator("#search-error")).to_contain_text("* -draft")
+    expect(page.locator("#search-error")).not_to_contain_text("any_of")
+
+
+@pytest.mark.parametrize(("width", "height"), [(740, 320), (260, 480)])
+def test_document_is_readable_on_a_small_screen(page, client, width, height):
+    """The second size is that of a phone whose text is enlarged by half."""
+    document_id = "matters/pinecrest-holdings/2024/" + "amended and restated " * 4 + "bylaws"
+    labels = [f"custodian:person-{index}" for index in range(20)]
+    client.put_document(document_id, labels, "Filler\n" * 100 + "A quorum\n" + "Filler\n" * 100)
+    page.set_viewport_size({"width": width, "height": height})
+    submit_search(page, "quorum")
+    open_hit(page, document_id)
+    expect(page.locator("mark.current")).to_be_in_viewport()
+    assert page.locator("#document-content").bounding_box()["height"] >= height / 2
+    for name in ["close-document", "download", "next-match"]:
+        expect(page.locator(f"#{name}")).to_be_in_viewport(ratio=1)
+    page.click("#close-document")
+    assert page.locator("h1").bounding_box()["height"] < 40
+    assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+
+def test_families_are_included_in_the_results_and_the_export(page, client, tmp_path):
+    (tmp_path / "offer.eml").write_text(
+        "From: a@a.example\nContent-Type: multipart/mixed; boundary=b\n\n--b\n\nA cover\n"
+        "--b\nContent-Disposition: attachment; filename=terms.txt\n\nAn earnout\n--b--\n"
+    )
+    client.upload_file("offer.eml", tmp_path / "offer.eml", expand_attachments=True)
+    submit_search(page, "earnout")
+    expect(page.locator("#result-count")).to_have_text("1 document")
+    page.check("#include-family")
+    expect(page.locator("#result-count")).to_have_text("2 documents")
+    page.reload()
+    expect(page.locator("#include-family")).to_be_checked()
+    page.check("#select-page")
+    expect(page.locator("#selection-count")).to_have_text("2 selected")
+    with page.expect_response(lambda response: "export-by-query" in response.url) as reply:
+        page.click("#export-selection")
+    assert reply.value.status == 200
+    client.delete_document("offer.eml")
+
+
 def test_killed_server_is_shown(page, cluster):
     expect(page.locator("#health")).to_have_text("Healthy")
     os.kill(cluster["servers"][0]["pid"], signal.SIGKILL)

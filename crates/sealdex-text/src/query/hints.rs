@@ -16,6 +16,8 @@ pub enum QueryHint {
     QuotedEditDistance,
     #[error("only double quotes make a phrase, as in \"force majeure\"")]
     UnsupportedQuotes,
+    #[error("a range has two dots, as in year:2005..2010")]
+    HyphenatedRange,
 }
 
 /// Returns the distinct hints for `query`.
@@ -33,6 +35,9 @@ pub fn list_hints(query: &str) -> Vec<QueryHint> {
             hints.extend(has_inner_wildcard(word).then_some(QueryHint::QuotedWildcard));
             hints.extend(has_edit_distance(word).then_some(QueryHint::QuotedEditDistance));
         }
+        if source.split_once(':').is_some_and(|(_, value)| is_year_span(value)) {
+            hints.insert(QueryHint::HyphenatedRange);
+        }
         let unquoted = source.trim_start_matches(['\'', '‘', '`', '«', '»', '＂']);
         if has_successor && unquoted.len() < source.len() && unquoted.starts_with(is_letter) {
             hints.insert(QueryHint::UnsupportedQuotes);
@@ -43,6 +48,13 @@ pub fn list_hints(query: &str) -> Vec<QueryHint> {
 
 fn has_edit_distance(word: &str) -> bool {
     matches!(word.rsplit_once('~'), Some((start, "1" | "2")) if start.ends_with(is_letter))
+}
+
+/// Whether `value` is like `2005-2010`. Other pairs of numbers are common in matter numbers.
+fn is_year_span(value: &str) -> bool {
+    let parse_year = |text: &str| text.parse().ok().filter(|year| (1700..2200u16).contains(year));
+    let ends = value.split_once(['-', '–']).map(|(first, last)| [first, last].map(parse_year));
+    matches!(ends, Some([Some(first), Some(last)]) if first < last)
 }
 
 fn has_inner_wildcard(word: &str) -> bool {
