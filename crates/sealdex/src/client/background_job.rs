@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use reqwest::{Method, Response};
-use sealdex_api::{BackupJobResult, JobResponse, RestoreResponse};
+use sealdex_api::{BackupJobResult, ErrorCode, JobResponse, RestoreResponse};
 use serde::Serialize;
 use serde_json::Value;
 
 use super::GatewayClient;
 use super::download::cancel_on_interrupt;
+use super::error::has_error_code;
 use super::output::{
     escape_text, format_count, format_value, print_json, start_spinner, write_output,
 };
@@ -41,6 +42,16 @@ pub(super) async fn run_job(
             wait_for_job(gateway, job.id, output, start_time).await
         }
     }
+}
+
+/// Replaces the hint of `error` if it says that no job has the requested ID.
+pub(super) fn explain_unknown_job(error: anyhow::Error) -> anyhow::Error {
+    if !has_error_code(&error, ErrorCode::NotFound) {
+        return error;
+    }
+    anyhow::anyhow!(
+        "{error:#}\nhint: `sealdex job list --all` shows the open and recently ended jobs that you may see"
+    )
 }
 
 /// Fails unless the job `id` finishes without finding a problem. It outlasts an outage of all gateways.
@@ -83,6 +94,9 @@ pub(super) async fn wait_for_job(
     let result = cancel_on_interrupt(poll).await;
     spinner.finish_and_clear();
     if let Err(error) = result {
+        if has_error_code(&error, ErrorCode::NotFound) {
+            return Err(explain_unknown_job(error));
+        }
         bail!(
             "{error:#}\nhint: this does not stop the job; see `sealdex job wait {id}` and `sealdex job cancel {id}`"
         );

@@ -6,7 +6,7 @@ use sealdex_api::{JobListResponse, JobResponse};
 use serde_json::json;
 
 use super::ConnectionArguments;
-use super::background_job::{JobOutput, format_parts, wait_for_job};
+use super::background_job::{JobOutput, explain_unknown_job, format_parts, wait_for_job};
 use super::output::{escape_text, format_table, print_json, write_output};
 
 #[derive(clap::Args)]
@@ -61,8 +61,8 @@ pub(super) async fn run_job_command(arguments: JobArguments) -> Result<()> {
         }
         JobCommand::Cancel { id } => {
             let path = format!("/v1/jobs/{id}/cancel");
-            let job: JobResponse =
-                serde_json::from_value(gateway.request_json(Method::POST, &path, None).await?)?;
+            let reply = gateway.request_json(Method::POST, &path, None).await;
+            let job: JobResponse = serde_json::from_value(reply.map_err(explain_unknown_job)?)?;
             ensure!(
                 job.status != "finished",
                 "job {id} had finished, so all of it has applied\nhint: `sealdex job list` shows the open jobs"

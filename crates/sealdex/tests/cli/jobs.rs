@@ -13,7 +13,11 @@ fn interrupted_import_is_listed_and_canceled() {
     let finished = &cluster.get_json("job list --all --json")["jobs"][0];
     assert_eq!((&finished["status"], &finished["document_count"]), (&json!("finished"), &json!(1)));
     cluster.run_command(&format!("job cancel {}", finished["id"])).assert_failure(&["finished"]);
-    cluster.run_command("job cancel 1").assert_failure(&["no job has the ID 1"]);
+    for command in ["job cancel 1", "job wait 1"] {
+        let output = cluster.run_command(command);
+        output.assert_failure(&["no job has the ID 1", "hint: `sealdex job list --all`"]);
+        assert_eq!(output.stderr.matches("hint:").count(), 1, "{}", output.stderr);
+    }
 
     // A restricted key imports this many lines in batches, and the last one fails on the hidden document.
     cluster.run_command("label a --add a:b").assert_success();
