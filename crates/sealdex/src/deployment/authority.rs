@@ -102,7 +102,7 @@ impl Deployment {
         for (number, address) in (1..).zip(gateways) {
             let bundle = get_gateway_bundle(&self.directory, number);
             if is_https_issuer(old_authority, &bundle)? {
-                write_https_files(authority, &bundle, address)?;
+                write_https_files(&self.inventory, &bundle, address)?;
             }
             if is_https_issuer(authority, &bundle)? {
                 paths

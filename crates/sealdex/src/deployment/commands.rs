@@ -6,21 +6,23 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use sealdex_process::files::create_json_file;
+use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::zone::Zone;
 use sealdex_scheme::keys::MasterKey;
 
 use super::bundle::{API_KEY_FILE, MASTER_KEY_FILE, NEXT_MASTER_KEY_FILE};
 use super::key_file::request_new_passphrase;
 use super::kms::WrappedKey;
-use super::{Address, CA_FILE, Deployment, KeyFile, KeySet, get_server_bundle};
+use super::kubernetes::{KubernetesArguments, Manifests};
+use super::{Address, CA_FILE, Deployment, KeyFile, KeySet, get_server_bundle, quote_path};
 
 #[derive(clap::Args)]
 pub struct InitArguments {
     /// The deployment directory to create
     directory: PathBuf,
     /// Where the servers are reached, comma-separated
-    #[arg(long, value_name = "HOST:PORT", required = true, value_delimiter = ',')]
-    #[arg(value_parser = Address::parse_advertised)]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_parser = Address::parse_advertised, required_unless_present = "kubernetes")]
     servers: Vec<Address>,
     /// The rack or site of each server, in the order of --servers. Replicas go to different zones
     #[arg(long, value_name = "ZONE", value_delimiter = ',')]
@@ -34,6 +36,8 @@ pub struct InitArguments {
     gateway_zones: Vec<Zone>,
     #[command(flatten)]
     key: KeyArguments,
+    #[command(flatten)]
+    kubernetes: KubernetesArguments,
 }
 
 /// Selects the master key of a new cluster.
@@ -187,7 +191,11 @@ enum ProcessKind {
 }
 
 pub fn run_init(arguments: InitArguments) -> Result<()> {
-    let InitArguments { directory, servers, zones, gateways, gateway_zones, key } = arguments;
+    let InitArguments { directory, servers, zones, gateways, gateway_zones, key, kubernetes } =
+        arguments;
+    let manifests = Manifests::new(kubernetes, &zones, &gateway_zones)?;
+    let [servers, gateways] =
+        manifests.as_ref().map_or([servers, gateways], Manifests::list_addresses);
     ensure!(
         gateway_zones.is_empty() || gateway_zones.len() == gateways.len(),
         "--gateway-zones names {} zones, but needs one for each of the {} gateways",
@@ -196,20 +204,34 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     );
     check_zones(&zones, servers.len())?;
     check_distinct(&[servers.as_slice(), &gateways].concat())?;
-    let mut deployment = Deployment::create(&directory, &servers, &zones, &key.build_key_file()?)?;
+    let key_file = key.build_key_file()?;
+    let mut deployment = Deployment::create(&directory, &servers, &zones, &key_file)?;
+    deployment.inventory.shared_host = manifests.as_ref().map(Manifests::format_shared_host);
     let mut gateway_zones = gateway_zones.into_iter();
     let gateway_bundles: Vec<_> = gateways
         .iter()
         .map(|address| deployment.add_gateway(address, gateway_zones.next()))
         .collect::<Result<_>>()?;
 
-    println!("Move each bundle to its machine and start it there:\n");
-    for server in &deployment.inventory.servers {
-        let bundle = get_server_bundle(&directory, server.number);
-        println!("  sealdex server {}  # {}", bundle.display(), server.address);
+    if zones.is_empty() && servers.len() > SEGMENT_REPLICAS {
+        eprintln!(
+            "warning: without --zones, init cannot spread replicas over racks or sites. Any \
+             {SEGMENT_REPLICAS} servers can hold all replicas of a segment, and while they are \
+             down, searches fail until it is rebuilt. Run `sealdex node set-zone` for each server"
+        );
     }
-    for (bundle, address) in gateway_bundles.iter().zip(&gateways) {
-        println!("  sealdex gateway {}  # {address}, a trusted machine", bundle.display());
+    if let Some(manifests) = manifests {
+        manifests.write_files(&directory, key_file.is_protected())?;
+        manifests.print_steps(&directory, key_file.is_protected());
+    } else {
+        println!("Move each bundle to its machine and start it there:\n");
+        for server in &deployment.inventory.servers {
+            let bundle = get_server_bundle(&directory, server.number);
+            println!("  sealdex server {}  # {}", bundle.display(), server.address);
+        }
+        for (bundle, address) in gateway_bundles.iter().zip(&gateways) {
+            println!("  sealdex gateway {}  # {address}, a trusted machine", bundle.display());
+        }
     }
     let urls: Vec<_> = gateways.iter().map(Address::to_gateway_url).collect();
     let directory = std::path::absolute(directory)?;
@@ -256,11 +278,6 @@ pub fn print_custody_warning(directory: &Path) {
          and every backup. Nobody can recover them. Never copy it to a server's machine.\n",
         directory.join(MASTER_KEY_FILE).display()
     );
-}
-
-/// Quotes `path` for a command that the user pastes into a shell.
-pub fn quote_path(path: &Path) -> String {
-    shell_words::quote(&path.to_string_lossy()).into_owned()
 }
 
 /// Gives consecutive servers the zones `zone-1` to `zone-{zone_count}`.

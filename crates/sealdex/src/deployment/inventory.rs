@@ -25,6 +25,9 @@ pub struct Inventory {
     /// The ID of each gateway certificate, with the address for which it was issued.
     #[serde(default)]
     pub(super) gateway_ids: BTreeMap<String, Address>,
+    /// A further name in each gateway's HTTPS certificate, which leads to any of them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) shared_host: Option<String>,
     /// Issues the certificates.
     pub(super) authority: CertificateAuthority,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -17,7 +17,7 @@ use super::kms::WrappedKey;
 /// Holds the passphrase of the master key file.
 pub const PASSPHRASE_VARIABLE: &str = "SEALDEX_PASSPHRASE";
 /// Names a file whose first line is the passphrase.
-const PASSPHRASE_FILE_VARIABLE: &str = "SEALDEX_PASSPHRASE_FILE";
+pub const PASSPHRASE_FILE_VARIABLE: &str = "SEALDEX_PASSPHRASE_FILE";
 /// Each salt, and so each derived key, encrypts one message.
 const NONCE: [u8; NONCE_LEN] = [0; NONCE_LEN];
 

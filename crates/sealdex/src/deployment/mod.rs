@@ -9,6 +9,7 @@ mod inventory;
 pub mod key_file;
 mod key_set;
 mod kms;
+mod kubernetes;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -75,6 +76,7 @@ impl Deployment {
                 .collect(),
             gateways: Vec::new(),
             gateway_ids: BTreeMap::new(),
+            shared_host: None,
             authority: CertificateAuthority::generate()?,
             replacement: None,
         };
@@ -135,7 +137,7 @@ impl Deployment {
         let api_key = self.read_latest_api_key()?;
         write_private_file(&bundle.join(API_KEY_FILE), api_key.as_bytes())?;
         if !address.is_loopback() {
-            write_https_files(authority, &bundle, address)?;
+            write_https_files(&self.inventory, &bundle, address)?;
         }
         let settings = GatewaySettings {
             cluster_id: *cluster_id,
@@ -269,17 +271,19 @@ fn get_settings_file(role: Role, bundle: &Path) -> PathBuf {
     })
 }
 
-fn write_https_files(
-    authority: &CertificateAuthority,
-    bundle: &Path,
-    address: &Address,
-) -> Result<()> {
+fn write_https_files(inventory: &Inventory, bundle: &Path, address: &Address) -> Result<()> {
     let hosts = [address.host.as_str(), "localhost", "127.0.0.1"].map(String::from);
-    let https = authority.issue_https(&hosts)?;
+    let hosts = Vec::from_iter(hosts.into_iter().chain(inventory.shared_host.clone()));
+    let https = inventory.authority.issue_https(&hosts)?;
     // The certificate is last, because it shows whether a replacement has to be repeated.
     write_private_file(&bundle.join(bundle::HTTPS_KEY_FILE), https.private_key_pem.as_bytes())?;
     let certificate_file = bundle.join(bundle::HTTPS_CERTIFICATE_FILE);
     write_private_file(&certificate_file, https.certificate_pem.as_bytes())
+}
+
+/// Quotes `path` for a command that the user pastes into a shell.
+pub fn quote_path(path: &Path) -> String {
+    shell_words::quote(&path.to_string_lossy()).into_owned()
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {

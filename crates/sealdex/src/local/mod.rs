@@ -12,7 +12,8 @@ pub use self::arguments::{ClusterArguments, DEFAULT_PORT};
 pub use self::cluster::LocalCluster;
 use self::cluster::MANIFEST_FILE;
 use crate::client::{ConnectionSettings, get_default_local_directory};
-use crate::deployment::commands::{print_custody_warning, quote_path};
+use crate::deployment::commands::print_custody_warning;
+use crate::deployment::quote_path;
 use crate::deployment::{Address, Deployment, Inventory, read_api_key};
 
 #[derive(clap::Args)]

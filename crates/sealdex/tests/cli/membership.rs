@@ -91,6 +91,21 @@ fn loss_of_a_zone_needs_no_rebuild() {
 }
 
 #[test]
+fn init_says_when_it_cannot_spread_replicas() {
+    let warning = "cannot spread replicas";
+    let servers = "s1.invalid:1,s2.invalid:1,s3.invalid:1";
+    for (options, is_expected) in
+        [("", false), (",s4.invalid:1", true), (",s4.invalid:1 --zones a,b,c,d", false)]
+    {
+        let home = tempfile::tempdir().unwrap();
+        let arguments = format!("init cluster --servers {servers}{options}");
+        let output = capture_output(&mut build_command(&home, &arguments));
+        assert_eq!(output.stderr.contains(warning), is_expected, "{}", output.stderr);
+        output.assert_success();
+    }
+}
+
+#[test]
 fn init_requires_one_valid_zone_for_each_server() {
     let home = tempfile::tempdir().unwrap();
     for (zones, expected) in
