@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 pub mod access;
+mod administration;
 mod audit;
 mod by_query;
 mod compression;
@@ -27,6 +28,7 @@ mod time_zone;
 mod transfer;
 mod upgrade;
 
+pub use administration::*;
 pub use audit::*;
 pub use by_query::*;
 pub use compression::{Decompressor, ZSTD_CODING, compress_chunk, is_loopback_host, prefers_zstd};

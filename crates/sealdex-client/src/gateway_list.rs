@@ -8,6 +8,7 @@ use sealdex_protocol::membership::{GatewayMember, Membership};
 use sealdex_protocol::message::{GatewayContact, ServerStatus};
 use sealdex_protocol::zone::Zone;
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::ownership::{count_owned_segments, get_held_bytes};
 use crate::snapshot::{CatalogView, Snapshots};
@@ -16,7 +17,7 @@ use crate::snapshot::{CatalogView, Snapshots};
 const MAX_IDLE_SECONDS: u64 = 3;
 
 /// One gateway certificate.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct GatewaySummary {
     /// The fingerprint of its key.
     pub id: String,
@@ -34,8 +35,10 @@ pub struct GatewaySummary {
     /// `None` if it does not try.
     pub reachable: Option<bool>,
     /// Where a server last saw it.
+    #[schema(value_type = Option<String>)]
     pub source_ip: Option<IpAddr>,
     /// `None` unless it has one, and is among the gateways that divide the indexes.
+    #[schema(value_type = Option<String>)]
     pub zone: Option<Zone>,
     /// The segments whose indexes it owns. `None` unless it is among the gateways that divide them.
     pub owned_segment_count: Option<usize>,

@@ -19,6 +19,7 @@ use sealdex_transport::process;
 use sealdex_transport::waits::{LongWaits, list_long_waits};
 use serde::Serialize;
 use tokio::time::timeout;
+use utoipa::ToSchema;
 
 use crate::cluster::Cluster;
 use crate::gateway_list::{GatewaySummary, list_gateways};
@@ -29,7 +30,7 @@ use crate::{Client, Result, StalledTask, WaitingServer};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state of a cluster. Without a leader, it is the last state that this client saw.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ClusterStatus {
     /// The leader's server number, or `None` if no majority answers.
     pub leader: Option<u16>,
@@ -110,7 +111,7 @@ pub struct ClusterStatus {
 }
 
 /// The waits of one process for one reason that have taken a second or more.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct WaitSummary {
     /// The name of the reason.
     pub reason: &'static str,
@@ -139,7 +140,7 @@ fn summarize_waits(waits: Vec<LongWaits>) -> Vec<WaitSummary> {
 }
 
 /// The compressed contents, before erasure coding.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ContentStatus {
     /// Objects that hold them.
     pub pack_count: usize,
@@ -168,7 +169,7 @@ impl ContentStatus {
 }
 
 /// Files that have too few copies or are on the wrong servers.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct PendingRepairs {
     /// Segments to copy or rebuild.
     pub segments: usize,
@@ -177,7 +178,7 @@ pub struct PendingRepairs {
 }
 
 /// The objects of which a server waits for its fragment.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct PendingRebalancing {
     /// Their number.
     pub object_count: usize,
@@ -199,7 +200,7 @@ impl PendingRebalancing {
 }
 
 /// One server. Its counters are 0 if it is not reachable.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ServerSummary {
     /// The number in its certificate.
     pub number: u16,
@@ -208,10 +209,12 @@ pub struct ServerSummary {
     /// `host:port`.
     pub address: String,
     /// The servers that can fail together with it.
+    #[schema(value_type = Option<String>)]
     pub zone: Option<Zone>,
     /// The fingerprint of the only key that may use its number, once a gateway has reached it.
     pub key_fingerprint: Option<String>,
     /// Its part in a membership change.
+    #[schema(value_type = String, pattern = "^(learner|joining|active|leaving)$")]
     pub state: MemberState,
     /// Whether it answered just now, as this incarnation.
     pub reachable: bool,

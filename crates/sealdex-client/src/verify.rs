@@ -15,6 +15,7 @@ use sealdex_protocol::{ObjectId, SegmentId};
 use sealdex_transport::{CallError, Lane};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+use utoipa::ToSchema;
 
 use crate::cluster::run_blocking;
 use crate::{Client, Result};
@@ -24,7 +25,7 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The result of [`Client::verify`].
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct VerifyReport {
     /// Fragments and segment replicas whose checksums the servers checked.
     pub file_count: u64,

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use sealdex_protocol::RunId;
 use serde::Serialize;
 use tokio::time::Instant;
+use utoipa::ToSchema;
 
 use crate::{Error, Result};
 
@@ -30,7 +31,7 @@ const OVERDUE_SECONDS: u64 = 600;
 const OVERDUE_SEAL_SECONDS: u64 = 60;
 
 /// A seal, merge, rebuild or import of this client that makes no progress.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct StalledTask {
     /// The kind of task.
     pub task: &'static str,

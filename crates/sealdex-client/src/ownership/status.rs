@@ -2,13 +2,14 @@
 
 use sealdex_protocol::KeyFingerprint;
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::balance::OWNER_COUNT;
 use super::table::{OwnerTable, SAMPLE_SLOT, get_slot_index};
 use crate::snapshot::{CatalogView, RunView, Snapshots};
 
 /// The tables and indexes that the reporting gateway holds, and how gateways divide them.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct GatewayIndexStatus {
     /// Whether it asks other gateways for some segments.
     pub partitioned: bool,

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
-use sealdex_api::KeyStatusResponse;
-use sealdex_client::{Client, ClusterStatus, KeyStatus};
+use sealdex_api::{EmptyResponse, HealthResponse, KeyStatusResponse};
+use sealdex_client::{AcceptedLoss, Client, ClusterStatus, KeyStatus, VerifyReport};
 use serde::Serialize;
-use serde_json::json;
 use tokio::time::timeout;
+use utoipa::ToSchema;
 
 use crate::access::CallerKind;
 use crate::context::{GatewayState, RequestContext};
@@ -20,7 +20,7 @@ use crate::response::{respond_with_body, respond_with_json};
 /// Monitoring must get its answer even while requests wait for the cluster.
 const MONITORING_TIMEOUT: Duration = Duration::from_secs(3);
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 struct StatusResponse {
     #[serde(flatten)]
     cluster: ClusterStatus,
@@ -35,11 +35,11 @@ fn get_key_status(client: &Client) -> KeyStatusResponse {
 
 /// Check that this gateway reaches a majority of the servers
 #[utoipa::path(get, path = "/health", security(()),
-    responses((status = 200, description = "The gateway can serve", body = Object)))]
+    responses((status = 200, description = "The gateway can serve", body = HealthResponse)))]
 pub(crate) async fn get_health(State(state): State<Arc<GatewayState>>) -> HandlerResult {
     state.audit_log.check_health()?;
     match timeout(MONITORING_TIMEOUT, state.health_barrier.synchronize(&state.client)).await {
-        Ok(Ok(_)) => Ok(respond_with_json(&json!({ "status": "ok" }))),
+        Ok(Ok(_)) => Ok(respond_with_json(&HealthResponse { status: "ok" })),
         // The caller is not authenticated, so the cause, which can name servers, is left out.
         _ => {
             Err(ApiError::new(ErrorCode::Unavailable, "the gateway cannot read the cluster's log"))
@@ -49,7 +49,7 @@ pub(crate) async fn get_health(State(state): State<Arc<GatewayState>>) -> Handle
 
 /// Get the state of the cluster and of each server
 #[utoipa::path(get, path = "/v1/status",
-    responses((status = 200, description = "The cluster status", body = Object)))]
+    responses((status = 200, description = "The cluster status", body = StatusResponse)))]
 pub(crate) async fn get_status(context: &mut RequestContext, _: Request) -> HandlerResult {
     context.caller.check_unrestricted("/v1/status")?;
     let client = &context.state.client;
@@ -78,10 +78,10 @@ pub(crate) async fn get_metrics(context: &mut RequestContext, _: Request) -> Han
 
 /// Seal the tail, merge, and remove deleted documents from the servers' files
 #[utoipa::path(post, path = "/v1/compact",
-    responses((status = 200, description = "The compaction is finished", body = Object)))]
+    responses((status = 200, description = "The compaction is finished", body = EmptyResponse)))]
 pub(crate) async fn compact_cluster(context: &mut RequestContext, _: Request) -> HandlerResult {
     context.state.client.compact().await?;
-    Ok(respond_with_json(&json!({})))
+    Ok(respond_with_json(&EmptyResponse {}))
 }
 
 /// Switch the cluster to the key in `next-master.key`, and encrypt its data again in the background
@@ -103,7 +103,7 @@ pub(crate) async fn start_key_rotation(context: &mut RequestContext, _: Request)
 
 /// Continue without the servers and gateways that the status waits for, and lose what only they know
 #[utoipa::path(post, path = "/v1/accept-loss",
-    responses((status = 200, description = "The waits that have ended", body = Object)))]
+    responses((status = 200, description = "The waits that have ended", body = AcceptedLoss)))]
 pub(crate) async fn accept_loss(context: &mut RequestContext, _: Request) -> HandlerResult {
     // Without a leader, the gateway cannot tell whether any other key has been revoked.
     if context.caller.kind != CallerKind::BuiltInKey {
@@ -118,7 +118,7 @@ pub(crate) async fn accept_loss(context: &mut RequestContext, _: Request) -> Han
 
 /// Check every object and segment
 #[utoipa::path(post, path = "/v1/verify",
-    responses((status = 200, description = "A report with a list of `problems`", body = Object)))]
+    responses((status = 200, description = "A report with a list of `problems`", body = VerifyReport)))]
 pub(crate) async fn verify_cluster(context: &mut RequestContext, _: Request) -> HandlerResult {
     Ok(respond_with_json(&context.state.client.verify().await?))
 }

@@ -2,8 +2,8 @@
 
 use axum::extract::Request;
 use sealdex_api::access::{ApiKeyDescription, CreatedApiKey, Group, Identity, Wall};
+use sealdex_api::{NameResponse, PutWallResponse};
 use serde::Serialize;
-use serde_json::json;
 use utoipa::ToSchema;
 
 use crate::access::{BUILT_IN_KEY_NAME, DirectoryEntry, DirectoryEntryId, normalize_name};
@@ -89,7 +89,7 @@ pub(crate) async fn create_api_key(
 
 /// Revoke an API key
 #[utoipa::path(delete, path = "/v1/api-keys/{name}", params(("name" = String, Path)),
-    responses((status = 200, description = "Every gateway refuses it", body = Object)))]
+    responses((status = 200, description = "Every gateway refuses it", body = NameResponse)))]
 pub(crate) async fn revoke_api_key(
     context: &mut RequestContext,
     request: Request,
@@ -111,7 +111,7 @@ pub(crate) async fn list_groups(context: &mut RequestContext, _: Request) -> Han
 
 /// Create or replace a group
 #[utoipa::path(put, path = "/v1/groups/{name}", params(("name" = String, Path)), request_body = Group,
-    responses((status = 200, description = "It holds on every gateway", body = Object)))]
+    responses((status = 200, description = "It holds on every gateway", body = NameResponse)))]
 pub(crate) async fn put_group(context: &mut RequestContext, mut request: Request) -> HandlerResult {
     let name = read_path_parameter(&mut request).await?;
     let group = Group { name: name.clone(), ..read_json(context, request.into_body()).await? };
@@ -121,7 +121,7 @@ pub(crate) async fn put_group(context: &mut RequestContext, mut request: Request
 
 /// Remove a group
 #[utoipa::path(delete, path = "/v1/groups/{name}", params(("name" = String, Path)),
-    responses((status = 200, description = "It grants nothing on any gateway", body = Object)))]
+    responses((status = 200, description = "It grants nothing on any gateway", body = NameResponse)))]
 pub(crate) async fn remove_group(context: &mut RequestContext, request: Request) -> HandlerResult {
     remove_entry(context, request, |name| DirectoryEntryId::Group(normalize_name(&name))).await
 }
@@ -141,7 +141,7 @@ pub(crate) async fn list_walls(context: &mut RequestContext, _: Request) -> Hand
 
 /// Create or replace a wall
 #[utoipa::path(put, path = "/v1/walls/{name}", params(("name" = String, Path)), request_body = Wall,
-    responses((status = 200, description = "It holds everywhere; `warnings` has unknown names", body = Object)))]
+    responses((status = 200, description = "It holds on every gateway", body = PutWallResponse)))]
 pub(crate) async fn put_wall(context: &mut RequestContext, mut request: Request) -> HandlerResult {
     let name = read_path_parameter(&mut request).await?;
     let wall = Wall { name: name.clone(), ..read_json(context, request.into_body()).await? };
@@ -151,7 +151,7 @@ pub(crate) async fn put_wall(context: &mut RequestContext, mut request: Request)
 
 /// Remove a wall
 #[utoipa::path(delete, path = "/v1/walls/{name}", params(("name" = String, Path)),
-    responses((status = 200, description = "It hides nothing on any gateway", body = Object)))]
+    responses((status = 200, description = "It hides nothing on any gateway", body = NameResponse)))]
 pub(crate) async fn remove_wall(context: &mut RequestContext, request: Request) -> HandlerResult {
     remove_entry(context, request, DirectoryEntryId::Wall).await
 }
@@ -163,11 +163,10 @@ async fn put_entry(
 ) -> HandlerResult {
     let directory = &context.state.access.directory;
     directory.put_entry(entry.clone(), context.get_attempt()).await?;
-    let mut reply = json!({ "name": name });
-    if let Some(wall) = entry.as_wall() {
-        reply["warnings"] = directory.read_index(|index| index.list_wall_warnings(wall))?.into();
-    }
-    Ok(respond_with_json(&reply))
+    let name = name.to_owned();
+    let Some(wall) = entry.as_wall() else { return Ok(respond_with_json(&NameResponse { name })) };
+    let warnings = directory.read_index(|index| index.list_wall_warnings(wall))?;
+    Ok(respond_with_json(&PutWallResponse { name, warnings }))
 }
 
 pub(super) async fn remove_entry(
@@ -183,5 +182,5 @@ pub(super) async fn remove_entry(
         return Err(ApiError::invalid_input(message));
     }
     context.state.access.directory.remove_entry(&id, context.get_attempt()).await?;
-    Ok(respond_with_json(&json!({ "name": name })))
+    Ok(respond_with_json(&NameResponse { name }))
 }

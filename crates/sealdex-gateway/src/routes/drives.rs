@@ -2,7 +2,9 @@
 
 use axum::extract::Request;
 use axum::http::StatusCode;
-use sealdex_api::{DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DirectoryRuleList};
+use sealdex_api::{
+    DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DirectoryRuleList, NameResponse,
+};
 use sealdex_text::normalize_keyword;
 
 use super::directory::remove_entry;
@@ -50,7 +52,7 @@ pub(crate) async fn create_directory_rule(
 
 /// Remove a directory rule. Stored documents keep their labels
 #[utoipa::path(delete, path = "/v1/directory-rules/{id}", params(("id" = String, Path)),
-    responses((status = 200, description = "No later `add` applies it", body = Object)))]
+    responses((status = 200, description = "No later `add` applies it", body = NameResponse)))]
 pub(crate) async fn remove_directory_rule(
     context: &mut RequestContext,
     request: Request,

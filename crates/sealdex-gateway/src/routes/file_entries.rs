@@ -2,9 +2,9 @@
 
 use axum::extract::Request;
 use sealdex_api::{
-    CommitEntriesBody, Drive, DriveList, EntryOperation, FindDrivesBody, FindEntriesBody,
-    FindEntriesResponse, ListEntriesBody, ListEntriesResponse, MAX_ENTRY_OPERATIONS,
-    MAX_LISTED_ENTRIES,
+    CommitEntriesBody, Drive, DriveList, EmptyResponse, EntryOperation, FindDrivesBody,
+    FindEntriesBody, FindEntriesResponse, ListEntriesBody, ListEntriesResponse,
+    MAX_ENTRY_OPERATIONS, MAX_LISTED_ENTRIES,
 };
 use sealdex_protocol::limits::{MAX_FILE_NAME_BYTES, MAX_ID_BYTES};
 use serde_json::json;
@@ -68,7 +68,7 @@ pub(crate) async fn find_file_entries(
 /// Move and delete the documents of files and change their entries, atomically
 #[utoipa::path(post, path = "/v1/file-entries/commit", request_body = CommitEntriesBody,
     params(("Idempotency-Key" = Option<String>, Header)),
-    responses((status = 200, description = "All operations are durable", body = Object)))]
+    responses((status = 200, description = "All operations are durable", body = EmptyResponse)))]
 pub(crate) async fn commit_file_entries(
     context: &mut RequestContext,
     request: Request,
@@ -88,7 +88,7 @@ pub(crate) async fn commit_file_entries(
     });
     context.set_audit_target(&Vec::from_iter(audited));
     commit_operations(context, body).await?;
-    Ok(respond_with_json(&json!({})))
+    Ok(respond_with_json(&EmptyResponse {}))
 }
 
 /// List the drives

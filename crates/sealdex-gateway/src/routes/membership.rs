@@ -1,10 +1,10 @@
 //! Changes to the cluster's servers and gateways.
 
 use axum::extract::Request;
+use sealdex_api::{NodeResponse, RevokedGatewayResponse};
 use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{KeyFingerprint, ServerAddress};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use utoipa::ToSchema;
 
 use crate::context::RequestContext;
@@ -36,7 +36,7 @@ struct ZoneBody {
 
 /// Add a server
 #[utoipa::path(post, path = "/v1/nodes", request_body = NodeBody,
-    responses((status = 200, description = "The change is recorded", body = Object)))]
+    responses((status = 200, description = "The change is recorded", body = NodeResponse)))]
 pub(crate) async fn add_node(context: &mut RequestContext, request: Request) -> HandlerResult {
     let node = read_json(context, request.into_body()).await?;
     context.set_audit_target(&node);
@@ -50,12 +50,12 @@ pub(crate) async fn add_node(context: &mut RequestContext, request: Request) -> 
         Some(zone) => context.get_attempt().add_server_in_zone(server, zone).await?,
         None => context.get_attempt().add_server(server).await?,
     }
-    Ok(respond_with_json(&json!({ "number": number })))
+    Ok(respond_with_json(&NodeResponse { number, zone: None }))
 }
 
 /// Remove a server
 #[utoipa::path(delete, path = "/v1/nodes/{number}", params(("number" = u16, Path)),
-    responses((status = 200, description = "The change is recorded", body = Object)))]
+    responses((status = 200, description = "The change is recorded", body = NodeResponse)))]
 pub(crate) async fn remove_node(
     context: &mut RequestContext,
     mut request: Request,
@@ -63,20 +63,20 @@ pub(crate) async fn remove_node(
     let number = read_server_number(&mut request).await?;
     context.set_audit_target(&number);
     context.get_attempt().remove_server(number).await?;
-    Ok(respond_with_json(&json!({ "number": number })))
+    Ok(respond_with_json(&NodeResponse { number, zone: None }))
 }
 
 /// Move a server to another zone
 #[utoipa::path(put, path = "/v1/nodes/{number}/zone", params(("number" = u16, Path)),
     request_body = ZoneBody,
-    responses((status = 200, description = "The change is recorded", body = Object)))]
+    responses((status = 200, description = "The change is recorded", body = NodeResponse)))]
 pub(crate) async fn set_node_zone(
     context: &mut RequestContext,
     mut request: Request,
 ) -> HandlerResult {
     let number = read_server_number(&mut request).await?;
     let ZoneBody { zone } = read_json(context, request.into_body()).await?;
-    let change = json!({ "number": number, "zone": zone });
+    let change = NodeResponse { number, zone: Some(zone.to_string()) };
     context.set_audit_target(&change);
     context.get_attempt().set_server_zone(number, zone).await?;
     Ok(respond_with_json(&change))
@@ -85,7 +85,7 @@ pub(crate) async fn set_node_zone(
 /// Revoke a gateway's certificate
 #[utoipa::path(delete, path = "/v1/gateways/{id}", params(("id" = String, Path),
     ("unlisted" = Option<bool>, Query, description = "Accept an ID that the status does not list")),
-    responses((status = 200, description = "The servers refuse the certificate", body = Object)))]
+    responses((status = 200, description = "The servers refuse the certificate", body = RevokedGatewayResponse)))]
 pub(crate) async fn revoke_gateway(
     context: &mut RequestContext,
     mut request: Request,
@@ -104,7 +104,7 @@ pub(crate) async fn revoke_gateway(
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
     context.get_attempt().revoke_gateway(key).await?;
-    Ok(respond_with_json(&json!({ "id": id })))
+    Ok(respond_with_json(&RevokedGatewayResponse { id }))
 }
 
 async fn read_server_number(request: &mut Request) -> Result<u16, ApiError> {

@@ -16,8 +16,8 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri};
 use axum::response::{AppendHeaders, Html, IntoResponse, Redirect, Response};
 use openidconnect::url::form_urlencoded;
 use sealdex_api::access::{Permission, SignOnSettings};
+use sealdex_api::{SignOnAvailabilityResponse, SignOutResponse};
 use sealdex_client::{Arrival, Attempt};
-use serde_json::json;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::access::{AttemptSecret, Provider, TokenClaims};
@@ -48,9 +48,11 @@ const MAX_ID_TOKEN_COOKIE_BYTES: usize = 2560;
 
 /// Say whether people can sign in
 #[utoipa::path(get, path = "/v1/sign-on/availability", security(()),
-    responses((status = 200, description = "`enabled` is true or false", body = Object)))]
+    responses((status = 200, description = "The availability", body = SignOnAvailabilityResponse)))]
 pub(crate) async fn get_sign_on_availability(State(state): State<Arc<GatewayState>>) -> Response {
-    respond_with_json(&json!({ "enabled": state.access.directory.get_sign_on().is_ok() }))
+    respond_with_json(&SignOnAvailabilityResponse {
+        enabled: state.access.directory.get_sign_on().is_ok(),
+    })
 }
 
 /// Send a browser to the identity provider
@@ -86,7 +88,7 @@ pub(crate) async fn finish_sign_in(
 
 /// Revoke all sign-in tokens of this browser, and make its next sign-in ask for a login
 #[utoipa::path(post, path = "/v1/sign-out",
-    responses((status = 200, description = "Revoked; `end_session_url` ends the provider's session", body = Object)))]
+    responses((status = 200, description = "The tokens are revoked", body = SignOutResponse)))]
 pub(crate) async fn sign_out(
     State(state): State<Arc<GatewayState>>,
     Extension(peer): Extension<SocketAddr>,
@@ -209,10 +211,8 @@ impl<'a> BrowserRequest<'a> {
             Err(error) if error.code == ErrorCode::Unauthorized && has_session_cookie => true,
             caller => caller?.claims.is_some(),
         };
-        if has_provider_session && let Some(url) = self.find_end_session_url().await {
-            return Ok(respond_with_json(&json!({ "end_session_url": url })));
-        }
-        Ok(respond_with_json(&json!({})))
+        let url = if has_provider_session { self.find_end_session_url().await } else { None };
+        Ok(respond_with_json(&SignOutResponse { end_session_url: url }))
     }
 
     async fn revoke_claims(

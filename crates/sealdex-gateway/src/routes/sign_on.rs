@@ -4,8 +4,8 @@ use std::time::SystemTime;
 
 use axum::extract::Request;
 use sealdex_api::access::{PersonDescription, SignOnSettings};
+use sealdex_api::{EmptyResponse, NameResponse};
 use serde::Serialize;
-use serde_json::json;
 use utoipa::ToSchema;
 
 use crate::access::{DirectoryEntry, DirectoryEntryId, Provider, normalize_name};
@@ -31,7 +31,7 @@ pub(crate) async fn get_sign_on(context: &mut RequestContext, _: Request) -> Han
 
 /// Set the identity provider, and sign everyone out
 #[utoipa::path(put, path = "/v1/sign-on", request_body = SignOnSettings,
-    responses((status = 200, description = "People can sign in", body = Object)))]
+    responses((status = 200, description = "People can sign in", body = EmptyResponse)))]
 pub(crate) async fn put_sign_on(context: &mut RequestContext, request: Request) -> HandlerResult {
     let settings: SignOnSettings = read_json(context, request.into_body()).await?;
     context.set_audit_target(&SignOnSettings { client_secret: None, ..settings.clone() });
@@ -39,12 +39,12 @@ pub(crate) async fn put_sign_on(context: &mut RequestContext, request: Request) 
     let (token_key, key_time) = (rand::random(), Some(SystemTime::now()));
     let entry = DirectoryEntry::SignOn { settings, token_key, key_time, creation_id: None };
     context.state.access.directory.put_entry(entry, context.get_attempt()).await?;
-    Ok(respond_with_json(&json!({})))
+    Ok(respond_with_json(&EmptyResponse {}))
 }
 
 /// Remove the identity provider, and sign everyone out
 #[utoipa::path(delete, path = "/v1/sign-on",
-    responses((status = 200, description = "Only API keys are accepted", body = Object)))]
+    responses((status = 200, description = "Only API keys are accepted", body = EmptyResponse)))]
 pub(crate) async fn remove_sign_on(context: &mut RequestContext, _: Request) -> HandlerResult {
     context
         .state
@@ -52,7 +52,7 @@ pub(crate) async fn remove_sign_on(context: &mut RequestContext, _: Request) -> 
         .directory
         .remove_entry(&DirectoryEntryId::SignOn, context.get_attempt())
         .await?;
-    Ok(respond_with_json(&json!({})))
+    Ok(respond_with_json(&EmptyResponse {}))
 }
 
 /// List the people who have signed in
@@ -73,7 +73,7 @@ pub(crate) async fn list_people(context: &mut RequestContext, _: Request) -> Han
 
 /// Sign one person out everywhere, by name or ID
 #[utoipa::path(post, path = "/v1/people/{name}/sign-out", params(("name" = String, Path)),
-    responses((status = 200, description = "Every gateway refuses their tokens", body = Object)))]
+    responses((status = 200, description = "Every gateway refuses their tokens", body = NameResponse)))]
 pub(crate) async fn sign_out_person(
     context: &mut RequestContext,
     mut request: Request,
@@ -102,5 +102,5 @@ pub(crate) async fn sign_out_person(
             .await?;
         attempt = attempt.begin_next_part();
     }
-    Ok(respond_with_json(&json!({ "name": name })))
+    Ok(respond_with_json(&NameResponse { name }))
 }

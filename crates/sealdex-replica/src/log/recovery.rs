@@ -9,6 +9,7 @@ use sealdex_protocol::message::Request;
 use sealdex_protocol::recovery::RecoveryWait;
 use sealdex_transport::Lane;
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::Log;
 use super::heads::MissingDeposit;
@@ -17,7 +18,7 @@ use crate::{Error, Result};
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A server that takes no part in the log, because it cannot rule out a loss of updates.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct WaitingServer {
     /// Its number.
     pub server: u16,
@@ -41,7 +42,7 @@ impl WaitingServer {
 }
 
 /// What [`Recovery::accept_loss`] has done.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct AcceptedLoss {
     /// The servers that no longer wait.
     pub servers: Vec<WaitingServer>,
