@@ -756,7 +756,7 @@ def test_view_outlasts_an_expiry_only_for_the_same_caller(page, cluster):
 def test_links_open_a_search_and_a_document(page, cluster):
     submit_search(page, "litigation year:2004")
     links = [page.get_attribute(selector, "href") for selector in ["#results a", "#search-link"]]
-    tab = page.context.new_page()
+    tab = page.context.browser.new_context().new_page()
     tab.goto(f"{cluster['url']}/{links[0]}")
     submit_api_key(tab, cluster["api_key"])
     expect(tab.locator("#document-id")).to_have_text("case-04")
@@ -764,6 +764,7 @@ def test_links_open_a_search_and_a_document(page, cluster):
     expect(tab.locator("#document")).to_be_hidden()
     expect(tab.locator("#results a")).to_have_text(["case-04"])
     assert tab.evaluate("location.hash") == ""
+    tab.context.close()
 
 
 def test_sign_out_clears_a_tab_whose_sign_in_has_expired(page, cluster):
@@ -1482,11 +1483,11 @@ def test_reload_reports_the_upload_that_it_stops(page):
 
 
 def test_next_caller_does_not_get_the_report_of_a_stopped_upload(page, cluster):
-    api_key = run_command(cluster, "api-key", "create", "successor")
+    api_key = run_command(cluster, "api-key", "create", "follower")
     start_interrupted_upload(page, "left/")
     page.goto(f"{cluster['url']}/style.css")
     page.goto(f"{cluster['url']}/#key={api_key}")
-    expect(page.locator("#identity")).to_contain_text("successor")
+    expect(page.locator("#identity")).to_contain_text("follower")
     expect(page.locator("#notices")).to_be_empty()
     assert "left/" not in page.evaluate("JSON.stringify(sessionStorage)")
 
