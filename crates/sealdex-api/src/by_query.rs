@@ -72,6 +72,10 @@ pub struct ExportByQueryBody {
     /// Also selects each document that is in the family of a match.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_family: bool,
+    /// Exports one of each set of equal files or messages. The manifest then has `duplicate_ids` and
+    /// `custodians`, and the field `custodian` of a load file has the values of all copies.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deduplicate: bool,
     /// Writes a production with a Concordance load file instead of the manifest.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub concordance: Option<ConcordanceOptions>,

@@ -41,6 +41,10 @@ pub struct SearchBody {
     /// Also returns each document that is in the family of a match: its message and all attachments.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub include_family: Option<bool>,
+    /// Of the matches that are equal files or messages, returns and counts only that with the lowest ID,
+    /// and lists the others in `duplicates`. Not in a multi-search.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deduplicate: Option<bool>,
     /// The page size. Without it, every ID is returned.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
@@ -148,6 +152,9 @@ pub struct ReplySummary {
     /// One for each of `ids`, in the same order. Present if the request has `include`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hits: Option<Vec<Hit>>,
+    /// One for each of `ids` that stands for other matches, by ID. Present if the request set `deduplicate`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub duplicates: Option<Vec<DuplicateGroup>>,
     /// The commonest values of each field in the request's `facets`, by descending count and then by value.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub facets: Option<BTreeMap<String, Vec<FacetValue>>>,
@@ -170,6 +177,20 @@ pub struct ReplySummary {
     /// Present if the request set `trace`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace: Option<Vec<serde_json::Value>>,
+}
+
+/// The label field whose values a [`DuplicateGroup`] lists.
+pub const CUSTODIAN_FIELD: &str = "custodian";
+
+/// The matches that are copies of one file or message.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DuplicateGroup {
+    /// The copy that stands for all.
+    pub id: String,
+    /// The others, ascending.
+    pub duplicate_ids: Vec<String>,
+    /// The values of the labels `custodian:` of all, ascending.
+    pub custodians: Vec<String>,
 }
 
 /// One value of a label field.

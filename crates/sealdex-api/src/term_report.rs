@@ -19,6 +19,9 @@ pub struct TermReportBody {
     pub stemming: Option<bool>,
     /// The language of those forms, as in a search.
     pub language: Option<String>,
+    /// Counts equal files and messages as one document, which is in the groups of all its copies.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deduplicate: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -21,6 +21,9 @@ pub(crate) enum RowKind {
     Drive = 3,
     /// The one row that says which documents have their entries.
     Adoption = 4,
+    SavedSearch = 5,
+    /// The digests of the matches that the owner of a saved search has seen.
+    SeenMatches = 6,
 }
 
 impl RowKind {

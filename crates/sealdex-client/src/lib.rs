@@ -63,6 +63,7 @@ mod reindex;
 mod report;
 mod restore;
 mod restriction;
+mod saved_searches;
 mod scan;
 mod search;
 mod settings;
@@ -110,12 +111,13 @@ pub use record::relation::{FamilyRole, MAX_CONTAINER_ID_BYTES, MAX_FAMILY_CONTAI
 pub use reindex::Reindexing;
 pub use report::{GroupedCounts, HitCounts, TermReport};
 pub use restriction::{KeywordSet, Restriction, SharedSets, WallLabels};
+pub use saved_searches::{MatchDigest, NewMatches, SavedSearch, SavedSearchName};
 pub use scan::{Scan, ScanPart, ScannedRecords};
 pub use sealdex_replica::{AcceptedLoss, Error as ReplicaError, Recovery, WaitingServer};
 pub use sealdex_scheme::keys::MasterKey;
 pub use search::{
-    FacetCount, FacetRequest, Facets, FieldOrder, IdBatch, LargeSearchLimit, MatchedVersion,
-    SearchRequest, SearchResults, SortOrder, TraceMessage,
+    Duplicates, FacetCount, FacetRequest, Facets, FieldOrder, IdBatch, LargeSearchLimit,
+    MatchedVersion, SearchRequest, SearchResults, SortOrder, TraceMessage,
 };
 pub use settings::{Setting, SettingsSnapshot};
 pub use status::{

@@ -30,3 +30,12 @@ pub(crate) const MAX_COUNTED_VALUES: usize = 500_000;
 
 /// Values of the field by which a report is grouped.
 pub(crate) const MAX_REPORT_GROUPS: usize = 1000;
+
+/// The seen matches that one saved search, all of one owner, and all of the cluster can record. Each takes 8 bytes.
+pub(crate) const MAX_SEEN_MATCHES: usize = 100_000;
+pub(crate) const MAX_OWNER_SEEN_MATCHES: usize = 1_000_000;
+pub(crate) const MAX_CLUSTER_SEEN_MATCHES: usize = 1 << 27;
+/// The saved searches of one owner.
+pub(crate) const MAX_SAVED_SEARCHES: usize = 100;
+pub(crate) const MAX_SAVED_NAME_BYTES: usize = 256;
+pub(crate) const MAX_SAVED_QUERY_BYTES: usize = 64 << 10;

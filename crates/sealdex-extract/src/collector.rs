@@ -48,6 +48,8 @@ pub struct Extraction {
     pub has_ocr: bool,
     /// The dates that state no time zone.
     pub zoneless_dates: ZonelessDates,
+    /// Set if the file is a message.
+    pub duplicate_key: Option<sealdex_text::DuplicateKey>,
     /// Why `text` is empty or incomplete. It may quote the file, so do not log it.
     pub warning: Option<String>,
     /// A failure that the file did not cause, such as a killed parser. The result must then not be
@@ -58,9 +60,28 @@ pub struct Extraction {
 impl From<Extraction> for ExtractedText {
     fn from(extraction: Extraction) -> Self {
         let readable_bytes = Some(extraction.readable_bytes);
-        let Extraction { text, fields, warning, members, mail, has_ocr, zoneless_dates, .. } =
-            extraction;
-        Self { text, fields, warning, members, mail, has_ocr, zoneless_dates, readable_bytes }
+        let Extraction {
+            text,
+            fields,
+            warning,
+            members,
+            mail,
+            has_ocr,
+            zoneless_dates,
+            duplicate_key,
+            ..
+        } = extraction;
+        Self {
+            text,
+            fields,
+            warning,
+            members,
+            mail,
+            has_ocr,
+            zoneless_dates,
+            readable_bytes,
+            duplicate_key,
+        }
     }
 }
 
@@ -79,6 +100,7 @@ pub(super) struct Collector {
     /// They have a limit of their own.
     mail_fields: IndexSet<Field>,
     has_ocr: bool,
+    duplicate_key: Option<sealdex_text::DuplicateKey>,
     members: Members,
     format: Option<OfficeFormat>,
     warnings: IndexSet<String>,
@@ -102,6 +124,7 @@ impl Collector {
             Event::Field(field) => self.add_field(field, false),
             Event::OwnDate(date, zone) => self.add_field(Field::Date(date, zone), true),
             Event::OcrText => self.has_ocr = true,
+            Event::DuplicateKey(key) => self.duplicate_key = Some(key),
             Event::Member { depth } => {
                 append_text(&mut self.text, &PART_SEPARATOR.to_string());
                 self.members.begin_member(depth, self.text.len());
@@ -266,6 +289,7 @@ impl Collector {
             members,
             mail,
             has_ocr: self.has_ocr,
+            duplicate_key: self.duplicate_key,
             zoneless_dates,
             warning: (!warnings.is_empty()).then(|| warnings.join("; ")),
             interruption: self.interruption,

@@ -22,6 +22,9 @@ pub(super) fn parse_stream(
         }
         let mut bytes = Vec::new();
         read_limited(input, MAX_FILE_BYTES, &mut bytes)?;
+        if let Some(key) = mail::identity::compute_duplicate_key(&bytes, format) {
+            output.set_duplicate_key(key);
+        }
         parse_bytes(&bytes, format, output)
     });
 }

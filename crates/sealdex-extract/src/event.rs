@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::format::OfficeFormat;
-use sealdex_text::FileDate;
+use sealdex_text::{DuplicateKey, FileDate};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Event {
@@ -17,6 +17,8 @@ pub(super) enum Event {
     OwnDate(FileDate, StatedZone),
     /// Some of the text came from OCR.
     OcrText,
+    /// The whole file is a message with this key.
+    DuplicateKey(DuplicateKey),
     /// A message of a mailbox or a file of an archive begins, at this depth of nesting.
     Member {
         depth: usize,

@@ -37,7 +37,13 @@ pub struct ExtractedText {
     /// folded, as that of an export is.
     #[serde(skip)]
     pub readable_bytes: Option<usize>,
+    /// Set for a message or an attachment, whose copies can have other bytes.
+    #[serde(skip)]
+    pub duplicate_key: Option<DuplicateKey>,
 }
+
+/// A hash that exactly the copies of one file or message share.
+pub type DuplicateKey = [u8; 16];
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()

@@ -41,7 +41,9 @@ mod word_set;
 
 pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;
-pub use extracted::{ExtractedText, FileDate, FileFields, MailFields, Member, ZonelessDates};
+pub use extracted::{
+    DuplicateKey, ExtractedText, FileDate, FileFields, MailFields, Member, ZonelessDates,
+};
 pub use label::remove_label_quotes;
 pub use label_input::{AmbiguousLabel, parse_typed_label};
 pub use label_selection::LabelSelection;

@@ -18,12 +18,15 @@ from sealdex._transport import Transport, build_path
 from sealdex._types import (
     Delete,
     Document,
+    DuplicateGroup,
     FacetValue,
     Hit,
     HitCounts,
     Hold,
     Job,
+    NewMatches,
     Put,
+    SavedSearch,
     SealdexError,
     Search,
     SearchResult,
@@ -34,7 +37,19 @@ from sealdex._types import (
     list_keywords,
 )
 
-Reply = TypeVar("Reply", Document, FacetValue, Hit, Hold, Job, SearchResult, Upload)
+Reply = TypeVar(
+    "Reply",
+    Document,
+    DuplicateGroup,
+    FacetValue,
+    Hit,
+    Hold,
+    Job,
+    NewMatches,
+    SavedSearch,
+    SearchResult,
+    Upload,
+)
 
 DEFAULT_TIMEOUT_SECONDS = 180.0
 DEFAULT_RETRY_TIMEOUT_SECONDS = 20.0
@@ -148,7 +163,8 @@ class AsyncClient:
         message and all attachments of each match.
         """
         change = encode_label_change(add_keywords, remove_keywords)
-        body = {"query": query, "dry_run": dry_run, **change, **encode_family(include_family)}
+        flags = encode_flags(include_family=include_family)
+        body = {"query": query, "dry_run": dry_run, **change, **flags}
         reply = await self._transport.send_request("POST", "/v1/update-by-query", json=body)
         return int(reply["count" if dry_run else "updated"])
 
@@ -165,13 +181,15 @@ class AsyncClient:
         return int(reply["count" if dry_run else "deleted"])
 
     async def export_by_query(
-        self, query: str, path: FilePath, *, include_family: bool = False
+        self, query: str, path: FilePath, *, include_family: bool = False, deduplicate: bool = False
     ) -> None:
         """Write the contents of all matches and manifest.csv to the ZIP archive at `path`.
 
-        `include_family` adds the message and all attachments of each match.
+        `include_family` adds the message and all attachments of each match. With `deduplicate`,
+        equal files and messages are exported once, and the manifest lists all their custodians.
         """
-        await self._download_archive({"query": query, **encode_family(include_family)}, path)
+        flags = encode_flags(include_family=include_family, deduplicate=deduplicate)
+        await self._download_archive({"query": query, **flags}, path)
 
     async def export_production(
         self,
@@ -182,17 +200,20 @@ class AsyncClient:
         bates_start: int = 1,
         fields: Iterable[str] = (),
         include_family: bool = False,
+        deduplicate: bool = False,
     ) -> None:
         """Write natives, texts and a Concordance load file to the ZIP archive at `path`.
 
-        `fields` names further columns: label fields, "document.id" or "document.warning".
+        `fields` names further columns: label fields, "document.id" or "document.warning". With
+        `deduplicate`, the field "custodian" has the values of all copies.
         """
         options = {
             "bates_prefix": bates_prefix,
             "bates_start": bates_start,
             "fields": list_keywords(fields),
         }
-        body = {"query": query, "concordance": options, **encode_family(include_family)}
+        flags = encode_flags(include_family=include_family, deduplicate=deduplicate)
+        body = {"query": query, "concordance": options, **flags}
         await self._download_archive(body, path)
 
     async def _download_archive(self, body: dict[str, Any], path: FilePath) -> None:
@@ -438,6 +459,7 @@ class AsyncClient:
         language: str | None = None,
         include_family: bool = False,
         family_id: str | None = None,
+        deduplicate: bool = False,
     ) -> SearchResult:
         """Find documents with all `keywords`, one of each `any_of` group, and none of `exclude`.
 
@@ -446,7 +468,8 @@ class AsyncClient:
         "relevance", "date", or a label field as in "amount:desc". With `allow_outdated`, whole
         words do not wait for files that are being indexed again after an upgrade. `container_id`
         selects the members of a mailbox or an archive. `include_family` adds the message and all
-        attachments of each match, and `family_id` selects those of one document.
+        attachments of each match, and `family_id` selects those of one document. With
+        `deduplicate`, equal files and messages count once, and `duplicates` lists their custodians.
 
         `include` fills `hits`, each with up to `excerpt_count` passages. `facets` names the label
         fields, or "date.year" and "date.month", whose `facet_limit` commonest values are counted
@@ -477,7 +500,8 @@ class AsyncClient:
             include_family=include_family,
             family_id=family_id,
         )
-        reply = await self._transport.send_request("POST", "/v1/search", json=encode_search(search))
+        body = {**encode_search(search), **encode_flags(deduplicate=deduplicate)}
+        reply = await self._transport.send_request("POST", "/v1/search", json=body)
         return decode_search_result(reply)
 
     async def search_many(self, searches: Iterable[Search]) -> list[SearchResult]:
@@ -494,10 +518,12 @@ class AsyncClient:
         group_by: str | None = None,
         stemming: bool = False,
         language: str | None = None,
+        deduplicate: bool = False,
     ) -> TermReport:
         """Count the hits of up to 1,000 `terms` among the matches of `query`, in one snapshot.
 
         `group_by` is a label field such as "custodian". An invalid term has its error in its row.
+        With `deduplicate`, equal files and messages count once, in the group of each copy.
         """
         body = {
             "terms": list_keywords(terms),
@@ -505,6 +531,7 @@ class AsyncClient:
             "group_by": group_by,
             "stemming": stemming,
             "language": language,
+            **encode_flags(deduplicate=deduplicate),
         }
         reply = await self._transport.send_request("POST", "/v1/term-report", json=body)
         rows = [
@@ -512,6 +539,38 @@ class AsyncClient:
             for row in reply["terms"]
         ]
         return TermReport(reply["log_index"], rows, decode_counts(reply["total"]))
+
+    async def save_search(
+        self, name: str, query: str, *, max_matches: int | None = None
+    ) -> SavedSearch:
+        """Save `query` for the caller. Its matches count as seen, unless `name` already has it.
+
+        It can record `max_matches` seen matches: 10,000 by default, and at most 100,000.
+        """
+        path = build_path("/v1/saved-searches/{name}", name=name)
+        body = {"query": query, "max_matches": max_matches}
+        return decode_reply(SavedSearch, await self._transport.send_request("PUT", path, json=body))
+
+    async def list_saved_searches(self) -> list[SavedSearch]:
+        """Return the caller's saved searches, by name."""
+        reply = await self._transport.send_request("GET", "/v1/saved-searches")
+        return [decode_reply(SavedSearch, search) for search in reply["saved_searches"]]
+
+    async def remove_saved_search(self, name: str) -> None:
+        """Remove a saved search. An unknown `name` raises the code "not_found"."""
+        path = build_path("/v1/saved-searches/{name}", name=name)
+        await self._transport.send_update("DELETE", path)
+
+    async def list_new_matches(self, name: str, *, limit: int | None = None) -> NewMatches:
+        """Return the matches of a saved search that are not marked as seen, and mark none."""
+        path = build_path("/v1/saved-searches/{name}/new-matches", name=name)
+        reply = await self._transport.send_request("POST", path, json={"limit": limit})
+        return decode_reply(NewMatches, reply)
+
+    async def mark_matches_seen(self, name: str, matches: NewMatches) -> None:
+        """Mark `matches.ids` as seen, but no document that has matched or changed since."""
+        path = build_path("/v1/saved-searches/{name}/seen", name=name)
+        await self._transport.send_update("POST", path, json={"receipt": matches.receipt})
 
     async def get_status(self) -> dict[str, Any]:
         """Return the state of the cluster and of each server."""
@@ -548,9 +607,9 @@ def encode_label_change(added: Iterable[str], removed: Iterable[str]) -> dict[st
     return {"add_keywords": list_keywords(added), "remove_keywords": list_keywords(removed)}
 
 
-def encode_family(include_family: bool) -> dict[str, bool]:
-    # A gateway of an earlier release refuses this field even if it is false.
-    return {"include_family": True} if include_family else {}
+def encode_flags(**flags: bool) -> dict[str, bool]:
+    # A gateway of an earlier release refuses these fields even if they are false.
+    return {name: True for name, is_set in flags.items() if is_set}
 
 
 def decode_counts(reply: dict[str, Any]) -> HitCounts:
@@ -604,6 +663,11 @@ def decode_search_result(reply: dict[str, Any]) -> SearchResult:
         }
     if "fields" in reply:
         decoded["fields"] = {field["name"]: field["count"] for field in reply["fields"]}
+    if "duplicates" in reply:
+        groups = reply["duplicates"]
+        decoded["duplicates"] = {
+            group["id"]: decode_reply(DuplicateGroup, group) for group in groups
+        }
     return decode_reply(SearchResult, decoded)
 
 

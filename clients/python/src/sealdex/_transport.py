@@ -21,6 +21,7 @@ READING_POST_SUFFIXES = (
     "/search",
     "/multi-search",
     "/v1/term-report",
+    "/new-matches",
     "/text",
     "/export-by-query",
     "/backup",

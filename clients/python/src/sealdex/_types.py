@@ -177,6 +177,39 @@ class FacetValue:
 
 
 @dataclass(frozen=True)
+class DuplicateGroup:
+    """The match `id`, the other matches that are copies of it, and the custodians of all."""
+
+    id: str
+    duplicate_ids: list[str]
+    custodians: list[str]
+
+
+@dataclass(frozen=True)
+class SavedSearch:
+    """A query of the caller. `seen_at` is when its matches were last marked as seen."""
+
+    name: str
+    query: str
+    max_matches: int
+    seen_at: str
+
+
+@dataclass(frozen=True)
+class NewMatches:
+    """`ids` are some or all of the `new_count` unseen matches, among `count` in all.
+
+    The matches beyond `max_matches` stay new. `receipt` is for `mark_matches_seen`.
+    """
+
+    ids: list[str]
+    new_count: int
+    count: int
+    max_matches: int
+    receipt: str
+
+
+@dataclass(frozen=True)
 class SearchResult:
     """One page of IDs. `count` is the exact total, and `cursor` is None on the last page.
 
@@ -184,6 +217,7 @@ class SearchResult:
     and perhaps a `suggested_query` with other spellings of them, and `hints` names text in the
     query that may have been meant as an operator. `hits` follow `ids`. `facets` and `fields`, the
     number of matches with each field, have the commonest first.
+    With `deduplicate`, `duplicates` has a group for each of `ids` that stands for other matches.
     """
 
     count: int | None
@@ -195,6 +229,7 @@ class SearchResult:
     facets: dict[str, list[FacetValue]] | None = None
     fields: dict[str, int] | None = None
     suggested_query: str | None = None
+    duplicates: dict[str, DuplicateGroup] | None = None
 
 
 @dataclass(frozen=True)

@@ -55,6 +55,7 @@
 
 mod balance;
 mod controller;
+mod label_question;
 mod liveness;
 mod owner_calls;
 mod preload;
@@ -69,6 +70,7 @@ mod version_question;
 use std::sync::Arc;
 
 pub(crate) use controller::Controller;
+pub(crate) use label_question::{ListValues, list_field_values};
 pub(crate) use owner_calls::{OWNERS_TIMEOUT, RunQuestion, ask_owners, register_question};
 pub(crate) use preload::preload_runs;
 pub(crate) use routing::Routing;
@@ -86,5 +88,6 @@ use crate::snapshot::Snapshots;
 pub(crate) fn register_handlers(snapshots: &Arc<Snapshots>) {
     preload::register_handler(snapshots);
     register_question::<FindSamples>(snapshots);
+    register_question::<ListValues>(snapshots);
     register_question::<version_question::TestVersions>(snapshots);
 }

@@ -198,6 +198,9 @@ impl<'a> Parts<'a> {
         let mail = analysis.extracted.map(|text| text.mail.clone());
         details.mail = mail.filter(|mail| *mail != MailFields::default());
         details.has_ocr = analysis.extracted.is_some_and(|text| text.has_ocr);
+        // The content alone does not give the key of a family's member.
+        details.duplicate_key =
+            details.duplicate_key.or(analysis.extracted.and_then(|text| text.duplicate_key));
         let zoneless_dates = analysis.extracted.map(|text| &text.zoneless_dates);
         details.zoneless_dates = zoneless_dates.filter(|dates| !dates.is_empty()).cloned();
     }

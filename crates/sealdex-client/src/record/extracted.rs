@@ -25,6 +25,7 @@ impl Record {
             has_ocr: details.has_ocr,
             zoneless_dates: details.zoneless_dates.unwrap_or_default(),
             readable_bytes: None,
+            duplicate_key: None,
         })
     }
 

@@ -17,7 +17,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use sealdex_protocol::codec;
 use sealdex_protocol::pack::Address;
-use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, MailFields, Member, ZonelessDates};
+use sealdex_text::{
+    ANALYZER_VERSION, DocumentDate, DuplicateKey, FileFields, MailFields, Member, ZonelessDates,
+};
 use serde::{Deserialize, Serialize};
 
 use super::contents::{ContentLocation, Contents};
@@ -84,6 +86,9 @@ pub(crate) struct Details<'a> {
     /// `None` unless the document is, or was, a container or a member of one.
     #[serde(deserialize_with = "deserialize_later_field")]
     pub relation: Option<Relation>,
+    /// See [`Record::get_duplicate_key`].
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub duplicate_key: Option<DuplicateKey>,
 }
 
 impl Details<'_> {
@@ -102,6 +107,7 @@ impl Details<'_> {
             has_ocr: other.has_ocr,
             zoneless_dates: other.zoneless_dates,
             relation: other.relation,
+            duplicate_key: other.duplicate_key,
             ..self
         }
     }

@@ -1,10 +1,14 @@
 //! Identifies a document's version by its value, so that no seal, merge or restore changes it.
 
+use std::sync::LazyLock;
+
 use sealdex_protocol::codec;
+use sealdex_text::DuplicateKey;
 
 use super::contents::ContentLocation;
 use super::layout::Record;
-use crate::document::{BodyKind, StoredAnalysis};
+use super::relation::Role;
+use crate::document::{BodyKind, StoredAnalysis, hash_content};
 
 /// Identifies the labels, the source and the content of a document.
 pub(crate) type VersionId = [u8; 16];
@@ -38,6 +42,24 @@ impl Record {
         hasher.update(&codec::encode(&identity));
         hasher.update(&StoredAnalysis::encode(record.list_words(), details).0);
         *hasher.finalize().as_bytes().first_chunk().expect("32 bytes")
+    }
+
+    /// Returns what exactly the copies of this file share: the key of a message or of a family's member,
+    /// or else the hash of its bytes. Other documents, and empty or unread files, have no copies.
+    pub fn get_duplicate_key(&self) -> Option<DuplicateKey> {
+        static EMPTY_HASH: LazyLock<[u8; 32]> = LazyLock::new(|| hash_content(&[]));
+        let BodyKind::File { .. } = self.get_kind() else { return None };
+        let details = self.get_details()?;
+        let relation = details.relation.unwrap_or_default();
+        if matches!(relation.role, Role::Member { is_unread: true, .. }) {
+            return None;
+        }
+        let is_comparable =
+            |hash: &[u8; 32]| *hash != *EMPTY_HASH && relation.family_role.is_none();
+        details.duplicate_key.or(details
+            .content_hash
+            .filter(is_comparable)
+            .and_then(|hash| hash.first_chunk().copied()))
     }
 
     /// Returns a hash of the content and its file name.

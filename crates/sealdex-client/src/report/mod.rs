@@ -34,16 +34,21 @@ pub struct TermReport {
 
 impl Client {
     /// Counts the matches of each of `terms` among those of `scope`, also for each value of the label
-    /// field `group_by`. `reserve_memory` gets the bytes that this holds.
+    /// field `group_by`. If it `deduplicates`, copies count as one document that has the matches and the
+    /// values of all. `reserve_memory` gets the bytes that this holds.
     pub async fn report_terms<E: From<Error>>(
         &self,
         mut scope: SearchRequest,
         terms: &[Query],
         group_by: Option<&str>,
+        deduplicates: bool,
         mut reserve_memory: impl FnMut(usize) -> Result<(), E>,
     ) -> Result<TermReport, E> {
         let query = scope.take_query()?;
         self.check_expanded(&query, &scope.restriction).await?;
+        if deduplicates {
+            self.check_duplicate_keys().await?;
+        }
         let field = group_by.map(parse_field_name).transpose();
         let field =
             field.map_err(|error| Error::from_input("group_by", format!("is invalid: {error}")))?;
@@ -77,12 +82,12 @@ impl Client {
                 continue;
             }
             reserve_memory(Tally::estimate_memory(
-                documents.count_matches(),
+                documents.count_matches() * (1 + usize::from(deduplicates)),
                 terms.len(),
                 values.len(),
             ))?;
             let (parents, attachments) = (read_set().await?, read_set().await?);
-            let create = move || Tally::new(&documents, &parents, &attachments);
+            let create = move || Tally::new(&documents, &parents, &attachments, deduplicates);
             let mut tally = run_blocking(usize::MAX, create).await?;
             for _ in &values {
                 let set = read_set().await?;

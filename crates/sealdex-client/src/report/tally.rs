@@ -1,6 +1,7 @@
 //! The counts of a report, as the matches of each search arrive. It holds no term's matches.
 
 use foldhash::HashMap;
+use sealdex_text::DuplicateKey;
 
 use crate::record::relation::FamilyRole;
 use crate::search::{DocumentKey, MatchSet};
@@ -38,12 +39,54 @@ pub(super) struct Tally {
     term_indexes: Vec<u32>,
     family_indexes: Vec<u32>,
     group_set_indexes: Vec<u32>,
+    /// For each document, the index of the copy that stands for it. Empty unless copies count once.
+    first_copies: Vec<u32>,
     /// The documents of each family that the caller may read, searched or not.
     family_sizes: Vec<u32>,
     /// The distinct sets of groups that documents have. The first is empty.
     group_sets: Vec<Vec<u32>>,
     group_count: u32,
     terms: Vec<GroupedCounts>,
+}
+
+/// The sizes of some families. Those with a duplicate key in common are copies, and become one.
+struct Families {
+    /// A disjoint-set forest.
+    parents: Vec<u32>,
+    /// Valid for the roots.
+    sizes: Vec<u32>,
+    indexes_by_key: HashMap<DuplicateKey, u32>,
+}
+
+impl Families {
+    fn new(count: usize) -> Self {
+        Self {
+            parents: (0..count as u32).collect(),
+            sizes: vec![0; count],
+            indexes_by_key: HashMap::default(),
+        }
+    }
+
+    fn add_member(&mut self, index: u32, key: Option<DuplicateKey>) {
+        let root = self.find_root(index);
+        let Some(copy_index) = key.and_then(|key| self.indexes_by_key.insert(key, root)) else {
+            self.sizes[root as usize] += 1;
+            return;
+        };
+        let other_root = self.find_root(copy_index);
+        if other_root != root {
+            self.parents[root as usize] = other_root;
+            self.sizes[other_root as usize] += self.sizes[root as usize];
+        }
+    }
+
+    fn find_root(&mut self, mut index: u32) -> u32 {
+        while self.parents[index as usize] != index {
+            self.parents[index as usize] = self.parents[self.parents[index as usize] as usize];
+            index = self.parents[index as usize];
+        }
+        index
+    }
 }
 
 impl Tally {
@@ -53,9 +96,23 @@ impl Tally {
     }
 
     /// `parents` and `attachments` are all that the caller may read.
-    pub fn new(documents: &MatchSet, parents: &MatchSet, attachments: &MatchSet) -> Self {
+    pub fn new(
+        documents: &MatchSet,
+        parents: &MatchSet,
+        attachments: &MatchSet,
+        deduplicates: bool,
+    ) -> Self {
         let mut keys = Vec::with_capacity(documents.count_matches());
-        documents.visit_matches(|key, _| keys.push(key));
+        let (mut first_copies, mut indexes_by_key) = (Vec::new(), HashMap::default());
+        documents.visit_matches(|key, document| {
+            let index = keys.len() as u32;
+            keys.push(key);
+            if deduplicates {
+                let key = document.get_duplicate_key();
+                first_copies
+                    .push(key.map_or(index, |key| *indexes_by_key.entry(key).or_insert(index)));
+            }
+        });
         let mut family_indexes = vec![NO_FAMILY; keys.len()];
         let mut indexes_by_id = HashMap::<[u8; 16], u32>::default();
         let members = [(parents, FamilyRole::Parent), (attachments, FamilyRole::Attachment)];
@@ -65,26 +122,35 @@ impl Tally {
         };
         for (set, role) in members {
             let mut start = 0;
-            set.visit_matches(|key, get_id| {
+            set.visit_matches(|key, member| {
                 if let Some(index) = find_key(&keys, &mut start, key) {
                     let next_index = indexes_by_id.len() as u32;
-                    family_indexes[index] =
-                        *indexes_by_id.entry(hash_family(&get_id(), role)).or_insert(next_index);
+                    family_indexes[index] = *indexes_by_id
+                        .entry(hash_family(&member.get_id(), role))
+                        .or_insert(next_index);
                 }
             });
         }
-        let mut family_sizes = vec![0; indexes_by_id.len()];
+        let mut families = Families::new(indexes_by_id.len());
         for (set, role) in members.into_iter().filter(|_| !indexes_by_id.is_empty()) {
-            set.visit_matches(|_, get_id| {
-                if let Some(&index) = indexes_by_id.get(&hash_family(&get_id(), role)) {
-                    family_sizes[index as usize] += 1;
+            set.visit_matches(|_, member| {
+                if let Some(&index) = indexes_by_id.get(&hash_family(&member.get_id(), role)) {
+                    families.add_member(
+                        index,
+                        deduplicates.then(|| member.get_duplicate_key()).flatten(),
+                    );
                 }
             });
         }
+        for index in family_indexes.iter_mut().filter(|index| **index != NO_FAMILY) {
+            *index = families.find_root(*index);
+        }
+        let family_sizes = families.sizes;
         Self {
             term_indexes: vec![NO_TERM; keys.len()],
             group_set_indexes: vec![0; keys.len()],
             keys,
+            first_copies,
             family_indexes,
             family_sizes,
             group_sets: vec![Vec::new()],
@@ -123,7 +189,9 @@ impl Tally {
 
     /// Returns the counts of all documents, of the hits of any term, and of each term.
     pub fn finish(mut self) -> (GroupedCounts, GroupedCounts, Vec<GroupedCounts>) {
-        let documents = self.count_hits(0..self.keys.len());
+        let documents = self.count_hits((0..self.keys.len()).filter(|&index| {
+            self.first_copies.get(index).is_none_or(|&first| first as usize == index)
+        }));
         let mut total = self
             .count_hits((0..self.keys.len()).filter(|&index| self.term_indexes[index] != NO_TERM));
         let mut terms = std::mem::take(&mut self.terms);
@@ -139,12 +207,17 @@ impl Tally {
         (documents, total, terms)
     }
 
-    /// Returns the indexes in `keys` of the documents of `set`.
+    /// Returns the indexes in `keys` of the documents of `set`, or of the copies that stand for them.
     fn list_indexes(&self, set: &MatchSet) -> Vec<u32> {
         let (mut indexes, mut start) = (Vec::with_capacity(set.count_matches()), 0);
         set.visit_matches(|key, _| {
             indexes.extend(find_key(&self.keys, &mut start, key).map(|index| index as u32))
         });
+        if !self.first_copies.is_empty() {
+            indexes.iter_mut().for_each(|index| *index = self.first_copies[*index as usize]);
+            indexes.sort_unstable();
+            indexes.dedup();
+        }
         indexes
     }
 

@@ -381,8 +381,8 @@ impl SearchContext {
             Some(pinned) => SnapshotView {
                 index: pinned.index,
                 operation_count: pinned.operation_count,
-                tail_dates: None,
-                tail_texts: None,
+                tail_dates: pinned.tail_dates.clone(),
+                tail_texts: pinned.tail_texts.clone(),
                 catalog: pinned.catalog.clone(),
                 hidden: pinned.hidden.clone(),
                 tail: pinned.tail.clone(),

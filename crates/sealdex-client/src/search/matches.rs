@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use itertools::Either;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
+use sealdex_text::DuplicateKey;
 use smallvec::SmallVec;
 
 use super::trace::TraceMessage;
@@ -92,6 +93,16 @@ impl Matches {
         match self.get_run(source) {
             Some(run) => run.get_table().get_hash_prefix(ordinal),
             None => get_hash_prefix(self.tail[ordinal as usize].hash),
+        }
+    }
+
+    pub fn get_duplicate_key(
+        &self,
+        Candidate { source, ordinal }: Candidate,
+    ) -> Option<DuplicateKey> {
+        match self.get_run(source) {
+            Some(run) => run.get_table().get_duplicate_key(ordinal),
+            None => self.tail[ordinal as usize].record.get_duplicate_key(),
         }
     }
 

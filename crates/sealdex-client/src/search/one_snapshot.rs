@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt};
 use sealdex_scheme::keys::DocumentHash;
+use sealdex_text::DuplicateKey;
 
 use super::collector::Facets;
+use super::cursor::SortOrder;
 use super::matches::{Candidate, Matches};
 use super::outdated::wait_for_migration;
 use super::request::{PinnedSnapshot, PreparedSearch, SearchRequest};
@@ -39,11 +41,8 @@ impl MatchSet {
         self.matches.count_candidates()
     }
 
-    /// Calls `visit` for each match in the order of the keys, also with a function that returns its ID.
-    pub fn visit_matches(
-        &self,
-        mut visit: impl for<'a> FnMut(DocumentKey, &'a dyn Fn() -> Cow<'a, [u8]>),
-    ) {
+    /// Calls `visit` for each match in the order of the keys.
+    pub fn visit_matches(&self, mut visit: impl FnMut(DocumentKey, Match)) {
         let Self { matches, tail_hashes, .. } = self;
         let mut sources = Vec::from_iter(0..matches.runs.len());
         sources.sort_unstable_by_key(|&source| matches.runs[source].run_index);
@@ -58,9 +57,23 @@ impl MatchSet {
                             as u32,
                     },
                 };
-                visit(key, &|| matches.get_id(Candidate { source, ordinal }));
+                visit(key, Match(matches, Candidate { source, ordinal }));
             }
         }
+    }
+}
+
+/// One document of a [`MatchSet`].
+#[derive(Clone, Copy)]
+pub(crate) struct Match<'a>(&'a Matches, Candidate);
+
+impl Match<'_> {
+    pub fn get_id(&self) -> Cow<'_, [u8]> {
+        self.0.get_id(self.1)
+    }
+
+    pub fn get_duplicate_key(self) -> Option<DuplicateKey> {
+        self.0.get_duplicate_key(self.1)
     }
 }
 
@@ -71,42 +84,15 @@ impl Client {
         &self,
         requests: Vec<SearchRequest>,
     ) -> Result<(u64, impl Stream<Item = Result<MatchSet>> + use<>)> {
-        let (cluster, snapshots) = (&self.0.cluster, &self.0.snapshots);
-        let keys = cluster.keys.clone();
+        let keys = self.0.cluster.keys.clone();
         let prepare = move || {
             Result::<Vec<_>>::from_iter(
                 requests.into_iter().map(|request| PreparedSearch::new(&keys, request)),
             )
         };
         let mut searches = run_blocking(usize::MAX, prepare).await??;
-        let snapshot = loop {
-            let epoch = snapshots.get_migration_epoch();
-            for search in searches.iter().filter(|_| epoch.get_state() != MigrationState::COMPLETE)
-            {
-                Box::pin(wait_for_migration(self, search)).await?;
-            }
-            retry_operation(|| cluster.run_barrier()).await?;
-            // Servers soon delete the segments of replaced runs.
-            snapshots.require_latest_catalog();
-            let snapshot = snapshots.retry_read(|| snapshots.lock_snapshot()).await?;
-            if snapshots.get_migration_epoch() == epoch {
-                break snapshot;
-            }
-        };
-        for search in &mut searches {
-            search.pinned = Some(Box::new(PinnedSnapshot {
-                index: snapshot.index,
-                operation_count: snapshot.operation_count,
-                catalog: snapshot.catalog.clone(),
-                hidden: snapshot.hidden.clone(),
-                tail: find_tail_candidates(&snapshot, search, Scope::ALL),
-            }));
-            (search.page, search.keeps_matches, search.is_batchable) = (None, true, false);
-        }
-        let (index, mut tail_hashes) =
-            (snapshot.index, Vec::from_iter(snapshot.tail.versions.0.keys().copied()));
-        drop(snapshot);
-        tail_hashes.sort_unstable();
+        searches.iter_mut().for_each(|search| (search.page, search.keeps_matches) = (None, true));
+        let (index, tail_hashes) = self.pin_searches(&mut searches).await?;
         let (searcher, tail_hashes) = (self.0.searcher.clone(), Arc::<[_]>::from(tail_hashes));
         let sets = futures::stream::iter(searches).map(move |search| {
             let (searcher, tail_hashes) = (searcher.clone(), tail_hashes.clone());
@@ -122,5 +108,46 @@ impl Client {
             }))
         });
         Ok((index, sets.buffered(MAX_CONCURRENT_SEARCHES).map(|result| result?)))
+    }
+
+    /// Gives all `searches` one current snapshot. Returns its log index, and the ascending hashes of its tail.
+    pub(super) async fn pin_searches(
+        &self,
+        searches: &mut [PreparedSearch],
+    ) -> Result<(u64, Vec<DocumentHash>)> {
+        let (cluster, snapshots) = (&self.0.cluster, &self.0.snapshots);
+        let snapshot = loop {
+            let epoch = snapshots.get_migration_epoch();
+            for search in searches.iter().filter(|_| epoch.get_state() != MigrationState::COMPLETE)
+            {
+                Box::pin(wait_for_migration(self, search)).await?;
+            }
+            retry_operation(|| cluster.run_barrier()).await?;
+            // Servers soon delete the segments of replaced runs.
+            snapshots.require_latest_catalog();
+            let snapshot = snapshots.retry_read(|| snapshots.lock_snapshot()).await?;
+            if snapshots.get_migration_epoch() == epoch {
+                break snapshot;
+            }
+        };
+        for search in searches {
+            search.pinned = Some(Box::new(PinnedSnapshot {
+                index: snapshot.index,
+                operation_count: snapshot.operation_count,
+                catalog: snapshot.catalog.clone(),
+                hidden: snapshot.hidden.clone(),
+                tail: find_tail_candidates(&snapshot, search, Scope::ALL),
+                tail_dates: search.page.filter(|page| page.order == SortOrder::Date).map(|_| {
+                    Box::new((snapshot.catalog.clone(), snapshot.tail.list_updated_dates()))
+                }),
+                tail_texts: search.ranked.as_ref().map(|_| snapshot.tail.texts.clone()),
+            }));
+            search.is_batchable = false;
+        }
+        let (index, mut tail_hashes) =
+            (snapshot.index, Vec::from_iter(snapshot.tail.versions.0.keys().copied()));
+        drop(snapshot);
+        tail_hashes.sort_unstable();
+        Ok((index, tail_hashes))
     }
 }

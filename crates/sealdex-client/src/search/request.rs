@@ -17,7 +17,7 @@ use crate::Restriction;
 use crate::containers::selects_hidden_documents;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
-use crate::snapshot::{CatalogView, HashedRecord};
+use crate::snapshot::{CatalogView, HashedRecord, TailTexts, UpdatedDates};
 
 /// A query with more terms does not join a batch.
 const MAX_BATCHED_TERMS: usize = 64;
@@ -92,7 +92,7 @@ pub(super) struct PreparedSearch {
     pub is_traced: bool,
     /// Whether the results of a search without a page have the matches instead of their IDs.
     pub keeps_matches: bool,
-    /// Only for a search without a page or a ranking that joins no batch.
+    /// Only for a search of all shards that joins no batch.
     #[serde(skip)]
     pub pinned: Option<Box<PinnedSnapshot>>,
     pub keeps_hits: bool,
@@ -117,6 +117,10 @@ pub(super) struct PinnedSnapshot {
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
     /// The candidates of the search.
     pub tail: Vec<HashedRecord>,
+    /// Only for a page in date order.
+    pub tail_dates: Option<Box<(Arc<CatalogView>, UpdatedDates)>>,
+    /// Only for a page in order of relevance.
+    pub tail_texts: Option<TailTexts>,
 }
 
 impl SearchRequest {

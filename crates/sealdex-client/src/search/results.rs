@@ -119,6 +119,11 @@ impl SearchResults {
         Ok(all)
     }
 
+    /// Returns the IDs that have not been read, unless they are streamed.
+    pub fn get_page(&self) -> Option<&IdBatch> {
+        self.first_ids.as_ref()
+    }
+
     /// Whether at most one batch of IDs remains.
     pub fn is_complete(&self) -> bool {
         self.remaining_ids.is_none()
@@ -159,6 +164,11 @@ impl SearchResults {
     /// Appends the trace of a `later` search that belongs to the same request.
     pub fn append_trace(&mut self, later: Self) {
         super::trace::append_later_rounds(&mut self.trace, later.trace);
+    }
+
+    pub(super) fn with_earlier_trace(mut self, mut trace: Vec<TraceMessage>) -> Self {
+        super::trace::append_later_rounds(&mut trace, std::mem::take(&mut self.trace));
+        Self { trace, ..self }
     }
 
     pub(super) fn from_page(

@@ -47,9 +47,10 @@ impl DateStamp {
 pub(crate) type StampedDate = (Option<DocumentDate>, DateStamp);
 
 /// For each document of some updates, what they do to its date.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct UpdatedDates(HashMap<DocumentHash, UpdatedDate>);
 
+#[derive(Clone)]
 struct UpdatedDate {
     /// `None` after a delete.
     date: Option<Option<DocumentDate>>,

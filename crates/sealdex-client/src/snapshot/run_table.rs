@@ -1,4 +1,4 @@
-//! A run's table: the ID, hash prefix, date, date stamp and record location of each ordinal.
+//! A run's table: the ID, hash prefix, date, date stamp, duplicate key and record location of each ordinal.
 //!
 //! The stored form is also the form in memory. Each integer column has the width of its largest
 //! value, so a document takes about 18 bytes besides its ID (`journal/decisions/search/ids-on-the-gateway.md`).
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use sealdex_protocol::codec;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
-use sealdex_text::DocumentDate;
+use sealdex_text::{DocumentDate, DuplicateKey};
 
 use super::date_stamps::DateStamp;
 use super::keystream::Keystream;
@@ -43,24 +43,35 @@ pub(crate) struct RunTable {
     dates: Column,
     /// Absent from the tables of earlier releases.
     date_stamps: Option<[Column; 2]>,
-    /// Set if the table is in a file, where `ids` and `dates` are encrypted.
+    /// One for each ordinal, with zeros for none. Empty if no document has one.
+    duplicate_keys: Bytes,
+    /// Set if the table is in a file, where `ids`, `dates` and `duplicate_keys` are encrypted.
     keystreams: Option<Box<TableKeystreams>>,
 }
 
 pub(super) struct TableKeystreams {
     ids: Keystream,
     dates: Keystream,
+    duplicate_keys: Keystream,
 }
 
 impl TableKeystreams {
     pub fn generate() -> Self {
-        Self { ids: Keystream::generate(), dates: Keystream::generate() }
+        Self {
+            ids: Keystream::generate(),
+            dates: Keystream::generate(),
+            duplicate_keys: Keystream::generate(),
+        }
     }
 
-    /// Returns the output of [`RunTable::encode`] with its IDs and dates encrypted.
+    /// Returns the output of [`RunTable::encode`] with its IDs, dates and duplicate keys encrypted.
     pub fn encrypt_table(&self, plaintext: &Bytes) -> Result<Vec<u8>> {
         let (table, mut copy) = (RunTable::open(plaintext)?, plaintext.to_vec());
-        for (keystream, section) in [(&self.ids, table.ids), (&self.dates, table.dates.bytes)] {
+        for (keystream, section) in [
+            (&self.ids, table.ids),
+            (&self.dates, table.dates.bytes),
+            (&self.duplicate_keys, table.duplicate_keys),
+        ] {
             // An empty section does not point into the table.
             let Some(start) = section.first().and_then(|first| plaintext.element_offset(first))
             else {
@@ -96,7 +107,12 @@ impl RunTable {
         let mut ids = Vec::new();
         let mut id_offsets = vec![0];
         let mut dates = Vec::with_capacity(records.len());
+        let mut duplicate_keys = Vec::new();
         for (HashedRecord { hash, record }, _) in records {
+            if let Some(key) = record.get_duplicate_key() {
+                duplicate_keys.resize(records.len(), DuplicateKey::default());
+                duplicate_keys[dates.len()] = key;
+            }
             hash_prefixes.extend(get_hash_prefix(*hash).to_le_bytes());
             ids.extend_from_slice(record.get_header().id);
             id_offsets.push(ids.len() as u64);
@@ -118,6 +134,7 @@ impl RunTable {
             Column::encode(dates.iter().copied()),
             encode_stamps(0),
             encode_stamps(1),
+            duplicate_keys.into_flattened(),
         ];
         let mut bytes = codec::encode(&sections.map(Bytes::from));
         bytes.resize(pad_length(bytes.len()), 0);
@@ -129,8 +146,10 @@ impl RunTable {
         let mut remainder = &bytes[..];
         let sections: [&[u8]; _] = codec::decode_next(&mut remainder)?;
         // Nothing or the zeros of the padding follow in the table of an earlier release.
-        let date_stamps =
-            codec::decode::<[&[u8]; 2]>(remainder).ok().filter(|[section, _]| !section.is_empty());
+        let date_stamps = codec::decode_next::<[&[u8]; 2]>(&mut remainder)
+            .ok()
+            .filter(|[section, _]| !section.is_empty());
+        let duplicate_keys = codec::decode::<&[u8]>(remainder).unwrap_or_default();
         let [hash_prefixes, id_offsets, ids, record_offsets, record_lengths, dates] =
             sections.map(|section| bytes.slice_ref(section));
         Ok(Self {
@@ -142,6 +161,7 @@ impl RunTable {
             dates: Column::open(dates),
             date_stamps: date_stamps
                 .map(|sections| sections.map(|section| Column::open(bytes.slice_ref(section)))),
+            duplicate_keys: bytes.slice_ref(duplicate_keys),
             keystreams: None,
         })
     }
@@ -178,6 +198,15 @@ impl RunTable {
             value = u64::from_le_bytes(bytes);
         }
         (value != 0).then(|| DocumentDate::from_bits(value as i64 ^ i64::MIN))
+    }
+
+    /// See [`Record::get_duplicate_key`].
+    pub fn get_duplicate_key(&self, ordinal: u32) -> Option<DuplicateKey> {
+        let mut key: DuplicateKey = *self.duplicate_keys.as_chunks().0.get(ordinal as usize)?;
+        if let Some(keystreams) = &self.keystreams {
+            keystreams.duplicate_keys.apply_at(ordinal as usize * key.len(), &mut key);
+        }
+        (key != DuplicateKey::default()).then_some(key)
     }
 
     pub(super) fn get_date_stamp(&self, ordinal: u32) -> DateStamp {

@@ -8,6 +8,7 @@ pub(super) mod body;
 pub(super) mod calendar;
 pub(super) mod envelope;
 pub(super) mod headers;
+pub(super) mod identity;
 pub(super) mod mime;
 pub(super) mod outlook;
 pub(super) mod series;

@@ -277,7 +277,7 @@ pub(crate) fn convert_file_time(ticks: i64) -> DateTime {
 }
 
 /// Finds a property of fixed size. Entries have 16 bytes, after a header of 8, 24 or 32.
-fn find_number(fixed_properties: &[u8], identifiers: &[u16]) -> Option<i64> {
+pub(super) fn find_number(fixed_properties: &[u8], identifiers: &[u16]) -> Option<i64> {
     identifiers.iter().find_map(|identifier| {
         let mut entries = fixed_properties.rchunks_exact(16);
         let entry = entries.find(|entry| entry[2..4] == identifier.to_le_bytes())?;

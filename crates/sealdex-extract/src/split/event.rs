@@ -28,7 +28,7 @@ pub(crate) struct MemberDescription {
     pub warning: Option<String>,
     pub family: Option<FamilyLink>,
     pub folders: Folders,
-    /// The attachments that remain in the message.
+    /// Those of a message that is not attached itself, whether or not they remain in it.
     pub attachments: Vec<AttachmentDigest>,
 }
 

@@ -9,6 +9,7 @@ use crate::error::{ExtractError, Result};
 use crate::limits::MAX_FILE_BYTES;
 use crate::mail::envelope::{attach_envelope, unescape_sender};
 use crate::mail::headers::{decode_headers, find_header_date, parse_headers, split_headers};
+use crate::mail::identity::{hash_delivery, strip_quoting};
 use crate::mail_syntax::{
     find_headers, find_separators, get_header_name, has_content, split_lines,
     starts_with_separator, strip_envelope,
@@ -21,19 +22,6 @@ const LOOKAHEAD_BYTES: usize = 64 << 10;
 const SEPARATOR_PREFIX: &[u8] = b"From ";
 /// Each part of a concatenated file may begin with it.
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
-/// With the body, these identify a message. Mail programs rewrite others, such as `Status`.
-const IDENTITY_HEADERS: [&str; 10] = [
-    "message-id",
-    "date",
-    "from",
-    "sender",
-    "to",
-    "cc",
-    "bcc",
-    "subject",
-    "received",
-    "delivered-to",
-];
 const HASH_DIGITS: usize = 16;
 
 /// Passes each message of `input` to `consume_message`, with its envelope line.
@@ -118,7 +106,7 @@ pub(super) fn convert_message(section: &[u8]) -> (String, Vec<u8>) {
         bytes.extend(&line[usize::from(is_escaped)..]);
     }
     (
-        format_message_name(date.map(|date| date.time), hash_message(header_bytes, body), "eml"),
+        format_message_name(date.map(|date| date.time), hash_delivery(header_bytes, body), "eml"),
         bytes,
     )
 }
@@ -133,38 +121,6 @@ pub(super) fn format_message_name(
         format!("{:04}-{:02}-{:02}", date.year, date.month, date.day)
     });
     format!("{day}-{}.{extension}", &hash.to_hex()[..HASH_DIGITS])
-}
-
-fn strip_quoting(line: &[u8]) -> &[u8] {
-    &line[line.iter().take_while(|&&byte| byte == b'>').count()..]
-}
-
-/// Ignores the order and folding of headers, line ends, escapes of `From ` and empty lines.
-fn hash_message(header_bytes: &[u8], body: &[u8]) -> blake3::Hash {
-    let mut headers: Vec<(Option<usize>, Vec<u8>)> = Vec::new();
-    for mut line in split_lines(header_bytes) {
-        if let Some(name) = get_header_name(line) {
-            let is_name = |other: &&str| name.eq_ignore_ascii_case(other.as_bytes());
-            headers.push((IDENTITY_HEADERS.iter().position(is_name), Vec::new()));
-            line = &line[name.len()..];
-        }
-        if let Some((_, value)) = headers.last_mut() {
-            value.extend(line.iter().filter(|byte| !byte.is_ascii_whitespace()));
-        }
-    }
-    headers.sort();
-    let mut canonical = Vec::with_capacity(header_bytes.len() + body.len());
-    for (index, value) in headers {
-        if let Some(index) = index {
-            canonical.extend([IDENTITY_HEADERS[index].as_bytes(), &value, b"\n"].concat());
-        }
-    }
-    for line in split_lines(body).map(<[u8]>::trim_ascii_end).filter(|line| !line.is_empty()) {
-        let is_escaped = strip_quoting(line).starts_with(b"From");
-        canonical.push(b'\n');
-        canonical.extend(if is_escaped { strip_quoting(line) } else { line });
-    }
-    blake3::hash(&canonical)
 }
 
 /// Returns the labels that Google's export has recorded for `message`. Delivery puts `Received`

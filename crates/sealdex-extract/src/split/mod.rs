@@ -49,7 +49,7 @@ pub struct ContainerMember {
     pub family: Option<FamilyLink>,
     /// Empty unless it is a message of a mailbox, or an attachment of one.
     pub folders: Folders,
-    /// The attachments in `content`, without [`ExtractOptions::expands_attachments`].
+    /// Those of a message that is not attached itself. Without `family`, they remain in `content`.
     pub attachments: Vec<AttachmentDigest>,
 }
 

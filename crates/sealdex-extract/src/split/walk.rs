@@ -153,11 +153,13 @@ impl Walker<'_> {
         else {
             return self.send_content(message, description, result);
         };
+        let digests = attachments.iter().map(|Attachment { name, content }| AttachmentDigest {
+            path: name.clone(),
+            content_hash: Sha256::digest(content).into(),
+        });
+        description.attachments = digests.collect();
         if !self.expands_attachments {
-            let digests = attachments.into_iter().map(|Attachment { name, content }| {
-                AttachmentDigest { path: name, content_hash: Sha256::digest(content).into() }
-            });
-            description.attachments = digests.collect();
+            drop((remainder, attachments));
             return self.send_content(message, description, result);
         }
         if path.is_empty() {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use sealdex_extract::{FamilyLink, find_original_key};
-use sealdex_text::ExtractedText;
+use sealdex_protocol::codec;
+use sealdex_text::{DuplicateKey, ExtractedText};
 use tempfile::TempPath;
 use tokio::sync::OnceCell;
 
@@ -16,8 +17,22 @@ pub(super) struct Parent {
     pub file_name: String,
     pub path: Arc<TempPath>,
     origin: MemberOrigin,
+    content_hash: [u8; 32],
+    /// That of the paths and bytes of its attachments.
+    attachment_hash: blake3::Hash,
     /// Its text and media type. The first member that needs them extracts them.
     pub extraction: OnceCell<(ExtractedText, String)>,
+}
+
+impl Parent {
+    /// Returns the duplicate key of the member `key` in the family of this outermost message, whose
+    /// text is `extracted`. Only the same member of an equal family shares it, so no family loses a part.
+    pub fn derive_duplicate_key(&self, extracted: &ExtractedText, key: &str) -> DuplicateKey {
+        let mut hasher = blake3::Hasher::new_derive_key("sealdex family member");
+        hasher.update(extracted.duplicate_key.as_ref().map_or(&self.content_hash[..16], |own| own));
+        hasher.update(self.attachment_hash.as_bytes()).update(&key.as_bytes()[self.key.len()..]);
+        *hasher.finalize().as_bytes().first_chunk().expect("32 bytes")
+    }
 }
 
 /// Follows the members of one file, in their order. It holds the path from the message of the
@@ -40,6 +55,8 @@ impl FamilyTracker {
                 file_name: member.file_name.clone(),
                 path: member.path.clone(),
                 origin: origin.clone(),
+                content_hash: member.content_hash,
+                attachment_hash: blake3::hash(&codec::encode(&member.attachments)),
                 extraction: OnceCell::new(),
             })
         });

@@ -189,7 +189,11 @@ impl<'a> Splitter<'a> {
         for (member, origin) in members.iter().zip(&mut origins) {
             evidence.exempt_public_copy(&self.state.client, member, origin).await?;
         }
-        let attachments = group.iter().map(|member| member.attachments.clone()).collect();
+        let list_remaining = |member: &SpooledMember| match member.family {
+            None => member.attachments.clone(),
+            Some(_) => Vec::new(),
+        };
+        let attachments = group.iter().map(list_remaining).collect();
         evidence.add_attachments(&self.state.client, &self.user, attachments, &mut origins).await?;
         Ok(origins)
     }
@@ -233,6 +237,9 @@ impl<'a> Splitter<'a> {
         if let Some(FamilyLink::Attachment) = family {
             // The last date replaces the others, and the first subject is the displayed one.
             messages.iter().rev().for_each(|(message, _)| extracted.inherit_envelope(message));
+        }
+        if let Some((root, (message, _))) = parents.first().zip(messages.first()) {
+            extracted.duplicate_key = Some(root.derive_duplicate_key(message, &key));
         }
         let warnings = warning.into_iter().chain(extracted.warning.take());
         extracted.warning = warnings.reduce(|first, second| format!("{first}; {second}"));

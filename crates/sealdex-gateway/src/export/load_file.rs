@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 
 use indexmap::IndexSet;
-use sealdex_api::{ConcordanceOptions, escape_formulas};
+use sealdex_api::{CUSTODIAN_FIELD, ConcordanceOptions, DuplicateGroup, escape_formulas};
 use sealdex_client::{BodyKind, StoredDocument};
 use sealdex_text::fields::{parse_field_name, split_field_label};
 
@@ -90,8 +90,12 @@ impl LoadFile {
         Ok(Self { prefix, first_number, fields, rows: Vec::new() })
     }
 
-    /// Gives `document` the next number. Returns `None` if it has no content.
-    pub fn add_row(&mut self, document: &StoredDocument) -> Option<DocumentPaths> {
+    /// Gives `document` the next number. Returns `None` if it has no content. `copies` are those that it stands for.
+    pub fn add_row(
+        &mut self,
+        document: &StoredDocument,
+        copies: Option<&DuplicateGroup>,
+    ) -> Option<DocumentPaths> {
         let number = self.format_number(self.rows.len());
         // The name of a member begins with that of its container.
         let name = match &document.kind {
@@ -122,7 +126,7 @@ impl LoadFile {
             paths.as_ref().map_or_else(String::new, |paths| paths.native.replace('/', "\\")),
             paths.as_ref().map_or_else(String::new, |paths| paths.text.replace('/', "\\")),
         ];
-        let named = self.fields.iter().map(|field| format_field(document, field));
+        let named = self.fields.iter().map(|field| format_field(document, copies, field));
         let (id, role) = (&document.id, document.get_family_role());
         self.rows.push(Row {
             id: id.clone(),
@@ -167,16 +171,19 @@ fn find_extension(name: &str) -> Option<&str> {
     (is_safe && (2..=MAX_EXTENSION_BYTES).contains(&extension.len())).then_some(extension)
 }
 
-fn format_field(document: &StoredDocument, field: &str) -> String {
+fn format_field(document: &StoredDocument, copies: Option<&DuplicateGroup>, field: &str) -> String {
     match field {
         ID_FIELD => document.id.clone(),
         WARNING_FIELD => document.warning.clone().unwrap_or_default(),
-        _ => {
-            let labels = document.keywords.iter().filter_map(|label| split_field_label(label));
-            let values = labels.filter_map(|(name, value)| (name == field).then_some(value));
-            Vec::from_iter(values).join("; ")
-        }
+        CUSTODIAN_FIELD if let Some(copies) = copies => copies.custodians.join("; "),
+        _ => list_field_values(document, field).join("; "),
     }
+}
+
+/// Returns the values of the labels of `document` in `field`.
+pub(super) fn list_field_values<'a>(document: &'a StoredDocument, field: &str) -> Vec<&'a str> {
+    let labels = document.keywords.iter().filter_map(|label| split_field_label(label));
+    labels.filter_map(|(name, value)| (name == field).then_some(value)).collect()
 }
 
 /// Many readers split at line ends and delimiters before they look at quotes, so no cell has one.

@@ -1,8 +1,11 @@
 //! The CSV file that describes an exported archive, and the paths in that archive.
 
-use sealdex_api::escape_formulas;
+use std::collections::HashMap;
+
+use sealdex_api::{CUSTODIAN_FIELD, DuplicateGroup, escape_formulas};
 use sealdex_client::{BodyKind, StoredDocument};
 
+use super::load_file::list_field_values;
 use crate::request::UTF8_BOM;
 
 const COLUMNS: [&str; 11] = [
@@ -18,6 +21,7 @@ const COLUMNS: [&str; 11] = [
     "family_id",
     "parent_id",
 ];
+const DUPLICATE_COLUMNS: [&str; 2] = ["duplicate_ids", "custodians"];
 const MAX_STEM_BYTES: usize = 120;
 const MAX_EXTENSION_BYTES: usize = 16;
 const IN_MEMORY: &str = "a Vec accepts every write";
@@ -25,14 +29,17 @@ const IN_MEMORY: &str = "a Vec accepts every write";
 pub(crate) struct Manifest {
     writer: csv::Writer<Vec<u8>>,
     row_count: usize,
+    /// By the ID of the exported copy. `None` unless the export is deduplicated.
+    groups: Option<HashMap<String, DuplicateGroup>>,
 }
 
 impl Manifest {
-    pub fn new() -> Self {
+    pub fn new(groups: Option<HashMap<String, DuplicateGroup>>) -> Self {
         // Without a BOM, Excel assumes the system's legacy encoding.
         let mut writer = csv::Writer::from_writer(UTF8_BOM.to_vec());
-        writer.write_record(COLUMNS).expect(IN_MEMORY);
-        Self { writer, row_count: 0 }
+        let added_columns = groups.iter().flat_map(|_| DUPLICATE_COLUMNS);
+        writer.write_record(COLUMNS.into_iter().chain(added_columns)).expect(IN_MEMORY);
+        Self { writer, row_count: 0, groups }
     }
 
     /// Returns the path for the content, if there is one. `document` is `None` for a match that
@@ -41,7 +48,7 @@ impl Manifest {
         self.row_count += 1;
         let Some(document) = document else {
             let warning = "not exported: it was hidden from the caller during the export";
-            self.write_row([id, "", "", "", "", "", "", "", warning, "", ""]);
+            self.write_row([id, "", "", "", "", "", "", "", warning, "", ""], None);
             return None;
         };
         let (name, media_type) = match &document.kind {
@@ -55,19 +62,22 @@ impl Manifest {
             BodyKind::File { .. } => Some(build_path(self.row_count, name)),
         };
         let family_role = document.get_family_role();
-        self.write_row([
-            id,
-            path.as_deref().unwrap_or_default(),
-            name,
-            media_type,
-            &document.content_length.to_string(),
-            &document.content_hash.map(hex::encode).unwrap_or_default(),
-            &document.date.map(|date| date.to_string()).unwrap_or_default(),
-            &document.keywords.join("\n"),
-            document.warning.as_deref().unwrap_or_default(),
-            family_role.map_or("", |role| role.get_family_id(id)),
-            family_role.and_then(|role| role.get_parent_id(id)).unwrap_or_default(),
-        ]);
+        self.write_row(
+            [
+                id,
+                path.as_deref().unwrap_or_default(),
+                name,
+                media_type,
+                &document.content_length.to_string(),
+                &document.content_hash.map(hex::encode).unwrap_or_default(),
+                &document.date.map(|date| date.to_string()).unwrap_or_default(),
+                &document.keywords.join("\n"),
+                document.warning.as_deref().unwrap_or_default(),
+                family_role.map_or("", |role| role.get_family_id(id)),
+                family_role.and_then(|role| role.get_parent_id(id)).unwrap_or_default(),
+            ],
+            Some(document),
+        );
         path
     }
 
@@ -75,7 +85,16 @@ impl Manifest {
         self.writer.into_inner().expect(IN_MEMORY)
     }
 
-    fn write_row(&mut self, cells: [&str; COLUMNS.len()]) {
+    fn write_row(&mut self, cells: [&str; COLUMNS.len()], document: Option<&StoredDocument>) {
+        let added_cells = self.groups.as_ref().map(|groups| match groups.get(cells[0]) {
+            Some(group) => [group.duplicate_ids.join("\n"), group.custodians.join("\n")],
+            None => {
+                let custodians =
+                    document.map(|document| list_field_values(document, CUSTODIAN_FIELD));
+                [String::new(), custodians.unwrap_or_default().join("\n")]
+            }
+        });
+        let cells = cells.into_iter().chain(added_cells.iter().flatten().map(String::as_str));
         self.writer.write_record(cells.map(escape_formulas)).expect(IN_MEMORY);
     }
 }
@@ -100,7 +119,7 @@ mod tests {
     fn no_separator_exposes_a_formula() {
         for separator in [',', ';', '\t', '|', ' ', '\n', '\r'] {
             for formula in ["=1+1", "+1+1", "-1+1", "@SUM(1)", " =1+1", "\"=1+1", "- 1"] {
-                let mut manifest = Manifest::new();
+                let mut manifest = Manifest::new(None);
                 manifest.add_row(&format!("{formula}{separator}a{separator}{formula}"), None);
                 for cell in
                     String::from_utf8(manifest.into_bytes()).unwrap().split([separator, '\n'])

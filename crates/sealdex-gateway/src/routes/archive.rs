@@ -1,7 +1,7 @@
 //! `POST /v1/export-by-query`: the matches as files in a ZIP archive, with a CSV manifest or a
 //! load file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -178,7 +178,19 @@ pub(crate) async fn export_by_query(
     let body: ExportByQueryBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&body);
     let load_file = body.concordance.as_ref().map(LoadFile::new).transpose()?;
-    let versions = list_versions(context, &body).await?;
+    let mut versions = list_versions(context, &body).await?;
+    let mut groups = HashMap::new();
+    if body.deduplicate {
+        let found = context
+            .state
+            .client
+            .group_versions(versions.iter().map(|(_, version)| version).collect())
+            .await?;
+        let omitted_ids =
+            HashSet::<&String>::from_iter(found.iter().flat_map(|group| &group.duplicate_ids));
+        versions.retain(|(id, _)| !omitted_ids.contains(id));
+        groups.extend(found.into_iter().map(|group| (group.id.clone(), group)));
+    }
     let (state, user) = (context.state.clone(), context.get_user_share());
     let selection = Arc::new((context.state.clone(), context.caller.clone()));
     let reads = futures::stream::iter(versions).map(move |(id, version)| {
@@ -212,7 +224,9 @@ pub(crate) async fn export_by_query(
                     let message = "a match was hidden from the caller during the export; retry";
                     return Err(ApiError::new(ErrorCode::Unavailable, message));
                 };
-                let Some(paths) = load_file.add_row(&document) else { continue };
+                let Some(paths) = load_file.add_row(&document, groups.get(&document.id)) else {
+                    continue;
+                };
                 let (text, native) = tokio::join!(
                     read_text(&state, &user, &document),
                     archive.write_file(&paths.native, document.date, content),
@@ -222,7 +236,7 @@ pub(crate) async fn export_by_query(
             archive.write_file(LOAD_FILE_NAME, None, create_stream(load_file.into_bytes())).await?;
             return archive.finish_archive();
         }
-        let mut manifest = Manifest::new();
+        let mut manifest = Manifest::new(body.deduplicate.then_some(groups));
         while let Some(read) = reads.next().await {
             let (id, document, content) = read??;
             let Some((path, content)) = manifest.add_row(&id, document.as_ref()).zip(content)

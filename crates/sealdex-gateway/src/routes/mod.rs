@@ -18,6 +18,7 @@ pub(crate) mod membership;
 pub(crate) mod multi_search;
 pub(crate) mod openapi;
 mod restore;
+pub(crate) mod saved_searches;
 pub(crate) mod search;
 pub(crate) mod sign_in;
 pub(crate) mod sign_on;

@@ -50,7 +50,12 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
     let mut searches = Vec::with_capacity(search_count);
     let mut parser = QueryParser::new(context);
     for (index, search) in body.searches.into_iter().enumerate() {
-        let search = prepare_search(context, &mut parser, search).await;
+        let search = match search.deduplicate {
+            Some(true) => Err(ApiError::invalid_input(
+                "deduplicate needs a request of its own, to /v1/search",
+            )),
+            _ => prepare_search(context, &mut parser, search).await,
+        };
         let (mut search, options) =
             search.map_err(|error| error.with_location(format_args!("searches[{index}]")))?;
         context.admit_search(&mut search).await?;

@@ -27,6 +27,7 @@ pub(crate) async fn search_documents(
     let body: SearchBody = read_json(context, body).await?;
     context.set_audit_target(&body);
     let listed_directory = get_listed_directory(&body);
+    let deduplicates = body.deduplicate == Some(true);
     let mut parser = QueryParser::new(context);
     let (mut search, options) = prepare_search(context, &mut parser, body).await?;
     if let Some(directory) = &listed_directory
@@ -36,10 +37,15 @@ pub(crate) async fn search_documents(
     }
     context.admit_search(&mut search).await?;
     context.begin_audit_record();
-    let client = &context.state.client;
-    let results = client.search(search).await;
-    let results = results.map_err(|error| ApiError::from(error).with_segment_migration(client))?;
-    let mut reply = SearchReply::new(client, results, options).await?;
+    let mut reply = if deduplicates {
+        Box::pin(SearchReply::from_distinct_matches(context, search, options)).await?
+    } else {
+        let client = &context.state.client;
+        let results = client.search(search).await;
+        let results =
+            results.map_err(|error| ApiError::from(error).with_segment_migration(client))?;
+        SearchReply::new(client, results, options).await?
+    };
     if reply.count_ids() <= MAX_INLINE_IDS {
         let mut json = Vec::with_capacity(1024);
         reply.append_json(&mut json).await?;

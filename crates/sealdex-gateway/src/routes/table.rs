@@ -10,7 +10,7 @@ use super::{
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
-use crate::routes::{audit, time_zone, upgrade};
+use crate::routes::{audit, saved_searches, time_zone, upgrade};
 
 macro_rules! endpoint {
     ($method:ident $path:literal, $permission:ident, $class:ident, $module:ident::$handler:ident $(, $flag:ident)?) => {
@@ -30,6 +30,11 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/search", Read, Read, search::search_documents),
     endpoint!(POST "/v1/multi-search", Read, Read, multi_search::search_many),
     endpoint!(POST "/v1/term-report", Read, Read, term_report::report_terms),
+    endpoint!(GET "/v1/saved-searches", Read, Read, saved_searches::list_saved_searches),
+    endpoint!(PUT "/v1/saved-searches/{name}", Read, Administration, saved_searches::save_search),
+    endpoint!(DELETE "/v1/saved-searches/{name}", Read, Administration, saved_searches::remove_saved_search),
+    endpoint!(POST "/v1/saved-searches/{name}/new-matches", Read, Read, saved_searches::list_new_matches),
+    endpoint!(POST "/v1/saved-searches/{name}/seen", Read, Administration, saved_searches::mark_matches_seen),
     endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document, reads_query_string),
     endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content, reads_query_string),
     endpoint!(POST "/v1/documents/{id}/text", Read, Read, text::get_text, reads_query_string),

@@ -46,9 +46,14 @@ pub(crate) async fn report_terms(context: &mut RequestContext, request: Request)
     let permit = context.get_permit();
     let base_bytes = permit.get_reserved_bytes();
     let reserve_memory = |bytes| permit.reserve_memory(base_bytes + bytes);
-    let report =
-        Box::pin(client.report_terms(scope, &queries, body.group_by.as_deref(), reserve_memory))
-            .await;
+    let report = Box::pin(client.report_terms(
+        scope,
+        &queries,
+        body.group_by.as_deref(),
+        body.deduplicate,
+        reserve_memory,
+    ))
+    .await;
     let report = report.map_err(|error| error.with_segment_migration(&client))?;
     context.check_not_revoked()?;
 

@@ -1,11 +1,14 @@
 //! The JSON of one search's results, written whole or streamed.
 
-use sealdex_api::{Hit, ReplyEncoder, ReplySummary, SearchBody};
+use std::collections::HashSet;
+
+use sealdex_api::{DuplicateGroup, Hit, ReplyEncoder, ReplySummary, SearchBody};
 use sealdex_client::{Client, SearchRequest, SearchResults};
 use sealdex_text::query::{Query, QueryHint, list_hints};
 use serde_json::json;
 
 use crate::access::Caller;
+use crate::admission::RequestClass;
 use crate::context::RequestContext;
 use crate::error::ApiError;
 use crate::response::BodyWriter;
@@ -37,6 +40,7 @@ pub(crate) struct SearchReply {
     options: ReplyOptions,
     explanation: Explanation,
     hits: Option<Vec<Hit>>,
+    duplicates: Option<Vec<DuplicateGroup>>,
 }
 
 pub(crate) async fn prepare_search(
@@ -110,7 +114,27 @@ impl SearchReply {
             Some(reader) => Some(Box::pin(reader.read_hits(&mut results)).await?),
             None => None,
         };
-        Ok(Self { results, options, explanation, hits })
+        Ok(Self { results, options, explanation, hits, duplicates: None })
+    }
+
+    /// Runs the admitted `search` so that copies count once, and charges the request for their IDs.
+    pub async fn from_distinct_matches(
+        context: &mut RequestContext,
+        search: SearchRequest,
+        options: ReplyOptions,
+    ) -> Result<Self, ApiError> {
+        let client = context.state.client.clone();
+        let permit = context.get_permit();
+        permit.reclassify_read(RequestClass::TextSearch).await?;
+        let base_bytes = permit.get_reserved_bytes();
+        let outcome =
+            client.search_distinct(search, |bytes| permit.reserve_memory(base_bytes + bytes));
+        let (results, duplicates) =
+            outcome.await.map_err(|error| error.with_segment_migration(&client))?;
+        let page_ids = results.get_page().map(|ids| HashSet::<&str>::from_iter(ids.iter()));
+        let is_returned = |id: &str| page_ids.as_ref().is_none_or(|ids| ids.contains(id));
+        let duplicates = Some(client.describe_duplicates(duplicates, is_returned).await?);
+        Ok(Self { duplicates, ..Self::new(&client, results, options).await? })
     }
 
     /// Returns a bound on the number of IDs that the reply is as large as, which is `usize::MAX` if servers still
@@ -121,9 +145,14 @@ impl SearchReply {
             facets.values.iter().map(Vec::len).sum::<usize>() + facets.fields.len()
         });
         let hit_weight = IDS_PER_HIT * self.hits.as_ref().map_or(0, Vec::len);
+        let copy_count: usize =
+            self.duplicates.iter().flatten().map(|group| group.duplicate_ids.len()).sum();
         match self.results.is_complete() {
             true => {
-                self.options.limit.min(self.results.count() as usize) + value_count + hit_weight
+                self.options.limit.min(self.results.count() as usize)
+                    + value_count
+                    + hit_weight
+                    + copy_count
             }
             false => usize::MAX,
         }
@@ -149,13 +178,14 @@ impl SearchReply {
     }
 
     fn finish_json(&mut self, encoder: ReplyEncoder, json: &mut Vec<u8>) {
-        let Self { results, options, explanation, hits } = self;
+        let Self { results, options, explanation, hits, duplicates } = self;
         let summary = ReplySummary {
             count: (!options.skips_count).then(|| results.count()),
             cursor: results.cursor().map(str::to_owned),
             facets: results.facets().and_then(|facets| options.facet_names.format_values(facets)),
             fields: results.facets().and_then(|facets| options.facet_names.format_fields(facets)),
             hits: hits.take(),
+            duplicates: duplicates.take(),
             unmatched_terms: explanation.unmatched_terms.take(),
             suggested_query: explanation.suggested_query.take(),
             hints: options.hints.iter().map(ToString::to_string).collect(),

@@ -23,6 +23,7 @@ pub(crate) fn get_listed_directory(body: &SearchBody) -> Option<String> {
             container_id: None,
             family_id: None,
             include_family: None,
+            deduplicate: None,
             keywords: None,
             any_of: None,
             exclude: None,

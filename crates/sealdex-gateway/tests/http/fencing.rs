@@ -40,6 +40,7 @@ const UNCHANGING_OPERATIONS: &[&str] = &[
     "get_import_buckets",
     "get_text",
     "list_file_entries",
+    "list_new_matches",
     "report_terms",
     "search_documents",
     "search_many",
@@ -279,7 +280,17 @@ async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenar
     .map(|operation| {
         create_call("POST /v1/file-entries/commit", json!({"operations": [operation]}))
     });
+    let save = create_call("PUT /v1/saved-searches/s", json!({"query": "all", "max_matches": 5}));
+    let remove_search = create_call("DELETE /v1/saved-searches/s", Value::Null);
+    // An empty receipt makes the document of the preparation new, until the search is saved anew.
+    let mark_seen = create_call("POST /v1/saved-searches/s/seen", json!({"receipt": ""}));
     scenarios.extend([
+        create_scenario("save_search", &save, &[&remove_search]),
+        create_scenario("remove_saved_search", &remove_search, &[&save]),
+        Scenario {
+            preparation: vec![create_call("PUT /v1/documents/0", json!({"keywords": ["all"]}))],
+            ..create_scenario("mark_matches_seen", &mark_seen, &[&remove_search, &save])
+        },
         create_scenario("put_drive", &first_drive, &[&second_drive]),
         create_scenario("commit_file_entries", &skip_file, &[&remove_entry]),
         create_scenario("restore_backup", &restore, &Vec::from_iter(&removals)),
@@ -435,6 +446,8 @@ async fn read_state(api: &Api, person: &Api) -> (BTreeMap<String, Value>, Vec<Va
         );
     }
     listings.push(api.request("GET /v1/drives").expect_json().await);
+    let new_matches = api.request("POST /v1/saved-searches/s/new-matches").json(&json!({}));
+    listings.push(new_matches.send().await.unwrap().json().await.unwrap());
     let all_entries = json!({"prefix": [], "limit": 10});
     listings.push(api.request("POST /v1/file-entries/list").json(&all_entries).expect_json().await);
     (api.export_documents().await, listings)
@@ -496,7 +509,7 @@ impl Scenario {
         let config = self.build_config(&system, "delayed");
         let identity = config.client.tls.clone();
         let delayed = system.start_gateway_with(config).await;
-        let admin = system.start_gateway_with(self.build_config(&system, "other")).await;
+        let mut admin = system.start_gateway_with(self.build_config(&system, "other")).await;
         if wait == Wait::Authentication {
             system.cluster.set_refused_gateway(Some(&identity));
         }
@@ -506,6 +519,10 @@ impl Scenario {
             system.cluster.set_refused_gateway(Some(&identity));
         } else if matches!(self.sender, Sender::Admin) {
             sender = admin.create_key(json!({"name": "new", "scope": "admin"})).await;
+            // Only the key that has saved a search can read or remove it.
+            if self.request.0.contains("/saved-searches/") {
+                admin = self.undo_request(&sender, true).await;
+            }
         }
 
         let key_header = key.map_or(String::new(), |key| format!("Idempotency-Key: {key}\r\n"));

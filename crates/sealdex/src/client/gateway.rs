@@ -27,7 +27,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 /// An update first fetches an index that is older, so that its retries do not expire at once.
 const MAX_LOG_INDEX_AGE: Duration = Duration::from_secs(10);
 /// The ends of the paths to which a `POST` commits no command, and needs no log index.
-const READING_POST_SUFFIXES: [&str; 9] = [
+const READING_POST_SUFFIXES: [&str; 10] = [
+    "/new-matches",
     "/search",
     "/multi-search",
     "/v1/term-report",

@@ -23,6 +23,7 @@ mod label_table;
 mod labels;
 mod output;
 mod rules;
+mod saved_searches;
 mod search;
 mod search_output;
 mod settings;
@@ -49,6 +50,9 @@ pub enum ClientCommand {
     Search(search::SearchArguments),
     /// Count the hits, unique hits and hits with families of each term of a list
     Report(term_report::ReportArguments),
+    /// Save searches, and list the documents that have matched one since you last looked
+    #[command(alias = "saved-searches")]
+    SavedSearch(saved_searches::SavedSearchArguments),
     /// Write a document's stored bytes to standard output
     Get(documents::GetArguments),
     /// Delete documents, by ID or by query
@@ -99,6 +103,9 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Import(arguments) => import::import_documents(arguments).await,
         ClientCommand::Search(_) => search::search_documents(search::parse_arguments()).await,
         ClientCommand::Report(arguments) => term_report::print_report(arguments).await,
+        ClientCommand::SavedSearch(arguments) => {
+            saved_searches::run_saved_search_command(arguments).await
+        }
         ClientCommand::Get(arguments) => documents::get_document(arguments).await,
         ClientCommand::Delete(arguments) => documents::delete_documents(arguments).await,
         ClientCommand::Label(arguments) => labels::change_labels(arguments).await,

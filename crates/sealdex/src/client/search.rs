@@ -46,6 +46,9 @@ pub struct SearchArguments {
     /// Also find the message and all attachments of each match
     #[arg(long)]
     include_family: bool,
+    /// Print and count equal files and messages once. --hits and --json list all their custodians
+    #[arg(long, alias = "dedupe")]
+    deduplicate: bool,
     /// Only the family of this message or attachment
     #[arg(long, value_name = "ID")]
     family: Option<String>,
@@ -150,6 +153,7 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
         container_id: arguments.container,
         family_id: arguments.family,
         include_family: arguments.include_family.then_some(true),
+        deduplicate: arguments.deduplicate.then_some(true),
         limit: arguments.limit.or(default_limit),
         cursor: arguments.cursor.map(|cursor| cursor.trim().to_owned()),
         count: arguments.no_count.then_some(false),
@@ -194,7 +198,11 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
         Some(hits) if !is_json => {
             let has_color =
                 is_terminal && std::env::var_os("NO_COLOR").is_none_or(|v| v.is_empty());
-            write_output(format_hits(hits, has_color))?
+            write_output(format_hits(
+                hits,
+                reply.duplicates.as_deref().unwrap_or_default(),
+                has_color,
+            ))?
         }
         _ => output_chunks.iter().try_for_each(write_output)?,
     }

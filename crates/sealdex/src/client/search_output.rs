@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use clap::builder::styling::{AnsiColor, Style};
-use sealdex_api::{FacetValue, FieldCount, Hit};
+use sealdex_api::{DuplicateGroup, FacetValue, FieldCount, Hit};
 
-use super::output::escape_text;
+use super::output::{escape_text, format_count};
 
 const TITLE_STYLE: Style = Style::new().bold();
 const DETAIL_STYLE: Style = Style::new().dimmed();
 const MATCH_STYLE: Style = AnsiColor::Yellow.on_default().bold();
 
 /// Returns a paragraph for each of `hits`. Without `has_color`, brackets mark the matches.
-pub(super) fn format_hits(hits: &[Hit], has_color: bool) -> String {
+pub(super) fn format_hits(hits: &[Hit], duplicates: &[DuplicateGroup], has_color: bool) -> String {
     let apply_style = |style: Style, text: &str| match has_color {
         true => format!("{style}{text}{style:#}"),
         false => text.to_owned(),
@@ -24,6 +24,13 @@ pub(super) fn format_hits(hits: &[Hit], has_color: bool) -> String {
         let details = list_details(hit).join(" · ");
         if !details.is_empty() {
             _ = writeln!(output, "  {}", apply_style(DETAIL_STYLE, &details));
+        }
+        if let Some(group) = duplicates.iter().find(|group| group.id == hit.id) {
+            let mut line = format_count(group.duplicate_ids.len() as u64, "duplicate");
+            if !group.custodians.is_empty() {
+                _ = write!(line, " · custodians: {}", escape_text(&group.custodians.join(", ")));
+            }
+            _ = writeln!(output, "  {}", apply_style(DETAIL_STYLE, &line));
         }
         for spans in hit.excerpts.iter().flatten() {
             let spans = spans.iter().map(|span| escape_text(span)).enumerate();
@@ -84,9 +91,14 @@ mod tests {
         let hits = [serde_json::from_value::<Hit>(hit).unwrap()];
         let values = vec![FacetValue { value: text.into(), count: 1 }];
         let facets = format_facets(&["a".into()], &[("a".into(), values)].into());
-        let output = format_hits(&hits, false) + &facets;
-        assert_eq!(output.lines().count(), 5, "{output}");
+        let duplicates = [DuplicateGroup {
+            id: text.into(),
+            duplicate_ids: vec![text.into()],
+            custodians: vec![text.into()],
+        }];
+        let output = format_hits(&hits, &duplicates, false) + &facets;
+        assert_eq!(output.lines().count(), 6, "{output}");
         assert!(!output.contains(|next: char| next.is_control() && next != '\n'), "{output:?}");
-        assert!(format_hits(&hits, true).contains(&MATCH_STYLE.to_string()));
+        assert!(format_hits(&hits, &[], true).contains(&MATCH_STYLE.to_string()));
     }
 }

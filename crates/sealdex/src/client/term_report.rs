@@ -35,6 +35,9 @@ pub struct ReportArguments {
     /// The language of those forms [default: english]
     #[arg(long, value_parser = ["english", "french", "german", "spanish"], ignore_case = true)]
     language: Option<String>,
+    /// Count equal files and messages once, in the group of each copy
+    #[arg(long, alias = "dedupe")]
+    deduplicate: bool,
     /// Print CSV for a spreadsheet
     #[arg(long)]
     csv: bool,
@@ -46,8 +49,17 @@ pub struct ReportArguments {
 }
 
 pub(super) async fn print_report(arguments: ReportArguments) -> Result<()> {
-    let ReportArguments { terms: path, query, group_by, stemming, language, csv, json, connection } =
-        arguments;
+    let ReportArguments {
+        terms: path,
+        query,
+        group_by,
+        stemming,
+        language,
+        deduplicate,
+        csv,
+        json,
+        connection,
+    } = arguments;
     let read_list = || match path == Path::new("-") {
         true => read_term_list(std::io::stdin()),
         false => read_term_list(std::fs::File::open(&path)?),
@@ -65,6 +77,7 @@ pub(super) async fn print_report(arguments: ReportArguments) -> Result<()> {
         group_by,
         stemming: stemming.then_some(true),
         language,
+        deduplicate,
     };
     let spinner = start_spinner("searching");
     let report: TermReportResponse =

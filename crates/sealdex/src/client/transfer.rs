@@ -78,6 +78,9 @@ pub struct ExportArguments {
     /// With --query, also select the message and all attachments of each match
     #[arg(long, requires = "query")]
     include_family: bool,
+    /// With --query, export equal files and messages once, with all their custodians
+    #[arg(long, alias = "dedupe", requires = "query")]
+    deduplicate: bool,
     /// With --query, write a production for a review tool: natives, texts and a load file
     #[arg(long, requires_all = ["query", "bates_prefix"], value_parser = ["concordance"], ignore_case = true)]
     format: Option<String>,
@@ -204,13 +207,15 @@ pub(super) async fn export_documents(arguments: ExportArguments) -> Result<()> {
     let gateway = &arguments.connection.connect()?;
     if let Some(query) = arguments.query {
         check_query_option(&query)?;
-        let ExportArguments { include_family, bates_prefix, bates_start, fields, .. } = arguments;
+        let ExportArguments {
+            include_family, deduplicate, bates_prefix, bates_start, fields, ..
+        } = arguments;
         let concordance = bates_prefix.map(|bates_prefix| ConcordanceOptions {
             bates_prefix,
             bates_start,
             fields,
         });
-        let body = ExportByQueryBody { query, ids: None, include_family, concordance };
+        let body = ExportByQueryBody { query, ids: None, include_family, deduplicate, concordance };
         return export_matches(gateway, body, &arguments.file).await;
     }
     let path = "/v1/export?end_marker=true";

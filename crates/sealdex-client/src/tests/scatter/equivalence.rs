@@ -170,7 +170,8 @@ async fn report_terms(client: &Client) -> Vec<Vec<u64>> {
     let terms = [&terms[..], &[Query::Ids(ids.into())]].concat();
     let scope =
         SearchRequest { query: Some(parse_query("* -tag1").unwrap()), ..Default::default() };
-    let report = client.report_terms(scope, &terms, Some("client"), |_| Ok::<_, crate::Error>(()));
+    let report =
+        client.report_terms(scope, &terms, Some("client"), false, |_| Ok::<_, crate::Error>(()));
     let rows = report.await.unwrap().terms.into_iter().map(Result::unwrap);
     let rows = rows.map(|row| [&[row.all][..], &row.groups].concat());
     rows.map(|row| row.iter().flat_map(|counts| [counts.hits, counts.unique_hits]).collect())

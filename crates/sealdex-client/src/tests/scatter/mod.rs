@@ -1,5 +1,6 @@
 //! Searches on gateways that divide the runs.
 
+mod duplicates;
 mod equivalence;
 mod faults;
 mod text_pages;

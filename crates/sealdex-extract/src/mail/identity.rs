@@ -1,0 +1,182 @@
+//! Hashes that the copies of a message share. Member IDs and records store them.
+
+use std::path::Path;
+
+use sealdex_text::DuplicateKey;
+
+use super::envelope::unescape_sender;
+use super::headers::split_headers;
+use super::outlook::{PROPERTIES_STREAM, TIME, find_number};
+use crate::format::Format;
+use crate::mail_syntax::{get_header_name, split_lines, strip_envelope};
+use crate::storage::Storages;
+
+/// With the body, these identify a message. Mail programs rewrite others, such as `Status`.
+const AUTHOR_HEADERS: [&str; 8] =
+    ["message-id", "date", "from", "sender", "to", "cc", "bcc", "subject"];
+/// These tell its deliveries apart.
+const DELIVERY_HEADERS: [&str; 2] = ["received", "delivered-to"];
+/// The starts of the names of the headers that servers and mail programs add.
+const TRANSPORT_PREFIXES: [&str; 12] = [
+    "arc-",
+    "authentication-results",
+    "content-length",
+    "deliver",
+    "dkim-",
+    "envelope-",
+    "lines",
+    "list-",
+    "received",
+    "return-path",
+    "status",
+    "x-",
+];
+/// In an Outlook item and in those attached to it: the class, the subject, the sender, the recipients,
+/// the bodies, the message ID, and the bytes and names of the attachments.
+const AUTHOR_PROPERTIES: [&str; 12] = [
+    "001A", "0037", "0C1F", "0E02", "0E03", "0E04", "1000", "1009", "1013", "1035", "3701", "3707",
+];
+const PROPERTY_PREFIX: &str = "__substg1.0_";
+
+/// Returns `line` without its leading `>`.
+pub(crate) fn strip_quoting(line: &[u8]) -> &[u8] {
+    &line[line.iter().take_while(|&&byte| byte == b'>').count()..]
+}
+
+/// Returns the hash of one delivery of a message, which its key in a mailbox has.
+pub(crate) fn hash_delivery(header_bytes: &[u8], body: &[u8]) -> blake3::Hash {
+    let names = [&AUTHOR_HEADERS[..], &DELIVERY_HEADERS].concat();
+    let headers = list_headers(header_bytes).into_iter().filter_map(|(name, value)| {
+        Some((names.iter().position(|known| *known == name)?, name, value))
+    });
+    let mut headers = Vec::from_iter(headers);
+    headers.sort();
+    hash_message(headers.into_iter().map(|(_, name, value)| (name, value)), body)
+}
+
+/// Returns the key of all deliveries of the message in `bytes`, or `None` if only equal bytes are a copy.
+pub(crate) fn compute_duplicate_key(bytes: &[u8], format: Format) -> Option<DuplicateKey> {
+    let hash = match format {
+        Format::Email | Format::EmailOrMbox => hash_mime_message(bytes)?,
+        Format::Compound => hash_outlook_message(bytes)?,
+        _ => return None,
+    };
+    hash.as_bytes().first_chunk().copied()
+}
+
+/// Without a message ID, any header that is not known to be from the transport may be content.
+fn hash_mime_message(bytes: &[u8]) -> Option<blake3::Hash> {
+    let message = unescape_sender(strip_envelope(bytes).1);
+    let (header_bytes, body) = split_headers(&message);
+    // Only text that `list_headers` reads may be left out of the hash.
+    let is_header =
+        |line: &[u8]| get_header_name(line).is_some() || matches!(line[0], b' ' | b'\t');
+    let mut headers = list_headers(header_bytes);
+    let has_id = headers.iter().any(|(name, value)| name == "message-id" && value != b":");
+    headers.retain(|(name, _)| match has_id {
+        true => AUTHOR_HEADERS.contains(&name.as_str()),
+        false => !TRANSPORT_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
+    });
+    headers.sort();
+    let is_message = split_lines(header_bytes).all(is_header) && !headers.is_empty();
+    is_message.then(|| hash_message(headers.into_iter(), body))
+}
+
+/// Returns the lowercase name of each header, and the rest of it without white space.
+fn list_headers(header_bytes: &[u8]) -> Vec<(String, Vec<u8>)> {
+    let mut headers = Vec::new();
+    for mut line in split_lines(header_bytes) {
+        if let Some(name) = get_header_name(line) {
+            headers.push((String::from_utf8_lossy(name).to_ascii_lowercase(), Vec::new()));
+            line = &line[name.len()..];
+        }
+        if let Some((_, value)) = headers.last_mut() {
+            value.extend(line.iter().filter(|byte| !byte.is_ascii_whitespace()));
+        }
+    }
+    headers
+}
+
+/// Ignores line ends, escapes of `From ` and empty lines.
+fn hash_message(headers: impl Iterator<Item = (String, Vec<u8>)>, body: &[u8]) -> blake3::Hash {
+    let mut canonical = Vec::with_capacity(body.len());
+    for (name, value) in headers {
+        canonical.extend([name.as_bytes(), &value, b"\n"].concat());
+    }
+    for line in split_lines(body).map(<[u8]>::trim_ascii_end).filter(|line| !line.is_empty()) {
+        let is_escaped = strip_quoting(line).starts_with(b"From");
+        canonical.push(b'\n');
+        canonical.extend(if is_escaped { strip_quoting(line) } else { line });
+    }
+    blake3::hash(&canonical)
+}
+
+/// Returns `None` for an item without a message ID, such as a contact, whose content is in other properties.
+fn hash_outlook_message(bytes: &[u8]) -> Option<blake3::Hash> {
+    let (mut storages, root) = (Storages::open(bytes).ok()?, Path::new("/"));
+    let mut id_names =
+        ["1035001E", "1035001F"].map(|tag| [PROPERTY_PREFIX, tag].concat()).into_iter();
+    id_names
+        .find(|name| matches!(storages.read_stream(root, name), Ok(Some(id)) if id.len() > 2))?;
+    let streams = storages.read_tree(root, root).ok()?;
+    let mut hasher = blake3::Hasher::new_derive_key("sealdex Outlook message");
+    let sending_time = find_number(streams.get(Path::new(PROPERTIES_STREAM))?, &TIME[..1]);
+    hasher.update(&sending_time.unwrap_or(0).to_le_bytes());
+    for (path, stream) in &streams {
+        let path = path.to_string_lossy();
+        // The streams of an embedded object are below its property.
+        let tag = path.rsplit_once(PROPERTY_PREFIX).and_then(|(_, rest)| rest.get(..4));
+        if tag.is_some_and(|tag| AUTHOR_PROPERTIES.contains(&tag))
+            && !path.ends_with(PROPERTIES_STREAM)
+            && !path.starts_with("__nameid")
+        {
+            hasher.update(path.as_bytes()).update(blake3::hash(stream).as_bytes());
+        }
+    }
+    Some(hasher.finalize())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::build_compound_file;
+
+    #[test]
+    fn only_the_transport_may_differ_between_duplicates() {
+        let compute_key =
+            |text: &str| compute_duplicate_key(text.as_bytes(), Format::Email).unwrap();
+        for id in ["", "Message-ID: <1@a>\n"] {
+            let message = format!("{id}From: a@a\nSubject: the lease\n\nFrom now on\nyes\n");
+            for (old, new, is_duplicate) in [
+                ("From: a", "Received: by b\n\tfor c\nX-Spam: 1\nStatus: RO\nFROM: a", true),
+                ("\n", "\r\n", true),
+                ("the lease", "the\n lease", true),
+                ("From now", ">From now", true),
+                ("Subject", "Amount: 5\nSubject", !id.is_empty()),
+                ("Subject", "Bcc: b@b\nSubject", false),
+                ("lease", "rent", false),
+                ("yes", "no", false),
+            ] {
+                let copy = message.replace(old, new);
+                assert_eq!(compute_key(&copy) == compute_key(&message), is_duplicate, "{copy}");
+            }
+        }
+    }
+
+    #[test]
+    fn outlook_message_needs_an_id_and_ignores_its_transport_headers() {
+        let compute_key = |properties: &[(&str, &str)]| {
+            let streams = properties.iter().map(|(tag, value)| {
+                ([PROPERTY_PREFIX, tag].concat().into(), value.as_bytes().to_vec())
+            });
+            let streams = streams.chain([(PROPERTIES_STREAM.into(), vec![0; 32])]).collect();
+            compute_duplicate_key(&build_compound_file(&streams).unwrap(), Format::Compound)
+        };
+        let (id, body) = (("1035001E", "<1@a>"), ("1000001E", "yes"));
+        assert_eq!(compute_key(&[body]), None);
+        let key = compute_key(&[id, body]);
+        assert!(key.is_some());
+        assert_eq!(compute_key(&[id, body, ("007D001E", "Received: by b")]), key);
+        assert_ne!(compute_key(&[id, ("1000001E", "no")]), key);
+    }
+}
