@@ -60,5 +60,5 @@ Each recording has a new key. Two earlier recordings of these seeds gave 12.6% t
 
 ## The order of ranked answers
 
-The generator does not check it. An exact check needs the word weights, which come from a sample that depends on the key. A check of dominance alone, in which a text with no lower frequencies and no greater length must not rank lower,
-would have to repeat the rounding of frequencies and lengths and the ties of integer scores. I did not build it: `crates/sealdex-client/src/tests/ranking` compares orders and scores with a plaintext scorer.
+The generator did not check it. An exact check needs the word weights, which come from a sample that depends on the key, and a reply without hits has no scores. So it checks dominance: a text that is not longer, has each word at least as often and as early,
+and one word twice as often, must come first. The factor of two always crosses a class of frequencies, so rounding cannot make a tie. The same holds for OpenSearch's BM25. A check regenerates up to 200 texts, so a run checks up to 1,000 of its ranked answers.

@@ -53,6 +53,8 @@ pub(crate) enum Violation {
     Count { actual: u64, minimum: u64, maximum: u64 },
     #[error("the documents are not sorted by date")]
     Order,
+    #[error("document {worse} is ranked above {better}, which scores higher with any weights")]
+    Rank { better: u32, worse: u32 },
     #[error("the content differs from what was put")]
     Content,
 }

@@ -81,8 +81,14 @@ impl SearchModel for ArchiveModel {
         let handle_answer = Box::new(move |answer, period| {
             if is_checked {
                 let has_count = !is_positional;
-                let search =
-                    RecordedArchiveSearch { clauses, has_count, has_facets, period, answer };
+                let search = RecordedArchiveSearch {
+                    clauses,
+                    has_count,
+                    has_facets,
+                    is_ranked,
+                    period,
+                    answer,
+                };
                 self.searches.lock().push_back(search);
             }
         });

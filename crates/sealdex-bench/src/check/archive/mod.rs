@@ -2,6 +2,7 @@
 //! adds its matches to a tally for each search, so memory does not grow with the corpus.
 
 mod index;
+mod ranking;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use index::{ChunkIndex, ClauseTable, Row};
 use parking_lot::Mutex;
+use ranking::check_ranking;
 use rayon::prelude::*;
 
 use super::answer::{Answer, CheckSummary, Violation, check_id_list};
@@ -21,12 +23,15 @@ use crate::workload::archive::{ARCHIVE_LIMIT, Clause, FACET_FIELDS, Field, Label
 /// The number of values that a search requests of each facet.
 pub(crate) const FACET_LIMIT: usize = 10;
 const CHUNK_LENGTH: u32 = 16_384;
+/// About this many searches of a run have their ranking checked, which regenerates up to 200 texts.
+const RANKING_CHECK_COUNT: usize = 1000;
 
 /// A successful search of the `archive` mix.
 pub(crate) struct RecordedArchiveSearch {
     pub clauses: Vec<Clause>,
     pub has_count: bool,
     pub has_facets: bool,
+    pub is_ranked: bool,
     pub period: Range<Instant>,
     pub answer: Answer,
 }
@@ -44,6 +49,11 @@ struct Tally {
     /// The matches that the search returned.
     returned_matches: Bounds,
     facets: HashMap<Label, Bounds>,
+    /// The returned texts that the run did not update, in the answer's order. Empty unless the
+    /// ranking is checked.
+    ranking: Vec<u32>,
+    /// Up to as many such matches that the search did not return.
+    omitted_matches: Vec<u32>,
 }
 
 pub(crate) fn check_archive_searches(
@@ -61,12 +71,20 @@ fn check_in_chunks(
     chunk_length: u32,
 ) -> CheckSummary {
     let history = History::new(corpus, log);
+    let mut tallies = Vec::from_iter(searches.iter().map(|_| Tally::default()));
+    let ranked = searches.iter().zip(&mut tallies).filter(|(search, _)| search.is_ranked);
+    let ranked = Vec::from_iter(ranked);
+    let stride = ranked.len().div_ceil(RANKING_CHECK_COUNT).max(1);
+    for (search, tally) in ranked.into_iter().step_by(stride) {
+        let numbers = search.answer.numbers.iter().copied();
+        tally.ranking.extend(numbers.filter(|&number| !history.is_updated(number)));
+    }
     searches.par_iter_mut().for_each(|search| search.answer.numbers.sort_unstable());
     let mut clauses = ClauseTable::default();
-    let states = Vec::from_iter(searches.iter().map(|search| {
+    let states = Vec::from_iter(searches.iter().zip(tallies).map(|(search, tally)| {
         let indexes =
             Vec::from_iter(search.clauses.iter().map(|&clause| clauses.add_clause(clause)));
-        (indexes, Mutex::new(Tally::default()))
+        (indexes, Mutex::new(tally))
     }));
     let number_limit = history.get_number_limit();
     (0..number_limit).into_par_iter().step_by(chunk_length as usize).for_each(|start| {
@@ -80,7 +98,11 @@ fn check_in_chunks(
         }
     });
     let results = searches.par_iter().zip(states);
-    let results = results.map(|(search, (_, tally))| tally.into_inner().check_search(search));
+    let results = results.map(|(search, (_, tally))| {
+        let tally = tally.into_inner();
+        tally.check_search(search)?;
+        check_ranking(&history, &search.clauses, &tally.ranking, &tally.omitted_matches)
+    });
     let mut summary = CheckSummary::default();
     for (search, result) in searches.iter().zip(results.collect::<Vec<_>>()) {
         summary.record_result(&search.clauses, result);
@@ -116,6 +138,8 @@ impl Tally {
             self.matches.add_bounds(bounds);
             if returned.binary_search(&number).is_ok() {
                 self.returned_matches.add_bounds(bounds);
+            } else if !is_updated && self.omitted_matches.len() < self.ranking.len() {
+                self.omitted_matches.push(number);
             }
             for field in FACET_FIELDS.into_iter().filter(|_| search.has_facets) {
                 self.facets.entry(labels[field as usize]).or_default().add_bounds(bounds);

@@ -68,6 +68,7 @@ fn scan_texts(clauses: &[Clause]) -> RecordedArchiveSearch {
         clauses: clauses.into(),
         has_count: true,
         has_facets: true,
+        is_ranked: false,
         period: get_time(30)..get_time(31),
         answer: Answer { count: matches.len() as u64, numbers, facets: facets.collect() },
     }
@@ -136,6 +137,29 @@ fn wrong_counts_ids_and_facets_are_rejected() {
 }
 
 #[test]
+fn ranking_by_bm25_is_accepted_and_a_reversed_or_worse_page_is_rejected() {
+    let words = ArchiveText::generate_version(CORPUS.seed, 0, 0).words;
+    let mut searches = words.iter().map(|&word| (word, scan_texts(&[Clause::Word(word)])));
+    let (word, _) = searches.find(|(_, search)| (150..200).contains(&search.answer.count)).unwrap();
+    let mut scores = Vec::from_iter(TEXTS.iter().filter_map(|(&number, (_, text))| {
+        let (word, words) = (word.to_string(), Vec::from_iter(text.split_whitespace()));
+        let frequency = words.iter().filter(|&&other| other == word).count() as f64;
+        let score = frequency / (frequency + 0.3 + 0.0009 * words.len() as f64);
+        (frequency > 0.0).then_some((number, score))
+    }));
+    scores.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let ranking = Vec::from_iter(scores.iter().map(|&(number, _)| number));
+    let best = &ranking[..ARCHIVE_LIMIT];
+    let reversed = Vec::from_iter(best.iter().rev().copied());
+    let wrong_counts = [best, &reversed, &ranking[ranking.len() - ARCHIVE_LIMIT..]].map(|page| {
+        let mut search = scan_texts(&[Clause::Word(word)]);
+        (search.is_ranked, search.answer.numbers) = (true, page.into());
+        check_all(vec![search]).wrong_answers
+    });
+    assert_eq!(wrong_counts, [0, 1, 1]);
+}
+
+#[test]
 fn update_is_invisible_before_its_window_and_visible_after_it() {
     let get_clauses =
         |number| [Field::Matter, Field::Date].map(|field| get_label_clause(number, field));
@@ -149,6 +173,7 @@ fn update_is_invisible_before_its_window_and_visible_after_it() {
             clauses: clauses.into(),
             has_count: true,
             has_facets: false,
+            is_ranked: false,
             period: get_time(second)..get_time(second + 1),
             answer: Answer { count: numbers.len() as u64, numbers, ..Answer::default() },
         };
