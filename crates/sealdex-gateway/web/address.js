@@ -11,6 +11,7 @@ import { TAB_ID } from "./session.js";
  * @property {string[]} labels A match has all of these.
  * @property {string} period Empty, or the year, month or range of years of the matches.
  * @property {boolean} includesFamily Whether the results have the families of the matches.
+ * @property {boolean} deduplicates Whether one result stands for all its copies.
  * @property {string} sort Empty for relevance, "date", or a label field with its direction.
  * @property {string[]} cursors The cursor of each page after the first, up to the current one.
  * @property {string} documentId
@@ -45,6 +46,7 @@ function parseFragment(fragment) {
     labels: parameters.getAll("label"),
     period: parameters.get("period")?.match(/^\d{4}(-(0[1-9]|1[0-2])|\.\.\d{4})?$/)?.[0] ?? "",
     includesFamily: parameters.has("families"),
+    deduplicates: parameters.has("deduplicate"),
     sort: parameters.get("sort")?.match(/^(date|.+:(asc|desc))$/)?.[0] ?? "",
     cursors: parameters.getAll("after"),
     documentId: parameters.get("document") ?? "",
@@ -62,12 +64,13 @@ export const readView = () => ({
  * @param {Partial<View>} changes */
 export function buildAddress(changes) {
   const view = { ...readView(), ...changes };
-  const { query, labels, period, includesFamily, sort, cursors, documentId } = view;
+  const { query, labels, period, includesFamily, deduplicates, sort, cursors, documentId } = view;
   const entries = [
     ["q", query],
     ...labels.map((label) => ["label", label]),
     ["period", period],
     ["families", includesFamily ? "1" : ""],
+    ["deduplicate", deduplicates ? "1" : ""],
     ["sort", sort],
     ...cursors.map((cursor) => ["after", cursor]),
     ["document", documentId],

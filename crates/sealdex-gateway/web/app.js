@@ -22,6 +22,7 @@ import {
 import { showNotice } from "./notices.js";
 import { getLoadedId, refreshDocument, showDocument } from "./reader.js";
 import { listHitIds, refreshCount, refreshResults, searchDocuments } from "./results.js";
+import { clearNewMatches, listNewIds } from "./saved.js";
 import { setSelectionPermissions } from "./selection.js";
 import {
   clearSession,
@@ -148,6 +149,7 @@ function applyIdentity(identity) {
     // What the page shows may now be behind a wall.
     refreshResults();
     refreshDocument();
+    clearNewMatches();
   } else if (identity) {
     callerName = name;
     setViewOwner(name);
@@ -158,9 +160,11 @@ function applyIdentity(identity) {
   }
 }
 
-/** Removes each document that a change has hidden from the results, the reader and the upload dialog. */
+/** Removes each document that a change has hidden from the results, the reader and the dialogs. */
 async function removeHiddenDocuments() {
-  const ids = [...listHitIds(), getLoadedId(), ...listExistingIds()].filter(Boolean);
+  const ids = [...listHitIds(), getLoadedId(), ...listExistingIds(), ...listNewIds()].filter(
+    Boolean,
+  );
   const hiddenIds = new Set(ids);
   for (let start = 0; start < ids.length; start += MAX_POLLED_IDS) {
     const body = { ids: ids.slice(start, start + MAX_POLLED_IDS) };
@@ -171,6 +175,7 @@ async function removeHiddenDocuments() {
   const isHidden = (id) => hiddenIds.has(id);
   if (!getCredential()) return;
   removeHiddenUploads(isHidden);
+  if (listNewIds().some(isHidden)) clearNewMatches();
   if (listHitIds().some(isHidden)) refreshResults();
   else refreshCount();
   if (isHidden(getLoadedId())) showDocument();
@@ -262,6 +267,8 @@ getElement("sort").onchange = () =>
   navigateTo({ query: getInput("query").value, sort: getInput("sort").value, cursors: [] });
 getElement("include-family").onchange = () =>
   navigateTo({ includesFamily: getInput("include-family").checked, cursors: [] });
+getElement("deduplicate").onchange = () =>
+  navigateTo({ deduplicates: getInput("deduplicate").checked, cursors: [] });
 getElement("sign-on").onclick = () => {
   sessionStorage.setItem(RETURN_VIEW_ITEM, history.state ?? "");
   location.assign("v1/sign-on/start");

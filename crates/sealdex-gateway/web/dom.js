@@ -18,7 +18,7 @@ export function setText(id, text) {
 
 /** Hides the results and the open document, if an expiry cannot reload the page yet. */
 export function hideSignedInElements() {
-  getDialog("document").close();
+  for (const id of ["document", "saved"]) getDialog(id).close();
   for (const element of document.querySelectorAll("[data-signed-in]"))
     element.setAttribute("hidden", "");
 }

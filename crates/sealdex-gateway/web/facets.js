@@ -32,10 +32,11 @@ const isWithinYear = (period) => /^\d{4}(-\d\d)?$/.test(period);
 
 /** Returns the fields of a search that select the matches of `view`.
  * @param {import("./address.js").View} view */
-export const buildSelection = ({ query, labels, period, includesFamily }) => ({
+export const buildSelection = ({ query, labels, period, includesFamily, deduplicates }) => ({
   query: period ? `(${query}) AND date:${period}` : query,
   keywords: labels,
   include_family: includesFamily,
+  deduplicate: deduplicates,
 });
 
 /** Returns the fields of a search that count the facets of `view`.

@@ -38,7 +38,10 @@ import { createCheckboxes, LABELS_CHANGED_EVENT, renderSelection } from "./selec
  * @property {string} [warning]
  * @property {string[][]} [excerpts]
  *
+ * @typedef {{ id: string, duplicate_ids: string[], custodians: string[] }} DuplicateGroup
+ *
  * @typedef {object} SearchReply
+ * @property {DuplicateGroup[]} [duplicates]
  * @property {string[]} ids
  * @property {Hit[]} [hits]
  * @property {number} count Absent if the request had `count: false`.
@@ -61,7 +64,8 @@ const MIGRATION_RETRY_MS = 60_000;
 /** The number of matches of the displayed search, once it is known. @type {number | undefined} */
 let matchCount;
 
-/** Repeats the count of the displayed search, if it has other pages. @type {(() => Promise<void>) | null} */
+/** Repeats the count of the displayed search, if it has other pages or copies.
+ * @type {(() => Promise<void>) | null} */
 let repeatCount = null;
 let nextCountTime = 0;
 let nextFacetTime = 0;
@@ -85,9 +89,10 @@ export function refreshResults() {
   const view = readView();
   const hadFocus =
     ["result-card", "facet-card"].some((id) => getElement(id).contains(document.activeElement)) &&
-    !["sort", "include-family"].includes(document.activeElement?.id ?? "");
+    !["sort", "include-family", "deduplicate"].includes(document.activeElement?.id ?? "");
   renderSortOptions([], view.sort);
   getInput("include-family").checked = view.includesFamily;
+  getInput("deduplicate").checked = view.deduplicates;
   for (const id of ["search-time", "results"]) setText(id, "");
   getElement("paging").hidden = true;
   matchCount = undefined;
@@ -95,7 +100,7 @@ export function refreshResults() {
   nextCountTime = 0;
   hitIds = [];
   const link = /** @type {HTMLAnchorElement} */ (getElement("search-link"));
-  link.hidden = getElement("family-option").hidden = !view.query;
+  link.hidden = getElement("search-options").hidden = !view.query;
   link.href = buildAddress({ documentId: "" });
   setText("result-count", view.query ? "Searching…" : "Results");
   setText(
@@ -137,6 +142,15 @@ async function copySearchLink(event) {
   linkNotice = showNotice(text, "");
 }
 
+/** @param {import("./address.js").View} view */
+const buildPageRequest = (view) => ({
+  ...buildSelection(view),
+  sort: view.sort || "relevance",
+  cursor: view.cursors.at(-1),
+  limit: PAGE_SIZE,
+  count: false,
+});
+
 /** @param {import("./address.js").View} view @param {AbortSignal} signal */
 async function runSearch(view, signal) {
   const { cursors } = view;
@@ -149,14 +163,8 @@ async function runSearch(view, signal) {
   }, SLOW_SEARCH_MS);
   const startTime = performance.now();
   try {
-    const page = {
-      ...buildSelection(view),
-      sort: view.sort || "relevance",
-      cursor: cursors.at(-1),
-      limit: PAGE_SIZE,
-      include: ["metadata", "excerpts"],
-    };
-    const reply = await sendSearch({ ...page, count: false, explain: true }, signal);
+    const parts = { include: ["metadata", "excerpts"], explain: true };
+    const reply = await sendSearch({ ...buildPageRequest(view), ...parts }, signal);
     if (!reply.ids.length && cursors.length)
       return navigateTo({ cursors: cursors.slice(0, -1) }, "replaceState");
     setSearchProblem("");
@@ -164,7 +172,9 @@ async function runSearch(view, signal) {
     renderSummary(reply, view);
     showCount(reply, view, signal);
     hitIds = reply.ids;
-    getElement("results").append(...(reply.hits ?? []).map((hit) => createHit(hit, view)));
+    const groups = new Map(reply.duplicates?.map((group) => [group.id, group]));
+    const hits = (reply.hits ?? []).map((hit) => createHit(hit, view, groups.get(hit.id)));
+    getElement("results").append(...hits);
     renderSelection();
   } catch (error) {
     if (signal.aborted) return;
@@ -242,9 +252,10 @@ async function showCount(reply, view, signal) {
     renderTrace([...pageTrace, ...trace]);
     renderFacets(counted, view);
     renderSortOptions(listNumericFields(counted), view.sort);
-    if (isOnlyPage) return;
+    if (isOnlyPage && !reply.duplicates?.length) return;
     renderCount(reply, view, counted.count);
     repeatCount = async () => {
+      if (await checkCopiesChanged(reply, view, signal)) return refreshResults();
       const later = await countMatches(view, signal);
       if (later.count !== matchCount) renderCount(reply, view, later.count);
       renderFacets(later, view);
@@ -258,6 +269,15 @@ async function showCount(reply, view, signal) {
       hasStatus(error, 400) ? "Too many documents to count" : "The count is unavailable",
     );
   }
+}
+
+/** A wall may hide a copy, and so a custodian, of a hit that stays readable.
+ * @param {SearchReply} reply @param {import("./address.js").View} view
+ * @param {AbortSignal} signal */
+async function checkCopiesChanged({ duplicates }, view, signal) {
+  if (!duplicates?.length) return false;
+  const later = await sendSearch(buildPageRequest(view), signal);
+  return JSON.stringify(later.duplicates) !== JSON.stringify(duplicates);
 }
 
 /** @param {SearchReply} reply @param {import("./address.js").View} view @param {number} count */
@@ -316,8 +336,8 @@ export function revealFocusedHit() {
   getElement("results").querySelector(":focus-visible")?.scrollIntoView({ block: "nearest" });
 }
 
-/** @param {Hit} hit @param {import("./address.js").View} view */
-function createHit(hit, { sort }) {
+/** @param {Hit} hit @param {import("./address.js").View} view @param {DuplicateGroup} [group] */
+function createHit(hit, { sort }, group) {
   const title = hit.name || hit.id;
   const link = createElement("a", { className: "grow" }, title);
   setLinkTarget(link, { documentId: hit.id });
@@ -325,7 +345,7 @@ function createHit(hit, { sort }) {
   const heading = createElement(
     "div",
     { className: "row" },
-    ...createCheckboxes(hit.id, title),
+    ...createCheckboxes(hit.id, title, group?.duplicate_ids ?? []),
     link,
     date,
   );
@@ -335,6 +355,8 @@ function createHit(hit, { sort }) {
       createElement("span", { className: "muted" }, `(${formatDate(hit.utc_date)} UTC)`),
     );
   const origin = [hit.subject, hit.from?.[0], title !== hit.id && hit.id].filter(Boolean);
+  if (group) origin.push(`${formatNumber(group.duplicate_ids.length + 1)} copies`);
+  if (group?.custodians.length) origin.push(`Custodians: ${group.custodians.join(", ")}`);
   const excerpts = (hit.excerpts ?? []).map((spans) =>
     createElement("p", { className: "excerpt", dir: "auto" }, createMarkedText(spans)),
   );

@@ -27,11 +27,15 @@ export const LABELS_CHANGED_EVENT = "sealdex-labels-changed";
 
 /** @type {Set<string>} */
 const selectedIds = new Set();
+/** The hidden copies of each listed hit, which are selected with it. @type {WeakMap<Element, string[]>} */
+const copyIds = new WeakMap();
 /** The search that `selectedIds` are from, without its page and order. */
 let selectedSearch = "";
 let canSelect = false;
 
 const listCheckboxes = () => [...getElement("results").querySelectorAll("input")];
+/** @param {HTMLInputElement} checkbox */
+const listIds = (checkbox) => [checkbox.value, ...(copyIds.get(checkbox) ?? [])];
 
 /** Clears the selection, and offers the actions that `permissions` allow. @param {string[]} permissions */
 export function setSelectionPermissions(permissions) {
@@ -42,11 +46,12 @@ export function setSelectionPermissions(permissions) {
 }
 
 /** Returns the checkbox of a hit, if the caller can act on a selection.
- * @param {string} id @param {string} title */
-export function createCheckboxes(id, title) {
+ * @param {string} id @param {string} title @param {string[]} duplicateIds */
+export function createCheckboxes(id, title, duplicateIds) {
   const checkbox = createElement("input", { type: "checkbox", value: id });
   checkbox.ariaLabel = `Select ${title}`;
-  checkbox.onchange = () => selectHits([id], checkbox.checked);
+  copyIds.set(checkbox, duplicateIds);
+  checkbox.onchange = () => selectHits(listIds(checkbox), checkbox.checked);
   return canSelect ? [checkbox] : [];
 }
 
@@ -70,10 +75,8 @@ export function renderSelection() {
   getInput("select-page").indeterminate = checkedCount > 0 && checkedCount < checkboxes.length;
   getElement("selection").hidden = !checkboxes.length;
   getElement("selection-actions").hidden = !selectedIds.size;
-  setText(
-    "selection-count",
-    selectedIds.size ? `${formatNumber(selectedIds.size)} selected` : "Select this page",
-  );
+  const summary = `${formatNumber(selectedIds.size)} selected${readView().deduplicates ? ", with copies" : ""}`;
+  setText("selection-count", selectedIds.size ? summary : "Select this page");
 }
 
 /** Runs `action` with the controls disabled, and reports its failure.
@@ -110,8 +113,8 @@ async function labelSelection() {
 }
 
 async function exportSelection() {
-  const { query, include_family } = buildSelection(readView());
-  const body = JSON.stringify({ query, include_family, ids: [...selectedIds] });
+  const { query, include_family, deduplicate } = buildSelection(readView());
+  const body = JSON.stringify({ query, include_family, deduplicate, ids: [...selectedIds] });
   const response = await sendRequest("export-by-query", { method: "POST", body }).catch((error) => {
     if (!hasStatus(error, 404)) throw error;
     throw new Error(
@@ -122,10 +125,7 @@ async function exportSelection() {
 }
 
 getElement("select-page").onchange = () =>
-  selectHits(
-    listCheckboxes().map(({ value }) => value),
-    getInput("select-page").checked,
-  );
+  selectHits(listCheckboxes().flatMap(listIds), getInput("select-page").checked);
 getElement("clear-selection").onclick = () => selectHits([...selectedIds], false);
 getElement("export-selection").onclick = () => runSelectionAction("Export", exportSelection);
 handleSubmit("selection", () => runSelectionAction("Label", labelSelection));

@@ -19,7 +19,7 @@ macro_rules! script {
 }
 
 /// The path, media type and content of each file.
-const ASSETS: [(&str, &str, &str); 15] = [
+const ASSETS: [(&str, &str, &str); 16] = [
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
     script!("address.js"),
     script!("api.js"),
@@ -30,6 +30,7 @@ const ASSETS: [(&str, &str, &str); 15] = [
     script!("notices.js"),
     script!("reader.js"),
     script!("results.js"),
+    script!("saved.js"),
     script!("selection.js"),
     script!("session.js"),
     script!("upload.js"),

@@ -1661,6 +1661,67 @@ def test_families_are_included_in_the_results_and_the_export(page, client, tmp_p
     client.delete_document("offer.eml")
 
 
+def test_copies_are_listed_once_and_selected_together(page, cluster, client):
+    for name in ["ann", "bob", "cy"]:
+        client.upload_bytes(
+            f"{name}/novation.txt", b"A novation", [f"custodian:{name}"], file_name="n.txt"
+        )
+    sign_in_with_new_key(page, cluster, "culler", "--scope", "write", "--deny", "tag:screened")
+    submit_search(page, "novation")
+    expect(page.locator("#result-count")).to_have_text("3 documents")
+    page.check("#deduplicate")
+    expect(page.locator("#result-count")).to_have_text("1 document")
+    expect(page.locator("#results")).to_contain_text("3 copies · Custodians: ann, bob, cy")
+    client.change_labels("cy/novation.txt", ["tag:screened"])
+    expect(page.locator("#results")).to_contain_text("2 copies · Custodians: ann, bob")
+    page.check("#results input")
+    expect(page.locator("#selection-count")).to_have_text("2 selected, with copies")
+    with page.expect_response(lambda response: "export-by-query" in response.url) as reply:
+        page.click("#export-selection")
+    assert reply.value.status == 200
+    page.fill("#selection-labels", "tag:novation")
+    page.click("#label-selection")
+    expect(page.locator("#notices")).to_contain_text("to 2 of 2 documents")
+
+
+def test_saved_search_lists_new_matches_until_they_are_seen(page, cluster, client):
+    label, name = "client:Acme, Inc.", "../<b>Pledges</b> 100%"
+    client.put_document("pledge-old", [label], "A pledge")
+    sign_in_with_new_key(page, cluster, "watcher", "--deny", "tag:sealed")
+    submit_search(page, "pledge OR absent")
+    page.click("#results .chips button")
+    expect(page.locator("#filters li")).to_have_count(1)
+    page.click("#show-saved")
+    page.fill("#saved-name", name)
+    page.click("#save-search")
+    expect(page.locator("#saved-list a")).to_have_text([name])
+    ids = [f"pledge-{index:02}" for index in range(22)]
+    client.apply_batch(Put(document_id, [label], "A pledge") for document_id in ids)
+    client.put_document("pledge-other", ["client:other"], "A pledge of client Acme, Inc.")
+    matches = page.locator(".new-matches")
+    page.get_by_role("button", name="New matches").click()
+    expect(matches).to_contain_text("22 new of 23 documents.")
+    listed_ids = matches.locator("a").all_text_contents()
+    matches.locator("a").first.click()
+    expect(page.locator("#document-content mark")).to_have_text("pledge")
+    page.click("#close-document")
+    page.get_by_role("button", name="Mark these 20 as seen").click()
+    remaining_ids = sorted(set(ids) - set(listed_ids))
+    expect(matches.locator("a")).to_have_text(remaining_ids)
+    client.change_labels(remaining_ids[0], ["tag:sealed"])
+    expect(page.locator("#saved")).not_to_contain_text(remaining_ids[0])
+
+    page.reload()
+    submit_search(page, "litigation")
+    page.click("#show-saved")
+    page.get_by_role("link", name=name).click()
+    expect(page.locator("#result-count")).to_have_text("22 documents")
+    page.click("#show-saved")
+    page.once("dialog", lambda dialog: dialog.accept())
+    page.get_by_role("button", name="Remove", exact=True).click()
+    expect(page.locator("#saved-note")).to_contain_text("no saved search")
+
+
 def test_killed_server_is_shown(page, cluster):
     expect(page.locator("#health")).to_have_text("Healthy")
     os.kill(cluster["servers"][0]["pid"], signal.SIGKILL)
