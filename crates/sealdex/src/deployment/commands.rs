@@ -215,9 +215,9 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
 
     if zones.is_empty() && servers.len() > SEGMENT_REPLICAS {
         eprintln!(
-            "warning: without --zones, init cannot spread replicas over racks or sites. Any \
-             {SEGMENT_REPLICAS} servers can hold all replicas of a segment, and while they are \
-             down, searches fail until it is rebuilt. Run `sealdex node set-zone` for each server"
+            "warning: without --zones, init cannot spread replicas over racks or sites. If the \
+             {SEGMENT_REPLICAS} servers of a segment fail together, searches fail until it is \
+             rebuilt. Run `sealdex node set-zone` for each server"
         );
     }
     if let Some(manifests) = manifests {
