@@ -1543,6 +1543,13 @@ def test_held_document_shows_its_hold_and_cannot_be_deleted_or_replaced(page, cl
     expect(page.locator("#upload-report .error")).to_contain_text("on legal hold has this ID")
     page.click("#close-upload")
 
+    sign_in_with_new_key(page, cluster, "custodian")
+    submit_search(page, "matter:88")
+    open_hit(page, "ledger.txt")
+    expect(page.locator("#download")).to_be_visible()
+    expect(hold).to_be_hidden()
+    page.click("#close-document")
+
     sign_in_with_new_key(page, cluster, "junior", "--scope", "write", "--deny", "client:zoe")
     submit_search(page, "matter:88")
     open_hit(page, "ledger.txt")
