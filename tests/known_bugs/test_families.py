@@ -97,6 +97,19 @@ def test_unexpanded_copy_does_not_show_a_walled_or_deleted_attachment(
     assert not cluster.search_ids("rebate", api_key=walled_key)
 
 
+def test_hold_gets_a_refused_message_and_does_not_keep_its_warning(cluster, directory):
+    message = protect_attachment(cluster, directory, is_deleted=True)
+    messages = [message, build_message("a@b", "lunch")]
+    add_mailbox(cluster, directory / "held/b.mbox", messages, "--sync", "--keyword=matter:2")
+    assert len(cluster.search_ids("has:warning")) == 1
+    cluster.run_cli("hold", "create", "matter", "matter:2")
+    add_mailbox(
+        cluster, directory / "held/b.mbox", [*messages, build_message("a@b", "tea")], "--sync"
+    )
+    assert len(cluster.search_ids("matter:2 rebate")) == 1
+    assert not cluster.search_ids("has:warning")
+
+
 def test_walled_attachment_restricts_another_message_but_grants_nothing(
     cluster, directory, walled_key
 ):

@@ -15,6 +15,7 @@ use sealdex_scheme::keys::DocumentHash;
 use tokio::time::{Instant, sleep};
 
 use super::queries::{build_member_query, select_members};
+use super::refusals::is_refusal;
 use crate::cluster::POLL_INTERVAL;
 use crate::document::validate_id;
 use crate::holds::HoldTable;
@@ -281,7 +282,8 @@ impl ContainerChange {
 
     pub async fn delete_members(&self, ids: &[String]) -> Result<()> {
         let keep_if_held = |old: &Record, holds: &HoldTable| {
-            Ok(holds.check_replacement(old, None).is_err().then(|| old.clone()))
+            Ok((holds.check_replacement(old, None).is_err() && !is_refusal(old))
+                .then(|| old.clone()))
         };
         self.replace_members(ids, keep_if_held).await
     }

@@ -18,6 +18,7 @@ mod late_members;
 mod marks;
 mod moves;
 mod queries;
+mod refusals;
 mod replacement;
 mod split;
 

@@ -14,6 +14,9 @@ use sealdex_text::{ExtractedText, UNVERIFIED_PREFIX, normalize_keyword};
 use super::change::ContainerChange;
 use super::damaged_items::{DamagedItems, PriorVersion};
 use super::queries::{build_member_query, hash_member_key, list_member_ids, select_members};
+use super::refusals::{
+    DELETED_ATTACHMENT_WARNING, DELETED_VERSION_WARNING, build_refusal_key, is_refusal,
+};
 use super::replacement::create_deletion;
 use crate::cluster::run_blocking;
 use crate::document::hash_content;
@@ -21,7 +24,7 @@ use crate::holds::HoldTable;
 use crate::indexer::check_build_memory;
 use crate::record::Record;
 use crate::record::relation::{
-    FamilyRole, IS_DELETED, IS_UNREAD, MEMBER_SEPARATOR, PendingChange, Relation, Role, WAS_UNREAD,
+    FamilyRole, IS_DELETED, IS_UNREAD, PendingChange, Relation, Role, WAS_UNREAD,
 };
 use crate::restriction::list_denials;
 use crate::snapshot::LoggedOperation;
@@ -35,12 +38,6 @@ use crate::{
 pub const MAX_CONCURRENT_MEMBERS: usize = 8;
 
 const FOLDER_PREFIX: &str = "folder:";
-/// The directory of the empty members whose warnings say why a message is not stored.
-const REFUSAL_DIRECTORY: &str = "(not stored)";
-const DELETED_VERSION_WARNING: &str = "not stored, because it may be a damaged or repaired version of a \
-    deleted item of the same day; to review it, add the file under another ID";
-const DELETED_ATTACHMENT_WARNING: &str = "not stored, because one of its attachments equals a deleted \
-    document; to store the rest, add a copy of the file with `--sync --expand-attachments`";
 
 /// One member of a file.
 pub struct SplitMember<F> {
@@ -104,9 +101,9 @@ struct MemberBatch {
 }
 
 impl<F> SplitMember<F> {
-    /// Makes this the empty member that stands for it. Its key is that of no message.
+    /// Makes this the empty member that stands for it.
     fn convert_to_refusal(&mut self) {
-        self.key = format!("{REFUSAL_DIRECTORY}/{}.txt", self.key);
+        self.key = build_refusal_key(&self.key);
         (self.content_hash, self.is_unread) = (hash_content(&[]), false);
         self.original_keys.clear();
     }
@@ -169,14 +166,11 @@ impl Client {
         // The error of a hold must not depend on members that the caller may not see.
         self.count_allowed_members(id, restriction).await?;
         let holds = self.0.holds.load_table(&self.0.cluster)?;
-        let refusal_prefix = format!("{id}{MEMBER_SEPARATOR}{REFUSAL_DIRECTORY}/");
         let keep_if_equal = |old: &Record| {
             let content_hash = content_hashes.get(&hash_member_key(&old.get_id())).copied();
             let is_unread = matches!(old.get_role(), Role::Member { is_unread: true, .. });
             let is_equal = content_hash == old.get_content_hash() && (is_extension || !is_unread);
-            let is_refusal = old.get_id().starts_with(&refusal_prefix)
-                && old.get_content_hash() == Some(hash_content(&[]));
-            Ok((is_equal || is_refusal).then(|| old.clone()))
+            Ok((is_equal || is_refusal(old)).then(|| old.clone()))
         };
         self.check_member_replacements(id, (restriction, &holds), keep_if_equal).await
     }
