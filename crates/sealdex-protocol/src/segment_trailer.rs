@@ -3,6 +3,8 @@
 //! Anyone can recompute a block's checksum. With the trailer, a server checks that its file has the
 //! hash, and a gateway checks that a gateway has tagged that hash.
 
+pub use blake3::Hasher as SegmentHasher;
+
 use crate::chain::Digest;
 
 /// The size of a trailer, which is that of a segment's block.
@@ -30,8 +32,8 @@ impl SegmentTrailer {
         Some(Self { hash: Digest(*hash), tag: tag.try_into().ok()? })
     }
 
-    /// Whether `segment` has the trailer's hash. Blocks.
-    pub fn matches_segment(&self, segment: &[u8]) -> bool {
-        blake3::hash(segment) == self.hash.0
+    /// Whether the bytes that `hasher` has received have the trailer's hash.
+    pub fn matches_hasher(&self, hasher: &SegmentHasher) -> bool {
+        hasher.finalize() == self.hash.0
     }
 }

@@ -20,5 +20,5 @@ mod tiers;
 mod view;
 
 pub use error::IndexError;
-pub use segment::Segment;
+pub use segment::{Segment, verify_range};
 pub use tiers::MemoryTier;

@@ -7,11 +7,11 @@ use smallvec::SmallVec;
 
 use crate::IndexError;
 use crate::format::blocks::{
-    BLOCK_BYTES, BlockReader, PAYLOAD_BYTES, PagePrefetcher, skip_repeated_pages,
+    BLOCK_BYTES, BlockReader, PAYLOAD_BYTES, PagePrefetcher, skip_repeated_pages, verify_blocks,
 };
 use crate::format::cipher::PublicHash;
 use crate::format::layout::{HEADER_BYTES, Header, Layout};
-use crate::format::text_blocks::{FILE_BLOCK_BYTES, FORMAT_8_BLOCK_BYTES, read_text_block};
+use crate::format::text_blocks::{FILE_BLOCK_BYTES, FORMAT_8_BLOCK_BYTES, check_text_block};
 use crate::format::wire::{MAX_READ_BYTES, MalformedMessage, write_varint};
 use crate::probe::ProbeEvaluator;
 use crate::request::Request;
@@ -102,16 +102,7 @@ impl<B: AsRef<[u8]>> Segment<B> {
 
     /// Checks every block of the file against its checksum.
     pub fn verify(&self) -> Result<(), IndexError> {
-        const CHUNK_BYTES: usize = 128 * PAYLOAD_BYTES;
-        let mut buffer = Vec::new();
-        let mut file = BlockReader::new(self.as_bytes(), &mut buffer);
-        let length = self.layout.get_payload_length();
-        for offset in (0..length).step_by(CHUNK_BYTES) {
-            file.read_bytes(offset, CHUNK_BYTES.min(length - offset))?;
-        }
-        let text = &self.as_bytes()[self.layout.text_blocks.clone()];
-        (0..text.len() / FILE_BLOCK_BYTES)
-            .try_for_each(|index| read_text_block(text, index).map(drop))
+        verify_range(&self.layout, 0, self.as_bytes())
     }
 
     fn dispatch_requests<'a>(
@@ -136,6 +127,17 @@ impl<B: AsRef<[u8]>> Segment<B> {
         }
         Ok(())
     }
+}
+
+/// Checks the blocks in `bytes`, which are at `file_offset` of a file with `layout`. Both ends must be
+/// multiples of 512, or the end of the file.
+pub fn verify_range(layout: &Layout, file_offset: usize, bytes: &[u8]) -> Result<(), IndexError> {
+    let text_start = layout.text_blocks.start;
+    let (blocks, text) = bytes.split_at(text_start.saturating_sub(file_offset).min(bytes.len()));
+    verify_blocks(blocks, file_offset / BLOCK_BYTES)?;
+    let indexes = file_offset.saturating_sub(text_start) / FILE_BLOCK_BYTES..;
+    let mut text_blocks = text.as_chunks().0.iter().zip(indexes);
+    text_blocks.try_for_each(|(block, index)| check_text_block(block, index).map(drop))
 }
 
 fn evaluate_batch(
@@ -174,7 +176,7 @@ fn evaluate_batch(
             Request::Probe(request) => probe.write_reply(request, replies),
             Request::ReadText(indexes) if !text.is_empty() => {
                 for index in indexes.clone() {
-                    replies.extend_from_slice(read_text_block(text, index)?);
+                    replies.extend_from_slice(check_text_block(&text.as_chunks().0[index], index)?);
                 }
             }
             Request::Read(_) | Request::ReadText(_) => {

@@ -28,6 +28,9 @@ pub struct ServerSettings {
     /// Written only by an operator, so that a bundle does not pin the defaults of one release.
     #[serde(default, skip_serializing)]
     pub log: LogOptions,
+    /// See [`ServerConfig::memory_budget_bytes`].
+    #[serde(default, skip_serializing)]
+    pub memory_budget_bytes: Option<u64>,
     /// Servers to contact first. In a founding server's bundle these are the founders.
     pub seeds: Vec<ServerAddress>,
     /// The zone of each founder, by server number. It is read only at the first start.
@@ -48,6 +51,7 @@ pub async fn run_server_from_bundle(arguments: ServiceArguments) -> Result<()> {
         seeds: settings.seeds,
         tls: settings.tls,
         log: settings.log,
+        memory_budget_bytes: settings.memory_budget_bytes,
     };
     format_at_first_start(&arguments.bundle, &config, settings.founder_zones)?;
     Ok(crate::run_server(config, shutdown).await?)

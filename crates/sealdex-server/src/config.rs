@@ -24,6 +24,8 @@ pub struct ServerConfig {
     pub data_directory: PathBuf,
     /// Timeouts and sizes of the replicated log.
     pub log: LogOptions,
+    /// The most memory that segments may take. By default it follows from the available memory.
+    pub memory_budget_bytes: Option<u64>,
 }
 
 /// Timeouts and sizes of the replicated log. None of them affects safety.

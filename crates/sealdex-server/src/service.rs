@@ -45,6 +45,7 @@ pub async fn run_wrapped_server<H: Handler>(
         TcpListener::bind(&address).await.map_err(|error| Error::Listen { address, error })?;
     let service = Arc::new(Service {
         log,
+        memory_budget_bytes: config.memory_budget_bytes,
         file_directory: config.data_directory.join("files"),
         storage: watch::Sender::default(),
         gateway_contacts: GatewayContacts::default(),
@@ -75,6 +76,7 @@ pub async fn run_wrapped_server<H: Handler>(
 pub struct Service {
     log: Log,
     file_directory: PathBuf,
+    memory_budget_bytes: Option<u64>,
     /// `None` until the log has verified the disk.
     storage: watch::Sender<Option<Arc<Storage>>>,
     search_reply_bytes: AtomicU64,
@@ -89,8 +91,14 @@ impl Service {
             let stop = CancellationToken::new();
             let _cancel_on_drop = stop.drop_guard_ref();
             let path = self.file_directory.clone();
-            let storage = Storage::start(&path, log.clone(), connections.clone(), stop.clone())
-                .map_err(|error| Error::DataDirectory { path, error })?;
+            let storage = Storage::start(
+                &path,
+                self.memory_budget_bytes,
+                log.clone(),
+                connections.clone(),
+                stop.clone(),
+            )
+            .map_err(|error| Error::DataDirectory { path, error })?;
             self.storage.send_replace(Some(storage));
             self.log.monitor_replica(&log).await?;
             stop.cancel();

@@ -188,6 +188,7 @@ impl InProcessCluster {
             tls: self.server_identity(index),
             data_directory: self.data_directory(index),
             log: self.log_options.clone(),
+            memory_budget_bytes: None,
         };
         let thread = ServerThread::spawn(
             config,

@@ -39,6 +39,12 @@ pub fn insert_checksums(blocks: &mut [u8], first_index: usize) {
     }
 }
 
+/// Checks `blocks`, of which the first has `first_index` in the file.
+pub(crate) fn verify_blocks(blocks: &[u8], first_index: usize) -> Result<(), IndexError> {
+    let (crc, mut blocks) = (Crc::detect(), blocks.as_chunks().0.iter().zip(first_index..));
+    blocks.try_for_each(|(block, index)| check_block(block, index, crc).map(drop))
+}
+
 /// Includes `block_index`, so that a block at the wrong offset is detected too.
 #[inline(always)]
 fn encode_checksum(payload_crc: u32, block_index: usize) -> [u8; CHECKSUM_BYTES] {
@@ -92,7 +98,7 @@ impl<'a> BlockReader<'a> {
             self.buffer.resize((indexes.len() + 2) * PAYLOAD_BYTES, 0);
         }
         for (copy, index) in self.buffer.as_chunks_mut().0.iter_mut().zip(indexes) {
-            *copy = *check_block(self.blocks, index, self.crc)?;
+            *copy = *check_block(&self.blocks[index], index, self.crc)?;
         }
         Ok(&self.buffer[offset % PAYLOAD_BYTES..])
     }
@@ -117,7 +123,7 @@ impl<'a> BlockReader<'a> {
     /// Returns the payload of the block at `index`, without a copy.
     #[inline(always)]
     pub fn read_block(&self, index: usize) -> Result<&'a [u8; PAYLOAD_BYTES], IndexError> {
-        check_block(self.blocks, index, self.crc)
+        check_block(self.blocks.get(index).ok_or(PAST_THE_END)?, index, self.crc)
     }
 
     /// Starts loading the blocks at `indexes` into the CPU cache.
@@ -187,11 +193,10 @@ fn get_block_indexes(offset: usize, length: usize) -> Range<usize> {
 
 #[inline(always)]
 fn check_block(
-    blocks: &[[u8; BLOCK_BYTES]],
+    block: &[u8; BLOCK_BYTES],
     index: usize,
     crc: Crc,
 ) -> Result<&[u8; PAYLOAD_BYTES], IndexError> {
-    let block = blocks.get(index).ok_or(PAST_THE_END)?;
     let (payload, checksum) = block.split_first_chunk().expect("a block has a payload");
     if encode_checksum(crc.compute_crc(payload), index) != checksum {
         std::hint::cold_path();

@@ -21,9 +21,11 @@ pub fn write_checksum(block: &mut [u8; FILE_BLOCK_BYTES], block_index: usize) {
     checksum.copy_from_slice(&compute_checksum(content, block_index));
 }
 
-/// Returns the content of the block at `block_index` of `region`.
-pub(crate) fn read_text_block(region: &[u8], block_index: usize) -> Result<&[u8], IndexError> {
-    let block: &[u8; FILE_BLOCK_BYTES] = &region.as_chunks().0[block_index];
+/// Returns the content of the text `block` at `block_index`.
+pub(crate) fn check_text_block(
+    block: &[u8; FILE_BLOCK_BYTES],
+    block_index: usize,
+) -> Result<&[u8], IndexError> {
     let (content, checksum) = block.split_at(TEXT_BLOCK_BYTES);
     if compute_checksum(content, block_index) != checksum {
         return Err(IndexError::Corrupt { reason: "a text block does not match its checksum" });

@@ -61,6 +61,8 @@ pub struct SegmentState {
     /// The length of `locked_tiers`, which evaluations read without waiting for a lock in progress.
     pub locked_tier_count: AtomicUsize,
     pub preloaded_tier_count: AtomicUsize,
+    /// This many of the first tiers fit in memory, whether or not they could be locked.
+    pub cached_tier_count: AtomicUsize,
     /// The chunks of a partial file that have been written.
     pub written_chunks: Mutex<BTreeSet<u64>>,
 }

@@ -23,6 +23,9 @@ const FAULT_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_FAULTS_PER_SAMPLE: i64 = 16;
 /// How long evaluation stays off the runtime's threads after such a sample.
 const PAGING_PERIOD: Duration = Duration::from_secs(5);
+/// Linux ignores advice beyond a disk's read-ahead or request size, which can be this small. The rest
+/// of the range would be read one page at a time.
+const MAX_ADVISED_BYTES: usize = 128 << 10;
 
 impl Storage {
     /// Returns the reply to each of `requests`, in order.
@@ -49,9 +52,11 @@ impl Storage {
         let entry = self.directory.get_entry(key).filter(|entry| !entry.is_partial);
         let state = entry.and_then(|entry| entry.segment).ok_or(ServerError::NotFound)?;
         let pools = &self.evaluation;
-        let is_paging = pools.is_paging.load(Ordering::Relaxed)
-            && !state.is_locked(MemoryTier::from_requests(&body));
-        let is_resident = !is_paging && state.mapping.get().is_some();
+        let is_paging = pools.is_paging.load(Ordering::Relaxed);
+        let is_in_memory = |tier| state.is_locked(tier) || state.is_cached(tier) && !is_paging;
+        // The first test saves parsing the requests twice.
+        let is_resident =
+            is_in_memory(MemoryTier::Reads) || is_in_memory(MemoryTier::from_requests(&body));
         let evaluate = move |storage: &Self| {
             compute_reply(state.load_mapping(&storage.directory, key)?, &body, is_resident)
         };
@@ -70,8 +75,8 @@ impl Storage {
         task.await.map_err(|error| ServerError::Internal { reason: error.to_string() })?
     }
 
-    /// Detects from the process's major page faults whether segments are being read from disk.
-    /// Unlike a comparison of sizes, this accounts for memory limits and for other processes.
+    /// Detects from the process's major page faults whether tiers that fit in memory, but are not
+    /// locked, may have been evicted.
     pub(super) async fn monitor_page_faults(&self) {
         let count_faults =
             || getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.major_page_faults());
@@ -98,7 +103,10 @@ fn compute_reply(
     let mut reply = Vec::with_capacity(2 * requests.len());
     // The advice starts a read and returns, so the reads of a request overlap.
     let start_read = |range: Range<usize>| {
-        _ = segment.get_ref().advise_range(Advice::WillNeed, range.start, range.len());
+        for start in range.clone().step_by(MAX_ADVISED_BYTES) {
+            let length = MAX_ADVISED_BYTES.min(range.end - start);
+            _ = segment.get_ref().advise_range(Advice::WillNeed, start, length);
+        }
     };
     let prefetcher = (!is_resident).then_some(&start_read as _);
     segment.evaluate_paged(requests, &mut reply, prefetcher).map_err(convert_index_error)?;

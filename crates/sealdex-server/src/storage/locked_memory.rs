@@ -47,7 +47,7 @@ impl Drop for LockedRange {
     }
 }
 
-/// What [`LockBudget::plan_tiers`] knows of a segment.
+/// What [`TierBudget::plan_tiers`] knows of a segment.
 #[derive(Clone, Copy)]
 pub(super) struct SegmentTiers {
     pub sizes: [i64; TIER_COUNT],
@@ -55,9 +55,9 @@ pub(super) struct SegmentTiers {
     pub locked_count: usize,
 }
 
-/// The memory that further locks may take.
-#[derive(Clone, Copy)]
-pub(super) struct LockBudget {
+/// The memory that further tiers may take.
+#[derive(Clone, Copy, Default)]
+pub(super) struct TierBudget {
     /// Negative if too much is locked.
     free_bytes: i64,
     /// By this much, existing locks may exceed the budget.
@@ -65,11 +65,27 @@ pub(super) struct LockBudget {
     tier_count: usize,
 }
 
-impl LockBudget {
-    /// Leaves a fifth of the machine's memory available.
-    pub fn measure() -> Self {
+/// They differ under a container's limit, where more locked pages could get the process killed.
+#[derive(Default)]
+pub(super) struct MemoryBudgets {
+    pub cache: TierBudget,
+    pub locks: TierBudget,
+}
+
+impl MemoryBudgets {
+    /// Like [`Self::measure`] on a machine with unlimited memory.
+    #[cfg(test)]
+    pub fn from_limit(limit_bytes: i64) -> Self {
+        let unlimited =
+            TierBudget { free_bytes: i64::MAX, tolerance_bytes: 0, tier_count: TIER_COUNT };
+        let budget = unlimited.limit_total(limit_bytes);
+        Self { cache: budget, locks: budget }
+    }
+
+    /// Leaves a fifth of the memory available, and gives all segments at most `budget_bytes`.
+    pub fn measure(budget_bytes: Option<u64>) -> Self {
         let Ok(mut system) = System::new() else {
-            return Self { free_bytes: 0, tolerance_bytes: 0, tier_count: 0 };
+            return Self::default();
         };
         system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
         let limits = sysinfo::get_current_pid().ok().and_then(|pid| {
@@ -81,21 +97,40 @@ impl LockBudget {
         let total_bytes = system.total_memory() as i64;
         let pending_bytes = PENDING_BYTES.load(Ordering::Relaxed);
         let free_bytes = system.available_memory() as i64 - total_bytes / 5 - pending_bytes;
-        let budget = Self { free_bytes, tolerance_bytes: total_bytes / 10, tier_count: TIER_COUNT };
+        let mut cache =
+            TierBudget { free_bytes, tolerance_bytes: total_bytes / 10, tier_count: TIER_COUNT };
+        if let Some(limit) = budget_bytes.and_then(|bytes| i64::try_from(bytes).ok()) {
+            cache = cache.limit_total(limit);
+        }
         match limits.map(|limits| limits.total_memory as i64) {
-            // Under a container's lower limit, more locked pages could get the process killed.
-            Some(limit) if (0..total_bytes).contains(&limit) => {
-                let locked_bytes = LOCKED_BYTES.load(Ordering::Relaxed) + pending_bytes;
-                let free_bytes = free_bytes.min(limit / 5 - locked_bytes);
-                Self { free_bytes, tolerance_bytes: 0, tier_count: 1 }
-            }
-            _ => budget,
+            Some(limit) if (0..total_bytes).contains(&limit) => Self {
+                cache: cache.limit_total(limit - limit / 5),
+                locks: TierBudget { tier_count: 1, ..cache.limit_total(limit / 5) },
+            },
+            _ => Self { cache, locks: cache },
         }
     }
+}
 
-    /// Returns how many tiers of each of `segments` should be locked.
+/// Returns the size of the finished and the pending locks.
+pub(super) fn count_locked_bytes() -> u64 {
+    (LOCKED_BYTES.load(Ordering::Relaxed) + PENDING_BYTES.load(Ordering::Relaxed)) as u64
+}
+
+impl TierBudget {
+    /// Makes the existing locks and the further tiers together take at most `limit_bytes`.
+    fn limit_total(self, limit_bytes: i64) -> Self {
+        let free_bytes = self.free_bytes.min(limit_bytes - count_locked_bytes() as i64);
+        Self { free_bytes, tolerance_bytes: 0, ..self }
+    }
+
+    pub fn has_room(self, byte_count: u64) -> bool {
+        u64::try_from(self.free_bytes).unwrap_or(0) >= byte_count
+    }
+
+    /// Returns how many tiers of each of `segments` fit.
     ///
-    /// The last tier is locked in all or in none: if only a part fits, the page cache keeps its
+    /// The last tier counts in all or in none: if only a part fits, the page cache keeps its
     /// most used pages instead.
     pub fn plan_tiers(self, segments: &[SegmentTiers]) -> Vec<usize> {
         let locked = segments.iter().flat_map(|segment| &segment.sizes[..segment.locked_count]);
@@ -129,7 +164,7 @@ mod tests {
     fn plan_tiers(free_bytes: i64, locked_counts: [usize; 3]) -> Vec<usize> {
         let segments =
             locked_counts.map(|locked_count| SegmentTiers { sizes: [1, 10, 30], locked_count });
-        LockBudget { free_bytes, tolerance_bytes: 5, tier_count: TIER_COUNT }.plan_tiers(&segments)
+        TierBudget { free_bytes, tolerance_bytes: 5, tier_count: TIER_COUNT }.plan_tiers(&segments)
     }
 
     #[test]

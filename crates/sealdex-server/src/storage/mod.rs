@@ -12,9 +12,12 @@
 //! available: first the dictionaries and cross-tags of all segments, then their heaps, and the rest
 //! only if all of it fits. Locking needs a high `RLIMIT_MEMLOCK`. Under a container's memory limit,
 //! only dictionaries and cross-tags are locked, up to a fifth of it. Ordinary searches run on the
-//! network thread, and expensive ones on at most half the cores. While the process incurs major
-//! page faults, which means that the index exceeds memory, requests for what is not locked run on
-//! up to 128 threads so that their disk reads overlap.
+//! network thread, and expensive ones on at most half the cores. Requests for what does not fit
+//! run on up to 128 threads, so that their disk reads overlap. So do all requests for what is not
+//! locked, while the process incurs major page faults.
+//!
+//! The scrub reads 4 MB a second, in steps of 1 MiB. A verification evicts the text lists that it has
+//! read, unless they fit in memory.
 //!
 //! # Disk space
 //!
@@ -79,6 +82,9 @@ mod scrub;
 mod segment_file;
 mod segment_mapping;
 mod segment_repair;
+#[cfg(test)]
+mod segment_tests;
+mod segment_verifier;
 mod suspect_files;
 
 use std::io;
@@ -119,6 +125,7 @@ type QueuedFragment = ((NewFile, Bytes), oneshot::Sender<Result<bool, ServerErro
 /// The file store of one server.
 pub struct Storage {
     directory: Directory,
+    memory_budget_bytes: Option<u64>,
     log: LogHandle,
     connections: Connections,
     read_pool: BlockingPool,
@@ -139,6 +146,7 @@ impl Storage {
     /// Opens or creates the store in `directory`, and maintains it until `shutdown` is cancelled.
     pub fn start(
         directory: impl Into<PathBuf>,
+        memory_budget_bytes: Option<u64>,
         log: LogHandle,
         connections: Connections,
         shutdown: CancellationToken,
@@ -148,6 +156,7 @@ impl Storage {
         let storage = Arc::new(Self {
             head_deposits: HeadDeposits::open(&path),
             directory: Directory::open(path)?,
+            memory_budget_bytes,
             log,
             connections,
             read_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_READS),
@@ -247,7 +256,11 @@ impl Storage {
                 self.write_chunk(file, chunk_index, source).await?;
             }
             StorageRequest::FinishSegment(file) => {
-                self.access_files(move |directory| segment_file::finish(directory, &file)).await?;
+                let budget_bytes = self.memory_budget_bytes;
+                self.access_files(move |directory| {
+                    segment_file::finish(directory, &file, budget_bytes)
+                })
+                .await?;
             }
         }
         Ok(StorageResponse::Done)

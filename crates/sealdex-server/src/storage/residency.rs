@@ -11,6 +11,7 @@ use sealdex_segment::MemoryTier;
 
 use super::Storage;
 use super::directory::Directory;
+use super::locked_memory::MemoryBudgets;
 use super::segment_mapping::lock_segments;
 
 const MAPPING_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,8 +31,9 @@ impl Storage {
             }));
             drop(catalog);
             if segments.iter().any(|(_, state)| !state.is_locked(MemoryTier::Reads)) {
+                let budget_bytes = self.memory_budget_bytes;
                 let lock = move |directory: &Directory| {
-                    lock_segments(directory, &segments);
+                    lock_segments(directory, &segments, MemoryBudgets::measure(budget_bytes));
                     Ok(())
                 };
                 _ = self.access_files(lock).await;

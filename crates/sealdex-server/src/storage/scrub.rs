@@ -10,11 +10,14 @@ use sealdex_protocol::command::{Command, RepairCommand};
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, StorageResponse};
 use sealdex_protocol::{ObjectId, SegmentId};
+use sealdex_segment::MemoryTier;
 use tokio::time::sleep;
 
-use super::{Storage, fragment_file, segment_file};
+use super::locked_memory::{MemoryBudgets, count_locked_bytes};
+use super::segment_verifier::{STEP_BYTES, SegmentVerifier};
+use super::{Storage, fragment_file};
 
-/// The average rate of the background scrub.
+/// The rate of the background scrub.
 const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
 /// The least time that the background scrub spends on a file.
 const SCRUB_FILE_INTERVAL: Duration = Duration::from_millis(10);
@@ -127,25 +130,80 @@ impl Storage {
     }
 
     async fn scrub_continuously(self: &Arc<Self>) {
-        // Reading the segments sequentially fills the page cache much faster than searches do.
-        for key in self.directory.list_keys(None, usize::MAX) {
-            if matches!(key.id, FileId::Segment(_))
-                && let Err(error) = self.verify_file(key).await
-            {
-                self.report_file_error(key, &error);
-            }
-        }
+        self.load_segments().await;
         loop {
             sleep(SCRUB_PASS_INTERVAL).await;
             let mut cursor = Some(Bound::Unbounded);
             while let Some(keys) = self.list_assigned_files(&mut cursor) {
                 for key in keys {
-                    let byte_count = self.scrub_file(key).await.unwrap_or(0);
-                    let delay = Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND);
-                    sleep(delay.max(SCRUB_FILE_INTERVAL)).await;
+                    // A segment may be replaced between two steps, so a failure is checked again.
+                    let byte_count = match key.id {
+                        FileId::Segment(_) if self.verify_segment_slowly(key).await.is_ok() => 0,
+                        _ => self.scrub_file(key).await.unwrap_or(0),
+                    };
+                    sleep(get_scrub_time(byte_count).max(SCRUB_FILE_INTERVAL)).await;
                 }
             }
         }
+    }
+
+    /// Verifies the segments if they all fit in memory. That fills the page cache much faster than
+    /// searches do. Otherwise it would only take the disk from them.
+    async fn load_segments(self: &Arc<Self>) {
+        let mut keys = self.directory.list_keys(None, usize::MAX);
+        keys.retain(|key| matches!(key.id, FileId::Segment(_)));
+        let entries = keys.iter().filter_map(|&key| self.directory.get_entry(key));
+        let total_bytes: u64 = entries.map(|entry| entry.disk_bytes).sum();
+        let budget = MemoryBudgets::measure(self.memory_budget_bytes).cache;
+        if !budget.has_room(total_bytes.saturating_sub(count_locked_bytes())) {
+            return;
+        }
+        for key in keys {
+            if let Err(error) = self.verify_segment(key, false).await {
+                self.report_file_error(key, &error);
+            }
+        }
+    }
+
+    /// A segment has gigabytes, whose reads at full speed would delay those of searches.
+    async fn verify_segment_slowly(self: &Arc<Self>, key: FileKey) -> Result<(), ServerError> {
+        let mut next = self.start_verifier(key, self.exceeds_memory(key)).await?;
+        while let Some(verifier) = next {
+            sleep(get_scrub_time(STEP_BYTES as u64)).await;
+            next = self.access_files(|directory| verifier.verify_step(directory)).await?;
+        }
+        self.failed_files.forget_file(key);
+        Ok(())
+    }
+
+    async fn verify_segment(
+        self: &Arc<Self>,
+        key: FileKey,
+        evicts_text_lists: bool,
+    ) -> Result<(), ServerError> {
+        let Some(verifier) = self.start_verifier(key, evicts_text_lists).await? else {
+            return Ok(());
+        };
+        self.access_files(|directory| verifier.verify_rest(directory)).await
+    }
+
+    async fn start_verifier(
+        self: &Arc<Self>,
+        key: FileKey,
+        evicts_text_lists: bool,
+    ) -> Result<Option<SegmentVerifier>, ServerError> {
+        let FileId::Segment(segment) = key.id else { unreachable!("{key} is a segment") };
+        let length =
+            self.log.read_state(|state| Some(state.catalog.find_segment(segment)?.segment.length));
+        self.access_files(move |directory| {
+            SegmentVerifier::start(directory, key, length, evicts_text_lists)
+        })
+        .await
+    }
+
+    fn exceeds_memory(&self, key: FileKey) -> bool {
+        let state = self.directory.get_entry(key).and_then(|entry| entry.segment);
+        state.is_some_and(|state| !state.is_cached(MemoryTier::Reads))
     }
 
     /// Returns the next page of the files that the catalog assigns to this server, and advances
@@ -222,12 +280,12 @@ impl Storage {
 
     /// Checks the whole file of `key`.
     pub(super) async fn verify_file(self: &Arc<Self>, key: FileKey) -> Result<(), ServerError> {
-        let FileId::Segment(segment) = key.id else {
-            return self.access_files(move |directory| fragment_file::verify(directory, key)).await;
-        };
-        let length =
-            self.log.read_state(|state| Some(state.catalog.find_segment(segment)?.segment.length));
-        self.access_files(move |directory| segment_file::verify(directory, key, length)).await
+        match key.id {
+            FileId::Segment(_) => self.verify_segment(key, self.exceeds_memory(key)).await,
+            FileId::Object(_) => {
+                self.access_files(move |directory| fragment_file::verify(directory, key)).await
+            }
+        }
     }
 
     /// Returns `None` for a corrupt fragment whose intact blocks the object cannot be read without.
@@ -247,6 +305,10 @@ impl Storage {
             }
         }
     }
+}
+
+fn get_scrub_time(byte_count: u64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND)
 }
 
 /// Whether `error` shows that a file is lost, rather than briefly inaccessible.

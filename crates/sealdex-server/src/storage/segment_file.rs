@@ -1,19 +1,17 @@
-//! Receives and verifies segment files. `sealdex-segment` defines their format and checksums.
+//! Receives and reads segment files. `sealdex-segment` defines their format and checksums.
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use memmap2::Advice;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, NewFile};
-use sealdex_segment::format::blocks::BLOCK_BYTES;
-use sealdex_segment::format::layout::MIN_FORMAT_VERSION;
-use sealdex_segment::{IndexError, Segment};
 
 use super::directory::{Directory, SegmentState, convert_io_error};
-use super::segment_mapping::{convert_index_error, lock_segments, map_segment, read_trailer};
+use super::locked_memory::MemoryBudgets;
+use super::segment_mapping::lock_segments;
+use super::segment_verifier::SegmentVerifier;
 
 /// Writes one chunk of a partial file, which the first chunk to arrive creates.
 pub fn write_chunk(
@@ -45,17 +43,23 @@ pub fn write_chunk(
 }
 
 /// Verifies a partial file and makes it a durable, complete file.
-pub fn finish(directory: &Directory, file: &NewFile) -> Result<(), ServerError> {
+pub fn finish(
+    directory: &Directory,
+    file: &NewFile,
+    budget_bytes: Option<u64>,
+) -> Result<(), ServerError> {
     let state = get_partial_state(directory, file)?;
     let (actual, expected) = (state.written_chunks.lock().len() as u64, file.count_chunks());
     if actual != expected {
         let reason = format!("{} has {actual} of {expected} chunks", file.key);
         return Err(ServerError::InvalidRequest { reason });
     }
-    verify(directory, file.key, Some(file.length))?;
+    let exceeds_memory = !MemoryBudgets::measure(budget_bytes).cache.has_room(file.length);
+    let verifier = SegmentVerifier::start(directory, file.key, Some(file.length), exceeds_memory)?;
+    verifier.map_or(Ok(()), |verifier| verifier.verify_rest(directory))?;
     directory.rename_file(file.key, file.session, file.session)?;
     directory.sync_file(&directory.open_file(file.key, false)?)?;
-    lock_segments(directory, &[(file.key, state)]);
+    lock_segments(directory, &[(file.key, state)], MemoryBudgets::measure(budget_bytes));
     Ok(())
 }
 
@@ -65,35 +69,6 @@ pub fn read(directory: &Directory, key: FileKey, range: Range<u64>) -> Result<By
     let file = directory.open_file(key, false)?;
     file.read_exact_at(&mut data, range.start).map_err(convert_io_error)?;
     Ok(data.into())
-}
-
-/// Checks the length of the file, which shows a lost trailer, and its contents unless it is obsolete.
-pub fn verify(
-    directory: &Directory,
-    key: FileKey,
-    expected_length: Option<u64>,
-) -> Result<(), ServerError> {
-    let file = directory.open_file(key, false)?;
-    let length = file.metadata().map_err(convert_io_error)?.len();
-    if let Some(expected) = expected_length.filter(|&expected| expected != length) {
-        let reason = format!("the file has {length} bytes, expected {expected}");
-        return Err(ServerError::Corrupt { reason });
-    }
-    if is_obsolete(directory, key) {
-        return Ok(());
-    }
-    let segment = map_segment(&file, key, Advice::Sequential)?;
-    if read_trailer(&file)?.1.is_some_and(|trailer| !trailer.matches_segment(segment.get_ref())) {
-        return Err(ServerError::Corrupt { reason: "the segment does not match its hash".into() });
-    }
-    segment.verify().map_err(convert_index_error)
-}
-
-/// Returns whether the file of `key` has an earlier format. It is stored and copied like any other,
-/// but never evaluated, until a gateway has rebuilt its run from the records.
-fn is_obsolete(directory: &Directory, key: FileKey) -> bool {
-    let result = read(directory, key, 0..BLOCK_BYTES as u64).map(Segment::open);
-    matches!(result, Ok(Err(IndexError::UnsupportedVersion(..MIN_FORMAT_VERSION))))
 }
 
 fn get_partial_state(

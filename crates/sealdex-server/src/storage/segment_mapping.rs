@@ -14,7 +14,7 @@ use sealdex_segment::format::layout::Layout;
 use sealdex_segment::{IndexError, MemoryTier, Segment};
 
 use super::directory::{Directory, SegmentState, convert_io_error};
-use super::locked_memory::{LockBudget, LockedRange, SegmentTiers};
+use super::locked_memory::{LockedRange, MemoryBudgets, SegmentTiers};
 
 impl SegmentState {
     /// Returns the mapping of the complete file of `key`, and creates it if necessary.
@@ -26,8 +26,7 @@ impl SegmentState {
         match self.mapping.get() {
             Some(segment) => Ok(segment),
             None => {
-                // Read-ahead would multiply the I/O of lookups in a file that is not in memory.
-                let segment = map_segment(&directory.open_file(key, false)?, key, Advice::Random)?;
+                let segment = map_segment(&directory.open_file(key, false)?, key)?;
                 Ok(self.mapping.get_or_init(|| segment))
             }
         }
@@ -36,6 +35,11 @@ impl SegmentState {
     /// Whether `tier` and all earlier ones are in memory and stay there.
     pub fn is_locked(&self, tier: MemoryTier) -> bool {
         self.locked_tier_count.load(Ordering::Relaxed) > tier as usize
+    }
+
+    /// Whether `tier` and all earlier ones fit in memory. Unless they are locked, they may be evicted.
+    pub fn is_cached(&self, tier: MemoryTier) -> bool {
+        self.cached_tier_count.load(Ordering::Relaxed) > tier as usize
     }
 
     /// Locks the first `tier_count` tiers of the file of `key`, and unlocks the others.
@@ -71,8 +75,12 @@ impl SegmentState {
     }
 }
 
-/// Maps the complete files of `segments`, and divides the lockable memory among them.
-pub(super) fn lock_segments(directory: &Directory, segments: &[(FileKey, Arc<SegmentState>)]) {
+/// Maps the complete files of `segments`, and divides the memory among them.
+pub(super) fn lock_segments(
+    directory: &Directory,
+    segments: &[(FileKey, Arc<SegmentState>)],
+    budgets: MemoryBudgets,
+) {
     // The scrubber reports a file that cannot be mapped.
     let mapped = segments.iter().filter_map(|(key, state)| {
         let layout = Layout::new(state.load_mapping(directory, *key).ok()?.header());
@@ -83,7 +91,7 @@ pub(super) fn lock_segments(directory: &Directory, segments: &[(FileKey, Arc<Seg
         Some(((*key, state), SegmentTiers { sizes, locked_count }))
     });
     let (mapped, tiers): (Vec<_>, Vec<_>) = mapped.unzip();
-    let counts = LockBudget::measure().plan_tiers(&tiers);
+    let counts = budgets.locks.plan_tiers(&tiers);
     // Unlocking comes first, and then each tier in turn.
     for max_count in 0..=MemoryTier::ALL.len() {
         for ((&(key, state), tiers), &count) in mapped.iter().zip(&tiers).zip(&counts) {
@@ -92,6 +100,9 @@ pub(super) fn lock_segments(directory: &Directory, segments: &[(FileKey, Arc<Seg
                 _ = state.lock_tiers(directory, key, if is_unlocked { count } else { max_count });
             }
         }
+    }
+    for ((_, state), count) in mapped.iter().zip(budgets.cache.plan_tiers(&tiers)) {
+        state.cached_tier_count.store(count, Ordering::Relaxed);
     }
 }
 
@@ -116,18 +127,14 @@ pub(super) fn read_trailer(file: &File) -> Result<(u64, Option<SegmentTrailer>),
     Ok((if trailer.is_some() { offset } else { file_length }, trailer))
 }
 
-pub(super) fn map_segment(
-    file: &File,
-    key: FileKey,
-    advice: Advice,
-) -> Result<Segment<Mmap>, ServerError> {
+pub(super) fn map_segment(file: &File, key: FileKey) -> Result<Segment<Mmap>, ServerError> {
     let (length, _) = read_trailer(file)?;
     // SAFETY: the server never modifies or truncates a file once its chunks are written, and
     // `Segment` checks every byte that it reads.
     let mapping =
         unsafe { MmapOptions::new().len(length as usize).map(file) }.map_err(convert_io_error)?;
-    // Advice affects only speed.
-    _ = mapping.advise(advice);
+    // Read-ahead would multiply the I/O of lookups in a file that is not in memory.
+    _ = mapping.advise(Advice::Random);
     let segment = Segment::open(mapping).map_err(convert_index_error)?;
     if FileKey::for_segment(SegmentId(segment.header().segment_id)) != key {
         return Err(ServerError::Corrupt { reason: "the header names another segment".into() });

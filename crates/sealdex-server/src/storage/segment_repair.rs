@@ -166,7 +166,9 @@ impl Storage {
             .buffer_unordered(CHUNKS_IN_FLIGHT)
             .try_collect::<()>()
             .await?;
-        self.access_files(move |directory| segment_file::finish(directory, &file)).await
+        let budget_bytes = self.memory_budget_bytes;
+        self.access_files(move |directory| segment_file::finish(directory, &file, budget_bytes))
+            .await
     }
 }
 

@@ -242,6 +242,7 @@ impl Deployment {
     ) -> Result<PathBuf> {
         let bundle = get_server_bundle(&self.directory, number);
         let settings = ServerSettings {
+            memory_budget_bytes: None,
             cluster_id: self.inventory.cluster_id,
             number,
             log: Default::default(),
