@@ -64,8 +64,10 @@ impl ProposalQueue {
         Ok(receiver)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.state.lock().proposals.is_empty()
+    /// Returns the number and the bytes of the proposals.
+    pub fn get_size(&self) -> (usize, usize) {
+        let state = self.state.lock();
+        (state.proposals.len(), state.bytes)
     }
 
     /// Removes proposals until they have `max_bytes` or the queue is empty.

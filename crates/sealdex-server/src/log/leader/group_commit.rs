@@ -12,16 +12,11 @@ use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::waits::{WaitReason, begin_wait};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::round_pacing::{Round, RoundPacer};
 use super::schedule::wait_for_leadership;
 use crate::log::replica::Replica;
 use crate::log::types::{EntryData, WriteCounts};
 
-/// Rounds are this far apart for each follower while proposals are concurrent, because each round
-/// costs every follower two calls and an fsync. A single sequential writer does not wait
-/// (`journal/decisions/updates/update-rounds.md`).
-const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(750);
-const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(50);
 /// Bytes that one round sends to all followers together, unless a single proposal is larger.
 const MAX_ROUND_BYTES: usize = 8 << 20;
 const EVIDENCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -48,10 +43,12 @@ pub(super) async fn commit_command(replica: &Replica, command: Command) {
 
 pub(super) async fn run_rounds(replica: Arc<Replica>) {
     let mut replicated_counts = WriteCounts::new();
+    let mut pacer = RoundPacer::default();
     let mut evidence_time = Instant::now();
     loop {
         let node_count = replica.get_configuration().nodes().count().max(1);
-        let queued = replica.proposals.pop_proposals(MAX_ROUND_BYTES / node_count);
+        let max_bytes = MAX_ROUND_BYTES / node_count;
+        let queued = replica.proposals.pop_proposals(max_bytes);
         let start_time = Instant::now();
         let mut write_counts = WriteCounts::new();
         if start_time >= evidence_time {
@@ -83,10 +80,9 @@ pub(super) async fn run_rounds(replica: Arc<Replica>) {
                 Err(error) => Err(error.clone()),
             });
         }
-        if proposal_count > 1 || !replica.proposals.is_empty() {
-            let interval = ROUND_INTERVAL_PER_FOLLOWER * (node_count as u32 - 1);
-            sleep_until(start_time + interval.clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL)).await;
-        }
+        let follower_count = node_count as u32 - 1;
+        let round = Round { start_time, proposal_count, follower_count, max_bytes };
+        pacer.wait_for_next_round(&replica.proposals, round).await;
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod group_commit;
 mod membership;
+mod round_pacing;
 mod schedule;
 mod timeouts;
 mod transfer;
