@@ -28,6 +28,11 @@ const MIN_IDLE_SHARE: f64 = 0.05;
 const IDLE_SHARE_PER_WORKER: f64 = 0.25;
 /// After this many samples without saturation, one more worker is suspended.
 const SAMPLES_PER_SUSPENSION: u32 = 3;
+/// The active workers exceed the mean number of busy ones by at least this. Otherwise a worker near its
+/// capacity would be left alone again after each burst, and its queue would determine the p99.
+const MIN_SPARE_WORKERS: f64 = 1.0 / 3.0;
+/// The weight of one sample in that mean.
+const SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
 
 /// Scales the workers of a multi-threaded runtime. Drop it before the runtime, which waits for them.
 pub(crate) struct WorkerScaler(Arc<Mutex<WorkerActivity>>);
@@ -117,7 +122,7 @@ fn scale_workers(runtime: &Handle, activity: &Weak<Mutex<WorkerActivity>>) -> Op
     let worker_count = runtime.metrics().num_workers();
     loop {
         let mut wakeup_count = take_sample_after(RATE_INTERVAL)?.wakeup_count;
-        let mut policy = ScalingPolicy { worker_count, unsaturated_count: 0 };
+        let mut policy = ScalingPolicy::new(worker_count);
         let mut suspensions: Vec<Suspension> = Vec::new();
         let mut interval = SAMPLE_INTERVAL;
         while std::mem::take(&mut wakeup_count) >= MIN_WAKEUP_COUNT {
@@ -136,23 +141,31 @@ fn scale_workers(runtime: &Handle, activity: &Weak<Mutex<WorkerActivity>>) -> Op
     }
 }
 
-/// Doubles the active workers when they are saturated, and otherwise removes one at a time.
-///
-/// It has no target utilization: fewer workers take less CPU time for the same load.
+/// Doubles the active workers when they are saturated, and otherwise removes one at a time while
+/// the others have spare capacity.
 struct ScalingPolicy {
     worker_count: usize,
     /// Samples since the last saturation or suspension.
     unsaturated_count: u32,
+    mean_busy_workers: f64,
 }
 
 impl ScalingPolicy {
+    fn new(worker_count: usize) -> Self {
+        Self { worker_count, unsaturated_count: 0, mean_busy_workers: 0.0 }
+    }
+
     fn choose_active_count(&mut self, active_count: usize, idle_workers: f64) -> usize {
+        let busy_workers = (active_count as f64 - idle_workers).max(0.0);
+        self.mean_busy_workers += SAMPLE_WEIGHT * (busy_workers - self.mean_busy_workers);
         if idle_workers < MIN_IDLE_SHARE + IDLE_SHARE_PER_WORKER * (active_count - 1) as f64 {
             self.unsaturated_count = 0;
             return self.worker_count.min(2 * active_count);
         }
         self.unsaturated_count = (self.unsaturated_count + 1) % SAMPLES_PER_SUSPENSION;
-        (active_count - usize::from(self.unsaturated_count == 0)).max(1)
+        let min_count = (self.mean_busy_workers + MIN_SPARE_WORKERS).ceil() as usize;
+        let count = active_count - usize::from(self.unsaturated_count == 0);
+        count.max(min_count).min(self.worker_count)
     }
 }
 
@@ -283,7 +296,7 @@ mod tests {
 
     #[test]
     fn active_workers_double_under_saturation_and_fall_one_at_a_time() {
-        let mut policy = ScalingPolicy { worker_count: 6, unsaturated_count: 0 };
+        let mut policy = ScalingPolicy::new(6);
         let mut active_count = 1;
         let mut run_samples = |sample_count, idle_workers| {
             for _ in 0..sample_count {
@@ -294,5 +307,21 @@ mod tests {
         assert_eq!([run_samples(9, 0.2), run_samples(1, 0.0), run_samples(1, 0.2)], [1, 2, 4]);
         assert_eq!([run_samples(5, 0.0), run_samples(SAMPLES_PER_SUSPENSION, 4.0)], [6, 5]);
         assert_eq!(run_samples(100, 2.0), 1);
+    }
+
+    #[test]
+    fn worker_near_its_capacity_keeps_a_second_one() {
+        let (mut policy, mut active_count) = (ScalingPolicy::new(8), 1);
+        let mut list_settled_counts = |busy_workers: f64| {
+            let counts = (0..200).map(|_| {
+                let idle_workers = (active_count as f64 - busy_workers).max(0.0);
+                active_count = policy.choose_active_count(active_count, idle_workers);
+                active_count
+            });
+            HashSet::from_iter(counts.skip(100))
+        };
+        for (busy_workers, expected_count) in [(0.5, 1), (0.8, 2), (1.2, 2), (0.5, 1)] {
+            assert_eq!(list_settled_counts(busy_workers), HashSet::from([expected_count]));
+        }
     }
 }
