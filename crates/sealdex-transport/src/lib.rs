@@ -10,6 +10,7 @@ mod connections;
 mod listener;
 mod negotiation;
 mod ports;
+mod precise_timer;
 pub mod priority;
 pub mod process;
 pub mod runtimes;
@@ -23,6 +24,7 @@ pub use bulk_window::{BulkWindow, TransferWindow};
 pub use connections::Connections;
 pub use listener::{Handler, Peer, serve, serve_gateway_sockets};
 pub use ports::ReservedPort;
+pub use precise_timer::PreciseTimer;
 use sealdex_protocol::message::ServerError;
 use tokio::runtime::Handle;
 

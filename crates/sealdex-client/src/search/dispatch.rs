@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sealdex_transport::PreciseTimer;
 use sealdex_transport::waits::{Timeline, WaitReason, begin_wait};
 use smallvec::SmallVec;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -88,7 +89,7 @@ async fn dispatch_batches<
     execute_batch: impl Fn(Vec<S>) -> F,
 ) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES));
-    let mut pacer = BatchPacer::new();
+    let mut pacer = BatchPacer::new(PreciseTimer::open());
     while let Ok(permit) = permits.clone().acquire_owned().await
         && let Some(first) = queue.recv().await
     {

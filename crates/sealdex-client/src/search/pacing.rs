@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
+use sealdex_transport::PreciseTimer;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 /// A batch waits until at most this long after the start of the previous one.
 const MAX_SPACING: Duration = Duration::from_millis(1);
@@ -17,6 +18,7 @@ pub(super) const BUSY_BATCH_SEARCHES: usize = 8;
 const CONCURRENCY_DECAY: f32 = 1.0 / 8.0;
 
 pub(super) struct BatchPacer {
+    timer: PreciseTimer,
     deadline: Instant,
     previous_search_count: usize,
     /// A decaying maximum of the searches that were in progress at once.
@@ -24,8 +26,8 @@ pub(super) struct BatchPacer {
 }
 
 impl BatchPacer {
-    pub fn new() -> Self {
-        Self { deadline: Instant::now(), previous_search_count: 0, concurrency: 0.0 }
+    pub fn new(timer: PreciseTimer) -> Self {
+        Self { timer, deadline: Instant::now(), previous_search_count: 0, concurrency: 0.0 }
     }
 
     /// Records that a search arrived while the previous batch was running.
@@ -35,7 +37,7 @@ impl BatchPacer {
 
     /// Returns the next call for a batch that has `search_count` searches, or `None` if it must start.
     pub async fn receive_call<T>(
-        &self,
+        &mut self,
         queue: &mut mpsc::Receiver<T>,
         search_count: usize,
     ) -> Option<T> {
@@ -44,7 +46,11 @@ impl BatchPacer {
             Err(_)
                 if (search_count as f32) < self.concurrency && Instant::now() < self.deadline =>
             {
-                timeout_at(self.deadline, queue.recv()).await.ok()?
+                tokio::select! {
+                    biased;
+                    call = queue.recv() => call,
+                    () = self.timer.sleep_until(self.deadline) => None,
+                }
             }
             Err(_) => None,
         }
@@ -83,7 +89,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn batch_waits_only_for_searches_that_were_concurrent() {
-        let pacer = &mut BatchPacer::new();
+        let pacer = &mut BatchPacer::new(PreciseTimer::default());
         assert!(!start_batch(pacer, 0).await && !start_batch(pacer, 0).await);
         pacer.record_overlap();
         assert!(start_batch(pacer, 0).await);
@@ -95,7 +101,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn search_after_an_idle_period_does_not_wait() {
-        let pacer = &mut BatchPacer::new();
+        let pacer = &mut BatchPacer::new(PreciseTimer::default());
         start_batch(pacer, 5).await;
         tokio::time::advance(MAX_SPACING).await;
         assert!(!start_batch(pacer, 0).await);
@@ -103,7 +109,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn sequential_caller_stops_waiting_after_the_others_have_left() {
-        let pacer = &mut BatchPacer::new();
+        let pacer = &mut BatchPacer::new(PreciseTimer::default());
         start_batch(pacer, 50).await;
         let mut wait_count = 0;
         for _ in 0..100 {
