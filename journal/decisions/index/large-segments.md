@@ -50,4 +50,4 @@ At 100 million texts on 40 servers, those are by calculation 2.0 GB, 12.6 GB and
 | Those and the heap | 0 | 2.3 µs, 7.2 µs | |
 
 With the bound at 65,536, overlapping took the middle row from 107 to 58 µs. So its gain within one request is inside the noise of this virtual disk, which the host caches.
-Pages that a search has read stay cached, so the counts are lower bounds for a server with no free memory. No running server was measured under a memory limit, because the machine offered none.
+Pages that a search has read stay cached, so the counts are lower bounds for a server with no free memory. [A running server](../storage/index-beyond-memory.md) was measured later.

@@ -65,3 +65,5 @@ Their gains in wall time were not measured one by one.
 
 `bench load` does not divide its input by hash, so merges built each text of the first row again. **The aim of using every core is missed.** I expected the serial steps and the fixed limits to explain the idle
 cores of a label import, but it gained about 15%, and is slower than the 45,000 a second that an earlier format reached on another machine. The cause is not known. A timeline of the threads and of the disk is the next step.
+
+A later profile of 100,000 texts, on a loaded machine at 1,522 and 1,985 texts per gateway CPU-second, was flat: the kernel 26%, `memmove` 7%, zstd about 9%, and no function of the analyzer or the builder above 5%. Nothing was changed.
