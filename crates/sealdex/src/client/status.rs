@@ -130,7 +130,9 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
     }
     if let Some(outdated) = status.get("outdated_document_count").filter(|&value| value != 0) {
         let text = match outdated {
-            Value::Null => "outdated documents cannot be counted until searches work".to_owned(),
+            Value::Null => {
+                "in progress; counting the outdated documents timed out or failed".to_owned()
+            }
             _ => format!(
                 "{} left; some searches wait for them",
                 count(outdated, "outdated document")
