@@ -9,6 +9,7 @@ mod deletions;
 mod disk_cache;
 mod keystream;
 mod keyword_counts;
+mod load_cell;
 mod local_shards;
 mod lookup;
 mod migration;

@@ -17,12 +17,12 @@ use sealdex_text::ANALYZER_VERSION;
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
 use serde::{Deserialize, Deserializer, Serialize};
-use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::content_table::decode_live_addresses;
 use super::date_stamps::DateStamp;
 use super::keystream::Keystream;
+use super::load_cell::LoadCell;
 use super::row_table::RowTable;
 use super::run_index::{IndexSource, RunIndex};
 use super::run_table::{HashedRecord, RecordLocation, RunTable, TableKeystreams};
@@ -207,7 +207,7 @@ pub(crate) struct PurgePoint {
 }
 
 /// The index of one segment, which is freed with the last clone.
-pub(super) type IndexCell = Arc<OnceCell<RunIndex>>;
+pub(super) type IndexCell = Arc<LoadCell<RunIndex>>;
 
 /// A run at one catalog version.
 #[derive(Clone)]
@@ -220,10 +220,10 @@ pub(crate) struct RunView {
     /// The layouts of the data when the run was opened.
     layouts: Arc<Layouts>,
     table_store: Arc<TableStore>,
-    table: Arc<OnceCell<Arc<RunTable>>>,
+    table: Arc<LoadCell<Arc<RunTable>>>,
     /// `None` unless the run [`Self::is_local`].
     index: Option<IndexCell>,
-    row_table: Arc<OnceCell<Arc<RowTable>>>,
+    row_table: Arc<LoadCell<Arc<RowTable>>>,
 }
 
 /// Returns the associated data that binds a descriptor to the unencrypted fields of its run.
@@ -319,7 +319,7 @@ impl RunView {
     }
 
     pub(super) fn is_loaded(&self) -> bool {
-        self.table.initialized() && self.index.as_ref().is_none_or(|index| index.initialized())
+        self.table.is_loaded() && self.index.as_ref().is_none_or(|index| index.is_loaded())
     }
 
     #[inline]
@@ -358,8 +358,9 @@ impl RunView {
     }
 
     pub(super) async fn load_index(&self, cluster: &Arc<Cluster>) -> Result<&RunIndex> {
-        let read_index = || run_on_large_runtime(self.clone().read_index(cluster.clone()));
-        self.get_index_cell().get_or_try_init(read_index).await
+        self.get_index_cell()
+            .get_or_load(cluster, || self.clone().read_index(cluster.clone()))
+            .await
     }
 
     /// Loads the table, and the index of a local run.
@@ -383,8 +384,7 @@ impl RunView {
     /// Returns the table, and reads all of it on first use. A read of single blocks would show the
     /// servers which documents are results.
     pub async fn load_table(&self, cluster: &Arc<Cluster>) -> Result<&Arc<RunTable>> {
-        let read_table = || run_on_large_runtime(self.clone().read_table(cluster.clone()));
-        self.table.get_or_try_init(read_table).await
+        self.table.get_or_load(cluster, || self.clone().read_table(cluster.clone())).await
     }
 
     async fn read_table(self, cluster: Arc<Cluster>) -> Result<Arc<RunTable>> {
@@ -411,8 +411,7 @@ impl RunView {
 
     /// Like [`Self::load_table`], for a run of [`RunFormat::Rows`].
     pub async fn load_row_table(&self, cluster: &Arc<Cluster>) -> Result<&Arc<RowTable>> {
-        let read_table = || run_on_large_runtime(self.clone().read_row_table(cluster.clone()));
-        self.row_table.get_or_try_init(read_table).await
+        self.row_table.get_or_load(cluster, || self.clone().read_row_table(cluster.clone())).await
     }
 
     async fn read_row_table(self, cluster: Arc<Cluster>) -> Result<Arc<RowTable>> {
@@ -554,7 +553,7 @@ impl RunView {
     }
 }
 
-/// Searches wait for a load, so it must run neither on their threads nor at the priority of merges.
+/// Searches wait for `load`, so it must run neither on their threads nor at the priority of merges.
 pub(crate) async fn run_on_large_runtime<T: Send + 'static>(
     load: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Result<T> {

@@ -9,7 +9,7 @@ use sealdex_protocol::{KeyFingerprint, SegmentId};
 
 use super::local_shards::Locality;
 use super::run_index::RunIndex;
-use super::{CatalogView, LocalShards, RunView, Snapshots, run_on_large_runtime};
+use super::{CatalogView, LocalShards, RunView, Snapshots};
 use crate::Result;
 use crate::cluster::run_concurrently;
 
@@ -45,8 +45,8 @@ impl Snapshots {
     /// Keeps the index of `view` for a while, also if it is foreign, and returns whether it is loaded.
     pub fn hold_index(&self, view: &RunView) -> bool {
         match view.is_local() {
-            true => view.get_index_cell().initialized(),
-            false => self.get_locality().indexes.acquire_index(view.run.segment.id).initialized(),
+            true => view.get_index_cell().is_loaded(),
+            false => self.get_locality().indexes.acquire_index(view.run.segment.id).is_loaded(),
         }
     }
 
@@ -62,11 +62,9 @@ impl Snapshots {
         let loads = Vec::from_iter(runs.iter().cloned().map(|(run, key_epoch)| {
             let cell = indexes.hold_index(run.segment.id, duration);
             let (cluster, store) = (self.cluster.clone(), self.table_store.clone());
-            let load = run_on_large_runtime(async move {
-                let read_index = || RunIndex::from_segment(&cluster, &store, &run, key_epoch);
-                cell.get_or_try_init(read_index).await.map(drop)
-            });
-            async { Ok(load.await) }
+            let read_index =
+                async move { RunIndex::from_segment(&cluster, &store, &run, key_epoch).await };
+            async move { Ok(cell.get_or_load(&self.cluster, || read_index).await.map(drop)) }
         }));
         run_concurrently(MAX_CONCURRENT_PRELOADS, loads).await?.into_iter().collect()
     }

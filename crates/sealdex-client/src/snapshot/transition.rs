@@ -10,7 +10,7 @@
 //! - a seal removed updates that the gateway has not applied;
 //! - an update names its superseded versions in a newer catalog;
 //! - a read fails, for example because a purge has deleted the previous files;
-//! - an export or a backup begins, or a status request has waited 1 s for the loading.
+//! - an export or a backup begins.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -37,12 +37,13 @@ impl Snapshots {
         self.required_version.fetch_max(self.get_latest_version(), Ordering::Relaxed);
     }
 
-    /// Like [`Self::require_latest_catalog`], but first gives the new runs up to `max_wait` to load,
-    /// so that searches need not wait for them.
+    /// Like [`Self::require_latest_catalog`], unless the new runs take over `max_wait` to load. So a
+    /// monitor's requests never make searches wait.
     pub async fn adopt_latest_catalog(self: &Arc<Self>, max_wait: Duration) {
         let loading = async { self.load_catalog().await?.load_runs(&self.cluster).await };
-        _ = timeout(max_wait, loading).await;
-        self.require_latest_catalog();
+        if timeout(max_wait, loading).await.is_ok() {
+            self.require_latest_catalog();
+        }
     }
 
     /// Like [`retry_operation`], for a read that may fail because a merge has replaced its files.
