@@ -1,6 +1,10 @@
 //! Reads on the previous catalog, after a publication and before the end of its transition.
 
+use std::sync::Arc;
+
 use sealdex_protocol::command::Task;
+use sealdex_protocol::message::Request;
+use sealdex_testkit::ResultEditor;
 use tokio::sync::OwnedMutexGuard;
 
 use super::*;
@@ -201,4 +205,29 @@ async fn streamed_phrase_is_still_checked_after_a_merge_has_replaced_its_run() {
     assert!(client.0.indexer.merge_runs(&plan_full_merge(&client, 0).await).await.unwrap());
     let remaining_count = results.collect_ids().await.unwrap().len();
     assert!(remaining_count > 0 && first_count + remaining_count == 8200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_load_outlives_its_request_and_a_status_does_not_make_searches_wait_for_it() {
+    let fixture = Fixture::start().await;
+    let Fixture { _servers: servers, writer, reader, .. } = &fixture;
+    fixture.merge_runs().await;
+    writer.0.snapshots.wait_for_transition().await.unwrap();
+    let reads = Arc::new(tokio::sync::RwLock::new(()));
+    let paused_reads = reads.clone().write_owned().await;
+    let pause_reads = Arc::new(move |request: &mut Request| -> ResultEditor {
+        if matches!(request, Request::Evaluate(segments) if !segments.is_empty()) {
+            tokio::task::block_in_place(|| drop(reads.blocking_read()));
+        }
+        Box::new(|_| ())
+    });
+    (0..3).for_each(|index| servers.set_interceptor(index, Some(pause_reads.clone())));
+
+    // This starts the load of the merged run, and stops waiting for it.
+    reader.get_status().await.unwrap();
+    assert_eq!(get_catalog_version(reader), 1);
+    drop(paused_reads);
+    let catalog = reader.0.snapshots.load_catalog().await.unwrap();
+    assert_eq!(catalog.source.version, 2);
+    wait_until(async || catalog.runs[0].get_resident_index().is_some()).await;
 }
