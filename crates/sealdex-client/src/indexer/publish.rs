@@ -1,6 +1,7 @@
 //! Publishes built runs by compare-and-swap, with the deletions that are due at that version.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
@@ -11,6 +12,7 @@ use sealdex_protocol::pack::ContentUploads;
 use sealdex_protocol::{RunId, SessionId, codec};
 use sealdex_replica::{Maintenance, Reorganization};
 use sealdex_scheme::keys::{DocumentHash, Purpose};
+use tokio::time::{Instant, timeout_at};
 
 use super::Indexer;
 use super::build::BuiltRun;
@@ -32,6 +34,9 @@ use crate::{Error, Result};
 const MAX_DELTAS: usize = 64;
 const MAX_LOOKUP_FAILURES: usize = 5;
 const MAX_INLINE_DELTA_BYTES: usize = 32 << 10;
+/// A merge with this many pairs is published only once the runs before it are loaded.
+const MIN_PACED_PAIRS: u64 = if cfg!(test) { 20_000 } else { 10_000_000 };
+const MAX_PACING_TIME: Duration = Duration::from_secs(60);
 
 /// A seal, merge or import whose files are stored.
 pub(crate) struct PendingPublication {
@@ -69,6 +74,11 @@ impl PendingPublication {
         }
     }
 
+    fn is_large_merge(&self) -> bool {
+        let pair_count: u64 = self.runs.iter().map(|built| built.descriptor.pair_count).sum();
+        matches!(self.replaces, Replaced::Runs(_)) && pair_count >= MIN_PACED_PAIRS
+    }
+
     /// Returns each run without a version and a descriptor, with the epoch of its keys.
     fn list_unpublished_runs(&self) -> Vec<(Arc<Run>, u32)> {
         Vec::from_iter(self.runs.iter().map(|built| {
@@ -98,8 +108,16 @@ impl Indexer {
             &Default::default(),
         )?;
         preload_runs(&self.snapshots, pending.list_unpublished_runs()).await;
+        let pacing_deadline = pending.is_large_merge().then(|| Instant::now() + MAX_PACING_TIME);
         loop {
             let catalog = self.load_latest_catalog().await?;
+            // Merges that began together end together, and searches would wait until a gateway has
+            // loaded all their runs. This client's load of the previous one stands for the others'.
+            if let Some(deadline) = pacing_deadline.filter(|_| !catalog.is_loaded())
+                && let Ok(Ok(())) = timeout_at(deadline, catalog.load_runs(&self.cluster)).await
+            {
+                continue;
+            }
             let holds = pending.import.as_ref().map(|(job, _)| job.load_holds()).transpose()?;
             let import = pending.import.as_ref().zip(holds.as_ref());
             let (mut omitted, mut next_step) = (Vec::new(), None);
