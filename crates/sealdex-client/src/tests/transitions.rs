@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::message::Request;
 use sealdex_testkit::ResultEditor;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, OwnedRwLockWriteGuard};
 
 use super::*;
 
@@ -44,6 +44,20 @@ impl Fixture {
         assert_eq!(search_ids(&self.reader, "all").await, split_words(expected_ids));
         assert_eq!(get_catalog_version(&self.reader), expected_version);
     }
+}
+
+/// Delays each read of a segment until the result is dropped.
+async fn pause_segment_reads(servers: &InProcessCluster) -> OwnedRwLockWriteGuard<()> {
+    let reads = Arc::new(tokio::sync::RwLock::new(()));
+    let paused_reads = reads.clone().write_owned().await;
+    let pause_reads = Arc::new(move |request: &mut Request| -> ResultEditor {
+        if matches!(request, Request::Evaluate(segments) if !segments.is_empty()) {
+            tokio::task::block_in_place(|| drop(reads.blocking_read()));
+        }
+        Box::new(|_| ())
+    });
+    (0..3).for_each(|index| servers.set_interceptor(index, Some(pause_reads.clone())));
+    paused_reads
 }
 
 fn get_catalog_version(client: &Client) -> u64 {
@@ -213,15 +227,7 @@ async fn slow_load_outlives_its_request_and_a_status_does_not_make_searches_wait
     let Fixture { _servers: servers, writer, reader, .. } = &fixture;
     fixture.merge_runs().await;
     writer.0.snapshots.wait_for_transition().await.unwrap();
-    let reads = Arc::new(tokio::sync::RwLock::new(()));
-    let paused_reads = reads.clone().write_owned().await;
-    let pause_reads = Arc::new(move |request: &mut Request| -> ResultEditor {
-        if matches!(request, Request::Evaluate(segments) if !segments.is_empty()) {
-            tokio::task::block_in_place(|| drop(reads.blocking_read()));
-        }
-        Box::new(|_| ())
-    });
-    (0..3).for_each(|index| servers.set_interceptor(index, Some(pause_reads.clone())));
+    let paused_reads = pause_segment_reads(servers).await;
 
     // This starts the load of the merged run, and stops waiting for it.
     reader.get_status().await.unwrap();
@@ -230,4 +236,26 @@ async fn slow_load_outlives_its_request_and_a_status_does_not_make_searches_wait
     let catalog = reader.0.snapshots.load_catalog().await.unwrap();
     assert_eq!(catalog.source.version, 2);
     wait_until(async || catalog.runs[0].get_resident_index().is_some()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_merge_is_published_after_the_load_of_the_previous_one() {
+    let (servers, client) = start_cluster(3).await;
+    let mut first_half = create_corpus(16_000);
+    import_documents(&client, first_half.split_off(8000)).await;
+    import_documents(&client, first_half).await;
+    let (indexer, mut merges) = (&client.0.indexer, Vec::new());
+    for run in plan_full_merge(&client, 0).await.inputs {
+        let plan = MergePlan { inputs: vec![run], ..plan_full_merge(&client, 0).await };
+        merges.push(indexer.prepare_merge(&plan).await.unwrap());
+    }
+    client.0.snapshots.load_current_runs().await.unwrap();
+    let paused_reads = pause_segment_reads(&servers).await;
+    assert!(indexer.publish_if_claimed(merges.remove(0)).await.unwrap());
+
+    let mut publication = Box::pin(indexer.publish_if_claimed(merges.remove(0)));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut publication).await.is_err());
+    drop(paused_reads);
+    assert!(publication.await.unwrap());
+    assert_eq!(search_ids(&client, "all").await.len(), 16_000);
 }
