@@ -24,7 +24,7 @@ use super::plan::{PlannedSearch, SearchPlan};
 use super::ranking::{MIN_SAMPLE_TEXTS, SampleSums, sum_sample};
 use super::request::PreparedSearch;
 use super::results::SearchResults;
-use super::scatter::{PartService, Scatter, ScatteredSearch};
+use super::scatter::{Division, PartService, Scatter, ScatteredSearch};
 use super::scope::Scope;
 use super::workload::Workload;
 use crate::Result;
@@ -35,6 +35,8 @@ pub(super) struct PendingSearch {
     scope: Scope,
     /// Its outcome in a batch, unless it is too large for one.
     batched: Option<ExecutedSearch>,
+    /// The parts that were prefetched beside that batch.
+    prefetched: Option<Arc<Division>>,
 }
 
 /// What a search has found in one scope.
@@ -52,7 +54,7 @@ pub(crate) struct Searcher {
     context: Arc<SearchContext>,
     evaluator: Arc<Evaluator>,
     scatter: Arc<Scatter>,
-    queue: BatchQueue<PlannedSearch, Option<ExecutedSearch>>,
+    queue: BatchQueue<PlannedSearch, PendingSearch>,
     large_searches: LargeSearchLimit,
     /// The searches that have sent a scan or a probe.
     pub server_search_count: AtomicU64,
@@ -70,12 +72,12 @@ impl Searcher {
             let context = shared_evaluator.context.clone();
             // The rounds of all parts run beside the barrier, on the runs that the snapshot will probably have.
             let expected = context.snapshots.get_cached_catalog();
-            let start_time = Instant::now();
+            let (start_time, mut prefetched) = (Instant::now(), None);
             if expected.is_partitioned()
                 && expected.is_loaded()
                 && context.snapshots.has_recent_barrier()
             {
-                shared_scatter.prefetch_parts(&searches, &expected);
+                prefetched = Some(shared_scatter.prefetch_parts(&searches, &expected));
                 let parts = searches.iter().map(|(search, plan)| (&**search, plan.id, plan.scope));
                 shared_evaluator.prefetch_parts(parts, expected.get_local_view());
             }
@@ -83,7 +85,10 @@ impl Searcher {
                 let outcomes =
                     context.snapshots.retry_read(|| context.execute_batch(&searches)).await?;
                 context.snapshots.record_barrier(start_time);
-                Ok(outcomes)
+                let pending = searches.iter().zip(outcomes).map(|((_, plan), batched)| {
+                    PendingSearch { scope: plan.scope, batched, prefetched: prefetched.clone() }
+                });
+                Ok(pending.collect())
             }
         });
         Arc::new(Self {
@@ -117,9 +122,7 @@ impl Searcher {
             (search.clone(), self.context.plan_search(search, scope, &catalog))
         }));
         drop(catalog);
-        let scopes = SmallVec::<[_; 1]>::from_iter(planned.iter().map(|(_, plan)| plan.scope));
-        let outcomes = scopes.into_iter().zip(self.queue.join_batch(planned).await?);
-        Ok(outcomes.map(|(scope, batched)| PendingSearch { scope, batched }).collect())
+        self.queue.join_batch(planned).await
     }
 
     async fn try_batch(
@@ -131,7 +134,11 @@ impl Searcher {
             return Ok(self.join_batch(std::slice::from_ref(search), scope).await?.swap_remove(0));
         }
         let get_first_scope = || Scope::new(search, &self.context.snapshots.get_cached_catalog());
-        Ok(PendingSearch { scope: scope.unwrap_or_else(get_first_scope), batched: None })
+        Ok(PendingSearch {
+            scope: scope.unwrap_or_else(get_first_scope),
+            batched: None,
+            prefetched: None,
+        })
     }
 
     pub(super) async fn finish_search(
@@ -164,7 +171,9 @@ impl Searcher {
         };
         // If the search of a wall or of a part has failed, a large search retries it.
         while let Some(executed) = pending.batched.take_if(fits_foreground)
-            && let Ok(outcome) = self.build_results(search, executed, Lane::Interactive).await
+            && let Ok(outcome) = self
+                .build_results(search, executed, pending.prefetched.take(), Lane::Interactive)
+                .await
         {
             match self.widen_scope(search, outcome).await? {
                 ControlFlow::Continue(next) => pending = next,
@@ -188,7 +197,11 @@ impl Searcher {
             true => {
                 let execution = self.context.execute_unbatched(search, scope, Lane::Interactive);
                 let executed = execution.boxed().await.ok();
-                PendingSearch { scope, batched: executed.filter(|done| !done.plan.is_too_large()) }
+                PendingSearch {
+                    scope,
+                    batched: executed.filter(|done| !done.plan.is_too_large()),
+                    prefetched: None,
+                }
             }
             false => self.try_batch(search, Some(scope)).boxed().await?,
         }))
@@ -217,7 +230,7 @@ impl Searcher {
     async fn finish_large_search(
         self: &Arc<Self>,
         search: Arc<PreparedSearch>,
-        PendingSearch { scope, mut batched }: PendingSearch,
+        PendingSearch { scope, mut batched, mut prefetched }: PendingSearch,
     ) -> Result<ScopeOutcome> {
         let searcher = self.clone();
         let task = get_large_runtime().spawn(inherit_timeline(async move {
@@ -232,7 +245,7 @@ impl Searcher {
             let _permit = searcher.large_searches.acquire_permit(weight, "this gateway").await?;
             let mut has_barrier = search.is_batchable;
             let attempts = snapshots.retry_read(|| {
-                let batched = batched.take();
+                let (batched, prefetched) = (batched.take(), prefetched.take());
                 let needs_barrier = !take(&mut has_barrier);
                 async move {
                     if needs_barrier {
@@ -244,7 +257,7 @@ impl Searcher {
                             searcher.context.execute_unbatched(search, scope, Lane::Large).await?
                         }
                     };
-                    searcher.build_results(search, executed, Lane::Large).await
+                    searcher.build_results(search, executed, prefetched, Lane::Large).await
                 }
             });
             attempts.await
@@ -256,6 +269,7 @@ impl Searcher {
         &self,
         search: &Arc<PreparedSearch>,
         mut executed: ExecutedSearch,
+        prefetched: Option<Arc<Division>>,
         lane: Lane,
     ) -> Result<ScopeOutcome> {
         let (keys, catalog) = (&self.context.snapshots.cluster.keys, &executed.snapshot.catalog);
@@ -268,7 +282,9 @@ impl Searcher {
         let mask = &mask.await?;
         let (basis, partial, tail) = if catalog.is_partitioned() {
             let wall_keys = walls.iter().map(|wall| wall.key).collect();
-            self.gather_parts(search, mask, wall_keys, &mut executed, lane).boxed().await?
+            self.gather_parts(search, mask, wall_keys, &mut executed, prefetched, lane)
+                .boxed()
+                .await?
         } else {
             let weights = weigh_terms(search, &executed.snapshot, mask, async |_| Ok(Vec::new()));
             let basis = PageBasis::new(search, &executed.snapshot, weights.await?);
@@ -311,8 +327,14 @@ impl Searcher {
         let walls = search.restriction.get_walls(&context.snapshots.cluster.keys);
         let mask = Mask::load(context, &self.evaluator.walls, search, &*walls, &local.catalog);
         let wall_keys = walls.iter().map(|wall| wall.key).collect();
-        let scattered =
-            ScatteredSearch { scatter: &self.scatter, search, wall_keys, snapshot, lane };
+        let scattered = ScatteredSearch {
+            scatter: &self.scatter,
+            search,
+            wall_keys,
+            snapshot,
+            lane,
+            prefetched: None,
+        };
         let sum_foreign_runs = |bit_count| scattered.sum_samples(bit_count);
         let mask = &mask.await?;
         let sums = sum_sample(search, (query, min_text_count), &local, mask, sum_foreign_runs);
@@ -326,11 +348,18 @@ impl Searcher {
         mask: &Mask<'_>,
         wall_keys: Vec<u128>,
         ExecutedSearch { plan, snapshot, is_batched, .. }: &mut ExecutedSearch,
+        prefetched: Option<Arc<Division>>,
         lane: Lane,
     ) -> Result<(PageBasis, PartialResults, Vec<HashedRecord>)> {
         let local = snapshot.take_local_part();
-        let scattered =
-            ScatteredSearch { scatter: &self.scatter, search, wall_keys, snapshot, lane };
+        let scattered = ScatteredSearch {
+            scatter: &self.scatter,
+            search,
+            wall_keys,
+            snapshot,
+            lane,
+            prefetched,
+        };
         let weights = weigh_terms(search, &local, mask, |bits| scattered.sum_samples(bits)).await?;
         let basis = PageBasis::new(search, snapshot, weights);
         let search_local_part = async {

@@ -123,10 +123,17 @@ impl PartCaller {
                     walls: self.encode_walls(tasks, missing_walls.clone()),
                 }),
             };
-            let start_time = Instant::now();
+            let mut sample = first.is_small.then(|| {
+                scopeguard::guard((Instant::now(), false), |(start_time, is_answered)| {
+                    self.owner.record_small_call(start_time.elapsed(), is_answered)
+                })
+            });
             let reply =
                 cluster.peers.call(*key, first.lane, &request, CALL_TIMEOUT).boxed().await?;
-            self.owner.record_reply(first.is_small.then(|| start_time.elapsed()));
+            self.owner.record_reply();
+            if let Some((_, is_answered)) = sample.as_deref_mut() {
+                *is_answered = matches!(reply, PartReply::Outcomes(_));
+            }
             let create_error =
                 |cause| Error::Unavailable { reason: format!("gateway {key} {cause}") };
             match reply {

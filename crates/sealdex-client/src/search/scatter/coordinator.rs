@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use super::call::EncodedTask;
 use super::hidden_sets::HiddenSnapshot;
 use super::message::{Goal, Output, Task};
-use super::parts::Scatter;
+use super::parts::{Division, Scatter};
 use crate::Result;
 use crate::search::batch::{CandidateSource, SnapshotView};
 use crate::search::collector::{PageBasis, PartialResults};
@@ -29,6 +29,8 @@ pub(in crate::search) struct ScatteredSearch<'a> {
     pub wall_keys: Vec<u128>,
     pub snapshot: &'a SnapshotView,
     pub lane: Lane,
+    /// The parts that were prefetched for it.
+    pub prefetched: Option<Arc<Division>>,
 }
 
 impl ScatteredSearch<'_> {
@@ -70,7 +72,7 @@ impl ScatteredSearch<'_> {
         scope: Scope,
         has_few_rounds: bool,
     ) -> Result<Vec<Output>> {
-        let Self { scatter, search, ref wall_keys, snapshot, lane } = *self;
+        let Self { scatter, search, ref wall_keys, snapshot, lane, ref prefetched } = *self;
         let task = Task { search: search.clone(), wall_keys: wall_keys.clone(), goal };
         let task = Arc::new(EncodedTask {
             bytes: codec::encode(&task).into(),
@@ -83,18 +85,25 @@ impl ScatteredSearch<'_> {
             lane,
             is_small: lane == Lane::Interactive && has_few_rounds,
         });
-        scatter.run_task(&scatter.get_division(&snapshot.catalog).0, &task, scope).await
+        let prefetched = prefetched.clone().filter(|old| old.is_of_catalog(&snapshot.catalog));
+        let division = prefetched.unwrap_or_else(|| scatter.get_division(&snapshot.catalog).0);
+        scatter.run_task(&division, &task, scope).await
     }
 }
 
 impl Scatter {
     /// Has the owners start the rounds of `searches` on the runs of `catalog`. A failure costs only time.
-    pub fn prefetch_parts(&self, searches: &[PlannedSearch], catalog: &Arc<CatalogView>) {
+    pub fn prefetch_parts(
+        &self,
+        searches: &[PlannedSearch],
+        catalog: &Arc<CatalogView>,
+    ) -> Arc<Division> {
         let tasks = Vec::from_iter(searches.iter().map(|(search, plan)| {
             let goal = Goal::Prefetch { plan_id: plan.id, scope: plan.scope };
             (plan.scope, encode_without_snapshot(search, goal, catalog, Lane::Interactive))
         }));
-        for caller in self.get_division(catalog).0.iter_callers() {
+        let (division, _) = self.get_division(catalog);
+        for caller in division.iter_callers() {
             let shards = caller.run_indexes.iter().map(|&index| catalog.runs[index].run.shard);
             let needed = tasks
                 .iter()
@@ -103,14 +112,14 @@ impl Scatter {
             if !needed.is_empty() {
                 let shared_caller = caller.clone();
                 caller.owner.cluster.spawn_task(async move {
-                    _ = timeout(
-                        PREFETCH_LIFETIME,
-                        shared_caller.send_tasks(&Vec::from_iter(&needed)),
-                    )
-                    .await;
+                    let tasks = Vec::from_iter(&needed);
+                    let call =
+                        shared_caller.owner.watch_round_trip(shared_caller.send_tasks(&tasks));
+                    _ = timeout(PREFETCH_LIFETIME, call).await;
                 });
             }
         }
+        division
     }
 
     /// Returns the candidates of `search` in each of the foreign runs at `run_indexes`.

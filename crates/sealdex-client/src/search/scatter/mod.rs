@@ -40,11 +40,12 @@
 mod call;
 mod coordinator;
 mod hidden_sets;
+mod latency;
 mod message;
 mod owner;
 mod parts;
 mod service;
 
 pub(super) use coordinator::ScatteredSearch;
-pub(super) use parts::Scatter;
+pub(super) use parts::{Division, Scatter};
 pub(super) use service::PartService;

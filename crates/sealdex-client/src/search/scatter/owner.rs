@@ -1,74 +1,124 @@
-//! What a coordinator knows about one owner, and how it notices that the owner has failed.
+//! What a coordinator knows about one owner, and when it prefers the others.
 //!
-//! A slow reply says little, because searches differ in cost, and repeating them under load would
-//! double the load. So an owner counts as failed once it is *silent*: it answers no call and no ping.
+//! An owner is *avoided* after an error, while most of its small calls are late, and once it is
+//! *silent*: it answers no call and no ping. A late large call says little, as those differ in cost.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sealdex_protocol::KeyFingerprint;
 use sealdex_transport::Lane;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::hidden_sets::SentSets;
+use super::latency::{HedgePolicy, MedianLatency};
 use super::message::Ping;
 use crate::Result;
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
-const INITIAL_LATENCY: Duration = Duration::from_millis(50);
-/// A new latency has the reciprocal of this as its weight in the mean.
-const LATENCY_SAMPLE_COUNT: u32 = 8;
+/// A new call has this weight in the share of late calls.
+const LATE_SAMPLE_WEIGHT: f32 = 1.0 / 8.0;
+const MAX_LATE_SHARE: f32 = 0.5;
 /// An avoided owner is asked this often whether it can search again.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A gateway that has failed this many probes has probably lost its runs to others.
 const MAX_PROBES: usize = 600;
+/// How long a timer that has fired waits for the replies that a stall of this gateway has left unread.
+const READ_DELAY: Duration = Duration::from_millis(2);
+
+/// What the owners of one coordinator share.
+#[derive(Default)]
+pub(super) struct OwnerGroup {
+    pub hedging: Mutex<HedgePolicy>,
+    /// Rises whenever the avoidance of an owner begins or ends.
+    pub generation: AtomicU64,
+}
 
 pub(super) struct Owner {
     pub cluster: Arc<Cluster>,
     pub key: KeyFingerprint,
     pub sent_sets: Mutex<SentSets>,
+    group: Arc<OwnerGroup>,
     replies: Mutex<ReplyTimes>,
     /// Held during a ping, whose reply serves all searches that wait.
     pinging: tokio::sync::Mutex<()>,
-    is_avoided: AtomicBool,
+    is_avoided: watch::Sender<bool>,
 }
 
 struct ReplyTimes {
     last_time: Instant,
-    /// Of the calls with small searches.
-    mean_latency: Duration,
+    /// Of the calls that the owner answers without any work.
+    round_trip: MedianLatency,
+    /// A moving average over the calls with small tasks.
+    late_share: f32,
 }
 
 impl Owner {
-    pub fn new(cluster: Arc<Cluster>, key: KeyFingerprint) -> Self {
-        let replies = ReplyTimes { last_time: Instant::now(), mean_latency: INITIAL_LATENCY };
+    pub fn new(cluster: Arc<Cluster>, key: KeyFingerprint, group: Arc<OwnerGroup>) -> Self {
+        let (last_time, round_trip) = (Instant::now(), MedianLatency::default());
         Self {
             cluster,
             key,
             sent_sets: Mutex::default(),
-            replies: Mutex::new(replies),
+            group,
+            replies: Mutex::new(ReplyTimes { last_time, round_trip, late_share: 0.0 }),
             pinging: tokio::sync::Mutex::default(),
-            is_avoided: AtomicBool::new(false),
+            is_avoided: watch::Sender::new(false),
         }
     }
 
-    /// Records a reply, with its `latency` if its cost was small.
-    pub fn record_reply(&self, latency: Option<Duration>) {
-        let replies = &mut *self.replies.lock();
-        replies.last_time = Instant::now();
-        if let Some(latency) = latency {
-            replies.mean_latency = (replies.mean_latency * (LATENCY_SAMPLE_COUNT - 1) + latency)
-                / LATENCY_SAMPLE_COUNT;
+    pub fn record_reply(&self) {
+        self.replies.lock().last_time = Instant::now();
+    }
+
+    /// Records a call with small tasks. Unless it `is_answered`, `latency` is only a lower bound.
+    pub fn record_small_call(self: &Arc<Self>, latency: Duration, is_answered: bool) {
+        let mut hedging = self.group.hedging.lock();
+        let is_late = latency >= hedging.latency.get_late_delay();
+        hedging.latency.record_latency(latency, is_answered);
+        drop(hedging);
+        if is_late || is_answered {
+            let late_share = &mut self.replies.lock().late_share;
+            *late_share += LATE_SAMPLE_WEIGHT * (f32::from(is_late) - *late_share);
+            if is_late && *late_share > MAX_LATE_SHARE {
+                self.avoid_owner(PROBE_INTERVAL);
+            }
         }
     }
 
-    pub fn get_hedge_delay(&self) -> Duration {
-        (2 * self.replies.lock().mean_latency).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+    /// Awaits a `call` that takes only a round trip, and avoids the owner if that fails or it is silent.
+    pub async fn watch_round_trip<T>(self: &Arc<Self>, call: impl Future<Output = Result<T>>) {
+        let start_time = Instant::now();
+        let detect_silence = async {
+            let delay = self.get_silence_delay();
+            sleep(delay + delay / 2).await;
+            sleep(READ_DELAY).await;
+            if self.replies.lock().last_time <= start_time {
+                self.avoid_owner(Duration::ZERO);
+            }
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = call => result,
+            result = detect_silence => result,
+        };
+        match result {
+            Ok(_) => self.record_round_trip(start_time),
+            Err(_) => self.avoid_owner(PROBE_INTERVAL),
+        }
+    }
+
+    fn record_round_trip(&self, start_time: Instant) {
+        self.replies.lock().round_trip.record_latency(start_time.elapsed(), true);
+    }
+
+    pub fn get_silence_delay(&self) -> Duration {
+        self.replies.lock().round_trip.get_late_delay()
     }
 
     /// Returns once the owner has been silent for `delay`, and then has left a ping unanswered as long.
@@ -89,34 +139,51 @@ impl Owner {
     }
 
     async fn send_ping(&self, runs_barrier: bool) -> Result<()> {
-        let ping = Ping { runs_barrier };
+        let (ping, start_time) = (Ping { runs_barrier }, Instant::now());
+        // A ping that its caller abandons must raise the estimate, or none would ever be awaited.
+        let _sample = (!runs_barrier)
+            .then(|| scopeguard::guard(start_time, |time| self.record_round_trip(time)));
         self.cluster
             .peers
             .call(self.key, Lane::Interactive, &ping, OPERATION_TIMEOUT)
             .boxed()
             .await?;
-        self.record_reply(None);
+        self.record_reply();
         Ok(())
     }
 
     pub fn is_avoided(&self) -> bool {
-        self.is_avoided.load(Ordering::Relaxed)
+        *self.is_avoided.borrow()
     }
 
-    /// Makes searches prefer other owners until this one shows that it reaches the servers.
-    pub fn avoid_owner(self: &Arc<Self>) {
-        if self.is_avoided.swap(true, Ordering::Relaxed) {
+    pub async fn wait_until_avoided(&self) {
+        _ = self.is_avoided.subscribe().wait_for(|&is_avoided| is_avoided).await;
+    }
+
+    /// Returns whether that is a change.
+    fn set_avoided(&self, is_avoided: bool) -> bool {
+        let replace = |old: &mut bool| std::mem::replace(old, is_avoided) != is_avoided;
+        let is_changed = self.is_avoided.send_if_modified(replace);
+        self.group.generation.fetch_add(is_changed.into(), Ordering::Release);
+        is_changed
+    }
+
+    /// Makes searches prefer other owners for `min_duration`, and then until this one shows that it
+    /// reaches the servers.
+    pub fn avoid_owner(self: &Arc<Self>, min_duration: Duration) {
+        if !self.set_avoided(true) {
             return;
         }
         let owner = self.clone();
         self.cluster.spawn_task(async move {
+            sleep(min_duration).await;
             for _ in 0..MAX_PROBES {
-                sleep(PROBE_INTERVAL).await;
                 if Arc::strong_count(&owner) == 1 || owner.send_ping(true).await.is_ok() {
                     break;
                 }
+                sleep(PROBE_INTERVAL).await;
             }
-            owner.is_avoided.store(false, Ordering::Relaxed);
+            owner.set_avoided(false);
         });
     }
 }

@@ -1,12 +1,13 @@
 //! Divides runs among their owners, and takes each run from exactly one of them.
 
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use sealdex_protocol::KeyFingerprint;
 use smallvec::{SmallVec, smallvec};
@@ -14,27 +15,32 @@ use tokio::time::{Instant, sleep};
 
 use super::call::{EncodedTask, PartCaller};
 use super::message::Output;
-use super::owner::Owner;
+use super::owner::{Owner, OwnerGroup, PROBE_INTERVAL};
 use crate::cluster::{OPERATION_TIMEOUT, POLL_INTERVAL};
 use crate::search::scope::Scope;
 use crate::snapshot::{CatalogView, Snapshots};
 use crate::{Error, Result};
 
-/// A small task is hedged after this long although its owner answers pings. That owner may be cut off
-/// from the servers.
+/// A small task is hedged after this long whatever the budget. Its owner may be cut off from the servers.
 const MAX_SMALL_TASK_TIME: Duration = Duration::from_secs(1);
 
 type Outputs = SmallVec<[Output; 1]>;
 
 /// Disjoint parts.
-pub(super) struct Division {
+pub(in crate::search) struct Division {
+    /// Has the runs at the indexes of the parts.
+    catalog: Weak<CatalogView>,
     parts: Vec<Part>,
     /// The runs for which no owner remains.
     orphaned_indexes: Vec<usize>,
 }
 
 impl Division {
-    pub fn iter_callers(&self) -> impl Iterator<Item = &Arc<PartCaller>> {
+    pub(super) fn is_of_catalog(&self, catalog: &Arc<CatalogView>) -> bool {
+        self.catalog.as_ptr() == Arc::as_ptr(catalog)
+    }
+
+    pub(super) fn iter_callers(&self) -> impl Iterator<Item = &Arc<PartCaller>> {
         self.parts.iter().map(|part| &part.caller)
     }
 }
@@ -43,15 +49,18 @@ struct Part {
     caller: Arc<PartCaller>,
     /// Its owner, and those that were asked for its runs before.
     asked_owners: Vec<KeyFingerprint>,
+    /// Whether its owner was chosen although it was avoided.
+    is_last_resort: bool,
     /// The same runs among their other owners.
     fallback: OnceLock<Division>,
 }
 
 /// The division of all foreign runs, which searches share so that their tasks share calls.
 struct CachedDivision {
-    catalog: Weak<CatalogView>,
-    /// Ownership and the health of owners may have changed by then.
+    /// Ownership may have changed by then.
     expiry_time: Instant,
+    /// That of the [`OwnerGroup`].
+    generation: u64,
     division: Arc<Division>,
     max_document_count: u64,
 }
@@ -59,12 +68,18 @@ struct CachedDivision {
 pub(in crate::search) struct Scatter {
     snapshots: Arc<Snapshots>,
     owners: Mutex<HashMap<KeyFingerprint, Arc<Owner>>>,
+    group: Arc<OwnerGroup>,
     cached: Mutex<Option<CachedDivision>>,
 }
 
 impl Scatter {
     pub fn new(snapshots: Arc<Snapshots>) -> Self {
-        Self { snapshots, owners: Mutex::default(), cached: Mutex::default() }
+        Self {
+            snapshots,
+            owners: Mutex::default(),
+            group: Arc::default(),
+            cached: Mutex::default(),
+        }
     }
 
     /// Returns the most documents of `catalog` that one gateway searches.
@@ -78,7 +93,12 @@ impl Scatter {
     /// Returns the division of the foreign runs of `catalog`, and [`Self::count_largest_part`].
     pub(super) fn get_division(&self, catalog: &Arc<CatalogView>) -> (Arc<Division>, u64) {
         let (mut cached, now) = (self.cached.lock(), Instant::now());
-        cached.take_if(|old| old.catalog.as_ptr() != Arc::as_ptr(catalog) || old.expiry_time < now);
+        let generation = self.group.generation.load(Ordering::Acquire);
+        cached.take_if(|old| {
+            !old.division.is_of_catalog(catalog)
+                || old.expiry_time < now
+                || old.generation != generation
+        });
         let cached = cached.get_or_insert_with(|| {
             let (local, foreign): (Vec<_>, Vec<_>) =
                 (0..catalog.runs.len()).partition(|&index| catalog.runs[index].is_local());
@@ -88,7 +108,7 @@ impl Scatter {
                 |&index: &usize| u64::from(catalog.runs[index].descriptor.document_count);
             let counts = parts.map(|indexes| indexes.iter().map(count_run).sum());
             CachedDivision {
-                catalog: Arc::downgrade(catalog),
+                generation,
                 expiry_time: now + POLL_INTERVAL,
                 max_document_count: counts.max().unwrap_or(0),
                 division: division.into(),
@@ -101,7 +121,7 @@ impl Scatter {
     /// possible not avoided.
     pub(super) fn divide_runs(
         &self,
-        catalog: &CatalogView,
+        catalog: &Arc<CatalogView>,
         run_indexes: &[usize],
         asked_owners: &[KeyFingerprint],
     ) -> Division {
@@ -116,15 +136,17 @@ impl Scatter {
             }
         }
         let parts = indexes_by_owner.into_iter().map(|(key, run_indexes)| {
-            let create_owner = || Arc::new(Owner::new(self.snapshots.cluster.clone(), key));
+            let create_owner =
+                || Arc::new(Owner::new(self.snapshots.cluster.clone(), key, self.group.clone()));
             let owner = owners.entry(key).or_insert_with(create_owner).clone();
             Part {
+                is_last_resort: owner.is_avoided(),
                 caller: PartCaller::new(owner, run_indexes),
                 asked_owners: [asked_owners, &[key]].concat(),
                 fallback: OnceLock::new(),
             }
         });
-        Division { parts: parts.collect(), orphaned_indexes }
+        Division { catalog: Arc::downgrade(catalog), parts: parts.collect(), orphaned_indexes }
     }
 
     /// Returns outputs that together have each run of `division` that overlaps `scope` exactly once.
@@ -157,18 +179,31 @@ impl Scatter {
         scope: Scope,
     ) -> Result<Outputs> {
         let owner = &part.caller.owner;
-        let mut call = pin!(part.caller.run_task(task));
+        let mut call = pin!(part.caller.run_task(task).inspect_err(|error| {
+            if !matches!(error, Error::InvalidInput { .. }) {
+                owner.avoid_owner(PROBE_INTERVAL);
+            }
+        }));
+        let wait_until_late = async {
+            let delay = self.group.hedging.lock().begin_task();
+            sleep(delay).await;
+            if !self.group.hedging.lock().try_hedge() {
+                sleep(MAX_SMALL_TASK_TIME.saturating_sub(delay)).await;
+            }
+        };
         let wait_for_stall = async {
             tokio::select! {
-                () = owner.wait_for_silence(owner.get_hedge_delay()) => owner.avoid_owner(),
-                () = sleep(MAX_SMALL_TASK_TIME), if task.is_small => {}
+                biased;
+                () = owner.wait_until_avoided(), if !part.is_last_resort => {}
+                () = owner.wait_for_silence(owner.get_silence_delay()) => owner.avoid_owner(Duration::ZERO),
+                () = wait_until_late, if task.is_small => {}
             }
         };
         let run_fallback = || {
             let divide =
                 || self.divide_runs(&task.catalog, &part.caller.run_indexes, &part.asked_owners);
             let outputs = self.run_task(part.fallback.get_or_init(divide), task, scope);
-            outputs.map(|outputs| outputs.map(Outputs::from_vec).inspect(|_| owner.avoid_owner()))
+            outputs.map(|outputs| outputs.map(Outputs::from_vec))
         };
         let result = tokio::select! {
             biased;

@@ -275,6 +275,21 @@ fn stall_parts(owner: &Client) -> Arc<AtomicUsize> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owner_that_answers_pings_but_no_part_is_avoided_and_later_asked_again() {
+    let cluster = start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
+    let expected = search_ids(&cluster.reference, "half0 third1").await;
+    let (client, request_count) = (cluster.get_client(0), stall_parts(&cluster.get_client(1)));
+    for is_asked in [true, false, true] {
+        wait_until(async || {
+            request_count.store(0, Ordering::Relaxed);
+            assert_eq!(search_ids(&client, "half0 third1").await, expected);
+            (request_count.load(Ordering::Relaxed) > 0) == is_asked
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn revoked_owner_gets_no_query_from_a_coordinator_that_is_cut_off_from_the_log() {
     let cluster = start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
     let [client, revoked] = [0, 1].map(|index| cluster.get_client(index));
