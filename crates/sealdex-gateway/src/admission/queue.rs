@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sealdex_client::{LargeSearchLimit, MemoryAccount, MemoryBudget};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::class::{CLASS_COUNT, ClassLimits, RequestClass};
 use super::limit::AdaptiveLimit;
+use super::scheduling::SchedulingProbe;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{
     self, BURST_QUEUE_TIMEOUT, MIN_OVERLOAD_QUEUE_LENGTH, OVERLOAD_QUEUE_TIMEOUT,
@@ -28,8 +30,8 @@ pub(super) struct Queues {
     latest_name: Option<Arc<str>>,
     /// When two consecutive requests last had different users.
     pub user_change_time: Option<Instant>,
-    /// Whether searches wait for other gateways.
-    pub is_partitioned: Box<dyn Fn() -> bool + Send>,
+    /// One for each runtime on which requests compute.
+    pub probes: Vec<Arc<SchedulingProbe>>,
 }
 
 pub(super) struct UserResources {
@@ -113,7 +115,7 @@ impl Queues {
             ticket_count: 0,
             latest_name: None,
             user_change_time: None,
-            is_partitioned: Box::new(|| false),
+            probes: vec![SchedulingProbe::new(Handle::current())],
         }
     }
 
@@ -206,7 +208,9 @@ impl Queues {
         latency: Option<Duration>,
     ) {
         let weight = self.start_time.elapsed().div_duration_f64(USAGE_DECAY_PERIOD);
-        let is_partitioned = (self.is_partitioned)();
+        let is_slow = class.is_shed_under_overload() && latency >= Some(limits::MIN_TARGET_LATENCY);
+        let delays = self.probes.iter().filter(|_| is_slow).map(SchedulingProbe::sample_delay);
+        let scheduling_delay = delays.max().unwrap_or_default();
         self.update_share(name, class, |queue, share| {
             if queue.shed_tickets.remove(&ticket) {
                 return;
@@ -216,7 +220,7 @@ impl Queues {
                 return;
             }
             if let Some(latency) = latency {
-                queue.limit.record_latency(latency, queue.running_count, is_partitioned);
+                queue.limit.record_latency(latency, scheduling_delay, queue.running_count);
                 let cost = weight + (latency.as_micros() as f64).ln_1p();
                 share.usage = share.usage.max(cost) + (-(share.usage - cost).abs()).exp().ln_1p();
             }
