@@ -88,3 +88,9 @@ and their machines had 3 to 7 idle cores. The median was already 60 to 90 ms aga
 
 In a simulation of the admission queue with 100 users, 1,000 reads a second and a latency that goes from 80 to 300 ms for 6 s, the target of 100 ms refused 3,100, and that of 500 ms none.
 The price, by calculation: in a real overload, a partitioned gateway's median is up to 500 ms instead of 100, also for light users. I measured neither that nor the gain on real processes.
+
+## Waiting or load
+
+That flag missed every other cause of waiting, and gave a saturated partitioned gateway the wrong target. Now a slow request makes the gateway measure how long a runnable task waits for one of its threads.
+If that is a twentieth of the latency, the target is 100 ms, and otherwise 500 ms. This also replaced the estimate of the unloaded latency. The price, by calculation: while only the servers are saturated, the median is up to 500 ms.
+Tests cover both cases in a simulation. The gain on real processes was not measured.

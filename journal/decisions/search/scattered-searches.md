@@ -12,7 +12,7 @@ touched each loop, and one forgotten loop would have counted a run twice. The `C
 | Identity of a hidden set | A random ID for each version, and toggled ordinals from an acknowledged one | An additive checksum would share versions among coordinators, but an insider who picks the deletions could make an unkeyed one collide. One bitmap for each coordinator cannot serve a call that another has overtaken |
 | BM25 statistics | Owners return sums for each bit count, only when the sample leaves the local runs | A sample that all gateways hold: a caller who sees one client needs texts from every shard |
 | Steps of a phrase | Each part stops when its own page is full | Steps from the coordinator cost a call and repeated lookups for each |
-| When to hedge | Silence: no reply and no ping. A small search also after 1 s | A latency threshold doubles the load when all owners are slow, and fits no large search |
+| When to hedge | Silence: no reply and no ping. A small search also after 1 s, and [later much sooner](slow-owners.md) | A latency threshold doubles the load when all owners are slow, and fits no large search |
 | Overlap with the barrier | A prefetch that the later call does not depend on | A `Finish` that needs its `Begin`: every hedge and restart would be a special case. Scattering on the cached snapshot: with 2,000 updates a second, nearly every batch would repeat |
 
 ## Cost

@@ -32,10 +32,9 @@
 //! one gateway would refuse.
 //!
 //! **Failures.** The coordinator takes a part from its owner, or else all its runs from their other
-//! owners, so each run counts exactly once. It asks those after an error, after an owner has
-//! answered no call for twice its mean latency (20 ms to 1 s) and no ping for as long again, or
-//! after a small search has taken 1 s. It then avoids that owner until it passes a read barrier. If
-//! a run has no owner left, the search is retried for 5 s and gets 503.
+//! owners, so each run counts exactly once. It asks those once the [`owner`] is avoided, or a small
+//! search is late by the [`latency`] of all owners. If a run has no owner left, the search is
+//! retried for 5 s and gets 503.
 
 mod call;
 mod coordinator;
