@@ -24,3 +24,15 @@ The peak is a closed loop of 256 just before. The machine had a load average of 
 The three runs together kept 77%, so **the goal of 90% is not shown**. The latency of updates and of a light user's searches was not measured.
 
 The limit on descriptors allowed 10,000 connections, and from 8,750 on each new one closes the oldest. When that ended the delay at once, the client reconnected and closed the next one.
+
+## On a quiet machine
+
+`experiments/overload/measure_goodput.py --cores 2` on a 32-core EPYC, with 9,000 connections and a build without LTO. Each cell is one run, in answers a second.
+
+| Refusals for each core and second | Before admission [told waiting from load](overload.md#waiting-or-load) | After |
+|--:|---|---|
+| 2,000 | 60% of 23,800 | 51% of 28,200 |
+| 1,000 | 63% of 26,000 | 50% of 24,300 |
+
+**The goal of 90% is missed, and the refusals are not the cause:** half as many gained nothing. A profile on a busy machine was flat, with no function above 8%. I suspect cache misses over 9,000 connections, but have not shown it.
+The runs of the last row waited 121 and 34 s for the host. Whether the second column is lower by more than the noise is unknown; by calculation 512 running reads take 40 ms, which is below either target.
