@@ -49,7 +49,56 @@ Halving that needs fewer layers between the socket and the search, which I did n
 ## Texts
 
 `archive` on one server with only 40,000 texts, at 3,000 searches and 1,000 updates a second: 670, 690 and 1,833 µs a search for `981d2855`, and 520, 486 and 1,283 with these changes and the audit log's.
-The third pair probably included a merge. **The target of 500 µs is for a million texts, which I did not run.**
+The third pair probably included a merge.
+
+## The p99 of texts
+
+With a million texts, 3,000 searches and 1,000 updates a second, the changes above [raised the p99](archive-format-9.md#after-the-work-on-fixed-costs) from 4.5 to about 6.4 ms.
+**The cause was worker scaling.** The gateway's request threads need about one core at that load, and the policy kept returning them to a single worker.
+
+**Method.** `6fc01570` with `experiments/search-costs/switches.patch`, on an otherwise idle 32-core EPYC virtual machine, with the new seed 9108. Each run started a fresh copy of one loaded cluster,
+waited until it was idle, and ran a step of `measure_search_costs.py`: 9 s for texts, 4 s for labels and 2 s for the closed loop. The variants alternated. No request failed, and no answer in the checked sample (0.3 to 1%, and all for just-updated documents) was wrong.
+Runs during which the host took 53 s from the machine's cores are in parentheses. Before has all three changes switched off.
+
+| Texts, one server | µs a search | p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 574; 586; 574; (771) | 2.4 to 2.5 | 6.4; 6.2; 6.2; (8.2) |
+| Only the [precise timer](../decisions/search/batch-pacing.md#a-precise-timer) | 580 | 2.3 | 6.0 |
+| Only the [spare worker](../decisions/resources/worker-scaling.md#spare-capacity) | 584 | 2.1 | 4.4 |
+| **Both** | 635; 623; 613; (795) | 2.0 | 4.3; 4.4; 4.5; (10.6) |
+| Both, and batches 1.4 ms apart | 624 | 2.3 | 4.8 |
+| That, and the audit log's fsyncs too | 638; 634; 632 | 2.4 to 2.5 | 6.0; 5.5; 5.6 |
+
+**The p99 meets its target of 5 ms, and the CPU time misses its target of about 550 µs by 13%.** It rose by 8%. Longer waits did not regain that.
+The single run with only the spare worker suggests that the timer costs CPU time. An earlier series showed the opposite, so that is open:
+
+| One run each, seed 9107 | Before | No batch wait | No scaling | Timer | Spare worker | Timer and spare worker |
+|---|--:|--:|--:|--:|--:|--:|
+| µs a search, less the server's bulk threads | 549 | 566 | 601 | 525 | 594 | 540 |
+| p50; p99, ms | 2.5; 6.5 | 1.8; 6.5 | 2.2; 5.3 | 2.2; 6.1 | 2.2; 5.1 | 1.8; 4.3 |
+
+That series kept half a worker spare, and did not wait for an idle cluster, so those threads took about 200 µs more. Its repetitions were lost to the host, which made every variant up to half slower.
+**Wrong guess:** I expected the batch wait to be half of the regression. Without it only the median improves.
+
+| Labels, 5 servers | µs a search, gateway + servers | Search p99, ms | Update p99, ms |
+|---|---|---|---|
+| Before | 433 + 321; 418 + 310 | 5.2; 4.9 | 13.1; 12.9 |
+| Timer and spare worker | 456 + 311; 451 + 308; 462 + 306 | 3.3; 3.4; 3.2 | 12.0; 11.6; 11.6 |
+| **Those and [gathered rounds](../decisions/log/round-pacing.md)** | 474 + 270; 414 + 236; 452 + 261 | 3.6; 3.1; 3.4 | 16.4; 15.6; 16.2 |
+| That, with batches and audit fsyncs 1.4 ms apart | 434 + 255; 387 + 232; (598 + 327) | 4.3; 3.4; (5.7) | 17.4; 16.2; (19.1) |
+
+So the rounds save about 50 µs, of which the spare worker spends 30. **The target of 350 µs is still missed by a factor of two.** The last row saves 50 more, but costs texts their p99.
+
+| Labels, closed loops | Before | After |
+|---|---|---|
+| Searches a second of 256 callers, with updates | 45,300; 40,800; (21,900) | 45,100; 41,200; (32,400) |
+| µs a search | 135; 155; (250) | 134; 151; (192) |
+| Update p99 beside them, ms | 14.5; 15.2; (46) | 17.9; 19.6; (22.5) |
+| Puts a second of 1, 4 and 16 writers | 303, 563, 1,553; 281, 584, 1,535 | 264, 645, 1,511; 304, 651, 1,654 |
+
+**What remains** for texts, in µs a search: 420 in the gateway's request and blocking threads, 60 in those of its audit log and head file, and 100 in the server.
+In profiles of a busy machine, no function of Sealdex had more than 1.5% of the gateway, and no caller of `memmove` or of the allocator 0.4%.
+Not tried: fat LTO, a profile-guided build, and huge pages for the code.
 
 ## Was `peak` a regression?
 

@@ -22,8 +22,6 @@ A thread samples the workers' idle time every 2 ms. It doubles the active ones i
 So a task that blocks delays the others for two samples at most, whereas tokio alone may leave sockets unpolled until it returns.
 Below 500 wakeups a second all workers stay active, and the thread samples every 100 ms.
 
-A target utilization would not work: two workers take more CPU time for the same load than one, so they would never find that one suffices.
-
 ## Tuning
 
 `day`, with the [method and the gain](../../measurements/search-costs.md). Runs in which the host stalled the machine are left out.
@@ -39,3 +37,11 @@ Samples of 4 ms save another tenth, but let a burst wait longer, and p99 is the 
 it uses 4 ms while a single worker is idle for four fifths of the time. That combination was not measured by itself.
 
 **Wrong guess.** I expected servers to gain as much as gateways. Without updates they gain nothing, because they answer a search in the connection's task and so woke few workers before.
+
+## Spare capacity
+
+I first rejected a target utilization: two workers take more CPU time for the same load than one, so they may never find that one suffices. That was a wrong guess about what matters.
+At a load of about one core, the second worker was suspended 6 ms after each burst, and the next burst queued for 2 to 4 ms. That was the [p99 of a million texts](../../measurements/search-costs.md#the-p99-of-texts).
+
+Now the active workers exceed the mean of the busy ones, over about 16 samples, by a third of a worker. That takes the p99 from 6.2 to 4.4 ms, for 2 to 8% more CPU time.
+No scaling at all had 5.3 ms and more CPU time, in one run. A lightly loaded server still runs on one worker.

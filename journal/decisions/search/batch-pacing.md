@@ -19,4 +19,10 @@ as soon as the last has arrived, and a single caller never waits. This replaces 
 | **1 ms** | 379; 333; 388 | 1.2 to 1.5 | 1.7 to 2.0 | 3.4 to 4.0 |
 | 2 ms | 340; 301 | 0.8 | 2.2 to 2.5 | 4.4 to 4.6 |
 
-The median rises by only 0.3 to 0.5 ms, probably because the reply waits for the audit log's fsync anyway. tokio rounds a timer up, so a batch that no further search reaches can wait 2 ms.
+The median rises by only 0.3 to 0.5 ms, probably because the reply waits for the audit log's fsync anyway.
+
+## A precise timer
+
+tokio rounds a deadline up to a millisecond, and then the timeout of its poll, so a batch that no further search reached waited up to 2 ms longer. It now waits for a `timerfd`.
+By itself that [gains](../../measurements/search-costs.md#the-p99-of-texts) 0.2 to 0.3 ms at the median and 0.2 to 0.5 ms at p99, with CPU time unchanged within the noise.
+A spacing of 0.6 ms had 1.3 calls a search instead of 1.1 and no better p99, in one run.
