@@ -12,8 +12,9 @@ use crate::term::Term;
 /// The spellings of a longer word would exceed [`MAX_QUERY_WORDS`](crate::limits::MAX_QUERY_WORDS).
 const MAX_WORD_CHARACTERS: usize = 32;
 
-/// The digits and the folded letters of the Latin, the Greek and the Cyrillic script.
-static ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
+/// The digits and the folded letters of the Latin, the Greek and the Cyrillic script. Stored holds
+/// with `?` depend on them.
+pub(crate) static ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
     let is_folded =
         |next: &char| is_letter(*next) && fold_words(&next.to_string()).chars().eq([*next]);
     let scripts = [vec!['a'..='z', 'ß'..='ž'], vec!['α'..='ω'], vec!['а'..='џ']];
@@ -21,11 +22,20 @@ static ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
         .map(|ranges| ('0'..='9').chain(ranges.into_iter().flatten().filter(is_folded)).collect())
 });
 
-/// Returns the first alphabet that has all of the folded `characters`.
+/// Those, with the further letters of Azerbaijani, Ukrainian and the languages of Central Asia.
+static EDIT_ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
+    let further = ["ə", "", "ґғҗқңүұҳҷһәө"];
+    std::array::from_fn(|index| {
+        ALPHABETS[index].iter().copied().chain(further[index].chars()).collect()
+    })
+});
+
+/// Returns the first of `alphabets` that has all of the folded `characters`.
 pub(crate) fn find_alphabet(
+    alphabets: &[Vec<char>],
     characters: impl Iterator<Item = char> + Clone,
-) -> Option<&'static [char]> {
-    let mut alphabets = ALPHABETS.iter().map(Vec::as_slice);
+) -> Option<&[char]> {
+    let mut alphabets = alphabets.iter().map(Vec::as_slice);
     alphabets.find(|alphabet| characters.clone().all(|next| alphabet.contains(&next)))
 }
 
@@ -34,7 +44,7 @@ pub(crate) fn find_alphabet(
 /// characters of no single alphabet.
 pub fn list_close_spellings(word: &str) -> Option<Vec<Term>> {
     let characters = Vec::from_iter(word.chars().take(MAX_WORD_CHARACTERS + 1));
-    let alphabet = find_alphabet(characters.iter().copied())
+    let alphabet = find_alphabet(&*EDIT_ALPHABETS, characters.iter().copied())
         .filter(|_| (1..=MAX_WORD_CHARACTERS).contains(&characters.len()))?;
     let mut spellings = IndexSet::<_, foldhash::fast::RandomState>::from_iter([Term::from(word)]);
     // From the end, for the first test of `count_leading_spellings`.

@@ -13,6 +13,9 @@
 In quotes `~1` stays text, because `"progra~1"` is a file name that walls may already name. Like `lease~`, the operator is in no `Grammar`, and holds and rules refuse it.
 The spellings rank as one term. As separate alternatives, a typing error would weigh most, and those after the first 512 nothing.
 
+A model tester found that `ганок~1` missed `ґанок`, and `aliyev~1` `Əliyev`, because the alphabets were those of `?`. Edits now have 13 more letters, and the manual lists them all.
+Every letter of the Latin script would multiply the spellings several times, so `ɔ` and the like are still not inserted.
+
 ## Suggestions
 
 | Option | Consequence |

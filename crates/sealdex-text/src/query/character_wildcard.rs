@@ -13,7 +13,7 @@ use super::pattern::Pattern;
 use super::tree::Query;
 use crate::fold::{is_letter, is_letter_or_digit};
 use crate::limits::MAX_QUERY_WORDS;
-use crate::spelling::find_alphabet;
+use crate::spelling::{ALPHABETS, find_alphabet};
 use crate::term::{Term, can_be_word, is_label_only};
 
 /// Takes the place of `?` while the operand is lowered. It is a letter that folding keeps.
@@ -107,7 +107,7 @@ fn list_spellings(term: &str) -> Result<Vec<Term>, SyntaxProblem> {
     let letters = term
         .chars()
         .filter(|&next| is_letter(next) && next != PLACEHOLDER && !next.is_ascii_uppercase());
-    let alphabet = find_alphabet(letters)
+    let alphabet = find_alphabet(&*ALPHABETS, letters)
         .filter(|_| term.matches(PLACEHOLDER).count() <= MAX_WILDCARDS_PER_WORD);
     let alphabet = alphabet.ok_or(SyntaxProblem::UnsupportedWildcard)?;
     let mut parts = term.split(PLACEHOLDER);

@@ -9,7 +9,7 @@ use super::lexer::{Lexeme, LexemeKind, Syntax};
 use super::operand::mask_quoted;
 use super::typed_label::split_typed_label;
 use crate::fields::is_date_field;
-use crate::fold::{is_digit, is_letter, is_letter_or_digit};
+use crate::fold::{is_digit, is_letter, is_letter_or_digit, is_unspaced};
 use crate::label::QUOTES;
 
 /// Refuses `query` if one of its `lexemes` is an operator of another search tool.
@@ -82,6 +82,12 @@ fn find_symbol(source: &str) -> Option<SyntaxProblem> {
             }
             '&' if after.is_empty() && before.ends_with(is_letter) => {
                 Some(SyntaxProblem::UnsupportedPattern)
+            }
+            // In Chinese and Japanese text it is a dash.
+            '～' if matches!(after, "1" | "2")
+                && before.ends_with(|last| is_letter(last) && !is_unspaced(last)) =>
+            {
+                Some(SyntaxProblem::UnsupportedEditDistance)
             }
             '=' | '<' | '>' if !is_enclosed => Some(SyntaxProblem::UnsupportedComparison),
             '{' if !after.contains('}') => Some(SyntaxProblem::UnsupportedBraces),
