@@ -1,22 +1,18 @@
 //! Keeps a batch of a pipe while it is being sent, so that a retry can read it again.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
-use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::import_partition::PartitionedBlock;
+use super::spool_file::{PartLocation, SpoolFile};
 
 /// Later parts go to a temporary file.
 const MAX_MEMORY_BYTES: usize = if cfg!(test) { 100 } else { 256 << 20 };
@@ -41,13 +37,7 @@ struct SpoolState {
 #[derive(Clone)]
 enum Part {
     Memory(Bytes),
-    Disk { file: Arc<SpoolFile>, offset: u64, length: usize },
-}
-
-/// It has no name, and its key exists only in this process.
-struct SpoolFile {
-    file: File,
-    keys: Keys,
+    Disk { file: Arc<SpoolFile>, location: PartLocation },
 }
 
 impl SpooledBatch {
@@ -58,8 +48,7 @@ impl SpooledBatch {
         successors: &mut (impl Stream<Item = Result<PartitionedBlock>> + Unpin),
         max_bytes: u64,
     ) -> Result<()> {
-        let keys = Keys::new(&MasterKey::generate(), [0; 16]);
-        let file = tempfile::tempfile().ok().map(|file| Arc::new(SpoolFile { file, keys }));
+        let file = SpoolFile::create().ok().map(Arc::new);
         let mut input_bytes = 0;
         let mut stored_bytes = 0;
         loop {
@@ -69,7 +58,16 @@ impl SpooledBatch {
             let mut parts = Vec::from_iter(encoded.iter().cloned().map(Part::Memory));
             if stored_bytes > MAX_MEMORY_BYTES {
                 let file = file.clone();
-                match spawn_blocking(move || file?.append_parts(&encoded).ok()).await? {
+                let write_parts = move || {
+                    let file = file?;
+                    let locations = file.append_parts(&encoded).ok()?.into_iter();
+                    Some(
+                        locations
+                            .map(|location| Part::Disk { file: file.clone(), location })
+                            .collect(),
+                    )
+                };
+                match spawn_blocking(write_parts).await? {
                     Some(written) => parts = written,
                     None => self.end_early.cancel(),
                 }
@@ -107,36 +105,11 @@ impl SpooledBatch {
     }
 }
 
-impl SpoolFile {
-    fn append_parts(self: Arc<Self>, parts: &[Bytes]) -> io::Result<Vec<Part>> {
-        let mut file_length = self.file.metadata()?.len();
-        if file_length >= fs4::available_space(std::env::temp_dir())? {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        let append_part = |part: &Bytes| {
-            let offset = file_length;
-            let ciphertext =
-                encrypt_message(&self.keys, Purpose::Backup, &offset.to_le_bytes(), part);
-            self.file.write_all_at(&ciphertext, offset)?;
-            file_length += ciphertext.len() as u64;
-            Ok(Part::Disk { file: self.clone(), offset, length: ciphertext.len() })
-        };
-        parts.iter().map(append_part).collect()
-    }
-}
-
 impl Part {
     fn read_bytes(self) -> Result<Bytes> {
         match self {
             Self::Memory(bytes) => Ok(bytes),
-            Self::Disk { file, offset, length } => {
-                let SpoolFile { file, keys } = &*file;
-                let mut ciphertext = vec![0; length];
-                file.read_exact_at(&mut ciphertext, offset)
-                    .context("cannot read the spool file")?;
-                Ok(decrypt_message(keys, Purpose::Backup, &offset.to_le_bytes(), &ciphertext)?
-                    .into())
-            }
+            Self::Disk { file, location } => Ok(file.read_part(location)?.into()),
         }
     }
 }

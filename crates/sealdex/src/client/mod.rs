@@ -27,6 +27,7 @@ mod saved_searches;
 mod search;
 mod search_output;
 mod settings;
+mod spool_file;
 mod status;
 mod sync;
 mod table_input;

@@ -28,6 +28,16 @@ pub fn run_commands(cluster: &Cluster, commands: &[&str]) {
     }
 }
 
+/// Returns the sorted lines of a dry run of `command`, without its summary, which has a duration.
+pub fn list_planned_changes(cluster: &Cluster, command: &str) -> Vec<String> {
+    let output = cluster.run_command(&format!("{command} --dry-run"));
+    let lines = output.stdout.lines().chain(output.stderr.lines());
+    let is_change = |line: &&str| !line.starts_with("Dry run") && !line.ends_with(" added");
+    let mut lines = Vec::from_iter(lines.filter(is_change).map(str::to_owned));
+    lines.sort_unstable();
+    lines
+}
+
 /// Creates a key with the scope `write`, and returns the option that uses it.
 pub fn create_writer(cluster: &Cluster, arguments: &str) -> String {
     let output = cluster.run_command(&format!("api-key create {arguments} --scope write"));

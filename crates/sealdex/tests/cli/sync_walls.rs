@@ -3,7 +3,9 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use crate::drives::{create_writer, move_path, run_commands, start_with_files, write_files};
+use crate::drives::{
+    create_writer, list_planned_changes, move_path, run_commands, start_with_files, write_files,
+};
 use crate::harness::capture_output;
 use crate::request_proxy::run_with_action;
 
@@ -260,4 +262,40 @@ fn file_that_is_saved_with_a_backup_in_a_renamed_directory_needs_its_walled_labe
             .run_command("add d --sync")
             .assert_failure(&["add d/new/memo --keyword client:acme"]);
     }
+}
+
+#[test]
+fn files_in_different_partitions_get_the_labels_and_refusals_of_one_plan() {
+    let cluster = start_with_files(&["d/acme/a", "d/acme/b", "d/manual/a", "d/old/a", "d/open/a"]);
+    run_commands(&cluster, &["add d/acme -k client:acme", "add d/open --public", "add d --sync"]);
+    run_commands(&cluster, &["label d/manual/a d/old/a --add client:acme", SET_WALL]);
+    for (directory, name) in [("acme", "copied"), ("manual", "refused")] {
+        for directory in [directory, "open"] {
+            cluster.write_file(&format!("d/{directory}/{name}"), format!("secret {name}"));
+        }
+    }
+    // Two walled copies decide for a new directory only if they are half of its files.
+    for (directory, count) in [("few", 1), ("many", 3)] {
+        for name in ["a", "b"] {
+            cluster
+                .write_file(&format!("d/open/{directory}/{name}"), format!("lease d/acme/{name}"));
+        }
+        (0..count)
+            .for_each(|index| write_files(&cluster, &[&format!("d/open/{directory}/n{index}")]));
+    }
+    fs::remove_file(cluster.get_path("d/old/a")).unwrap();
+    write_files(&cluster, &["d/unruled", "d/open/new", "d/acme/linked/new"]);
+    symlink("../acme/linked", cluster.get_path("d/open/link")).unwrap();
+
+    let command = "add d --sync --max-planned-files 1";
+    assert_eq!(
+        list_planned_changes(&cluster, command),
+        list_planned_changes(&cluster, "add d --sync")
+    );
+    let failures = ["d/manual/refused", "d/open/refused", "d/open/few/n0", "d/unruled"];
+    let failures = failures.map(|path| format!("failed: {path}"));
+    cluster.run_command(command).assert_failure(&failures.each_ref().map(String::as_str));
+    let public = ["d/open/a", "d/open/many/n0", "d/open/many/n1", "d/open/many/n2", "d/open/new"];
+    assert_eq!(cluster.search_ids("(lease OR secret) -client:acme"), public);
+    assert_eq!(cluster.search_ids("secret"), ["d/acme/copied", "d/open/copied"]);
 }

@@ -40,6 +40,7 @@ pub(super) enum Action<'a> {
     Fail(String),
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct ActionChooser<'a> {
     pub relations: &'a Relations<'a>,
     pub options: &'a AddOptions,

@@ -14,9 +14,11 @@ use sealdex_api::{
 use super::entries::commit_records;
 use super::listing_depth::update_depth;
 use super::local_file::{LocalFile, hash_file};
+use super::new_directories::NewDirectories;
 use super::report::Outcome;
 use super::session::Session;
 use super::siblings::SiblingLabels;
+use super::spool::Spool;
 
 const MAX_CONCURRENT_READS: usize = 32;
 const MAX_BATCH_FILES: usize = 4096;
@@ -35,12 +37,16 @@ pub(super) struct ListedTree {
 pub(super) struct Differences {
     /// The files that need a decision, by their sources, with their hashes.
     pub files: BTreeMap<String, LocalFile>,
+    /// The files of directories that have no entry, until each joins `files` or is found unrelated.
+    pub new_files: Spool<LocalFile>,
+    /// The digests of the bytes and the birth times of the entries whose files are missing or have changed,
+    /// and the names of the missing ones.
+    pub left_attributes: HashSet<u64>,
     /// The files that exist, but cannot be stored.
     pub rejected_files: Vec<LocalFile>,
     /// The entries whose paths have no file.
     pub missing_keys: HashSet<EntryKey>,
-    /// The directories with no file that an earlier listing of them has recorded.
-    pub new_directories: HashSet<PathDigest>,
+    pub new_directories: NewDirectories,
     /// The states that unchanged files get unless their directories are lost.
     pub confirmations: Vec<(EntryKey, FileState)>,
     pub trees: Vec<ListedTree>,
@@ -60,8 +66,14 @@ pub(super) struct Differences {
 impl Differences {
     pub fn add_missing_entry(&mut self, entry: FileEntry) {
         if entry.has_document || is_file_expected(&entry.state) {
+            self.add_left_attributes(&entry);
+            self.left_attributes.extend(entry.key.path.last());
             self.missing_keys.insert(entry.key);
         }
+    }
+
+    fn add_left_attributes(&mut self, entry: &FileEntry) {
+        self.left_attributes.extend([entry.key.content.get_prefix(), entry.state.birth_time]);
     }
 
     pub fn record_read_error(&mut self, session: &mut Session, path: &Path, error: &anyhow::Error) {
@@ -69,13 +81,9 @@ impl Differences {
         session.report.record_failure(path, error);
     }
 
-    fn add_file(&mut self, file: LocalFile) {
+    pub fn add_file(&mut self, file: LocalFile) {
         match self.files.get_mut(&file.source) {
-            // The rules of every link to the file apply.
-            Some(first) => {
-                Rc::make_mut(&mut first.directory).add_aliases(&file.directory);
-                first.state.listing_depth = first.state.listing_depth.min(file.state.listing_depth);
-            }
+            Some(first) => first.add_listing(&file),
             None => _ = self.files.insert(file.source.clone(), file),
         }
     }
@@ -92,6 +100,8 @@ pub(super) struct ListedFile {
     pub entries: Vec<FileEntry>,
     /// Whether it is read even if its metadata is unchanged.
     pub is_verified: bool,
+    /// Whether it is on the command line, so that `entries` were not listed.
+    pub is_given: bool,
 }
 
 impl ListedFile {
@@ -159,7 +169,16 @@ impl Comparison {
             }
             match has_labels && is_unchanged(&listed) {
                 true => self.record_unchanged_file(session, &listed, &mut records),
-                false => self.differences.add_file(listed.file),
+                false if listed.entries.is_empty() && !listed.is_given => {
+                    self.differences.new_files.append_value(0, &listed.file)?
+                }
+                false => {
+                    listed
+                        .entries
+                        .iter()
+                        .for_each(|entry| self.differences.add_left_attributes(entry));
+                    self.differences.add_file(listed.file)
+                }
             }
         }
         match session.options.dry_run {

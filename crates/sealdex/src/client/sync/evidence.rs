@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_api::{
     DeletedName, EntryDocument, EntryKey, FileQuery, FileState, FileStatus, FindEntriesBody,
-    FoundEntry, PathDigest, ProtectedLabel, iter_source_directories,
+    FoundEntry, PathDigest, ProtectedLabel, hash_text, iter_source_directories,
 };
 
 use super::differences::{Differences, is_file_expected};
@@ -76,22 +76,23 @@ pub(super) struct Evidence {
     pub entries: Vec<KnownEntry>,
     /// The documents with the IDs of `files`.
     pub documents: HashMap<String, EntryDocument>,
-    /// See [`list_possible_versions`].
+    /// See [`find_possible_versions`].
     pub possible_versions: HashSet<String>,
+    older_files: OlderFiles,
     pub entries_by_id: HashMap<String, usize>,
     entries_by_path: HashMap<PathDigest, Vec<usize>>,
 }
 
 impl Evidence {
-    /// Takes the files of `differences`.
+    /// Finds the entries that bear on `files`, and those with `keys`.
     pub async fn fetch(
         session: &Session<'_>,
-        differences: &mut Differences,
+        (files, keys): (Vec<LocalFile>, Vec<EntryKey>),
+        differences: &Differences,
         prober: &mut Prober,
     ) -> Result<Self> {
-        let files = Vec::from_iter(std::mem::take(&mut differences.files).into_values());
         let (found_entries, documents, deleted_names) =
-            fetch_entries(session, &files, differences).await?;
+            fetch_entries(session, &files, &keys).await?;
         let files_by_path: HashMap<_, _> =
             files.iter().map(|file| (&file.path_digest, file)).collect();
         let files_by_id: HashMap<_, _> = files.iter().map(|file| (&file.id, file)).collect();
@@ -140,9 +141,16 @@ impl Evidence {
             });
         }
         let evidence = Self::new(files, entries);
-        let possible_versions =
-            list_possible_versions(session, differences, &evidence, deleted_names).await?;
-        Ok(Self { documents, possible_versions, ..evidence })
+        let (mut possible_versions, older_files) =
+            find_possible_versions(session, differences, &evidence, deleted_names).await?;
+        possible_versions.extend(older_files.list_sources(&evidence));
+        Ok(Self { documents, possible_versions, older_files, ..evidence })
+    }
+
+    /// Returns the evidence for further `files` of the listing, on which no entry bears.
+    pub fn for_unrelated_files(&self, files: Vec<LocalFile>) -> Self {
+        let evidence = Self::new(files, Vec::new());
+        Self { possible_versions: self.older_files.list_sources(&evidence), ..evidence }
     }
 
     pub fn new(files: Vec<LocalFile>, entries: Vec<KnownEntry>) -> Self {
@@ -210,15 +218,45 @@ fn is_alias(file: &LocalFile, document: &EntryDocument) -> bool {
     directory.is_some_and(|directory| file.directory.aliases.iter().any(|alias| alias == directory))
 }
 
+/// Selects the new files that are older than an upgrade.
+#[derive(Default)]
+struct OlderFiles {
+    trees: Vec<PathDigest>,
+    /// The hashes of the sources of the directories that have been synchronized since.
+    synchronized_hashes: HashSet<u64>,
+    /// In Unix milliseconds.
+    max_birth_time: u64,
+}
+
+impl OlderFiles {
+    fn list_sources(&self, evidence: &Evidence) -> HashSet<String> {
+        let max_time = UNIX_EPOCH + Duration::from_millis(self.max_birth_time);
+        let is_older = |file: &&LocalFile| {
+            self.trees.iter().any(|tree| file.path_digest.starts_with(tree))
+                && file.state.birth_time != 0
+                && iter_source_directories(&file.source)
+                    .all(|source| !self.synchronized_hashes.contains(&hash_text(source)))
+                && evidence.iter_path_entries(file).next().is_none()
+                && !file
+                    .path
+                    .metadata()
+                    .and_then(|metadata| metadata.created())
+                    .is_ok_and(|time| time > max_time)
+        };
+        let files = evidence.files.iter().map(|changed| &changed.file);
+        files.filter(is_older).map(|file| file.source.clone()).collect()
+    }
+}
+
 /// Returns the sources of the new files that may be edited versions of files whose documents an earlier
 /// release deleted, and that are not at their paths. That release recorded no birth time, so these are
 /// the files with one of their `names`, and those that are older than the upgrade.
-async fn list_possible_versions(
+async fn find_possible_versions(
     session: &Session<'_>,
     differences: &Differences,
     evidence: &Evidence,
     mut names: Vec<DeletedName>,
-) -> Result<HashSet<String>> {
+) -> Result<(HashSet<String>, OlderFiles)> {
     let present = evidence.entries.iter().filter(|entry| entry.presence == Presence::Present);
     let present_hashes: HashSet<_> = present.map(|entry| entry.key.id_hash as u32).collect();
     // The first synchronization gives a deleted file an entry or finds it gone.
@@ -229,49 +267,39 @@ async fn list_possible_versions(
     names.retain(|name| {
         !present_hashes.contains(&name.source_hash) && is_unsynchronized(&name.directory)
     });
-    let mut sources = HashSet::from_iter(names.into_iter().map(|name| name.source));
+    let sources = HashSet::from_iter(names.into_iter().map(|name| name.source));
 
     let files = evidence.files.iter().map(|changed| &changed.file);
-    let (new_files, known_files): (Vec<_>, Vec<_>) = files
-        .filter(|file| file.state.birth_time != 0 && is_unsynchronized(&file.source))
-        .partition(|file| evidence.iter_path_entries(file).next().is_none());
+    let upgraded_files = Vec::from_iter(files.filter(|file| {
+        file.state.birth_time != 0
+            && evidence.iter_path_entries(file).any(|(_, entry)| entry.state.birth_time == 0)
+            && is_unsynchronized(&file.source)
+    }));
     // A directory that the earlier release has not added has none of its files.
-    let upgraded_trees = Vec::from_iter(differences.trees.iter().filter(|tree| {
-        known_files.iter().any(|file| {
-            file.path_digest.starts_with(&tree.path_digest)
-                && evidence.iter_path_entries(file).any(|(_, entry)| entry.state.birth_time == 0)
-        })
-    }));
-    let candidates = Vec::from_iter(new_files.into_iter().filter(|file| {
-        upgraded_trees.iter().any(|tree| file.path_digest.starts_with(&tree.path_digest))
-    }));
-    if !candidates.is_empty() {
+    let trees = differences.trees.iter().map(|tree| &tree.path_digest);
+    let trees =
+        trees.filter(|tree| upgraded_files.iter().any(|file| file.path_digest.starts_with(tree)));
+    let (trees, mut older_files) = (Vec::from_iter(trees.cloned()), OlderFiles::default());
+    if !trees.is_empty() {
         let body = FindEntriesBody { lists_unseen_deletions: true, ..Default::default() };
         let deletions =
             find_entries(session.gateway, &body).await?.unseen_deletions.unwrap_or_default();
         if deletions.source_hashes.iter().any(|hash| !present_hashes.contains(hash)) {
-            let max_time = UNIX_EPOCH + Duration::from_millis(deletions.max_birth_time);
-            let is_newer = |file: &LocalFile| {
-                file.path
-                    .metadata()
-                    .and_then(|metadata| metadata.created())
-                    .is_ok_and(|time| time > max_time)
-            };
-            sources.extend(
-                candidates
-                    .into_iter()
-                    .filter(|file| !is_newer(file))
-                    .map(|file| file.source.clone()),
-            );
+            let counts =
+                session.registry.iter_drives().flat_map(|drive| &drive.directory_sync_counts);
+            let synchronized_hashes =
+                counts.filter(|[_, count]| *count > 0).map(|[hash, _]| *hash).collect();
+            older_files =
+                OlderFiles { trees, synchronized_hashes, max_birth_time: deletions.max_birth_time };
         }
     }
-    Ok(sources)
+    Ok((sources, older_files))
 }
 
 async fn fetch_entries(
     session: &Session<'_>,
     files: &[LocalFile],
-    differences: &Differences,
+    keys: &[EntryKey],
 ) -> Result<(Vec<FoundEntry>, HashMap<String, EntryDocument>, Vec<DeletedName>)> {
     let build_query = |file: &LocalFile, id: &String| FileQuery {
         source: file.source.clone(),
@@ -286,8 +314,6 @@ async fn fetch_entries(
         });
         FindEntriesBody { files: queries.collect(), ..Default::default() }
     });
-    let sample_keys = differences.sibling_labels.values().filter_map(SiblingLabels::get_sample_key);
-    let keys = Vec::from_iter(differences.missing_keys.iter().chain(sample_keys).cloned());
     let key_requests = keys.chunks(MAX_REQUEST_ITEMS);
     let key_requests =
         key_requests.map(|keys| FindEntriesBody { keys: keys.into(), ..Default::default() });

@@ -44,13 +44,16 @@ struct Executor<'a, 'b> {
     files: &'b [FilePlan<'b>],
     statuses: Vec<Status>,
     may_retry: bool,
+    file_count: usize,
 }
 
-/// Returns the status of each file. A conflict is a failure unless `may_retry`.
+/// Returns the status of each file. A conflict is a failure unless `may_retry`. `file_count`
+/// includes the other plans of the listing.
 pub(super) async fn execute_plan(
     session: &mut Session<'_>,
     plan: &Plan<'_>,
     may_retry: bool,
+    file_count: usize,
 ) -> Result<Vec<Status>> {
     let files = &plan.files[..];
     let mut statuses = vec![Status::Pending; files.len()];
@@ -67,7 +70,7 @@ pub(super) async fn execute_plan(
     if !session.options.dry_run {
         commit_records(session.gateway, &plan.records).await?;
     }
-    let mut executor = Executor { session, files, statuses, may_retry };
+    let mut executor = Executor { session, files, statuses, may_retry, file_count };
     let mut units = executor.group_files();
     while !units.is_empty() {
         let ready;
@@ -268,7 +271,7 @@ impl Executor<'_, '_> {
     async fn record_error(&mut self, indexes: &[usize], error: anyhow::Error) -> Result<()> {
         if affects_all_files(self.session.gateway, &error, self.files[indexes[0]].file.length).await
         {
-            let (count, total) = (self.session.report.get_added_count(), self.files.len());
+            let (count, total) = (self.session.report.get_added_count(), self.file_count);
             return Err(error.context(format!("stopped after {count} of {total} files")));
         }
         let is_conflict = has_error_code(&error, ErrorCode::PreconditionFailed)

@@ -15,6 +15,7 @@ use super::actions::Action;
 use super::evidence::{KnownEntry, Presence};
 use super::local_file::LocalFile;
 use super::matching::Origin;
+use super::new_directories::NewDirectories;
 use super::options::AddOptions;
 use super::registry::{quote_path, quote_word};
 use super::relations::Relations;
@@ -87,11 +88,29 @@ impl LabelChoice {
     }
 }
 
+/// What the moved, copied and vanished files require of the new files that have no equal entry.
+#[derive(Clone, Default)]
+pub(super) struct NewFileRequirements {
+    /// By new directory, the labels that the files have in common that were moved or copied there.
+    common_labels: HashMap<PathDigest, Vec<String>>,
+    /// The protected labels of the vanished files, by their hashes.
+    vanished_labels: BTreeMap<u64, ProtectedLabel>,
+}
+
+/// What the files of a listing that are in other plans contribute to this one.
+#[derive(Clone, Copy)]
+pub(super) struct OtherFiles<'a> {
+    /// Their numbers, by new directory.
+    pub file_counts: &'a HashMap<PathDigest, usize>,
+    pub requirements: &'a NewFileRequirements,
+}
+
 pub(super) struct LabelChooser<'a> {
     pub relations: &'a Relations<'a>,
     pub options: &'a AddOptions,
     pub protected_labels: &'a HashSet<String>,
-    pub new_directories: &'a HashSet<PathDigest>,
+    pub new_directories: &'a NewDirectories,
+    pub other_files: OtherFiles<'a>,
     /// For each file.
     pub policies: &'a [&'a DirectoryPolicy],
     pub actions: &'a [Action<'a>],
@@ -102,12 +121,13 @@ type LabelsByHolder = BTreeMap<Vec<u64>, Vec<ProtectedLabel>>;
 
 impl LabelChooser<'_> {
     /// Returns a choice for each file, which is empty unless the file gets a document.
-    pub fn choose_labels(&self) -> Vec<LabelChoice> {
+    pub fn choose_labels(&self) -> (Vec<LabelChoice>, NewFileRequirements) {
         let indexes = 0..self.actions.len();
         let mut choices = Vec::from_iter(indexes.map(|index| self.follow_documents(index)));
         self.follow_equal_files(&mut choices);
-        self.require_labels_of_known_files(&mut choices);
-        self.require_labels_of_vanished_files(&mut choices);
+        let mut requirements = self.other_files.requirements.clone();
+        self.require_labels_of_known_files(&mut choices, &mut requirements.common_labels);
+        self.require_labels_of_vanished_files(&mut choices, &mut requirements.vanished_labels);
         // What a file needs since, its copies need too.
         self.follow_equal_files(&mut choices);
         // This hash stands for a label that an earlier release may not have recorded.
@@ -118,7 +138,7 @@ impl LabelChooser<'_> {
                 choice.requirements.retain(|(label, _)| label.hash != LABEL_MARKER);
             }
         }
-        choices
+        (choices, requirements)
     }
 
     fn get_file(&self, index: usize) -> &LocalFile {
@@ -265,13 +285,14 @@ impl LabelChooser<'_> {
     }
 
     /// The files that were moved or copied into a new directory stand for its recorded files.
-    fn require_labels_of_known_files(&self, choices: &mut [LabelChoice]) {
+    fn require_labels_of_known_files(
+        &self,
+        choices: &mut [LabelChoice],
+        common_labels: &mut HashMap<PathDigest, Vec<String>>,
+    ) {
         let iter_new_ancestors = |index: usize| {
-            let path = &self.get_file(index).path_digest;
-            let ancestors = (0..path.len()).rev().map(|length| &path[..length]);
-            ancestors.take_while(|ancestor| self.new_directories.contains(*ancestor))
+            self.new_directories.iter_new_ancestors(&self.get_file(index).path_digest)
         };
-        let mut common_labels = HashMap::<_, Vec<String>>::new();
         // Protected copies count only where they are several, and half of the files.
         let is_copy = |index: usize| {
             self.is_new_file(index)
@@ -288,7 +309,8 @@ impl LabelChooser<'_> {
         }
         let is_copied = |path: &[u64]| {
             counts.get(path).is_some_and(|&(copy_count, file_count)| {
-                copy_count > 1 && copy_count * 2 >= file_count
+                let other_count = self.other_files.file_counts.get(path).unwrap_or(&0);
+                copy_count > 1 && copy_count * 2 >= file_count + other_count
             })
         };
         for (index, choice) in choices.iter().enumerate() {
@@ -304,7 +326,8 @@ impl LabelChooser<'_> {
             for ancestor in
                 iter_new_ancestors(index).filter(|path| !is_copy(index) || is_copied(path))
             {
-                let common = common_labels.entry(ancestor).or_insert_with(|| labels.clone());
+                let common =
+                    common_labels.entry(ancestor.to_vec()).or_insert_with(|| labels.clone());
                 common.retain(|label| labels.contains(label));
             }
         }
@@ -326,15 +349,19 @@ impl LabelChooser<'_> {
     }
 
     /// New text outside every rule may be a vanished file's, saved under another name.
-    fn require_labels_of_vanished_files(&self, choices: &mut [LabelChoice]) {
+    fn require_labels_of_vanished_files(
+        &self,
+        choices: &mut [LabelChoice],
+        labels: &mut BTreeMap<u64, ProtectedLabel>,
+    ) {
         let Relations { evidence, matching, .. } = self.relations;
         let vanished = evidence.entries.iter().enumerate().filter(|(index, entry)| {
             entry.is_listed && entry.is_newly_missing() && !matching.successors.contains_key(index)
         });
-        let labels = vanished
+        let vanished_labels = vanished
             .flat_map(|(_, entry)| self.list_protected(entry))
             .filter(|label| label.hash != LABEL_MARKER);
-        let labels = BTreeMap::from_iter(labels.map(|label| (label.hash, label)));
+        labels.extend(vanished_labels.map(|label| (label.hash, label)));
         for (index, choice) in choices.iter_mut().enumerate() {
             if self.is_new_file(index)
                 && !self.policies[index].has_rule

@@ -9,6 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use aws_lc_rs::digest::{self, SHA256};
 use sealdex_api::{ContentDigest, FileState, PathDigest, hash_text};
+use serde::{Deserialize, Serialize};
 
 use super::listing_depth::encode_depth;
 use super::positions::Position;
@@ -16,7 +17,7 @@ use super::positions::Position;
 /// A file that changed this recently can change again without a new timestamp, as on FAT.
 const TIMESTAMP_GRANULARITY_SECONDS: i64 = 2;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct LocalFile {
     /// As the user spelled it.
     pub path: PathBuf,
@@ -37,6 +38,12 @@ impl LocalFile {
     pub fn set_hash(&mut self, (sha256, length): (String, u64)) {
         (self.content, self.sha256, self.length) =
             (ContentDigest::from_sha256(&sha256), sha256, length);
+    }
+
+    /// Takes `other`, which another link to this file has led to, because the rules of both apply.
+    pub fn add_listing(&mut self, other: &Self) {
+        Rc::make_mut(&mut self.directory).add_aliases(&other.directory);
+        self.state.listing_depth = self.state.listing_depth.min(other.state.listing_depth);
     }
 
     /// Returns the content, unless the file is empty: equal empty files are not related.

@@ -1,6 +1,6 @@
 //! Pairs changed files with the entries that they continue, and finds renamed directories. No I/O.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 
 use sealdex_api::{PathDigest, digest_path, iter_source_directories};
@@ -8,6 +8,7 @@ use sealdex_api::{PathDigest, digest_path, iter_source_directories};
 use super::differences::{Differences, is_file_expected};
 use super::evidence::{ChangedFile, Evidence, KnownEntry, Presence};
 use super::local_file::LocalFile;
+use super::new_directories::NewDirectories;
 use super::options::AddOptions;
 use super::rules::Rename;
 
@@ -229,7 +230,7 @@ impl<'a> Matcher<'a> {
     /// are most of its moved files.
     fn find_renames(
         &mut self,
-        new_directories: &HashSet<PathDigest>,
+        new_directories: &NewDirectories,
         mut is_directory_missing: impl FnMut(&[u64]) -> bool,
     ) {
         let mut votes = BTreeMap::<_, (usize, Option<&str>, &[u64])>::new();
@@ -258,7 +259,7 @@ impl<'a> Matcher<'a> {
         for ((new_source, old_path), (count, old_source, new_path)) in votes {
             if count * 2 >= old_counts.get(old_path).copied().unwrap_or_default()
                 && count * 2 > new_counts[new_path]
-                && new_directories.contains(new_path)
+                && new_directories.contains_directory(new_path)
                 && is_directory_missing(old_path)
             {
                 let (old_source, new_source) =

@@ -4,7 +4,8 @@
 //! |---|---|
 //! | Find the source of each directory | `marker`, `registry`, `id_prefix`, `positions`, `registration` |
 //! | Join the files with their entries, and keep the differences | `walker`, `differences` |
-//! | Get the entries that bear on those | `evidence`, `prober`, `rules` |
+//! | Get the entries that bear on those | `evidence`, `prober`, `rules`, `policies` |
+//! | Keep the files that no entry bears on in a temporary file | `unrelated_files`, `spool` |
 //! | Decide, without I/O | `matching`, `relations`, `actions`, `labels`, `plan` |
 //! | Apply | `executor`, `upload_queue`, `upload`, `lost_directories`, `vanished` |
 
@@ -21,9 +22,11 @@ mod local_file;
 mod lost_directories;
 mod marker;
 mod matching;
+mod new_directories;
 mod options;
 mod pass;
 mod plan;
+mod policies;
 mod positions;
 mod prober;
 mod registration;
@@ -33,7 +36,9 @@ mod report;
 mod rules;
 mod session;
 mod siblings;
+mod spool;
 mod surroundings;
+mod unrelated_files;
 mod upload;
 mod upload_progress;
 mod upload_queue;

@@ -53,6 +53,9 @@ pub(super) struct AddOptions {
     /// List the changes, and apply none
     #[arg(long)]
     pub dry_run: bool,
+    /// The number of new files that are planned in memory at once
+    #[arg(long, hide = true, default_value_t = 30_000, env = "SEALDEX_MAX_PLANNED_FILES")]
+    pub max_planned_files: usize,
 }
 
 impl AddOptions {

@@ -1,23 +1,23 @@
 //! One listing of the given paths, with all its decisions and updates except deletions.
 
-use std::collections::HashMap;
-use std::rc::Rc;
-
 use anyhow::{Result, ensure};
-use sealdex_api::{EntryOperation, is_label_replaced, iter_source_directories};
+use sealdex_api::EntryOperation;
 
 use super::actions::ActionChooser;
 use super::differences::Differences;
 use super::entries::commit_records;
 use super::evidence::{Evidence, Presence};
 use super::executor::{Status, execute_plan};
+use super::labels::OtherFiles;
 use super::lost_directories::LostDirectories;
 use super::matching::{Origin, match_files};
 use super::plan::Planner;
+use super::policies::{fetch_policies, iter_policy_labels};
 use super::prober::{PathKind, Prober};
 use super::relations::Relations;
-use super::rules::extend_labels;
 use super::session::Session;
+use super::siblings::SiblingLabels;
+use super::unrelated_files::UnrelatedFiles;
 use super::vanished::VanishedFiles;
 use super::walker::{GivenPath, find_differences};
 
@@ -60,13 +60,16 @@ async fn apply_differences(
 ) -> Result<VanishedFiles> {
     let options = session.options;
     let prober = &mut Prober::new(&session.registry);
-    let evidence = &Evidence::fetch(session, differences, prober).await?;
+    let unrelated_files = UnrelatedFiles::separate(session, differences, prober).await?;
+    let files = Vec::from_iter(std::mem::take(&mut differences.files).into_values());
+    let sample_keys = differences.sibling_labels.values().filter_map(SiblingLabels::get_sample_key);
+    let keys = Vec::from_iter(differences.missing_keys.iter().chain(sample_keys).cloned());
+    let evidence = &Evidence::fetch(session, (files, keys), differences, prober).await?;
     if let Some(id) =
         options.moved_from.as_ref().filter(|_| attempt == 1 && !evidence.files.is_empty())
     {
         check_moved_document(evidence, id)?;
     }
-    let new_directories = &differences.new_directories;
     let is_missing =
         |path: &[u64]| matches!(prober.probe_path(path), PathKind::Missing | PathKind::File);
     let matching = &match_files(evidence, options, differences, is_missing);
@@ -77,46 +80,36 @@ async fn apply_differences(
     }
     session.rules.follow_renames(&matching.renames).await?;
 
-    let directories = evidence.files.iter().map(|changed| &changed.file.directory);
-    let sources = directories.clone().flat_map(|directory| directory.iter_sources());
-    let labels = session.rules.fetch_labels(sources, true).await?;
-    let mut policies = HashMap::new();
-    for directory in directories.clone() {
-        policies.entry(Rc::as_ptr(directory)).or_insert_with(|| {
-            let mut policy = session.rules.build_policy(directory, &labels)?;
-            if let Some(siblings) = differences.sibling_labels.get(&directory.source) {
-                extend_labels(&mut policy.required_labels, &evidence.list_common_labels(siblings));
-            }
-            let ancestors = iter_source_directories(&directory.source);
-            for labels in ancestors.filter_map(|source| differences.surrounding_labels.get(source))
-            {
-                let required =
-                    labels.iter().filter(|label| !is_label_replaced(label, labels, &policy.labels));
-                extend_labels(&mut policy.required_labels, required);
-            }
-            Some(policy)
-        });
-    }
-    let given_labels = policies
-        .values()
-        .flatten()
-        .flat_map(|policy| policy.labels.iter().chain(&policy.required_labels));
+    let directories = evidence.files.iter().map(|changed| &*changed.file.directory);
+    let policies = fetch_policies(session, (evidence, differences), directories).await?;
+    let policies = Vec::from_iter(policies.iter().map(Option::as_deref));
+    let partitions = unrelated_files.partition(session, evidence, differences).await?;
     let documents = evidence.entries.iter().filter_map(|entry| entry.document.as_ref());
     let stored_labels =
         documents.chain(evidence.documents.values()).flat_map(|document| &document.keywords);
     let deleted_labels = evidence.entries.iter().flat_map(|entry| &entry.protected_labels);
-    let all_labels = given_labels
+    let all_labels = iter_policy_labels(&policies)
         .chain(stored_labels)
         .chain(deleted_labels.filter_map(|label| label.name.as_ref()));
     let protected_labels = &session.rules.select_protected(all_labels).await?;
 
     let chooser = ActionChooser { relations, options, protected_labels };
-    let is_restricted = session.registry.is_restricted;
-    let policies =
-        Vec::from_iter(directories.map(|directory| policies[&Rc::as_ptr(directory)].as_ref()));
-    let plan =
-        Planner { chooser, new_directories, lost_directories, is_restricted }.build_plan(&policies);
-    let statuses = execute_plan(session, &plan, attempt < MAX_ATTEMPTS).await?;
+    let planner = Planner {
+        chooser,
+        new_directories: &differences.new_directories,
+        other_files: OtherFiles {
+            file_counts: &partitions.file_counts,
+            requirements: &Default::default(),
+        },
+        lost_directories,
+        is_restricted: session.registry.is_restricted,
+    };
+    let plan = planner.build_plan(&policies);
+    let file_count = plan.files.len() + partitions.count_files();
+    let statuses = execute_plan(session, &plan, attempt < MAX_ATTEMPTS, file_count).await?;
+    partitions
+        .store_files(session, (&chooser, &plan.requirements), differences, lost_directories)
+        .await?;
 
     let select_files = |selected: &'static [Status]| {
         let files = plan.files.iter().zip(&statuses);
@@ -143,7 +136,7 @@ async fn apply_differences(
         }
     }
     let retried_files = retried_files.into_iter().filter(|_| !options.dry_run);
-    differences.files = retried_files.map(|file| (file.source.clone(), file.clone())).collect();
+    differences.files.extend(retried_files.map(|file| (file.source.clone(), file.clone())));
     Ok(vanished)
 }
 

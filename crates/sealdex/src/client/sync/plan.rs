@@ -9,11 +9,12 @@ use sealdex_api::{
 
 use super::actions::{Action, ActionChooser, refuse_copies};
 use super::evidence::{KnownEntry, Presence};
-use super::labels::LabelChooser;
+use super::labels::{LabelChooser, NewFileRequirements, OtherFiles};
 use super::listing_depth::update_depth;
 use super::local_file::LocalFile;
 use super::lost_directories::LostDirectories;
 use super::matching::{Origin, index_renames, map_path};
+use super::new_directories::NewDirectories;
 use super::report::Outcome;
 use super::rules::DirectoryPolicy;
 
@@ -42,16 +43,18 @@ pub(super) struct Plan<'a> {
     pub records: Vec<EntryOperation>,
     /// Whether a file fails because it may be any of the vanished ones.
     pub depends_on_vanished_files: bool,
+    pub requirements: NewFileRequirements,
 }
 
-pub(super) struct Planner<'a> {
+pub(super) struct Planner<'a, 'b> {
     pub chooser: ActionChooser<'a>,
-    pub new_directories: &'a HashSet<PathDigest>,
-    pub lost_directories: &'a LostDirectories,
+    pub new_directories: &'b NewDirectories,
+    pub other_files: OtherFiles<'b>,
+    pub lost_directories: &'b LostDirectories,
     pub is_restricted: bool,
 }
 
-impl<'a> Planner<'a> {
+impl<'a> Planner<'a, '_> {
     /// `policies` has one item for each file, which is `None` if the caller may not access it.
     pub fn build_plan(&self, policies: &[Option<&DirectoryPolicy>]) -> Plan<'a> {
         let ActionChooser { relations, options, protected_labels, .. } = self.chooser;
@@ -65,12 +68,13 @@ impl<'a> Planner<'a> {
         let empty_policy = DirectoryPolicy::default();
         let policies =
             &Vec::from_iter(policies.iter().map(|policy| policy.unwrap_or(&empty_policy)));
-        let new_directories = self.new_directories;
-        let choices = LabelChooser {
+        let Self { new_directories, other_files, .. } = *self;
+        let (choices, requirements) = LabelChooser {
             relations,
             options,
             protected_labels,
             new_directories,
+            other_files,
             policies,
             actions: &actions,
         }
@@ -97,7 +101,7 @@ impl<'a> Planner<'a> {
                     self.build_request(index, action, choice.labels, blocked[index], &renamed);
                 FilePlan { file: &files[index].file, request, prerequisite: prerequisites[index] }
             });
-        Plan { files: plans.collect(), records, depends_on_vanished_files }
+        Plan { files: plans.collect(), records, depends_on_vanished_files, requirements }
     }
 
     /// Returns the ID that the document of an update should have.

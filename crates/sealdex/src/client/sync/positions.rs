@@ -4,14 +4,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use sealdex_api::{Drive, DriveLocation};
+use serde::{Deserialize, Serialize};
 
 use super::marker::{Marker, has_marker, read_marker, write_marker};
 use super::registry::{Registry, format_directory, quote_path};
 use crate::client::download::MAX_LINK_DEPTH;
 
 /// A directory in the tree of sources.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Position {
+    /// Only the listing needs it.
+    #[serde(skip)]
     pub canonical_path: PathBuf,
     /// The prefix of the sources of its files. Outside a drive it is `HOST:/canonical/path/`.
     pub source: String,

@@ -9,6 +9,7 @@ use sealdex_api::{
     DirectoryLabels, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryQuery, DirectoryRule,
     DirectoryRuleList, ErrorCode, PathDigest, digest_path,
 };
+use serde::{Deserialize, Serialize};
 
 use super::options::AddOptions;
 use super::positions::Position;
@@ -28,7 +29,7 @@ pub(super) struct Rename {
 }
 
 /// What applies to each file of one directory.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct DirectoryPolicy {
     /// From the command and the rules.
     pub labels: Vec<String>,

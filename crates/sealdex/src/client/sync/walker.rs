@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use sealdex_api::{Drive, FileEntry, FileStatus, digest_path, hash_text};
+use sealdex_api::{Drive, FileEntry, FileStatus, PathDigest, digest_path, hash_text};
 use sealdex_protocol::limits::{
     MAX_CONTAINER_BYTES, MAX_CONTENT_BYTES, MAX_FILE_NAME_BYTES, MAX_ID_BYTES,
 };
@@ -60,6 +60,8 @@ struct Walker<'a, 'b> {
     listing_depth: usize,
     /// The least listing depth of the entries of the files found so far in the current directory.
     min_recorded_depth: usize,
+    /// The largest directories without the entry of any listed file.
+    unrecorded_subtrees: Vec<PathDigest>,
     /// The files whose name digests have this remainder are read even if they seem unchanged.
     verified_remainder: Option<u64>,
 }
@@ -76,15 +78,19 @@ pub(super) async fn find_differences(
         queue: VecDeque::new(),
         listing_depth: usize::MAX,
         min_recorded_depth: usize::MAX,
+        unrecorded_subtrees: Vec::new(),
         verified_remainder: None,
     };
     for GivenPath { path, is_directory, position } in paths {
         let Differences { surrounding_labels, new_directories, .. } =
             &mut walker.comparison.differences;
         if !surrounding_labels.contains_key(&position.source) {
-            let labels =
-                find_surrounding_labels(&walker.session.registry, position, new_directories)
-                    .await?;
+            let labels = find_surrounding_labels(
+                &walker.session.registry,
+                position,
+                &mut new_directories.paths,
+            )
+            .await?;
             surrounding_labels.insert(position.source.clone(), labels);
         }
         match is_directory {
@@ -98,7 +104,12 @@ pub(super) async fn find_differences(
     walker.visit_queued_trees().await?;
     walker.visit_missing_drives().await?;
     walker.comparison.compare_batch(walker.session).await?;
-    Ok(walker.comparison.differences)
+    let mut differences = walker.comparison.differences;
+    // The source of a drive that has moved can be under a directory that does not contain it.
+    let roots = differences.trees.iter().map(|tree| (tree.path_digest.clone(), false));
+    let unrecorded = walker.unrecorded_subtrees.into_iter().map(|path| (path, true));
+    differences.new_directories.subtrees = roots.chain(unrecorded).collect();
+    Ok(differences)
 }
 
 impl Tree {
@@ -214,9 +225,12 @@ impl Walker<'_, '_> {
     /// Consumes the entries under `path_digest`, which is that of `tree`.
     async fn visit_directory(&mut self, tree: &Tree, path_digest: &[u64]) -> Result<()> {
         let outer_depth = std::mem::replace(&mut self.min_recorded_depth, usize::MAX);
+        let subtree_count = self.unrecorded_subtrees.len();
         self.visit_children(tree, path_digest).await?;
-        if self.min_recorded_depth > path_digest.len() {
-            self.comparison.differences.new_directories.insert(path_digest.to_vec());
+        if self.min_recorded_depth == usize::MAX {
+            self.unrecorded_subtrees.splice(subtree_count.., [path_digest.to_vec()]);
+        } else if self.min_recorded_depth > path_digest.len() {
+            self.comparison.differences.new_directories.paths.insert(path_digest.to_vec());
         }
         self.min_recorded_depth = self.min_recorded_depth.min(outer_depth);
         Ok(())
@@ -404,7 +418,10 @@ impl Walker<'_, '_> {
         }
         let remainder = file.get_name_digest() % VERIFICATION_PERIOD;
         let is_verified = self.verified_remainder == Some(remainder);
-        self.comparison.add_file(self.session, ListedFile { file, entries, is_verified }).await
+        let is_given = self.listing_depth == usize::MAX;
+        self.comparison
+            .add_file(self.session, ListedFile { file, entries, is_verified, is_given })
+            .await
     }
 
     /// Fails a `file` whose path cannot be an ID. Its bytes show which vanished files it may be.

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::Value;
 
 use self::changes::{Change, EVENTFUL_CHANGES, ORDINARY_CHANGES};
-use crate::drives::run_commands;
+use crate::drives::{list_planned_changes, run_commands};
 use crate::harness::{Cluster, CommandOutput};
 use crate::request_proxy::run_through_proxy;
 use crate::sync_drives::{change_host, write_foreign_marker};
@@ -50,6 +50,8 @@ struct Model {
     next_number: usize,
     /// Whether walled files leave the directories of their clients, or get their labels by hand.
     crosses_walls: bool,
+    /// Whether unrelated files are planned one by one, and each plan is compared with that of all files.
+    partitions_files: bool,
     mount_point: String,
     /// By their paths in the drive.
     files: BTreeMap<String, File>,
@@ -71,6 +73,7 @@ impl Model {
             generator: SmallRng::seed_from_u64(seed),
             next_number: 0,
             crosses_walls,
+            partitions_files: false,
             mount_point: "d".to_owned(),
             files: BTreeMap::new(),
             documents: BTreeMap::new(),
@@ -133,7 +136,12 @@ impl Model {
 
     /// Loses every request after the first `update_limit` updates, and checks the safety rules.
     fn run_synchronization(&mut self, options: &str, update_limit: usize) -> CommandOutput {
-        let arguments = format!("add {} --sync --delete {options}", self.mount_point);
+        let mut arguments = format!("add {} --sync --delete {options}", self.mount_point);
+        if self.partitions_files {
+            let expected = list_planned_changes(&self.cluster, &arguments);
+            arguments += " --max-planned-files 0";
+            assert_eq!(list_planned_changes(&self.cluster, &arguments), expected);
+        }
         let mut update_count = 0;
         let output = run_through_proxy(&self.cluster, &arguments, |request| {
             let updates = ["PUT", "POST /v1/file-entries/commit", "POST /v1/directory-rules"];
@@ -285,4 +293,11 @@ fn nights_with_files_that_leave_their_walls_are_safe_and_need_few_decisions() {
 #[test]
 fn eventful_nights_are_safe_and_each_failure_can_be_resolved() {
     assert!(run_model(&[ORDINARY_CHANGES, EVENTFUL_CHANGES].concat(), true) > 0);
+}
+
+#[test]
+fn files_that_are_planned_in_partitions_get_the_decisions_of_one_plan() {
+    let mut model = Model { partitions_files: true, ..Model::new(2, true) };
+    (0..DEFAULT_NIGHT_COUNT / 2)
+        .for_each(|_| model.run_night(&[ORDINARY_CHANGES, EVENTFUL_CHANGES].concat()));
 }

@@ -1,0 +1,49 @@
+//! Combines the rules and the recorded files of directories into what applies to their files.
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use anyhow::Result;
+use sealdex_api::{is_label_replaced, iter_source_directories};
+
+use super::differences::Differences;
+use super::evidence::Evidence;
+use super::positions::Position;
+use super::rules::{DirectoryPolicy, extend_labels};
+use super::session::Session;
+
+/// Returns a policy for each of `directories`, unless the caller may not access it. Call this before
+/// the first upload, which changes what the files of a directory have in common.
+pub(super) async fn fetch_policies<'a>(
+    session: &Session<'_>,
+    (evidence, differences): (&Evidence, &Differences),
+    directories: impl Iterator<Item = &'a Position> + Clone,
+) -> Result<Vec<Option<Rc<DirectoryPolicy>>>> {
+    let sources = directories.clone().flat_map(Position::iter_sources);
+    let labels = session.rules.fetch_labels(sources, true).await?;
+    let build_policy = |directory: &Position| {
+        let mut policy = session.rules.build_policy(directory, &labels)?;
+        if let Some(siblings) = differences.sibling_labels.get(&directory.source) {
+            extend_labels(&mut policy.required_labels, &evidence.list_common_labels(siblings));
+        }
+        let ancestors = iter_source_directories(&directory.source);
+        for labels in ancestors.filter_map(|source| differences.surrounding_labels.get(source)) {
+            let required =
+                labels.iter().filter(|label| !is_label_replaced(label, labels, &policy.labels));
+            extend_labels(&mut policy.required_labels, required);
+        }
+        Some(Rc::new(policy))
+    };
+    let mut policies = HashMap::new();
+    Ok(Vec::from_iter(directories.map(|directory| {
+        let key = (&directory.source, &directory.aliases);
+        policies.entry(key).or_insert_with(|| build_policy(directory)).clone()
+    })))
+}
+
+/// Iterates over the labels that `policies` give or require.
+pub(super) fn iter_policy_labels<'a>(
+    policies: &[Option<&'a DirectoryPolicy>],
+) -> impl Iterator<Item = &'a String> {
+    policies.iter().flatten().flat_map(|policy| policy.labels.iter().chain(&policy.required_labels))
+}
