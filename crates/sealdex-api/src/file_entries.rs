@@ -10,7 +10,7 @@ use crate::drives::hash_text;
 
 /// The most entries in one page of `POST /v1/file-entries/list`.
 pub const MAX_LISTED_ENTRIES: usize = 10_000;
-/// The most files and keys of a `find`, and the most operations of a `commit`.
+/// The most files and keys of a `find`, files of an `add`, and operations of a `commit`.
 pub const MAX_ENTRY_OPERATIONS: usize = 1000;
 
 /// The [`hash_text`] of each component of a source. Entries are ordered by it, so a subtree is a range.
@@ -318,4 +318,43 @@ impl FileState {
     pub fn is_unlisted(&self) -> bool {
         (self.birth_time, self.modification_time) == (0, 0)
     }
+}
+
+/// The body of `POST /v1/file-entries/add`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct AddFilesBody {
+    /// Stored all or nothing. No document may have the ID of one.
+    pub files: Vec<NewFile>,
+    /// As in the entry of a put.
+    pub is_sync: bool,
+    /// As in the entry of a put.
+    pub allows_missing_labels: bool,
+}
+
+/// A plain text file, with the fields of its upload.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewFile {
+    /// The ID of its document.
+    pub id: String,
+    /// Where it came from.
+    pub source: String,
+    /// The last name of its path.
+    pub file_name: String,
+    /// Its labels.
+    #[serde(default)]
+    pub keywords: Vec<String>,
+    /// That of its entry.
+    #[serde(default)]
+    pub state: FileState,
+    /// Its bytes.
+    pub content_base64: String,
+}
+
+/// The reply to `POST /v1/file-entries/add`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AddFilesResponse {
+    /// For each file, why its text is not completely indexed.
+    pub warnings: Vec<Option<String>>,
 }

@@ -92,7 +92,7 @@ pub use document::{
     Body, BodyKind, Content, Document, Operation, QUARANTINE_LABEL, StoredAnalysis,
     build_unverified_label,
 };
-pub use drives::{EntrySource, FileEntries, RecordedFile};
+pub use drives::{EntrySource, FileEntries, FilePut, RecordedFile, StoredFile};
 pub use error::{Error, Result};
 pub use file_entry::EntryAttribute;
 pub use gateway_list::GatewaySummary;

@@ -79,8 +79,31 @@ pub use worker_command::WORKER_SUBCOMMAND;
 /// A failure is reported in [`Extraction::warning`], beside the text that was read before it.
 /// One that the file did not cause is also in [`Extraction::interruption`].
 pub fn extract_file(path: &Path, file_name: &str, options: &ExtractOptions) -> Extraction {
+    extract_input(Format::open_file(path, file_name), file_name, options)
+}
+
+/// Whether the file with `bytes` is a text that needs no parser process.
+pub fn is_plain_text(bytes: &[u8], file_name: &str) -> bool {
+    Format::detect(bytes, file_name) == Format::Text
+}
+
+/// Like [`extract_file`] for a file with `bytes`. Returns `None` unless it [`is_plain_text`].
+pub fn extract_plain_text(
+    bytes: &[u8],
+    file_name: &str,
+    options: &ExtractOptions,
+) -> Option<Extraction> {
+    is_plain_text(bytes, file_name)
+        .then(|| extract_input(Ok((bytes, Format::Text)), file_name, options))
+}
+
+fn extract_input(
+    input: std::io::Result<(impl Read + Send, Format)>,
+    file_name: &str,
+    options: &ExtractOptions,
+) -> Extraction {
     let mut collector = Collector::new(options.max_text_bytes);
-    let (format, result) = match Format::open_file(path, file_name) {
+    let (format, result) = match input {
         Ok((file, format)) => (format, read_input(file, format, options, &mut collector)),
         Err(error) => (Format::Unsupported, Err(ExtractError::from_interruption(error))),
     };

@@ -17,47 +17,84 @@ use crate::snapshot::{LoggedOperation, Row, RowView};
 use crate::update::{Dependency, PreparedBatch, Records, RowWriter, UpdateRequest};
 use crate::{Attempt, Client, Condition, Document, Error, Operation, Restriction, Result};
 
+/// The put of a file with a source, and its entry. The caller must have checked that `entry.removes`
+/// have no documents.
+pub struct FilePut {
+    /// Its body is a file.
+    pub document: Document,
+    /// Written in the same command.
+    pub entry: PutEntry,
+    /// On the stored version of `document`.
+    pub condition: Condition,
+}
+
+/// The document that a [`FilePut`] has stored.
+pub struct StoredFile {
+    /// See [`StoredDocument::get_version`](crate::StoredDocument::get_version).
+    pub version: String,
+    /// Why its text is not completely indexed.
+    pub warning: Option<String>,
+}
+
 impl Client {
-    /// Like [`Client::apply_conditionally`] for the put of a file with a source, and writes its
-    /// `entry`. The caller must have checked that `entry.removes` have no documents.
-    pub async fn put_file(
+    /// Applies `puts`, which have distinct IDs, all or nothing. Fails with [`Error::PreconditionFailed`]
+    /// unless each condition holds.
+    pub async fn put_files(
         &self,
-        document: Document,
-        entry: PutEntry,
-        condition: Condition,
+        puts: Vec<FilePut>,
         attempt: &Attempt,
         restriction: &Restriction,
-    ) -> Result<String> {
-        let (id, keys) = (document.id.clone(), self.0.cluster.keys.clone());
-        let batch =
-            PreparedBatch::encode(&self.0.cluster, vec![Operation::Put(document)], attempt).await?;
-        let (hash, record) = (batch.operations[0].get_hash(), batch.operations[0].record.as_ref());
-        let version = record.map(Record::compute_version).unwrap_or_default();
-        let new = StoredEntry { state: entry.state, ..describe_file(&keys, record)? };
-        let sha256 = record.and_then(|record| record.get_details()?.content_hash).map(hex::encode);
-        let time_key = hash_time_identity(&sha256.unwrap_or_default());
-        let condition = Some((id.clone(), condition));
+    ) -> Result<Vec<StoredFile>> {
+        let keys = self.0.cluster.keys.clone();
+        let (mut operations, mut entries, mut conditions) = (Vec::new(), Vec::new(), Vec::new());
+        for FilePut { document, entry, condition } in puts {
+            conditions.push((document.id.clone(), condition));
+            entries.push((document.id.clone(), entry));
+            operations.push(Operation::Put(document));
+        }
+        let batch = PreparedBatch::encode(&self.0.cluster, operations, attempt).await?;
+        let (mut stored_files, mut files) = (Vec::new(), Vec::new());
+        for (put, (id, entry)) in batch.operations.iter().zip(entries) {
+            let record = put.record.as_ref();
+            let new = StoredEntry { state: entry.state, ..describe_file(&keys, record)? };
+            let details = record.and_then(Record::get_details).unwrap_or_default();
+            stored_files.push(StoredFile {
+                version: record.map(Record::compute_version).unwrap_or_default(),
+                warning: details.warning.map(str::to_owned),
+            });
+            let time_key =
+                hash_time_identity(&details.content_hash.map(hex::encode).unwrap_or_default());
+            files.push((id, put.get_hash(), entry, new, time_key));
+            tokio::task::coop::consume_budget().await;
+        }
         let writer: RowWriter = Arc::new(move |view, records, _| {
-            let old = records.get(&hash);
-            let is_deleted = |stored: StoredEntry| stored.state.status != FileStatus::Retired;
-            if entry.is_sync
-                && old.is_none()
-                && !entry.removes.contains(&new.key)
-                && view.get_entry(&new.key).is_some_and(is_deleted)
-            {
-                return Err(Error::PreconditionFailed { id: id.clone(), exists: false });
+            let mut rows = Vec::new();
+            for (id, hash, entry, new, time_key) in &files {
+                let old = records.get(hash);
+                let is_deleted = |stored: StoredEntry| stored.state.status != FileStatus::Retired;
+                if entry.is_sync
+                    && old.is_none()
+                    && !entry.removes.contains(&new.key)
+                    && view.get_entry(&new.key).is_some_and(is_deleted)
+                {
+                    return Err(Error::PreconditionFailed { id: id.clone(), exists: false });
+                }
+                rows.extend(list_detachments(view, new));
+                rows.extend(entry.removes.iter().flat_map(|key| list_removals(view, key)));
+                // These bytes are stored now, so what an earlier release saw of them is no deletion.
+                rows.extend(
+                    view.iter_fingerprint_rows(*time_key).map(|row| build_removal(row.key)),
+                );
+                let replaced = old.and_then(|old| StoredEntry::from_record(&keys, old));
+                rows.extend(
+                    replaced.map(|replaced| build_removal(encode_entry_key(&replaced.key))),
+                );
             }
-            let mut rows = list_detachments(view, &new);
-            rows.extend(entry.removes.iter().flat_map(|key| list_removals(view, key)));
-            // These bytes are stored now, so what an earlier release saw of them is no deletion.
-            rows.extend(view.iter_fingerprint_rows(time_key).map(|row| build_removal(row.key)));
-            let replaced = old.and_then(|old| StoredEntry::from_record(&keys, old));
-            rows.extend(replaced.map(|replaced| build_removal(encode_entry_key(&replaced.key))));
-            rows.push(new.to_row());
+            rows.extend(files.iter().map(|(_, _, _, new, _)| new.to_row()));
             Ok(rows)
         });
-        self.commit_batch_with_rows(batch, restriction, condition, Some(&writer)).await?;
-        Ok(version)
+        self.commit_batch_with_rows(batch, restriction, conditions, Some(&writer)).await?;
+        Ok(stored_files)
     }
 
     /// Applies `operations` simultaneously, all or nothing. `is_ignored` must hold for the removal of an

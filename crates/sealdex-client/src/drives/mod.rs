@@ -19,4 +19,5 @@ mod registry;
 mod restore;
 mod view;
 
+pub use changes::{FilePut, StoredFile};
 pub use view::{EntrySource, FileEntries, RecordedFile};

@@ -125,7 +125,7 @@ impl Client {
             hasher.update(&codec::encode(&("", "labels", id, &change)));
         });
         let id = id.to_owned();
-        let check = create_check(id.clone(), condition, restriction.clone());
+        let check = create_check(self, vec![(id.clone(), condition)], restriction.clone());
         let relabel = move |records: &Records| {
             let old = records.get(&hash).ok_or_else(|| Error::NotFound { id: id.clone() })?;
             check(records)?;
@@ -153,14 +153,14 @@ impl Client {
         restriction: &Restriction,
         condition: Option<(String, Condition)>,
     ) -> Result<()> {
-        self.commit_batch_with_rows(batch, restriction, condition, None).await
+        self.commit_batch_with_rows(batch, restriction, Vec::from_iter(condition), None).await
     }
 
     pub(crate) async fn commit_batch_with_rows(
         &self,
         batch: PreparedBatch,
         restriction: &Restriction,
-        condition: Option<(String, Condition)>,
+        conditions: Vec<(String, Condition)>,
         row_writer: Option<&RowWriter>,
     ) -> Result<()> {
         self.prepare_related_puts(Vec::from_iter(
@@ -168,7 +168,7 @@ impl Client {
         ))
         .await?;
         let check =
-            condition.map(|(id, condition)| create_check(id, condition, restriction.clone()));
+            (!conditions.is_empty()).then(|| create_check(self, conditions, restriction.clone()));
         let dependency = if let Some(writer) = row_writer {
             Dependency::Rows(writer)
         } else if check.is_some() {
@@ -211,12 +211,15 @@ fn keep_held_analyses(operations: &mut [LoggedOperation], records: &Records, hol
 
 /// The restriction comes first, so that a condition cannot test a guess about a hidden document.
 fn create_check(
-    id: String,
-    condition: Condition,
+    client: &Client,
+    conditions: Vec<(String, Condition)>,
     restriction: Restriction,
-) -> impl Fn(&Records) -> Result<()> {
+) -> impl Fn(&Records) -> Result<()> + use<> {
+    let keys = client.0.cluster.keys.clone();
     move |records| {
         restriction.check_records(records.values())?;
-        condition.check_record(&id, records.values().next())
+        conditions.iter().try_for_each(|(id, condition)| {
+            condition.check_record(id, records.get(&keys.hash_document_id(id.as_bytes())))
+        })
     }
 }

@@ -3,9 +3,9 @@
 
 use sealdex_api::{
     CommitEntriesBody, ContentDigest, EntryKey, EntryOperation, FileEntry, FileQuery, FileStatus,
-    PutEntry, get_source_directory, hash_labels,
+    get_source_directory, hash_labels,
 };
-use sealdex_client::{Body, Condition, Document, EntryAttribute, RecordedFile};
+use sealdex_client::{Body, EntryAttribute, FilePut, RecordedFile, StoredFile};
 use sealdex_text::normalize_keyword;
 
 use super::entry_reader::EntryReader;
@@ -15,44 +15,52 @@ use crate::error::{ApiError, ErrorCode};
 
 const UNRESTRICTED_FEATURE: &str = "a change of an entry without a document";
 
-/// Stores `document` with its `entry`, and returns its version.
-pub(crate) async fn put_file(
+/// Stores the documents of `puts` with their entries, all or nothing.
+pub(crate) async fn put_files(
     context: &mut RequestContext,
-    document: Document,
-    mut entry: PutEntry,
-    condition: Condition,
-) -> Result<String, ApiError> {
-    let Body::File { source: Some(source), content, .. } = &document.body else {
-        return Err(ApiError::invalid_input("the form field `entry` needs the field `source`"));
-    };
-    let file = FileQuery {
-        source: source.clone(),
-        id: document.id.clone(),
-        sha256: hex::encode(content.get_hash()),
-        birth_time: entry.state.birth_time,
-    };
+    mut puts: Vec<FilePut>,
+) -> Result<Vec<StoredFile>, ApiError> {
+    let mut files = Vec::new();
+    for FilePut { document, entry, .. } in &puts {
+        let Body::File { source: Some(source), content, .. } = &document.body else {
+            return Err(ApiError::invalid_input("the form field `entry` needs the field `source`"));
+        };
+        files.push(FileQuery {
+            source: source.clone(),
+            id: document.id.clone(),
+            sha256: hex::encode(content.get_hash()),
+            birth_time: entry.state.birth_time,
+        });
+        tokio::task::coop::consume_budget().await;
+    }
     context.synchronize_caller().await?;
-    if !entry.removes.is_empty() {
+    let removed_keys = Vec::from_iter(puts.iter().flat_map(|put| put.entry.removes.clone()));
+    if !removed_keys.is_empty() {
         context.caller.check_unrestricted(UNRESTRICTED_FEATURE)?;
     }
     let reader = EntryReader::open(context).await?;
     let check = async {
-        if entry.is_sync {
-            check_not_deleted(&reader, &file, entry.removes.clone()).await?;
-        }
-        if !entry.allows_missing_labels {
-            check_hidden_labels(&reader, file, &document.keywords).await?;
+        let synchronized = files.iter().zip(&puts).filter(|(_, put)| put.entry.is_sync);
+        let synchronized =
+            synchronized.map(|(file, put)| (file.clone(), put.entry.removes.clone()));
+        check_not_deleted(&reader, synchronized.collect()).await?;
+        for (file, put) in files.into_iter().zip(&puts) {
+            if !put.entry.allows_missing_labels {
+                check_hidden_labels(&reader, file, &put.document.keywords).await?;
+            }
         }
         Ok(())
     };
     accept_retry(context, check.await).await?;
-    let resolved = reader.resolve_keys(entry.removes.clone()).await?;
-    entry.removes.retain(|key| {
-        !resolved.iter().any(|next| next.entry.has_document && next.entry.key == *key)
-    });
+    for resolved in reader.resolve_keys(removed_keys).await? {
+        if resolved.entry.has_document {
+            puts.iter_mut()
+                .for_each(|put| put.entry.removes.retain(|key| *key != resolved.entry.key));
+        }
+    }
     context.check_not_revoked()?;
     let (attempt, restriction) = (context.get_attempt(), &context.caller.restriction);
-    Ok(reader.client.put_file(document, entry, condition, attempt, restriction).await?)
+    Ok(reader.client.put_files(puts, attempt, restriction).await?)
 }
 
 pub(crate) async fn commit_operations(
@@ -113,39 +121,48 @@ async fn accept_retry(
     if result.is_err() && context.get_attempt().is_applied().await? { Ok(()) } else { result }
 }
 
-/// Fails if someone has deleted the document of `file`. A caller without a restriction has decided
-/// about edited versions and copies, and a restricted one cannot see them.
+/// Fails if someone has deleted the document of one of `files`, each with the keys that its put removes.
 async fn check_not_deleted(
     reader: &EntryReader,
-    file: &FileQuery,
-    removed_keys: Vec<EntryKey>,
+    files: Vec<(FileQuery, Vec<EntryKey>)>,
 ) -> Result<(), ApiError> {
-    let (query, is_restricted) = (file.clone(), !reader.restriction.is_empty());
-    let is_deleted = reader.shared.inspect_evidence(move |evidence| {
-        let has_document = |file: &RecordedFile| file.entry.has_document;
-        let is_deletion = |RecordedFile { entry, .. }: &RecordedFile| {
-            !entry.has_document
-                && entry.state.status != FileStatus::Retired
-                && !removed_keys.contains(&entry.key)
-        };
-        let content = ContentDigest::from_sha256(&query.sha256);
-        let same_path = evidence.list_by_path(&query);
-        let is_new_path = is_restricted && !same_path.iter().any(has_document);
-        let copies =
-            if is_restricted { evidence.list_by_content(&query.sha256) } else { Vec::new() };
-        same_path
-            .iter()
-            .any(|next| is_deletion(next) && (is_new_path || next.entry.key.content == content))
-            || copies.iter().any(|next| is_deletion(next) && !next.entry.state.allows_copies)
-    });
-    if is_deleted.await? {
-        let message = format!(
-            "{:?} may be the file of a deleted document; add it without synchronizing to store it",
-            file.id
-        );
-        return Err(ApiError::new(ErrorCode::PreconditionFailed, message));
+    if files.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    let is_restricted = !reader.restriction.is_empty();
+    let deleted = reader.shared.inspect_evidence(move |evidence| {
+        files.into_iter().find(|(file, keys)| is_deleted(evidence, file, keys, is_restricted))
+    });
+    let Some((file, _)) = deleted.await? else { return Ok(()) };
+    let message = format!(
+        "{:?} may be the file of a deleted document; add it without synchronizing to store it",
+        file.id
+    );
+    Err(ApiError::new(ErrorCode::PreconditionFailed, message))
+}
+
+/// A caller without a restriction has decided about edited versions and copies, and a restricted one
+/// cannot see them.
+fn is_deleted(
+    evidence: &Evidence,
+    file: &FileQuery,
+    removed_keys: &[EntryKey],
+    is_restricted: bool,
+) -> bool {
+    let has_document = |file: &RecordedFile| file.entry.has_document;
+    let is_deletion = |RecordedFile { entry, .. }: &RecordedFile| {
+        !entry.has_document
+            && entry.state.status != FileStatus::Retired
+            && !removed_keys.contains(&entry.key)
+    };
+    let content = ContentDigest::from_sha256(&file.sha256);
+    let same_path = evidence.list_by_path(file);
+    let is_new_path = is_restricted && !same_path.iter().any(has_document);
+    let copies = if is_restricted { evidence.list_by_content(&file.sha256) } else { Vec::new() };
+    same_path
+        .iter()
+        .any(|next| is_deletion(next) && (is_new_path || next.entry.key.content == content))
+        || copies.iter().any(|next| is_deletion(next) && !next.entry.state.allows_copies)
 }
 
 /// Fails if `keywords` lack a protected label that follows from what a restricted caller cannot see.

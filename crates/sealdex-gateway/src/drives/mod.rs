@@ -9,7 +9,7 @@ mod protection;
 mod rules;
 
 pub(crate) use entry_reader::EntryReader;
-pub(crate) use entry_writer::{commit_operations, put_file};
+pub(crate) use entry_writer::{commit_operations, put_files};
 pub(crate) use member_evidence::{MemberEvidence, MemberOrigin};
 pub(crate) use protection::ProtectedLabels;
 pub(crate) use rules::{normalize_directory, normalize_rule, select_rules};

@@ -2,22 +2,25 @@
 
 use axum::extract::Request;
 use sealdex_api::{
-    CommitEntriesBody, Drive, DriveList, EmptyResponse, EntryOperation, FindDrivesBody,
-    FindEntriesBody, FindEntriesResponse, ListEntriesBody, ListEntriesResponse,
-    MAX_ENTRY_OPERATIONS, MAX_LISTED_ENTRIES,
+    AddFilesBody, AddFilesResponse, CommitEntriesBody, Drive, DriveList, EmptyResponse,
+    EntryOperation, FindDrivesBody, FindEntriesBody, FindEntriesResponse, ListEntriesBody,
+    ListEntriesResponse, MAX_ENTRY_OPERATIONS, MAX_LISTED_ENTRIES,
 };
 use sealdex_protocol::limits::{MAX_FILE_NAME_BYTES, MAX_ID_BYTES};
 use serde_json::json;
 
 use crate::context::RequestContext;
-use crate::drives::{EntryReader, commit_operations, normalize_directory};
+use crate::drives::{EntryReader, commit_operations, normalize_directory, put_files};
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
+use crate::limits::MEMORY_PER_TEXT_BYTE;
 use crate::request::{read_json, read_json_with_limit};
 use crate::response::respond_with_json;
+use crate::upload::text_files::build_file_puts;
 
 /// Enough for the most operations, each with the longest IDs and source and with some labels.
 const MAX_ENTRY_JSON_BYTES: usize = MAX_ENTRY_OPERATIONS * 4 * MAX_FILE_NAME_BYTES;
+const MAX_FILES_JSON_BYTES: usize = 8 << 20;
 const MAX_DRIVE_JSON_BYTES: usize = 64 << 10;
 
 fn check_count(name: &str, count: usize, limit: usize) -> Result<(), ApiError> {
@@ -89,6 +92,31 @@ pub(crate) async fn commit_file_entries(
     context.set_audit_target(&Vec::from_iter(audited));
     commit_operations(context, body).await?;
     Ok(respond_with_json(&EmptyResponse {}))
+}
+
+/// Store new plain text files with their entries, atomically
+#[utoipa::path(post, path = "/v1/file-entries/add", request_body = AddFilesBody,
+    params(("Idempotency-Key" = Option<String>, Header)),
+    responses((status = 200, description = "All files are durable", body = AddFilesResponse)))]
+pub(crate) async fn add_text_files(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let body: AddFilesBody =
+        read_json_with_limit(context, request.into_body(), MAX_FILES_JSON_BYTES).await?;
+    check_count("files", body.files.len(), MAX_ENTRY_OPERATIONS)?;
+    if body.files.is_empty() {
+        return Err(ApiError::invalid_input("files must not be empty"));
+    }
+    let ids = body.files.iter().map(|file| &file.id[..file.id.floor_char_boundary(MAX_ID_BYTES)]);
+    context.set_audit_target(&Vec::from_iter(ids));
+    let byte_count: usize = body.files.iter().map(|file| file.content_base64.len()).sum();
+    let user = context.get_user_share();
+    let _reservation = user.get_memory_account().try_reserve(byte_count * MEMORY_PER_TEXT_BYTE)?;
+    let options = context.state.extract_options.clone();
+    let puts = user.run_blocking(move || build_file_puts(body, &options)).await??;
+    let warnings = put_files(context, puts).await?.into_iter().map(|file| file.warning).collect();
+    Ok(respond_with_json(&AddFilesResponse { warnings }))
 }
 
 /// List the drives

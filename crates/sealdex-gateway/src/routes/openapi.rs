@@ -66,6 +66,7 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         file_entries::find_drives,
         file_entries::list_file_entries,
         file_entries::find_file_entries,
+        file_entries::add_text_files,
         file_entries::commit_file_entries,
         export::export_documents,
         backup::create_backup,

@@ -68,6 +68,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/drives/find", Write, Administration, file_entries::find_drives),
     endpoint!(POST "/v1/file-entries/list", Write, Administration, file_entries::list_file_entries),
     endpoint!(POST "/v1/file-entries/find", Write, Administration, file_entries::find_file_entries),
+    endpoint!(POST "/v1/file-entries/add", Write, Update, file_entries::add_text_files),
     endpoint!(POST "/v1/file-entries/commit", Write, Administration, file_entries::commit_file_entries),
     endpoint!(GET "/v1/backup", Admin, Backup, backup::create_backup),
     endpoint!(POST "/v1/backup", Admin, Backup, backup::create_incremental_backup),

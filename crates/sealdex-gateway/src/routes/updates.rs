@@ -5,14 +5,14 @@ use sealdex_api::{
     BatchBody, BatchOperation, BatchResponse, OperationKind, PatchBody, PatchResponse, PutBody,
     UpdateResponse,
 };
-use sealdex_client::{Condition, Document, Error, LabelChange, Operation};
+use sealdex_client::{Condition, Document, Error, FilePut, LabelChange, Operation};
 use sealdex_protocol::limits::{MAX_BATCH_OPERATIONS, MAX_ID_BYTES};
 use serde_json::json;
 
 use crate::conditions::{attach_etag, read_condition};
 use crate::context::RequestContext;
 use crate::document::build_document;
-use crate::drives::put_file;
+use crate::drives::put_files;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_DOCUMENT_JSON_BYTES;
@@ -58,7 +58,10 @@ pub(crate) async fn put_document(
         entry.iter().for_each(|entry| document.body.apply_copy_rules(entry.is_sync));
     }
     let version = match entry {
-        Some(entry) => Some(Box::pin(put_file(context, document, entry, condition)).await?),
+        Some(entry) => {
+            let puts = vec![FilePut { document, entry, condition }];
+            Box::pin(put_files(context, puts)).await?.pop().map(|stored| stored.version)
+        }
         None => apply_put(context, document, condition).await?,
     };
     drop(reservation);

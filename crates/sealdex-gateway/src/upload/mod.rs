@@ -2,3 +2,4 @@
 
 pub(crate) mod file_name;
 pub(crate) mod form;
+pub(crate) mod text_files;

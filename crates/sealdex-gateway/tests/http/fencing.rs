@@ -182,8 +182,12 @@ fn list_document_scenarios() -> Vec<Scenario> {
         create_call("POST /v1/update-by-query", json!({"query": "all", "add_keywords": ["new"]}));
     let delete_matches =
         create_call("POST /v1/delete-by-query", json!({"query": "all", "expected_count": 2001}));
+    let file =
+        json!({"id": "0", "source": "host:/0", "file_name": "0", "content_base64": "bGVhc2U="});
+    let add_file = create_call("POST /v1/file-entries/add", json!({"files": [file]}));
     vec![
         create_release_scenario(),
+        create_scenario("add_text_files", &add_file, &[&delete]),
         create_scenario("put_document", &put, &[&delete]),
         create_scenario("delete_document", &delete, &[&put]),
         create_scenario("patch_document", &patch, &[&put]),

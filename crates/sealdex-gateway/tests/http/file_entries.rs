@@ -1,5 +1,6 @@
 //! The entries of files: their puts, moves and deletes, and what restricted writers get.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use reqwest::RequestBuilder;
 use reqwest::multipart::{Form, Part};
 use sealdex_api::{
@@ -317,4 +318,36 @@ async fn routes_of_fingerprints_are_gone() {
         let request = api.request(&format!("POST /v1/added-files/{operation}")).json(&json!({}));
         request.expect_error(410, "upgrade the `sealdex` command").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_text_files_are_stored_together_or_not_at_all() {
+    let (_system, api) = start_single_server().await;
+    api.add_file("stored", "lease stored", "").await;
+    api.add_file("deleted", "lease deleted", "").await;
+    api.add_file("hidden/walled", "lease walled", "client:acme").await;
+    api.delete_file("deleted").await;
+    let writer = api.create_walled_writer().await;
+    let build_file = |path: &str, content: &str| {
+        let (source, content) = (format!("{ROOT}{path}"), BASE64_STANDARD.encode(content));
+        json!({ "id": path, "source": source, "file_name": path, "content_base64": content })
+    };
+    let add_files = |api: &Api, second: Value| {
+        let files = [build_file("first", "lease first"), second];
+        api.request("POST /v1/file-entries/add").json(&json!({ "files": files, "is_sync": true }))
+    };
+    for (caller, (path, content), status, cause) in [
+        (&api, ("stored", "other"), 412, "stored"),
+        (&api, ("deleted", "lease deleted"), 412, "file of a deleted document"),
+        (&api, ("first", "other"), 400, "files[1]: an earlier file has this id"),
+        (&api, ("scan.pdf", "%PDF-1.4"), 400, "files[1]: it is not plain text"),
+        (&writer, ("copy", "lease walled"), 403, "may belong behind a wall"),
+    ] {
+        add_files(caller, build_file(path, content)).expect_error(status, cause).await;
+        assert!(api.search_ids("first").await.is_empty());
+    }
+    let reply = add_files(&api, build_file("second", "lease second")).expect_json().await;
+    assert_eq!(reply, json!({ "warnings": [null, null] }));
+    assert!(api.find_entries("second", "lease second").await[0].entry.has_document);
+    assert_eq!(api.search_ids("first OR second").await.len(), 2);
 }

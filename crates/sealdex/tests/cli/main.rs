@@ -25,6 +25,7 @@ mod records;
 mod request_proxy;
 mod retries;
 mod server_log;
+mod sync_batches;
 mod sync_deletions;
 mod sync_drives;
 mod sync_evidence;

@@ -13,6 +13,7 @@ use super::plan::{FilePlan, Plan, Request};
 use super::report::Outcome;
 use super::session::Session;
 use super::upload::{UploadForm, send_file};
+use super::upload_batch::{UploadBatch, group_uploads};
 use super::upload_progress::UploadProgress;
 use super::upload_queue::UploadQueue;
 use crate::client::GatewayClient;
@@ -22,6 +23,9 @@ use crate::client::error::{RequestError, has_error_code};
 const SMALL_FILE_BYTES: u64 = 64 << 10;
 /// A move rewrites a record, so a request with fewer of them takes less of the gateway's memory.
 const MAX_BATCH_OPERATIONS: usize = MAX_ENTRY_OPERATIONS / 4;
+
+/// One of this many jobs sends a batch of new files, which keeps a core of its gateway busy.
+const JOBS_PER_UPLOAD_BATCH: usize = 2;
 
 const TEMPORARY_ID_SUFFIX: &str = ".sealdex-move";
 
@@ -145,7 +149,40 @@ impl Executor<'_, '_> {
         }
         self.upload_files(edits).await?;
         self.commit_units(commits).await?;
+        let additions = self.upload_batches(additions).await?;
         self.upload_files(additions).await
+    }
+
+    /// Returns those of `indexes` that need their own requests, such as the files of a refused batch.
+    async fn upload_batches(&mut self, indexes: Vec<usize>) -> Result<Vec<usize>> {
+        let (Session { gateway, options, concurrency, .. }, files) = (&*self.session, self.files);
+        let (gateway, options) = (*gateway, *options);
+        if options.dry_run {
+            return Ok(indexes);
+        }
+        let (batches, mut remaining) = group_uploads(files, indexes);
+        let send_batch = async |(partition, indexes)| {
+            let (batch, others) = UploadBatch::read_files(files, indexes, options).await?;
+            anyhow::Ok((batch.send_files(gateway, partition).await, batch.indexes, others))
+        };
+        let batches = futures::stream::iter(batches.into_iter().enumerate()).map(send_batch);
+        let mut results = batches.buffer_unordered(concurrency.div_ceil(JOBS_PER_UPLOAD_BATCH));
+        while let Some(result) = results.next().await {
+            let (result, indexes, others) = result?;
+            remaining.extend(others);
+            match result {
+                Ok(warnings) => {
+                    for (index, warning) in indexes.into_iter().zip(warnings) {
+                        self.session.report.progress.inc(files[index].file.length);
+                        self.record_upload(index, warning);
+                    }
+                }
+                Err(error) if is_refusal(&error) => remaining.extend(indexes),
+                Err(error) => self.record_error(&indexes, error).await?,
+            }
+        }
+        remaining.sort_unstable();
+        Ok(remaining)
     }
 
     async fn upload_files(&mut self, indexes: Vec<usize>) -> Result<()> {
@@ -170,14 +207,7 @@ impl Executor<'_, '_> {
                 result =
                     send_file(gateway, index, id, etag.as_deref(), &form, file, &progress).await;
             }
-            (
-                index,
-                result.map(|warning| Outcome::Added {
-                    length: file.length,
-                    warning,
-                    labels: labels.clone(),
-                }),
-            )
+            (index, result)
         };
         let lengths = indexes.into_iter().map(|index| (index, files[index].file.length));
         let mut queue = UploadQueue::new(lengths, *concurrency);
@@ -187,7 +217,7 @@ impl Executor<'_, '_> {
             let Some((index, result)) = uploads.next().await else { return Ok(()) };
             queue.finish_upload(files[index].file.length);
             match result {
-                Ok(outcome) => self.record_outcome(index, outcome, Status::Applied),
+                Ok(warning) => self.record_upload(index, warning),
                 Err(error) => self.record_error(&[index], error).await?,
             }
         }
@@ -253,6 +283,13 @@ impl Executor<'_, '_> {
         unit[1..].iter().for_each(|&index| self.record_commit(index));
         self.statuses[unit[0]] = Status::Incomplete;
         Ok(())
+    }
+
+    fn record_upload(&mut self, index: usize, warning: Option<String>) {
+        if let FilePlan { file, request: Request::Upload { labels, .. }, .. } = &self.files[index] {
+            let outcome = Outcome::Added { length: file.length, warning, labels: labels.clone() };
+            self.record_outcome(index, outcome, Status::Applied);
+        }
     }
 
     fn record_commit(&mut self, index: usize) {

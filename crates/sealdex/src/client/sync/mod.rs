@@ -7,7 +7,7 @@
 //! | Get the entries that bear on those | `evidence`, `prober`, `rules`, `policies` |
 //! | Keep the files that no entry bears on in a temporary file | `unrelated_files`, `spool` |
 //! | Decide, without I/O | `matching`, `relations`, `actions`, `labels`, `plan` |
-//! | Apply | `executor`, `upload_queue`, `upload`, `lost_directories`, `vanished` |
+//! | Apply | `executor`, `upload_batch`, `upload_queue`, `upload`, `lost_directories`, `vanished` |
 
 mod actions;
 mod differences;
@@ -40,6 +40,7 @@ mod spool;
 mod surroundings;
 mod unrelated_files;
 mod upload;
+mod upload_batch;
 mod upload_progress;
 mod upload_queue;
 mod vanished;

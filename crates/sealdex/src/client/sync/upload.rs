@@ -50,9 +50,7 @@ impl UploadForm {
             fields +=
                 &(format_field_header(&boundary, r#"name="expand_attachments""#) + "true\r\n");
         }
-        let is_reserved = |character: char| character.is_control() || "\\\"".contains(character);
-        let name = path.file_name().unwrap_or_default().to_string_lossy().replace(is_reserved, "_");
-        Self { boundary, text_fields: fields.into(), file_name: name }
+        Self { boundary, text_fields: fields.into(), file_name: format_file_name(path) }
     }
 
     /// Sets the body of `request` to the keywords and the streamed `file`. If that cannot be read or
@@ -89,6 +87,12 @@ impl UploadForm {
             .header(CONTENT_TYPE, format!("multipart/form-data; boundary={boundary}"))
             .body(Body::wrap_stream(body))
     }
+}
+
+/// Returns the file name that the document of `path` gets.
+pub(super) fn format_file_name(path: &Path) -> String {
+    let is_reserved = |character: char| character.is_control() || "\\\"".contains(character);
+    path.file_name().unwrap_or_default().to_string_lossy().replace(is_reserved, "_")
 }
 
 /// Ends with an error unless the bytes have the SHA-256 of `file`.
