@@ -12,14 +12,13 @@ use sealdex_transport::Lane;
 
 use super::directory::{Directory, count_bytes};
 use super::encoding::PackedContent;
-use crate::cluster::{Cluster, Extent, Extents, Layouts, run_blocking};
+use crate::cluster::{Cluster, Extent, Extents, Layouts, retry_operation, run_blocking};
 use crate::{Error, Result};
 
 /// About 8 MB.
 const MAX_CACHED_RANGES: u64 = 150_000;
 /// Most directories fit in this many bytes, which are one block of an object.
 const DIRECTORY_READ_BYTES: u64 = 16_000;
-const MAX_READ_ATTEMPTS: usize = 3;
 
 #[derive(Clone)]
 struct RangeCount;
@@ -48,20 +47,26 @@ impl PackReader {
         lane: Lane,
     ) -> Result<Bytes> {
         let addresses = content.get_frame_addresses(index);
-        let mut result = self.read_addresses(addresses.clone(), lane).await;
-        for _ in 1..MAX_READ_ATTEMPTS {
-            if result.is_err() {
-                // Another pack may have replaced this one.
+        let mut ciphertext = self.read_addresses(addresses.clone(), lane).await.unwrap_or_default();
+        if ciphertext.is_none() {
+            // Another pack may have replaced this one, or a holder restarts while a new disk lacks its fragment.
+            let read_again = || async {
                 self.cluster.run_barrier().await?;
-                result = self.read_addresses(addresses.clone(), lane).await;
-            }
+                self.read_addresses(addresses.clone(), lane).await
+            };
+            ciphertext = retry_operation(read_again).await?;
         }
-        let (ciphertext, content) = (result?, content.clone());
+        let Some(ciphertext) = ciphertext else {
+            let reason = "the content has been deleted since its document was read".into();
+            return Err(Error::Unavailable { reason });
+        };
+        let content = content.clone();
         run_blocking(content.length as usize, move || content.decode_frame(index, &ciphertext))
             .await?
     }
 
-    async fn read_addresses(&self, addresses: Range<Address>, lane: Lane) -> Result<Bytes> {
+    /// Returns `None` unless the packs in the replica have all `addresses`.
+    async fn read_addresses(&self, addresses: Range<Address>, lane: Lane) -> Result<Option<Bytes>> {
         let packs = self.cluster.read_state(|state| {
             Vec::from_iter(state.added.packs.iter_overlapping(addresses.clone()).cloned())
         });
@@ -73,10 +78,9 @@ impl PackReader {
             extents.0.extend(parts.map(|(_, range)| Extent { object: pack.object, range }));
         }
         if extents.get_length() != count_bytes(&addresses) {
-            let reason = "the content has been deleted since its document was read".into();
-            return Err(Error::Unavailable { reason });
+            return Ok(None);
         }
-        Ok(self.cluster.servers.read_extents_with(&extents, &layouts, lane).await?)
+        Ok(Some(self.cluster.servers.read_extents_with(&extents, &layouts, lane).await?))
     }
 
     async fn load_directory(

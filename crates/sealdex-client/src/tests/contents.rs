@@ -1,8 +1,14 @@
 //! Streaming, repacking and purging of contents.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
+use sealdex_protocol::message::{Request, ServerError};
+use sealdex_protocol::storage_message::StorageRequest;
+use sealdex_testkit::ResultEditor;
 
 use super::*;
 
@@ -99,4 +105,27 @@ async fn read_error_of_streamed_content_is_retryable() {
     let chunks = [Ok(create_bytes(10)), Err(std::io::Error::other("planted"))];
     let result = client.upload_content(futures::stream::iter(chunks)).await;
     assert!(matches!(result, Err(Error::Unavailable { reason }) if reason.contains("planted")));
+}
+
+/// Servers that restart in quick succession have a leader before enough of them serve their files.
+#[tokio::test(flavor = "multi_thread")]
+async fn read_of_a_content_outlasts_a_brief_lack_of_fragments() {
+    let (servers, client) = start_cluster(3).await;
+    let bytes = create_bytes(100_000);
+    client.put_document(create_file("file", bytes.clone().into())).await.unwrap();
+    let document = client.get_document("file").await.unwrap().unwrap();
+    for index in 0..3 {
+        let refusal_count = AtomicUsize::new(0);
+        let refuse_reads = move |request: &mut Request| -> ResultEditor {
+            let is_refused = matches!(request, Request::Storage(StorageRequest::Read { .. }))
+                && refusal_count.fetch_add(1, Relaxed) < 10;
+            Box::new(move |result| {
+                if is_refused {
+                    *result = Err(ServerError::NotReady { reason: "it is starting".into() });
+                }
+            })
+        };
+        servers.set_interceptor(index, Some(Arc::new(refuse_reads)));
+    }
+    assert!(read_bytes(&client, &document).await == bytes);
 }
