@@ -55,6 +55,7 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                 | "put_drive"
                 | "list_file_entries"
                 | "find_file_entries"
+                | "add_text_files"
                 | "commit_file_entries" => &[&reader],
                 _ => &[&reader, &writer],
             };

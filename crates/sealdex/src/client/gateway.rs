@@ -19,6 +19,8 @@ use super::error::RequestError;
 
 /// Applies once a gateway has answered, so that a wrong URL fails at once.
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Batches of files fill the log faster than a busy gateway indexes it, and then wait for their turn.
+const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(600);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -59,8 +61,9 @@ pub struct GatewayClient {
     /// The last value of [`LOG_INDEX_HEADER`] in a reply, and when it arrived.
     log_index: Mutex<Option<(u64, Instant)>>,
     retry_timeout: Option<Duration>,
-    /// Whether the retry timeout is suspended while the index is rebuilt after an upgrade.
-    waits_for_upgrade: bool,
+    /// Whether the retry timeout is suspended while the index is rebuilt after an upgrade, and
+    /// extended while the gateway is overloaded.
+    is_bulk_command: bool,
     has_reported_upgrade: AtomicBool,
 }
 
@@ -95,7 +98,7 @@ impl GatewayClient {
             has_connected: AtomicBool::new(false),
             log_index: Mutex::new(None),
             retry_timeout: None,
-            waits_for_upgrade: false,
+            is_bulk_command: false,
             has_reported_upgrade: AtomicBool::new(false),
         })
     }
@@ -104,8 +107,8 @@ impl GatewayClient {
         Self { retry_timeout, ..self }
     }
 
-    pub(super) fn with_upgrade_wait(self) -> Self {
-        Self { waits_for_upgrade: true, ..self }
+    pub(super) fn for_bulk_command(self) -> Self {
+        Self { is_bulk_command: true, ..self }
     }
 
     /// A gateway serves plain HTTP only on its own machine.
@@ -283,7 +286,7 @@ impl GatewayClient {
         retries: &mut RetryState,
         error: RequestError,
     ) -> Result<(), RequestError> {
-        if self.waits_for_upgrade && self.retry_timeout.is_none() && error.is_upgrade_pending() {
+        if self.is_bulk_command && self.retry_timeout.is_none() && error.is_upgrade_pending() {
             if !self.has_reported_upgrade.swap(true, Relaxed) {
                 eprintln!("waiting: {error}");
             }
@@ -296,7 +299,14 @@ impl GatewayClient {
         let elapsed = retries.first_failure.get_or_insert_with(Instant::now).elapsed();
         retries.failure_count += 1;
         if retries.failure_count >= self.urls.len() {
-            let default = self.has_connected.load(Relaxed).then_some(DEFAULT_RETRY_TIMEOUT);
+            let default = match error {
+                RequestError::Rejected { code: Some(ErrorCode::Overloaded), .. }
+                    if self.is_bulk_command =>
+                {
+                    Some(BACKPRESSURE_TIMEOUT)
+                }
+                _ => self.has_connected.load(Relaxed).then_some(DEFAULT_RETRY_TIMEOUT),
+            };
             if self.retry_timeout.or(default).is_none_or(|timeout| elapsed >= timeout) {
                 return Err(error);
             }

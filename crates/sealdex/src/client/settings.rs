@@ -26,7 +26,8 @@ pub struct ConnectionArguments {
     /// The --data-dir of a `sealdex local` cluster to use without --url
     #[arg(long, env = "SEALDEX_CLUSTER_DIR", global = true, help_heading = "Connection")]
     pub cluster_dir: Option<PathBuf>,
-    /// How long a failed request is retried [default: 20, but 0 until a gateway has answered]
+    /// How long a failed request is retried [default: 20, but 0 until a gateway has answered, and
+    /// 600 if `add` finds it overloaded]
     #[arg(long, env = "SEALDEX_RETRY_SECONDS", global = true, help_heading = "Connection")]
     retry_seconds: Option<u64>,
 }

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use crate::harness::{Cluster, CommandOutput, build_command, capture_output};
 
@@ -107,4 +108,25 @@ fn output_after_a_lost_reply_claims_nothing_false() {
 
     let output = run_with_lost_reply(&cluster, "delete --query lease --expected-count 1");
     assert_eq!(output.assert_success(), "Deleted 1 document.\n");
+}
+
+#[test]
+fn add_outlasts_an_overload_that_exceeds_the_default_retry_timeout() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let arguments = format!("add . --api-key key --url http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let mut end_time = None;
+        loop {
+            let (mut connection, ..) = accept_request(&listener);
+            let end_time = *end_time.get_or_insert(Instant::now() + Duration::from_secs(25));
+            let (status, code) =
+                if Instant::now() < end_time { (429, "overloaded") } else { (401, "unauthorized") };
+            let body = format!(r#"{{"error": {{"code": "{code}", "message": "reply {status}"}}}}"#);
+            write_reply(&connection, status, 0, &body);
+            _ = connection.shutdown(Shutdown::Write);
+            _ = connection.read_to_end(&mut Vec::new());
+        }
+    });
+    let home = tempfile::tempdir().unwrap();
+    capture_output(&mut build_command(&home, &arguments)).assert_failure(&["reply 401"]);
 }

@@ -63,7 +63,7 @@ fn refusal_of_a_batch_affects_only_the_files_that_cause_it() {
 fn file_that_changes_after_its_check_is_left_out_of_its_batch() {
     let cluster = start_with_many_files();
     let change_file = || cluster.write_file("d/7.txt", "unplanned lease");
-    run_with_action(&cluster, "add d", "POST /v1/file-entries/find", change_file)
+    run_with_action(&cluster, "add d", "POST /v1/directory-labels", change_file)
         .assert_failure(&["failed: d/7.txt: it has changed"]);
     assert_eq!(cluster.search_ids("lease").len(), FILE_COUNT - 1);
     assert!(cluster.search_ids("unplanned").is_empty());

@@ -67,6 +67,9 @@ use self::walker::GivenPath;
 use super::error::RequestError;
 use super::{ConnectionArguments, GatewayClient};
 
+/// What a first listing may take, whatever its size.
+const MEMORY_BUDGET_BYTES: usize = 300 << 20;
+
 #[derive(clap::Args)]
 pub struct AddArguments {
     /// Files, and directories to add recursively. A file's ID is its path, as its directory was
@@ -85,8 +88,9 @@ pub struct AddArguments {
 pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let AddArguments { paths, options, jobs, connection } = &arguments;
     check_paths(paths, options)?;
+    sealdex_process::adapt_to_memory_budget(MEMORY_BUDGET_BYTES);
     // Without the entries of its directories, a moved file would lose its labels.
-    let gateway = &connection.connect()?.with_upgrade_wait();
+    let gateway = &connection.connect()?.for_bulk_command();
     let (registry, rules) =
         tokio::try_join!(Registry::load(gateway, options.dry_run), Rules::load(gateway, options))?;
     for (option, is_given) in [("--sync", options.sync), ("--skip", options.skip)] {

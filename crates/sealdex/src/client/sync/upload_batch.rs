@@ -1,7 +1,7 @@
 //! Uploads many small new text files in one request.
 
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -65,40 +65,43 @@ impl UploadBatch {
         indexes: Vec<usize>,
         options: &AddOptions,
     ) -> Result<(Self, Vec<usize>)> {
-        let describe_file = |index: usize| {
-            let FilePlan { file, request: Request::Upload { id, labels, entry, .. }, .. } =
-                &files[index]
-            else {
-                unreachable!("file {index} has no upload");
+        // Each of the many blocking threads would keep the memory that it has allocated.
+        let mut reads = Vec::from_iter(indexes.iter().map(|&index| {
+            let file = files[index].file;
+            (
+                file.path.clone(),
+                file.sha256.clone(),
+                Some(Vec::with_capacity(file.length as usize + 1)),
+            )
+        }));
+        let read_texts = move || {
+            for (path, sha256, bytes) in &mut reads {
+                bytes.take_if(|bytes| !read_plain_text(path, sha256, bytes).unwrap_or(false));
+            }
+            reads
+        };
+        let reads = tokio::task::spawn_blocking(read_texts).await?;
+        let (mut new_files, mut batched, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, (_, _, bytes)) in indexes.into_iter().zip(reads) {
+            let FilePlan { file, request, .. } = &files[index];
+            let (Request::Upload { id, labels, entry, .. }, Some(bytes)) = (request, bytes) else {
+                others.push(index);
+                continue;
             };
-            let new = NewFile {
+            batched.push(index);
+            new_files.push(NewFile {
                 id: id.clone(),
                 source: file.source.clone(),
                 file_name: format_file_name(&file.path),
                 keywords: labels.clone(),
                 state: entry.state,
-                content_base64: String::new(),
-            };
-            (index, new, file.path.clone(), file.sha256.clone())
-        };
-        let described: Vec<(_, _, PathBuf, _)> = indexes.into_iter().map(describe_file).collect();
+                content_base64: BASE64_STANDARD.encode(bytes),
+            });
+        }
         let (is_sync, allows_missing_labels) = (options.sync, options.allow_missing_labels);
-        let encode_body = move || {
-            let (mut files, mut indexes, mut others) = (Vec::new(), Vec::new(), Vec::new());
-            for (index, new, path, sha256) in described {
-                match read_verified_file(&path, &sha256) {
-                    Some(bytes) if sealdex_extract::is_plain_text(&bytes, &new.file_name) => {
-                        files
-                            .push(NewFile { content_base64: BASE64_STANDARD.encode(bytes), ..new });
-                        indexes.push(index);
-                    }
-                    _ => others.push(index),
-                }
-            }
-            let body = serde_json::to_vec(&AddFilesBody { files, is_sync, allows_missing_labels })?;
-            Ok((Self { indexes, body: body.into() }, others))
-        };
-        tokio::task::spawn_blocking(encode_body).await?
+        let body =
+            serde_json::to_vec(&AddFilesBody { files: new_files, is_sync, allows_missing_labels })?;
+        Ok((Self { indexes: batched, body: body.into() }, others))
     }
 
     /// Stores all files or none, and returns the gateway's warning for each. `partition` chooses the gateway.
@@ -122,8 +125,9 @@ impl UploadBatch {
     }
 }
 
-fn read_verified_file(path: &Path, sha256: &str) -> Option<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(4 << 10);
-    std::fs::File::open(path).ok()?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes).ok()?;
-    (hash_bytes(&bytes[..]).ok()?.0 == sha256).then_some(bytes)
+/// Reads the file into `bytes`, and returns whether it is plain text with `sha256`.
+fn read_plain_text(path: &Path, sha256: &str, bytes: &mut Vec<u8>) -> std::io::Result<bool> {
+    std::fs::File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(bytes)?;
+    Ok(hash_bytes(&bytes[..])?.0 == sha256
+        && sealdex_extract::is_plain_text(bytes, &format_file_name(path)))
 }
