@@ -185,9 +185,14 @@ fn list_document_scenarios() -> Vec<Scenario> {
     let file =
         json!({"id": "0", "source": "host:/0", "file_name": "0", "content_base64": "bGVhc2U="});
     let add_file = create_call("POST /v1/file-entries/add", json!({"files": [file]}));
+    // A cluster's first request for entries writes those of earlier documents, without its key.
+    let list_entries = create_call("POST /v1/file-entries/list", json!({"prefix": [], "limit": 1}));
     vec![
         create_release_scenario(),
-        create_scenario("add_text_files", &add_file, &[&delete]),
+        Scenario {
+            preparation: vec![list_entries],
+            ..create_scenario("add_text_files", &add_file, &[&delete])
+        },
         create_scenario("put_document", &put, &[&delete]),
         create_scenario("delete_document", &delete, &[&put]),
         create_scenario("patch_document", &patch, &[&put]),

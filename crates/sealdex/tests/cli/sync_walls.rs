@@ -284,14 +284,15 @@ fn files_in_different_partitions_get_the_labels_and_refusals_of_one_plan() {
             .for_each(|index| write_files(&cluster, &[&format!("d/open/{directory}/n{index}")]));
     }
     fs::remove_file(cluster.get_path("d/old/a")).unwrap();
-    write_files(&cluster, &["d/unruled", "d/open/new", "d/acme/linked/new"]);
-    symlink("../acme/linked", cluster.get_path("d/open/link")).unwrap();
+    write_files(&cluster, &["d/unruled", "d/open/new", "d/open/linked/new"]);
 
     let command = "add d --sync --max-planned-files 1";
     assert_eq!(
         list_planned_changes(&cluster, command),
         list_planned_changes(&cluster, "add d --sync")
     );
+    // Either spelling of a linked file may be printed.
+    symlink("../open/linked", cluster.get_path("d/acme/link")).unwrap();
     let failures = ["d/manual/refused", "d/open/refused", "d/open/few/n0", "d/unruled"];
     let failures = failures.map(|path| format!("failed: {path}"));
     cluster.run_command(command).assert_failure(&failures.each_ref().map(String::as_str));
