@@ -637,7 +637,11 @@ impl Scenario {
         // authenticate with a revoked token.
         let is_repeatable = key.is_some() && self.operation != "sign_out";
         let must_succeed = is_repeatable || point.is_multiple_of(2);
-        let statuses: &[u16] = if must_succeed { &[200] } else { &[200, 400, 401, 404, 409] };
+        let statuses: &[u16] = match self.operation {
+            _ if must_succeed => &[200],
+            "add_text_files" => &[200, 412],
+            _ => &[200, 400, 401, 404, 409],
+        };
         assert!(statuses.contains(&status), "the retry of {case} got {status}: {text}");
         self.wait_for_jobs(&admin).await;
         let person = self.undo_request(&admin, false).await;
