@@ -154,3 +154,20 @@ end with their process, which that test restarts. That cause is inferred from th
 | The breakpoints of `fencing.rs` | Ignore the periodic write of the audit log's end | As strict: no route writes a setting under `/audit/`, and the retention has another name |
 | Two tests of `false_files.rs` | Wait for three replicas before they falsify any | As strict: it is a precondition, and no assertion changed. No test has a replica that is still copying from a false one |
 | The fencing scenarios, and the scopes of routes | Add `start_restore`. After the creation of a background job, later commits belong to its workers and are no pause points. `start_backup`, `start_verification` and `report_terms` change nothing that a user can read | As strict for the earlier routes, none of which creates a background job. The new one is compared after its jobs have ended |
+
+## The rolling upgrade, the audit log's expiry and later features
+
+The reviewer wrote none of these changes, except where a row says so.
+
+| Test | Change | A model review |
+|---|---|---|
+| `rolling-upgrade`, attribution | The error of an update whose retry succeeded belongs to the previous gateway | Correct, but **it had gaps:** only an update's last error was kept, so a refused connection could hide an earlier 503. Requests that were in progress when a process was stopped, the most exposed ones, were not checked at all |
+| `rolling-upgrade`, abandoned attempts | A timeout of under 60 s is no failure | **Looser than needed:** it also excused a connection that was not accepted within 3 s |
+| The replacement of both, by the reviewer | The workload lists every failed attempt by the time of its failure. It omits only the timeouts that a client chose: of a first attempt that races with its retry, and of a replay | Stricter, by another model's review. It passes with and without partitioning. The errors of the matters' clients are still not counted |
+| `files_of_earlier_releases_are_read_and_expire_only_with_a_retention` | A retention of 1 day instead of 30, and a later file, because a file now needs later ones to expire | As strict: the file must still go, and the log be complete. No test on a gateway showed that an old file *stays* without later ones; `test_audit_expiry.py` now does |
+| `clock_that_is_years_ahead_expires_no_more_than_one_day_would` | Replaces the test of the hourly limit | Stricter: one day for each wrong date, instead of one an hour. The manual's "deletes nothing early" was one day too strong |
+| `file_from_a_clock_that_was_years_behind_is_kept_for_the_retention` | No longer expected to fail. It feeds the writes in their order | Stricter: it also requires the later expiry, twice |
+| `records_of_a_crashed_process_are_checked_after_the_restart` | One more assertion | Stricter |
+| Tests of backup stores | Create the store's marker | As strict: only the setup changed |
+| The refusals of `lease~2` and `secret~2` | `~1` is now valid | As strict: each refusal keeps a case |
+| The two tests of `test_families.py` that were expected to fail | Pass, with more cases | Stricter |

@@ -57,7 +57,6 @@ build_next_version || echo 1 > "$output/next-version-build.status"
 upgrade=(run --scenarios rolling-upgrade --next-binary "$output/sealdex-next")
 start_campaign rolling-upgrade "${upgrade[@]}"
 start_campaign partitioned-rolling-upgrade "${upgrade[@]}" --partitioned --gateways 4
-start_check lying-servers cargo test -p sealdex-gateway --test http lying_servers
 wait
 
 exit_status=0

@@ -128,7 +128,7 @@ class Writer:
     def choose_gateway(self):
         return random.randrange(len(self.cluster.gateways))
 
-    def request_reply(self, method, path, body=None, **options):
+    def request_reply(self, method, path, body=None, statuses=(200,), **options):
         """Repeat a request that is safe to repeat until a gateway answers it."""
         deadline, cause = time.monotonic() + REQUEST_TIMEOUT_SECONDS, None
         while time.monotonic() < deadline:
@@ -137,7 +137,7 @@ class Writer:
                     method, path, body, gateway_index=self.choose_gateway(), timeout=8, **options
                 )
                 if reply.status_code not in (429, 503, 504):
-                    assert reply.status_code == 200, (path, body, reply.status_code, reply.text)
+                    assert reply.status_code in statuses, (path, body, reply.text)
                     return reply
                 cause = reply.text
             except httpx.TransportError as error:
@@ -216,13 +216,18 @@ class Writer:
         """An attempt that is refused before its first step removes its job."""
         return job["document_count"] or job["id"] in [other["id"] for other in self.list_jobs()]
 
+    def cancel_job(self, job):
+        """A job without a step may have been removed since it was listed."""
+        statuses = (200,) if job["document_count"] else (200, 404)
+        self.request_reply("POST", f"/v1/jobs/{job['id']}/cancel", statuses=statuses)
+
     def wait_for_expiry(self):
         """Return once no attempt that was sent so far can apply anything."""
         end_index = self.fetch_log_index() + 2 * (self.window or 0)
         while self.fetch_log_index() < end_index:
             time.sleep(0.3)
         if job := self.find_open_job():
-            self.request_reply("POST", f"/v1/jobs/{job['id']}/cancel")
+            self.cancel_job(job)
 
     def write_during_job(self, update):
         """Return pairs of the job of `update` and an acknowledged write that followed its start."""
@@ -402,7 +407,7 @@ class JobWriter(Writer):
         if not (job := self.find_open_job()):
             return []
         if random.random() < 0.1:
-            self.request_reply("POST", f"/v1/jobs/{job['id']}/cancel")
+            self.cancel_job(job)
         # A put that races with an attempt may lose.
         is_idle = job["status"] == "interrupted" and not update.pending_count
         update.has_conflicts = True
