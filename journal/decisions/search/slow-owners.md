@@ -43,6 +43,7 @@ These were measured only together.
 \* The virtual CPUs waited 121 s for the host in that run before, and 34 s after, so those rows show little. In the worse run with updates, the barrier took 26 ms instead of 22; the change does not touch it.
 On uneven gateways, 6% of the parts were hedged, and gateways used 5 to 10% more CPU. A coordinator that is paused itself sets the remaining p99.
 With so few texts an owner loads at once, so the stall of a returning owner was not reproduced.
+A campaign of 29 kills, pauses, partitions and slow links on 4 partitioned gateways checked 142,707 operations, and found no violation.
 
 ## Not built
 
