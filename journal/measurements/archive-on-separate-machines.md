@@ -29,3 +29,11 @@ From second 120, another process held each server's memory except 3 GB, beside t
 3. The rolling upgrade replaced all 24 processes in 50 s, and `finalize` followed under load. The worst second had a p99 of 301 ms in that time. The disks were too full for a compaction.
 
 Also seen: replica groups are fixed triples, so 2 of 20 servers had no segment, and the others 9 or 14 GB. The import took 266 to 411 s by gateway.
+
+## The second run, at two sizes
+
+**The questions, written before it.**
+
+1. How do bytes, disk reads, latency and gateway memory grow from 3 to 10 million texts, with 8 and with 4 gateways, at 6,000 searches and 2,000 updates a second? The disks hold no more.
+2. What do users see when the leader, an owner and a zone fail during a compaction, and during a rolling upgrade?
+3. Where is the limit of partitioned gateways now, and does ranking every search need more of them?
