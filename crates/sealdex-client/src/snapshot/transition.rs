@@ -28,8 +28,9 @@ use crate::cluster::{POLL_INTERVAL, retry_operation};
 
 /// A transition lasts at least this long, so that other clients have probably ended theirs too.
 const MIN_TRANSITION_TIME: Duration = Duration::from_millis(100);
-/// After this long, reads wait for whatever is still missing.
-const MAX_TRANSITION_TIME: Duration = Duration::from_secs(5);
+/// After this long, reads wait for whatever is still missing. Servers keep a replaced segment for
+/// twice as long, because its transition may first wait for the previous one.
+const MAX_TRANSITION_TIME: Duration = Duration::from_secs(30);
 
 impl Snapshots {
     /// Makes later snapshots use the replica's catalog or a newer one.

@@ -259,3 +259,21 @@ async fn large_merge_is_published_after_the_load_of_the_previous_one() {
     assert!(publication.await.unwrap());
     assert_eq!(search_ids(&client, "all").await.len(), 16_000);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_segment_outlasts_the_grace_period_while_it_is_searched() {
+    let (servers, writer) = start_cluster(1).await;
+    import_documents(&writer, [create_corpus(960), vec![create_document("x", "rare")]].concat())
+        .await;
+    let reader = connect_client(&servers).await;
+    assert_eq!(search_ids(&reader, "rare").await, ["x"]);
+    let _transition_guard = reader.0.snapshots.transition.lock().await;
+    assert!(writer.0.indexer.merge_runs(&plan_full_merge(&writer, 0).await).await.unwrap());
+    let end_time = tokio::time::Instant::now() + Duration::from_secs(19);
+    while tokio::time::Instant::now() < end_time {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        writer.0.cluster.servers.collect_garbage(&servers.seeds()[0], false).await.unwrap();
+        assert_eq!(search_ids(&reader, "rare").await, ["x"]);
+    }
+    assert_eq!(get_catalog_version(&reader), 1);
+}

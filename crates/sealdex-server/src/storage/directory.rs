@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::{Bound, Range};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -63,6 +63,8 @@ pub struct SegmentState {
     pub preloaded_tier_count: AtomicUsize,
     /// This many of the first tiers fit in memory, whether or not they could be locked.
     pub cached_tier_count: AtomicUsize,
+    /// Set by each evaluation, and cleared while the catalog does not list the file.
+    pub was_evaluated: AtomicBool,
     /// The chunks of a partial file that have been written.
     pub written_chunks: Mutex<BTreeSet<u64>>,
 }

@@ -3,6 +3,7 @@
 //! A server cannot authenticate its log, so it never deletes such a file by its own decision.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use sealdex_protocol::catalog::FileId;
@@ -17,6 +18,9 @@ use super::directory::convert_io_error;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// How long garbage stays readable for requests that began under an earlier catalog.
 const READER_GRACE: Duration = Duration::from_secs(15);
+/// Each evaluation of a replaced segment renews its grace period, up to this time after its
+/// replacement: gateways search it until they have loaded its successor.
+const MAX_READER_GRACE: Duration = Duration::from_secs(60);
 /// Files examined in each interval besides those that changed. The sweep finds what a restart or
 /// the installation of a snapshot left unreported.
 const SWEEP_FILE_COUNT: usize = 2000;
@@ -71,7 +75,7 @@ impl Storage {
 
     /// Keeps `expired_files` up to date.
     pub(super) async fn track_garbage(&self) {
-        // The files that the catalog does not list, and since when.
+        // The files that the catalog does not list, since when, and the end of their grace period.
         let mut unlisted = std::collections::HashMap::new();
         let mut sweep_cursor = None;
         loop {
@@ -80,19 +84,27 @@ impl Storage {
             sweep_cursor = keys.get(SWEEP_FILE_COUNT - 1).copied();
             keys.extend(self.directory.take_new_keys());
             let now = Instant::now();
+            let times = (now, now + READER_GRACE);
             for id in self.log.take_removed_files() {
-                unlisted
-                    .extend(self.directory.list_generations(id).into_iter().map(|key| (key, now)));
+                unlisted.extend(
+                    self.directory.list_generations(id).into_iter().map(|key| (key, times)),
+                );
             }
             for key in keys {
-                unlisted.entry(key).or_insert(now);
+                unlisted.entry(key).or_insert(times);
             }
             let number = self.log.server_id().number;
             unlisted.retain(|&key, _| {
                 !self.log.read_state(|state| state.is_file_needed(number, key))
                     && self.directory.get_entry(key).is_some()
             });
-            let expired = unlisted.iter().filter(|&(_, &since)| now - since >= READER_GRACE);
+            for (&key, (since, expiry)) in &mut unlisted {
+                let segment = self.directory.get_entry(key).and_then(|entry| entry.segment);
+                if segment.is_some_and(|state| state.was_evaluated.swap(false, Ordering::Relaxed)) {
+                    *expiry = (now + READER_GRACE).min(*since + MAX_READER_GRACE);
+                }
+            }
+            let expired = unlisted.iter().filter(|&(_, &(_, expiry))| now >= expiry);
             *self.expired_files.lock() = expired.map(|(&key, _)| key).collect();
         }
     }

@@ -25,7 +25,8 @@
 //! the catalog does not list the file. Every 2 s each gateway asks the servers for their garbage,
 //! checks it against its own verified state, and orders the deletions. So no space is freed while
 //! no gateway runs. A server lists a file no sooner than 15 s after the catalog dropped it, so that
-//! running reads can finish. A purge skips that delay. A server removes the name at once, and frees
+//! running reads can finish, and keeps a segment for up to 60 s while it is searched.
+//! A purge skips that delay. A server removes the name at once, and frees
 //! the blocks in steps of 8 MiB, because a large discard would block every fsync on its disk. The
 //! log's chunks and a gateway's cache and large temporary files are freed in the same way. A server
 //! that rejoins with an old disk keeps the files that the catalog still lists for its earlier
