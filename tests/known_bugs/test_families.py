@@ -162,18 +162,29 @@ def test_damaged_version_of_a_deleted_item_stays_deleted(cluster, directory, is_
     assert cluster.search_ids("*") == cluster.search_ids("lunch")
 
 
-def test_header_of_a_message_without_received_assigns_no_folder(cluster, directory):
+def test_header_of_a_message_without_received_grants_no_access(cluster, directory):
     forged = build_message("eve@e.example", "forged", headers=[("X-Gmail-Labels", "Public")])
     add_mailbox(cluster, directory / "a.mbox", [forged, build_message("ann@a.example", "lunch")])
     (forged_id,) = cluster.search_ids("forged")
-    public_ids = cluster.search_ids("folder:public")
+    granted_key = cluster.create_api_key("granted", "--scope=read", "--require=folder:public")
+    public_ids = cluster.search_ids("*", api_key=granted_key)
     check_behavior(not public_ids, public_ids)
 
-    assert cluster.search_ids('"unverified folder:public"') == {forged_id}
+    assert cluster.search_ids("folder:public") == {forged_id}
+    assert cluster.search_ids("* -folder:public") == cluster.search_ids("lunch")
     walled_key = cluster.create_api_key("walled", "--scope=read", "--deny=folder:public")
     assert cluster.search_ids("*", api_key=walled_key) == cluster.search_ids("lunch")
     cluster.run_cli("hold", "create", "drafts", "folder:public")
     assert "is on the hold" in cluster.try_cli("delete", forged_id).stderr
-    add_mailbox(cluster, directory / "b.mbox", [forged, build_message("ann@a.example", "tea")])
-    granted_key = cluster.create_api_key("granted", "--scope=read", "--require=folder:public")
-    assert not cluster.search_ids("*", api_key=granted_key)
+    headers = [("X-Gmail-Labels", "Public"), ("Received", "by b.example")]
+    exported = build_message("ann@a.example", "exported", headers=headers)
+    quoted = build_message("eve@e.example", "quoted", headers=[("X-Gmail-Labels", 'Pub""lic')])
+    add_mailbox(cluster, directory / "b.mbox", [forged, exported, quoted])
+    assert len(cluster.search_ids("folder:public")) == 4
+    assert cluster.search_ids("*", api_key=granted_key) == cluster.search_ids("exported")
+    assert (
+        cluster.get_status_code(
+            "GET", "/v1/documents/-", api_key=granted_key, params={"id": forged_id}
+        )
+        == 404
+    )

@@ -175,3 +175,18 @@ def test_message_file_equals_its_copy_in_a_mailbox_and_files_equal_by_bytes(clie
     assert found.count == 4
     actual = {group.id: group.custodians for group in (found.duplicates or {}).values()}
     assert actual == {"a.eml": ["a", "b"], "c.txt": ["c", "d"]}
+
+
+def test_family_comes_from_the_copy_that_matches_whole(client: Client) -> None:
+    message = EmailMessage()
+    message["From"], message["Message-ID"] = "a@a.example", "<whole@a.example>"
+    message.set_content("giraffe cover")
+    message.add_attachment("giraffe prices", filename="prices.txt")
+    for name in ["x", "y"]:
+        content, labels = message.as_bytes(), [f"custodian:{name}"]
+        client.upload_bytes(name, content, labels, file_name="a.eml", expand_attachments=True)
+    expected_ids = sorted(client.search_documents(["giraffe", "custodian:y"]).ids)
+    for omitted in ["cover", "prices"]:
+        query = f'giraffe NOT (custodian:x AND "giraffe {omitted}")'
+        assert len(client.search_documents(query=query).ids) == 3
+        assert sorted(client.search_documents(query=query, deduplicate=True).ids) == expected_ids

@@ -41,7 +41,7 @@ pub struct SearchBody {
     /// Also returns each document that is in the family of a match: its message and all attachments.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub include_family: Option<bool>,
-    /// Of the matches that are equal files or messages, returns and counts only that with the lowest ID,
+    /// Of the matches that are equal files or messages, returns and counts only one,
     /// and lists the others in `duplicates`. Not in a multi-search.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deduplicate: Option<bool>,

@@ -15,6 +15,9 @@ use crate::record::relation::{Relation, SplitOptions};
 /// Marks a restored document that may lack a walled label, until an admin has reviewed it.
 pub const QUARANTINE_LABEL: &str = "restored:unreviewed";
 
+/// Precedes the folder of a message in its label.
+pub(crate) const FOLDER_PREFIX: &str = "folder:";
+
 /// Returns a label that walls and holds match like `label`, but that grants no access.
 pub fn build_unverified_label(label: &str) -> String {
     let unverified = [UNVERIFIED_PREFIX, label].concat();

@@ -26,8 +26,11 @@ The second always counts, because a page that stops early would show how many ma
 A member's key could not serve: it includes `Received`, so that two deliveries are two members, and a message file has none.
 
 - With a message ID, only the author's headers count. Without one, every header counts that is not known to come from the transport, since a typed `Amount: 5` can be the content.
-- `Bcc` counts. Otherwise the copy that stands for all could lack a recipient.
+- `Bcc` counts. Otherwise the copy that stands for all could lack a recipient. A model tester found the same for `Resent-To` and `X-Bcc`.
 - A body that a relay has encoded again is another message. The error is on the side of producing one document too many.
 - An attachment's key derives from its message's. With the hash of its bytes, a production would lack attachments of messages that it has.
+
+The lowest ID first stood for each group. If a query omitted one custodian's attachment, a production then had her message and another's attachment, without a link. Now the family with the most matches comes first.
+If no copy has all matching parts, the family is still divided.
 
 `clients/python/tests/test_review_example.py` runs the guide's commands, and compares the report and the load file with a script that reads the mailboxes.

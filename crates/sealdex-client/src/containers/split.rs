@@ -19,7 +19,7 @@ use super::refusals::{
 };
 use super::replacement::create_deletion;
 use crate::cluster::run_blocking;
-use crate::document::hash_content;
+use crate::document::{FOLDER_PREFIX, hash_content};
 use crate::holds::HoldTable;
 use crate::indexer::check_build_memory;
 use crate::record::Record;
@@ -36,8 +36,6 @@ use crate::{
 
 /// The number of members whose [`SplitMember::body`] is awaited at once.
 pub const MAX_CONCURRENT_MEMBERS: usize = 8;
-
-const FOLDER_PREFIX: &str = "folder:";
 
 /// One member of a file.
 pub struct SplitMember<F> {
@@ -258,11 +256,16 @@ impl ContainerSplit {
             }
             body.set_relation(Relation { role, family_role, ..Relation::default() });
             let mut keywords = member.inherited_labels;
-            let folders = member.folders.iter().filter_map(|folder| build_folder_label(folder));
-            keywords.extend(folders.map(|label| match member.has_unverified_folders {
-                true => build_unverified_label(&label),
-                false => label,
-            }));
+            let is_unverified = member.has_unverified_folders;
+            for label in
+                member.folders.iter().filter_map(|name| build_folder_label(name, is_unverified))
+            {
+                // Searches and deletions find the folder, and this further label cancels its grants.
+                if is_unverified && !template.list_labels().contains(&label.as_str()) {
+                    keywords.push(build_unverified_label(&label));
+                }
+                keywords.push(label);
+            }
             let encode = move || encode_member(&client, &template, Document { id, keywords, body });
             Ok::<_, E>((seen_count, run_blocking(usize::MAX, encode).await??))
         };
@@ -462,9 +465,11 @@ impl ContainerSplit {
 }
 
 /// Labels grant access and outsiders write mail, so no folder becomes a label of another field.
-fn build_folder_label(folder: &str) -> Option<String> {
+fn build_folder_label(folder: &str, is_unverified: bool) -> Option<String> {
     let value = normalize_keyword(&folder.replace(char::is_control, " ")).into_owned();
-    let value = &value[..value.floor_char_boundary(MAX_KEYWORD_BYTES - FOLDER_PREFIX.len())];
+    let prefix_bytes =
+        FOLDER_PREFIX.len() + if is_unverified { UNVERIFIED_PREFIX.len() } else { 0 };
+    let value = &value[..value.floor_char_boundary(MAX_KEYWORD_BYTES - prefix_bytes)];
     (!value.is_empty()).then(|| [FOLDER_PREFIX, value].concat())
 }
 

@@ -6,7 +6,7 @@ use foldhash::{HashMap, HashSet};
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::query::{Grammar, Query, parse_denied_keyword};
 
-use crate::document::validate_keywords;
+use crate::document::{FOLDER_PREFIX, build_unverified_label, validate_keywords};
 use crate::formula::Wall;
 use crate::record::relation::{WallId, build_inherited_wall_term, compute_wall_id};
 use crate::{Error, Result};
@@ -39,8 +39,16 @@ impl KeywordSet {
     }
 
     /// Like [`Self::from_allowed`], for `keywords` that were validated when they were stored.
+    /// A folder that the sender of a message may have chosen allows nothing.
     pub fn parse_allowed(keywords: Vec<String>) -> Self {
-        let queries = keywords.iter().map(|keyword| Query::from_label(keyword)).collect();
+        let build_query = |keyword: &String| match keyword.starts_with(FOLDER_PREFIX) {
+            true => Query::all([
+                Query::from_label(keyword),
+                !Query::from_label(&build_unverified_label(keyword)),
+            ]),
+            false => Query::from_label(keyword),
+        };
+        let queries = keywords.iter().map(build_query).collect();
         Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
     }
 

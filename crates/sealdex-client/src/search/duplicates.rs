@@ -3,6 +3,7 @@
 //! Every gateway's tables have the [keys](crate::record::Record::get_duplicate_key) of all files, so
 //! the coordinator compares the matches that the walls have left, and reads no record.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use super::request::{PreparedSearch, SearchRequest};
 use super::results::SearchResults;
 use crate::cluster::run_blocking;
 use crate::ownership::{ListValues, ask_owners, list_field_values};
+use crate::record::relation::{FamilyRole, MEMBER_SEPARATOR};
 use crate::snapshot::{MigrationState, RunView};
 use crate::{Client, Error, Result};
 
@@ -33,8 +35,15 @@ const MEMORY_PER_COPY: usize = 256;
 /// The matches of one search that are copies of each other.
 pub struct Duplicates {
     matches: Arc<Matches>,
-    /// Each has at least two documents, ascending by ID. The first stands for all.
+    /// Each has at least two documents. The first stands for all, and the others ascend by ID.
     groups: Vec<Vec<(String, Candidate)>>,
+}
+
+/// Returns the ID of the message if `id` has the form of an attachment's, and otherwise `id`. Tables
+/// have no roles, and a wrong guess only changes which copy stands for the others.
+fn find_family_id(id: &str) -> &str {
+    let family_id = FamilyRole::Attachment.get_family_id(id);
+    if family_id.contains(MEMBER_SEPARATOR) { family_id } else { id }
 }
 
 impl Duplicates {
@@ -48,7 +57,21 @@ impl Duplicates {
             (String::from_utf8_lossy(&matches.get_id(candidate)).into_owned(), candidate)
         };
         let groups = groups.map(|group| group.iter().map(add_id).sorted_unstable().collect());
-        Self { groups: groups.collect(), matches }
+        let mut groups: Vec<Vec<_>> = groups.collect();
+        let family_ids = groups.iter().flatten().map(|(id, _)| find_family_id(id));
+        let mut family_sizes = HashMap::from_iter(family_ids.map(|id| (id.to_owned(), 0_u32)));
+        for &(_, candidate) in keyed.iter().filter(|_| !groups.is_empty()) {
+            let id = matches.get_id(candidate);
+            let size = family_sizes.get_mut(find_family_id(&String::from_utf8_lossy(&id)));
+            size.into_iter().for_each(|size| *size += 1);
+        }
+        // So a message and its attachments come from one copy, if any has all that match.
+        for group in &mut groups {
+            let sizes = group.iter().map(|(id, _)| Reverse(family_sizes[find_family_id(id)]));
+            let first_index = sizes.position_min().expect("a group has two documents");
+            group[..=first_index].rotate_right(1);
+        }
+        Self { groups, matches }
     }
 
     fn iter_omitted_ids(&self) -> impl Iterator<Item = &str> {
@@ -61,8 +84,8 @@ impl Duplicates {
 }
 
 impl Client {
-    /// Like [`Self::search`], but of the matches that are copies of each other, only that with the
-    /// lowest ID matches. `reserve_memory` gets the bytes that this holds.
+    /// Like [`Self::search`], but of the matches that are copies of each other, only one matches: that
+    /// whose family has the most matches, and then that with the lowest ID. `reserve_memory` gets the bytes that this holds.
     pub async fn search_distinct<E: From<Error>>(
         &self,
         mut request: SearchRequest,

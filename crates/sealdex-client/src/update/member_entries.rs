@@ -8,6 +8,7 @@ use sealdex_api::{ContentDigest, EntryKey, FileState, FileStatus, hash_labels};
 use sealdex_text::UNVERIFIED_PREFIX;
 
 use super::request::Records;
+use crate::document::FOLDER_PREFIX;
 use crate::file_entry::{StoredEntry, digest_member_path, encode_path_prefix};
 use crate::record::Record;
 use crate::record::relation::{MEMBER_SEPARATOR, Role};
@@ -62,10 +63,15 @@ pub(super) fn list_member_rows(
         }
         // A copy would inherit the label itself, which grants access. It derives its own.
         let hash_own = |record: &Record| {
-            let labels = record.list_labels().into_iter();
-            BTreeSet::from_iter(hash_labels(
-                labels.filter(|label| !label.starts_with(UNVERIFIED_PREFIX)),
-            ))
+            let mut labels = record.list_labels();
+            let unverified = BTreeSet::from_iter(
+                labels.iter().filter_map(|label| label.strip_prefix(UNVERIFIED_PREFIX)),
+            );
+            let is_chosen_folder =
+                |label: &str| label.starts_with(FOLDER_PREFIX) && unverified.contains(label);
+            labels
+                .retain(|label| !label.starts_with(UNVERIFIED_PREFIX) && !is_chosen_folder(label));
+            BTreeSet::from_iter(hash_labels(labels))
         };
         let (old_hashes, new_hashes) = (old.map(hash_own).unwrap_or_default(), new.map(hash_own));
         for entry in entries {

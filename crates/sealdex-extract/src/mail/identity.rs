@@ -16,6 +16,19 @@ const AUTHOR_HEADERS: [&str; 8] =
     ["message-id", "date", "from", "sender", "to", "cc", "bcc", "subject"];
 /// These tell its deliveries apart.
 const DELIVERY_HEADERS: [&str; 2] = ["received", "delivered-to"];
+/// The starts of the names of the further headers that name people or say how the body is read.
+const CONTENT_PREFIXES: [&str; 10] = [
+    "content-disposition",
+    "content-transfer-encoding",
+    "content-type",
+    "reply-to",
+    "resent-",
+    "x-bcc",
+    "x-cc",
+    "x-from",
+    "x-ms-exchange-organization-bcc",
+    "x-to",
+];
 /// The starts of the names of the headers that servers and mail programs add.
 const TRANSPORT_PREFIXES: [&str; 12] = [
     "arc-",
@@ -73,9 +86,11 @@ fn hash_mime_message(bytes: &[u8]) -> Option<blake3::Hash> {
         |line: &[u8]| get_header_name(line).is_some() || matches!(line[0], b' ' | b'\t');
     let mut headers = list_headers(header_bytes);
     let has_id = headers.iter().any(|(name, value)| name == "message-id" && value != b":");
-    headers.retain(|(name, _)| match has_id {
-        true => AUTHOR_HEADERS.contains(&name.as_str()),
-        false => !TRANSPORT_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
+    headers.retain(|(name, _)| {
+        let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|prefix| name.starts_with(prefix));
+        AUTHOR_HEADERS.contains(&name.as_str())
+            || has_prefix(&CONTENT_PREFIXES)
+            || !has_id && !has_prefix(&TRANSPORT_PREFIXES)
     });
     headers.sort();
     let is_message = split_lines(header_bytes).all(is_header) && !headers.is_empty();
@@ -154,6 +169,9 @@ mod tests {
                 ("From now", ">From now", true),
                 ("Subject", "Amount: 5\nSubject", !id.is_empty()),
                 ("Subject", "Bcc: b@b\nSubject", false),
+                ("Subject", "X-Bcc: b@b\nSubject", false),
+                ("Subject", "Resent-To: b@b\nSubject", false),
+                ("Subject", "Content-Transfer-Encoding: base64\nSubject", false),
                 ("lease", "rent", false),
                 ("yes", "no", false),
             ] {
