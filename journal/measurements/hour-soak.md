@@ -1,4 +1,4 @@
-# Replacing files under faults for an hour
+# An hour of the heavy campaign, with replaced files
 
 ```sh
 TMPDIR=/dev/shm taskset -c 29-31 sealdex-faults heavy --seed 2 --duration 3600 --purge-deadline 40 --no-compaction --keep-key --matters 0 \

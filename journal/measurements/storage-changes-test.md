@@ -20,6 +20,6 @@ Six writers put and deleted files of 300 bytes to 150 KB. Each ID then had to ha
 | [A container's change missed later members](../bugs/fixed/backups/container-changes-during-restore.md), which disclosed or revived them | Fixed |
 | The same [after a failed restore](../bugs/fixed/backups/repeated-restore-omits-container-label.md), and for [an early delete](../bugs/fixed/backups/early-delete-misses-restored-members.md) | Fixed |
 | [Two backups with one name](../bugs/fixed/backups/concurrent-backups-share-name.md) | Fixed |
-| One of two gateways had an empty mount point as its store. 1 of 8 full backups finished on its own disk | The manual now requires a directory below the mount point. The product does not notice |
+| One of two gateways had an empty mount point as its store. 1 of 8 full backups finished on its own disk | Fixed: a store now needs its marker file |
 
 Not tested: a real full disk or power loss, a server that lies in its replies, and more than 75 MB in a backup. The kills in a job's plan and completion may have come after them; the pauses did not.

@@ -17,7 +17,7 @@ Columns grow with the square of a document's keywords that are not resident, so 
 | | 16,384 | 17.8 | 672 | 2 | 368 | 10 | 4.5 | 18% |
 
 **Choice.** K doubles if most pairs are in documents of 512 keywords or more. That costs a gateway 13 MiB for each segment.
-Four times K is smaller still, but servers would intersect only one search in seven, and the brief wants them to.
+Four times K is smaller still, but servers would intersect only one search in seven, and the design requires them to.
 On the opinions, doubling alone saved nothing, since the freed budget went to more columns. So the budget of such segments is 26 bytes.
 
 With both, the full segment has 2.6 GB, and the importing gateway's peak fell from 6,358 to 4,875 MiB. About 2.5 GB of that peak

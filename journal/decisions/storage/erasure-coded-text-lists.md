@@ -1,7 +1,7 @@
 # Erasure coding the text lists
 
 **Problem.** Text lists are 9.2 KB of each `archive` text, in each of three replicas. They are only read, and can be rebuilt from the records.
-All figures are calculated, for 100 million texts in 191 segments on 40 servers in three zones. Nothing was built.
+All figures are calculated, for 100 million texts in 191 segments on 40 servers in three zones. Nothing was built. [A simulation](text-list-redundancy.md) of the same question has latencies.
 
 | | Three replicas | Reed-Solomon 4 + 2 | 6 + 3 | Each replica has one copy of the word lists |
 |---|--:|--:|--:|--:|

@@ -1,7 +1,7 @@
 # Contents live in packs, each under its own key
 
 **Problem.** Contents were stored in the objects of their run. A stress test found that deleting 1% of the files copied 60 to 83% of all contents,
-and that merges copied each about six times. At 15 TB and the brief's deletes, that is 100 TB of writes a day. Opening a scan also repeated its OCR.
+and that merges copied each about six times. At 15 TB and the target's rate of deletes, that is 100 TB of writes a day. Opening a scan also repeated its OCR.
 
 **Decision.** A content has a random key and a permanent address, both only in its record. The purge rewrites records, which destroys the key.
 Space is freed separately, by a mark and a rewrite of sparse packs. `docs/internals/storage.md` has the design and the safety argument, and `docs/reference/security.md` what it costs in leakage.
