@@ -28,6 +28,9 @@ No backup was restored. Finally `compact` ran, 2 of the 5 disks were erased, and
 | Objects | 84 to 265 |
 | State | **Still growing,** because it has the last 262,144 requests, and the run had fewer |
 
+A second run of 35 minutes, on a later commit, set `indexer.deduplication_window` to 16,384. Its state stayed at 2.6 MB from 1,574 s to the end, presumably once it had its 65,536 digests.
+It lost nothing in 22,245 reads, with 142 faults, 5 replaced disks and 19 backups.
+
 An earlier run of 35 minutes, before rebalancing, the page file and backup jobs, had 2.83 writes and packs of 1.4 to 1.7 times the live bytes.
 
 **Sizing for 15 TB of incompressible files (calculated).** Padding makes that 15.6 TB. An import writes it once, into 465,000 packs, which take 45 TB on 40 servers.

@@ -1,6 +1,7 @@
 # Drives at scale
 
 Files of 2 KB of court opinions, 50 to a directory, in tmpfs; `sealdex local --servers 3` on 32 shared cores at a load of 65 to 160.
+The two missed goals were [taken up later](../decisions/drives/large-listings.md).
 Wall times there vary by a factor of four, so compare CPU times. *Before* is e9a5a675, and *after* has the three changes below.
 
 | Goal | Measured | Result |

@@ -13,6 +13,6 @@ Seen twice as a 503 with "too few fragments of object ... are readable", which a
 **Cause.** In all 14, one server lacked its fragment, as a new disk does until it is filled, and another one was restarting. A new disk votes before it has its fragments, so the log was available and the object was not.
 The read of a record retries for 5 s, and none of those failed. That of a content made three attempts without a delay. The two original errors were not kept, so they may have had another cause.
 
-**Fix.** A content is retried like a record. One whose addresses no pack has after a barrier still fails at once.
+**Fix.** A content is retried like a record. One whose addresses no pack has after a barrier still fails at once. With it, the last scenario had no error in 70,531 gets and 328 restarts.
 
 **Test.** `read_of_a_content_outlasts_a_brief_lack_of_fragments`.
