@@ -167,11 +167,11 @@ impl Storage {
 
     /// A segment has gigabytes, whose reads at full speed would delay those of searches.
     async fn verify_segment_slowly(self: &Arc<Self>, key: FileKey) -> Result<(), ServerError> {
-        let mut next = self.start_verifier(key, self.exceeds_memory(key)).await?;
-        while let Some(verifier) = next {
-            sleep(get_scrub_time(STEP_BYTES as u64)).await;
-            next = self.access_files(|directory| verifier.verify_step(directory)).await?;
-        }
+        let verifier = self.start_verifier(key, self.exceeds_memory(key)).await?;
+        let verify_step = |verifier: SegmentVerifier| {
+            self.access_files(|directory| verifier.verify_step(directory))
+        };
+        run_paced_steps(verifier, verify_step).await?;
         self.failed_files.forget_file(key);
         Ok(())
     }
@@ -305,6 +305,21 @@ impl Storage {
             }
         }
     }
+}
+
+/// Calls `verify_step` at the rate of the background scrub, until it returns no verifier.
+pub(super) async fn run_paced_steps<F>(
+    mut next: Option<SegmentVerifier>,
+    mut verify_step: impl FnMut(SegmentVerifier) -> F,
+) -> Result<(), ServerError>
+where
+    F: Future<Output = Result<Option<SegmentVerifier>, ServerError>>,
+{
+    while let Some(verifier) = next {
+        sleep(get_scrub_time(STEP_BYTES as u64)).await;
+        next = verify_step(verifier).await?;
+    }
+    Ok(())
 }
 
 fn get_scrub_time(byte_count: u64) -> Duration {

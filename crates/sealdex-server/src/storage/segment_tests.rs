@@ -12,9 +12,11 @@ use sealdex_segment::format::blocks::insert_checksums;
 use sealdex_segment::format::layout::{FORMAT_VERSION, Header, Layout};
 use sealdex_segment::format::text_blocks::write_checksum;
 use tempfile::TempDir;
+use tokio::time::Instant;
 
 use super::directory::Directory;
 use super::locked_memory::MemoryBudgets;
+use super::scrub::run_paced_steps;
 use super::segment_mapping::lock_segments;
 use super::segment_verifier::{STEP_BYTES, SegmentVerifier};
 
@@ -83,6 +85,20 @@ fn verification_finds_a_wrong_hash_of_valid_blocks() {
     let (step_count, result) = count_steps(&directory, key);
     assert_eq!(step_count, 4);
     assert!(result.unwrap_err().to_string().contains("hash"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_scrub_pauses_before_each_step() {
+    let (_root, directory, key) = store_segment(true);
+    let (start_time, mut step_millis) = (Instant::now(), Vec::new());
+    let verify_step = |verifier: SegmentVerifier| {
+        step_millis.push(start_time.elapsed().as_millis());
+        std::future::ready(verifier.verify_step(&directory))
+    };
+    let verifier = SegmentVerifier::start(&directory, key, None, false).unwrap();
+    run_paced_steps(verifier, verify_step).await.unwrap();
+    // 1 MiB takes 263 ms at 4 MB a second.
+    assert_eq!(step_millis, [263, 526, 789, 1052]);
 }
 
 #[test]

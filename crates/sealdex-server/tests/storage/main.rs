@@ -147,6 +147,22 @@ async fn a_search_that_finds_corruption_fails_and_starts_repair() {
 }
 
 #[tokio::test]
+async fn background_scrub_repairs_the_last_block_of_a_segment_without_a_request() {
+    let fixture = Fixture::start(3).await;
+    let segments = fixture.list_files(0).into_iter();
+    let segments = segments.filter(|path| path.extension().is_some_and(|name| name == "segment"));
+    let path = segments.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let expected = std::fs::read(&path).unwrap();
+    let (file, offset) = (std::fs::File::options().write(true).open(path), expected.len() - 1);
+    file.unwrap().write_all_at(&[!expected[offset]], offset as u64).unwrap();
+    wait_until(async || {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        fixture.list_files(0).into_iter().flat_map(std::fs::read).find(|bytes| *bytes == expected)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn missing_files_are_restored_without_a_request() {
     let mut fixture = Fixture::start(3).await;
     fixture.cluster.stop_server(0).await;
