@@ -251,6 +251,11 @@ impl Client {
         self.0.snapshots.load_current_runs().await
     }
 
+    /// Whether this gateway's searches ask other gateways for some runs.
+    pub fn is_partitioned(&self) -> bool {
+        self.0.snapshots.get_cached_catalog().is_partitioned()
+    }
+
     /// Returns the number of pairs in runs, if searches fail because the index is rebuilt after an upgrade.
     pub fn count_pairs_during_upgrade(&self) -> Option<u64> {
         let runs = &self.0.snapshots.get_cached_catalog().runs;

@@ -11,7 +11,6 @@ use sealdex_client::{Arrival, Attempt, Client, Importer, JobKind, SearchRequest}
 use sealdex_extract::ExtractOptions;
 use sealdex_text::query::Query;
 use sealdex_transport::priority::get_core_count;
-use sealdex_transport::runtimes::get_large_runtime;
 use serde::Serialize;
 
 use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
@@ -64,7 +63,10 @@ impl GatewayState {
         Ok(Self {
             access: CallerAuthenticator::new(client.clone(), built_in_key),
             admission: Admission::new(client.get_memory_budget().clone(), get_core_count())
-                .with_runtime(get_large_runtime()),
+                .with_partition_check({
+                    let client = client.clone();
+                    move || client.is_partitioned()
+                }),
             client,
             health_barrier: SharedBarrier::default(),
             audit_log,

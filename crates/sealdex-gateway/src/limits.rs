@@ -57,9 +57,9 @@ pub const MAX_RUNNING_READS: usize = 512;
 pub const MIN_RUNNING_READS: usize = 8;
 /// The same for searches with phrases, proximity or prefixes, which have their own queue.
 pub const MIN_RUNNING_TEXT_SEARCHES: usize = 4;
-/// The target for the time until a response head, while the gateway's threads are saturated.
+/// The least target for the time until a response head. The target is twice the unloaded latency.
 pub const MIN_TARGET_LATENCY: Duration = Duration::from_millis(100);
-/// The target while requests wait for other machines.
+/// The greatest such target.
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(500);
 /// The time from the head of a read to the head of its response, in all queues and retries.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(150);

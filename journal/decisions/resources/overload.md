@@ -91,6 +91,6 @@ The price, by calculation: in a real overload, a partitioned gateway's median is
 
 ## Waiting or load
 
-That flag missed every other cause of waiting, and gave a saturated partitioned gateway the wrong target. Now a slow request makes the gateway measure how long a runnable task waits for one of its threads.
+That flag missed every other cause of waiting, and gave a saturated partitioned gateway the wrong target. So a slow request was made to measure how long a runnable task waits for one of its threads.
 If that is a twentieth of the latency, the target is 100 ms, and otherwise 500 ms. This also replaced the estimate of the unloaded latency. The price, by calculation: while only the servers are saturated, the median is up to 500 ms.
-Tests cover both cases in a simulation. The gain on real processes was not measured.
+It passed both cases in a simulation, and **was reverted** after it [refused searches on separate machines](../search/slow-owners.md#admission). No gain on real processes was ever measured.

@@ -45,6 +45,13 @@ On uneven gateways, 6% of the parts were hedged, and gateways used 5 to 10% more
 With so few texts an owner loads at once, so the stall of a returning owner was not reproduced.
 A campaign of 29 kills, pauses, partitions and slow links on 4 partitioned gateways checked 142,707 operations, and found no violation.
 
+## Admission
+
+On 48 machines whose hosts took processor time from them, killing one owner made the gateways refuse 9,025 searches with 429 under [admission by scheduling delay](../resources/overload.md#waiting-or-load).
+With the fixed target of 500 ms for partitioned gateways, an earlier run had no failure. So that admission was reverted. The run was not repeated with the revert.
+The probable cause, which was not measured: a paused virtual CPU or a busy runtime of large searches also delays the probe, and the target then falls to 100 ms during a failover.
+A model reviewer had advised keeping it, because by calculation it did not explain the [lower goodput](../resources/refusal-rate.md#on-a-quiet-machine).
+
 ## Not built
 
 | Option | Why not |

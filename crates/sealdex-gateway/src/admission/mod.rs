@@ -3,7 +3,6 @@
 mod class;
 mod limit;
 mod queue;
-mod scheduling;
 #[cfg(test)]
 mod tests;
 
@@ -14,13 +13,11 @@ use sealdex_client::{
     LargeSearchLimit, MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare,
 };
 use sealdex_transport::waits::{WaitReason, begin_wait};
-use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::class::RequestClass;
 use self::class::list_class_limits;
 use self::queue::{Queues, Turn, UserResources};
-use self::scheduling::SchedulingProbe;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{MAX_UNRESERVED_BYTES, USER_ACTIVITY_PERIOD};
 
@@ -57,9 +54,9 @@ impl Admission {
         Self { queues: Arc::new(Mutex::new(Queues::new(limits, memory_budget))), core_count }
     }
 
-    /// Makes the limits follow the load of `runtime`, besides that of the current one.
-    pub fn with_runtime(self, runtime: &Handle) -> Self {
-        self.queues.lock().probes.push(SchedulingProbe::new(runtime.clone()));
+    /// Makes the limits allow for the latency of other gateways while `is_partitioned` holds.
+    pub fn with_partition_check(self, is_partitioned: impl Fn() -> bool + Send + 'static) -> Self {
+        self.queues.lock().is_partitioned = Box::new(is_partitioned);
         self
     }
 

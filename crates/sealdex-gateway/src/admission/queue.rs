@@ -8,13 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sealdex_client::{LargeSearchLimit, MemoryAccount, MemoryBudget};
-use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::class::{CLASS_COUNT, ClassLimits, RequestClass};
 use super::limit::AdaptiveLimit;
-use super::scheduling::SchedulingProbe;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{
     self, BURST_QUEUE_TIMEOUT, MIN_OVERLOAD_QUEUE_LENGTH, OVERLOAD_QUEUE_TIMEOUT,
@@ -30,8 +28,8 @@ pub(super) struct Queues {
     latest_name: Option<Arc<str>>,
     /// When two consecutive requests last had different users.
     pub user_change_time: Option<Instant>,
-    /// One for each runtime on which requests compute.
-    pub probes: Vec<Arc<SchedulingProbe>>,
+    /// Whether searches wait for other gateways.
+    pub is_partitioned: Box<dyn Fn() -> bool + Send>,
 }
 
 pub(super) struct UserResources {
@@ -115,7 +113,7 @@ impl Queues {
             ticket_count: 0,
             latest_name: None,
             user_change_time: None,
-            probes: vec![SchedulingProbe::new(Handle::current())],
+            is_partitioned: Box::new(|| false),
         }
     }
 
@@ -208,9 +206,7 @@ impl Queues {
         latency: Option<Duration>,
     ) {
         let weight = self.start_time.elapsed().div_duration_f64(USAGE_DECAY_PERIOD);
-        let is_slow = class.is_shed_under_overload() && latency >= Some(limits::MIN_TARGET_LATENCY);
-        let delays = self.probes.iter().filter(|_| is_slow).map(SchedulingProbe::sample_delay);
-        let scheduling_delay = delays.max().unwrap_or_default();
+        let is_partitioned = (self.is_partitioned)();
         self.update_share(name, class, |queue, share| {
             if queue.shed_tickets.remove(&ticket) {
                 return;
@@ -220,7 +216,7 @@ impl Queues {
                 return;
             }
             if let Some(latency) = latency {
-                queue.limit.record_latency(latency, scheduling_delay, queue.running_count);
+                queue.limit.record_latency(latency, queue.running_count, is_partitioned);
                 let cost = weight + (latency.as_micros() as f64).ln_1p();
                 share.usage = share.usage.max(cost) + (-(share.usage - cost).abs()).exp().ln_1p();
             }

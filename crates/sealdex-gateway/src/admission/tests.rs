@@ -117,8 +117,8 @@ async fn abandoned_waiters_release_their_slots() {
 
 /// 100 users send 1,000 reads a second, which take 80 ms, and for 6 s 300 ms, whatever their number.
 #[tokio::test(start_paused = true)]
-async fn idle_gateway_refuses_no_read_while_other_machines_are_slow() {
-    let admission = Admission::new(MemoryBudget::new(0), 8);
+async fn partitioned_gateway_refuses_no_read_while_other_gateways_are_slow() {
+    let admission = Admission::new(MemoryBudget::new(0), 8).with_partition_check(|| true);
     let mut reads = tokio::task::JoinSet::new();
     for number in 0..14_000 {
         let user = admission.get_user_share(&(number % 100).to_string());
@@ -135,29 +135,4 @@ async fn idle_gateway_refuses_no_read_while_other_machines_are_slow() {
     let times = reads.join_all().await;
     assert_eq!(times.iter().filter(|time| time.is_none()).count(), 0);
     assert!(times.into_iter().flatten().all(|time| time < Duration::from_millis(500)));
-}
-
-/// Each read takes 150 ms, while another task occupies the only thread for 10 ms at a time.
-#[tokio::test]
-async fn slow_reads_lower_the_limit_while_the_threads_are_busy() {
-    let admission = Admission::new(MemoryBudget::new(0), 2);
-    let _busy_task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(async {
-        loop {
-            std::thread::sleep(Duration::from_millis(10));
-            tokio::spawn(async { std::thread::sleep(Duration::from_millis(10)) });
-            tokio::task::yield_now().await;
-        }
-    }));
-    for _ in 0..200 {
-        let mut slots = take_free_slots(&admission, "a", RequestClass::Read);
-        if slots.len() == limits::MIN_RUNNING_READS {
-            return;
-        }
-        for slot in &mut slots {
-            slot.start_time = Some(Instant::now() - Duration::from_millis(150));
-        }
-        drop(slots);
-        tokio::time::sleep(Duration::from_millis(1)).await;
-    }
-    panic!("the limit has not fallen to {}", limits::MIN_RUNNING_READS);
 }
