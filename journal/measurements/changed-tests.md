@@ -171,3 +171,6 @@ The reviewer wrote none of these changes, except where a row says so.
 | Tests of backup stores | Create the store's marker | As strict: only the setup changed |
 | The refusals of `lease~2` and `secret~2` | `~1` is now valid | As strict: each refusal keeps a case |
 | The two tests of `test_families.py` that were expected to fail | Pass, with more cases | Stricter |
+| `test_links_open_a_search_and_a_document` | Opens the link in another browser context | As strict: the same assertions, and the same browser has a test of its own |
+| The fencing scenarios | Add saved searches and `add_text_files`. Only the latter's retry without a key may get 412 | As strict for the earlier routes. The state that is compared has one more listing |
+| `deletes_during_imports.rs`, `sync_model` | A random key for each import; an optional comparison of plans | As strict |
