@@ -188,3 +188,15 @@ def test_header_of_a_message_without_received_grants_no_access(cluster, director
         )
         == 404
     )
+
+
+def test_duplicates_keep_one_family_if_one_id_starts_with_the_other(cluster, directory):
+    message = build_message("ann@a.example", "cover", [("prices.txt", "rebate")]).as_bytes()
+    # A space sorts before the separator of an attachment's ID.
+    with zipfile.ZipFile(directory / "a.zip", "w") as archive:
+        for name in ["a.eml", "a.eml (1).eml"]:
+            archive.writestr(name, message)
+    cluster.run_cli("add", directory / "a.zip", "--expand-attachments")
+    assert len(cluster.search_ids("*")) == 4
+    message_id, attachment_id = sorted(cluster.search_ids({"query": "*", "deduplicate": True}))
+    check_behavior(attachment_id == f"{message_id}!/prices.txt", (message_id, attachment_id))

@@ -31,6 +31,7 @@ A member's key could not serve: it includes `Received`, so that two deliveries a
 - An attachment's key derives from its message's. With the hash of its bytes, a production would lack attachments of messages that it has.
 
 The lowest ID first stood for each group. If a query omitted one custodian's attachment, a production then had her message and another's attachment, without a link. Now the family with the most matches comes first.
+A tie goes to the lowest ID of a family, not of a member: `a.eml` precedes `a.eml (1).eml`, but its attachments follow that one's.
 If no copy has all matching parts, the family is still divided.
 
 `clients/python/tests/test_review_example.py` runs the guide's commands, and compares the report and the load file with a script that reads the mailboxes.

@@ -67,8 +67,9 @@ impl Duplicates {
         }
         // So a message and its attachments come from one copy, if any has all that match.
         for group in &mut groups {
-            let sizes = group.iter().map(|(id, _)| Reverse(family_sizes[find_family_id(id)]));
-            let first_index = sizes.position_min().expect("a group has two documents");
+            let family_ids = group.iter().map(|(id, _)| find_family_id(id));
+            let ranks = family_ids.map(|id| (Reverse(family_sizes[id]), id));
+            let first_index = ranks.position_min().expect("a group has two documents");
             group[..=first_index].rotate_right(1);
         }
         Self { groups, matches }
@@ -85,7 +86,7 @@ impl Duplicates {
 
 impl Client {
     /// Like [`Self::search`], but of the matches that are copies of each other, only one matches: that
-    /// whose family has the most matches, and then that with the lowest ID. `reserve_memory` gets the bytes that this holds.
+    /// whose family has the most matches, and then the lowest ID. `reserve_memory` gets the bytes that this holds.
     pub async fn search_distinct<E: From<Error>>(
         &self,
         mut request: SearchRequest,
