@@ -345,6 +345,8 @@ struct BreakpointState {
     is_resumed: bool,
     /// The commands that changed what a user can read, by their indexes.
     changes: BTreeMap<u64, Arc<Command>>,
+    /// The indexes at which sessions of seals were opened, which are their IDs.
+    seal_sessions: BTreeSet<u64>,
 }
 
 impl Breakpoint {
@@ -359,9 +361,15 @@ impl Breakpoint {
             Command::RenewSession(_)
             | Command::Checkpoint(_)
             | Command::VerifyLayout(_)
-            | Command::OpenSession(Task::Seal)
             | Command::Membership(RegisterGateway { .. } | PinServerKeys(_)) => {
                 return Box::new(|_| ());
+            }
+            Command::OpenSession(Task::Seal) => {
+                return Box::new(move |result| {
+                    if let Ok(Response::Committed { index, .. }) = result {
+                        self.state.lock().seal_sessions.insert(*index);
+                    }
+                });
             }
             Command::PutSetting { name, .. } if name.starts_with(AUDIT_SETTING_PREFIX) => {
                 return Box::new(|_| ());
@@ -657,6 +665,13 @@ impl Scenario {
         self.wait_for_jobs(&admin).await;
         assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
         let mut late_changes = breakpoint.state.lock().changes.split_off(&(expected_index + 1));
+        // An attempt whose replica lacks the end of its job may still seal. That only moves
+        // acknowledged updates from the tail into runs, as any gateway may at any time.
+        let seal_sessions = breakpoint.state.lock().seal_sessions.clone();
+        late_changes.retain(|_, command| {
+            !matches!(&**command, Command::Publish(publication)
+                if seal_sessions.contains(&publication.session.0))
+        });
         // After its first commit, a release applies the container's pending change, as any gateway
         // may, and so without the key. Readers refuse such a batch if it read before the deletion.
         late_changes.retain(|_, command| {
