@@ -11,4 +11,7 @@ correctly on the gateways' heads. The returning server refuses the leader, and c
 was old too, this server has the last copy, and its refusal is the only sign. Not tried: a gateway could let the server rejoin if none of its
 deposited heads is missing from the log. Deposits lag by up to 7 s, so that would give up the sign for the newest updates.
 
+**Its disk.** The refusing server's state does not advance, so it collects nothing. It also kept accepting fragments: 670 MB against 36 MB on
+the others after 3 minutes. It now refuses new files.
+
 **Test.** `test_server_with_an_unacknowledged_update_rejoins` in `tests/known_bugs/test_storage.py`, marked as expected to fail.

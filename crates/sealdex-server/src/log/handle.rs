@@ -231,6 +231,11 @@ impl LogHandle {
         self.is_leader() || timer.has_heard_leader(network.call_timeout)
     }
 
+    /// Whether this server refuses the leader, whose log lacks a command that it has applied.
+    pub(crate) fn is_refusing_leader(&self) -> bool {
+        self.0.marker.get_refused_index().is_some()
+    }
+
     /// Answers `Request::Propose` from `peer`.
     pub(crate) async fn commit_proposal(
         &self,

@@ -331,6 +331,11 @@ impl Storage {
                 reason: format!("it is {server}, not {}", file.server),
             });
         }
+        // Its state no longer advances, so it would never collect the file.
+        if self.log.is_refusing_leader() {
+            let reason = "it stores no new file while it refuses the leader's log".into();
+            return Err(ServerError::NotReady { reason });
+        }
         Ok(())
     }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::recovery::RecoveryWait;
-use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
+use sealdex_protocol::storage_message::{FileKey, NewFile, StorageRequest, StorageResponse};
+use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_transport::CallError;
 
 use crate::cluster::{Cluster, create_update, read_files, wait_until};
@@ -300,8 +301,25 @@ async fn intact_server_keeps_the_updates_that_the_leader_lacks_until_the_operato
             cluster.get_wait(0).await,
             Some(RecoveryWait::LeaderLacksCommands { index: lost_index })
         );
+        let write_fragment = async || {
+            let file = NewFile {
+                key: FileKey::for_fragment(ObjectId::generate(), 0),
+                length: 4,
+                session: SessionId(u64::MAX),
+                server: cluster.get_witness(0).await.unwrap().server,
+                is_repair: false,
+            };
+            let request = StorageRequest::WriteFragment { file, data: vec![0; 4].into() };
+            cluster.call_server(0, Request::Storage(request)).await
+        };
+        let result = write_fragment().await;
+        assert!(
+            matches!(result, Err(CallError::Server(ServerError::NotReady { .. }))),
+            "{result:?}"
+        );
         cluster.call_server(0, Request::AcceptLoss).await.unwrap();
         cluster.wait_for_catch_up(0).await;
+        write_fragment().await.unwrap();
     }
 }
 
