@@ -150,14 +150,17 @@ impl Controller {
     }
 
     fn update_fit(&mut self, catalog: &CatalogView) {
-        let Some(required_bytes) = catalog.estimate_index_bytes() else { return };
-        self.has_estimate = true;
+        let Some(size) = catalog.estimate_index_size() else { return };
         let limit_bytes = self.limit_bytes;
         let percent = if self.can_hold_all { 100 } else { RECOMBINATION_PERCENT };
-        let can_hold_all = required_bytes <= limit_bytes / 100 * percent;
+        let fit = size.decide_fit(limit_bytes / 100 * percent);
+        // Once the local indexes are loaded, no further load narrows the bounds.
+        self.has_estimate |= fit.is_some() || catalog.is_loaded();
+        let Some(can_hold_all) = fit else { return };
         if std::mem::replace(&mut self.can_hold_all, can_hold_all) != can_hold_all {
             tracing::info!(
-                required_bytes,
+                size.min_bytes,
+                size.max_bytes,
                 limit_bytes,
                 can_hold_all,
                 "the size of the indexes has crossed the limit"

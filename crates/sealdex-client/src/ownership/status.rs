@@ -55,7 +55,7 @@ pub(crate) fn get_index_status(snapshots: &Snapshots, catalog: &CatalogView) -> 
     GatewayIndexStatus {
         single_zone_segment_count: segment_runs.clone().filter(is_in_one_zone).count(),
         partitioned: catalog.is_partitioned(),
-        required_bytes: catalog.estimate_index_bytes(),
+        required_bytes: catalog.estimate_index_size().map(|size| size.min_bytes),
         limit_bytes: store.max_resident_bytes as u64,
         memory_bytes,
         file_bytes,

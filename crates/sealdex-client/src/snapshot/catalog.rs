@@ -12,6 +12,7 @@ use sealdex_transport::Lane;
 use sealdex_transport::waits::{WaitReason, begin_wait};
 
 use super::deletions::DeletionDelta;
+use super::index_size::IndexSize;
 use super::local_shards::Locality;
 use super::migration::MigrationState;
 use super::run::{MAX_CONCURRENT_LOADS, RunFormat, RunView};
@@ -187,20 +188,19 @@ impl CatalogView {
     }
 
     /// Estimates the size of all tables and indexes from the loaded ones, if there are any.
-    pub fn estimate_index_bytes(&self) -> Option<u64> {
-        let (mut table_bytes, mut pair_count) = (0, 0);
-        let (mut loaded_bytes, mut loaded_pair_count) = (0, 0);
+    pub fn estimate_index_size(&self) -> Option<IndexSize> {
+        let (mut table_bytes, mut loaded, mut unloaded) = (0, Vec::new(), Vec::new());
         for view in self.runs.iter().filter(|view| view.run.has_segment()) {
             table_bytes += view.descriptor.format.get_table_bytes().unwrap_or(0);
-            pair_count += view.descriptor.pair_count;
-            if view.get_resident_index().is_some() {
-                loaded_bytes += view.get_index().stored_bytes as u128;
-                loaded_pair_count += u128::from(view.descriptor.pair_count);
+            let pair_count = view.descriptor.pair_count;
+            match view.get_resident_index() {
+                Some(_) => loaded.push((pair_count, view.get_index().stored_bytes as u64)),
+                None => unloaded.push(pair_count),
             }
         }
-        let index_bytes = (loaded_bytes * u128::from(pair_count)).checked_div(loaded_pair_count);
-        let index_bytes = index_bytes.or((pair_count == 0 && self.is_loaded()).then_some(0))?;
-        Some(table_bytes + index_bytes as u64)
+        let is_empty = unloaded.is_empty() && self.is_loaded();
+        IndexSize::estimate(table_bytes, loaded, &unloaded)
+            .or(is_empty.then_some(IndexSize { min_bytes: 0, max_bytes: 0 }))
     }
 
     pub fn get_run_index(&self, run: RunId) -> Option<usize> {

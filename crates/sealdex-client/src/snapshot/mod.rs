@@ -7,6 +7,7 @@ mod content_table;
 mod date_stamps;
 mod deletions;
 mod disk_cache;
+mod index_size;
 mod keystream;
 mod keyword_counts;
 mod load_cell;

@@ -55,3 +55,33 @@ async fn each_leaf_but_the_first_is_served_by_exactly_its_two_owners() {
         assert_eq!(BTreeSet::from_iter(owners), BTreeSet::from_iter(holders));
     }
 }
+
+#[tokio::test]
+async fn fit_of_the_indexes_is_not_misjudged_while_they_load() {
+    let (servers, writer) = start_cluster(1).await;
+    import_documents(&writer, create_corpus(4000)).await;
+    merge_runs(&writer, 3).await;
+    import_documents(&writer, vec![create_document("tiny", "label")]).await;
+    let client = create_passive_client(&servers);
+    client.0.cluster.run_barrier().await.unwrap();
+    let catalog = client.0.snapshots.load_catalog().await.unwrap();
+    let mut runs = catalog.runs.clone();
+    runs.sort_by_key(|view| view.descriptor.pair_count);
+    assert_eq!((runs.len(), catalog.estimate_index_size()), (9, None));
+    let mut sizes = Vec::new();
+    for view in runs {
+        catalog.create_subset(vec![view]).load_runs(&client.0.cluster).await.unwrap();
+        sizes.push(catalog.estimate_index_size().unwrap());
+    }
+    let actual_bytes = sizes[8].min_bytes;
+    assert_eq!(sizes[8].max_bytes, actual_bytes);
+    let (high_limit, low_limit) = (actual_bytes * 11 / 10, actual_bytes * 3 / 4);
+    // The linear extrapolation from the tiny segment exceeds the limit.
+    assert_eq!(sizes[0].decide_fit(high_limit), None, "{sizes:?}");
+    for size in &sizes {
+        assert_ne!(size.decide_fit(high_limit), Some(false), "{sizes:?}");
+        assert_ne!(size.decide_fit(low_limit), Some(true), "{sizes:?}");
+    }
+    // One leaf suffices to notice that the indexes do not fit.
+    assert_eq!(sizes[1].decide_fit(low_limit), Some(false), "{sizes:?}");
+}
