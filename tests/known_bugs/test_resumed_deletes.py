@@ -2,12 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import check_behavior, known_bug
-
 DOCUMENT_COUNT = 60_000
 
 
-@known_bug("resumed-delete-by-query-is-refused")
 def test_retry_skips_matches_that_were_deleted_meanwhile(start_cluster):
     cluster = start_cluster(1, 2)
     cluster.import_documents({"id": f"d{n}", "keywords": ["old"]} for n in range(DOCUMENT_COUNT))
@@ -28,5 +25,5 @@ def test_retry_skips_matches_that_were_deleted_meanwhile(start_cluster):
     operations = [{"op": "delete", "id": f"d{n}"} for n in range(0, DOCUMENT_COUNT, 60)]
     cluster.request_json("POST", "/v1/batch", {"operations": operations}, gateway_index=1)
     reply = cluster.send_request(*request, headers=headers, gateway_index=1)
-    assert reply.status_code in (200, 409), reply.text
-    check_behavior(reply.status_code == 200 and count_matches() == 0, reply.text)
+    assert reply.status_code == 200, reply.text
+    assert count_matches() == 0

@@ -237,6 +237,51 @@ async fn retry_of_a_change_by_query_undoes_no_change() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn retry_of_a_delete_by_query_skips_written_matches_and_never_exceeds_the_expected_count() {
+    const MATCH_COUNT: usize = MAX_MATCH_BATCH_DOCUMENTS + 10;
+    let (_servers, client) = start_cluster(1).await;
+    import_documents(&client, create_corpus(MATCH_COUNT)).await;
+    let run_batches = async |batch_count: usize| {
+        let attempt = client.begin_attempt(Some("key"), None);
+        attempt.synchronize().await?;
+        let matches = search_ids(&client, "all").await;
+        let query = ("all", parse_query("all").unwrap());
+        let change = MatchChange::Delete { expected_count: MATCH_COUNT as u64 };
+        let mut update =
+            client.begin_query_update(query, change, attempt, Restriction::default()).await?;
+        let begun_count = AtomicUsize::new(0);
+        let check_access = || match begun_count.fetch_add(1, Relaxed) < batch_count {
+            true => Ok(()),
+            false => Err(Error::WrongMasterKey),
+        };
+        update.apply_to_matches(matches, check_access).await?;
+        Ok::<_, Error>(update.count_all_changes())
+    };
+    assert!(matches!(run_batches(1).await, Err(Error::WrongMasterKey)));
+    let remaining = search_ids(&client, "all").await;
+    assert_eq!(remaining.len(), 10);
+
+    // A retry does not skip imported matches, so one more would exceed the count.
+    let hash_id = |id: &String| client.0.cluster.keys.hash_document_id(id.as_bytes());
+    let min_hash = remaining.iter().map(hash_id).min().unwrap();
+    let mut new_ids = (0..).map(|n| format!("new{n}")).filter(|id| hash_id(id) > min_hash);
+    let imported_id = new_ids.next().unwrap();
+    import_documents(&client, vec![create_document(&imported_id, "all")]).await;
+    let result = run_batches(usize::MAX).await;
+    assert!(matches!(result, Err(Error::CountMismatch { actual: 11, .. })), "{result:?}");
+
+    for id in [&imported_id, &remaining[0]] {
+        client.delete_document(id).await.unwrap();
+    }
+    let put_ids = BTreeSet::from_iter(new_ids.take(3));
+    for id in &put_ids {
+        client.put_document(create_document(id, "all")).await.unwrap();
+    }
+    assert_eq!(run_batches(usize::MAX).await.unwrap(), MATCH_COUNT as u64 - 1);
+    assert_eq!(BTreeSet::from_iter(search_ids(&client, "all").await), put_ids);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn canceled_job_stops_its_attempt_and_refuses_every_retry() {
     for is_bulk in [true, false] {
         let (_servers, client) = start_with_small_window().await;

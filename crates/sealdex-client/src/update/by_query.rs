@@ -30,7 +30,8 @@ const MATCHES_PART: u32 = 0;
 pub enum MatchChange {
     /// Changes its labels.
     Relabel(LabelChange),
-    /// Deletes it, provided that the number of matches is `expected_count`.
+    /// Deletes it, provided that the number of matches is `expected_count`. Once a batch has applied,
+    /// a retry also continues if all attempts together delete at most `expected_count` documents.
     Delete {
         /// Not a part of the digest, because a retry may expect only the remaining matches.
         #[serde(skip)]
@@ -153,6 +154,7 @@ impl QueryUpdate {
         if let MatchChange::Delete { expected_count: expected } = self.selection.change
             && actual != expected
             && actual + progress.value.changed_count != expected
+            && !self.can_resume_within(expected).await?
         {
             // The search may or may not reflect the steps that followed the request's arrival.
             if progress.step_index > self.step.load_max_arrival_index().await? {
@@ -174,6 +176,14 @@ impl QueryUpdate {
             self.apply_and_divide(hashes).await?;
         }
         Ok(())
+    }
+
+    /// Whether an earlier attempt has passed the check of the count and applied a batch, and the
+    /// remaining batches would bring the changes to at most `max_count`.
+    async fn can_resume_within(&self, max_count: u64) -> Result<bool> {
+        let (progress, remaining) = list_remaining(&self.job, &self.matches).await?;
+        let DoneMatches { last_hash, changed_count } = progress.value;
+        Ok(last_hash.is_some() && changed_count + remaining.len() as u64 <= max_count)
     }
 
     /// Takes the counts from the job. Returns its progress, unless it is finished.
