@@ -5,9 +5,9 @@ The scripts are not in the repository. The partitioned clusters had 4 gateways a
 
 | Subject | Method | Result |
 |---|---|---|
-| `word~1`, deduplicated searches, reports and exports, saved searches | Random queries, pages, sorts and updates on about 400 documents, as an admin and as a walled and a granted key. Three quarters of the checks had an undivided index | About 12,000 checks, none wrong |
+| `word~1`, deduplicated searches, reports and exports, saved searches | Random queries, pages, sorts and updates on about 400 documents, as an admin and as a walled and a granted key. Two thirds of the checks had an undivided index | About 12,000 checks, none wrong |
 | The same on a partitioned cluster | Copies added and deleted meanwhile, with 17 kills and pauses | 3,531 replies, none wrong. One search got 503 |
-| Duplicate keys | An export and import, a restore, and upgrades from `6692c29` and `fab3d6f` | The same groups |
+| Duplicate keys | An export and import, a restore, a key rotation, and upgrades from `6692c29` and `fab3d6f` | The same groups |
 | Batched and partitioned `add` | 27 random histories of a drive, each also run with the binary of `7af9f76f` | Equal documents and labels after every run. A walled key was refused for a few different files, as it also was in two runs of the old binary |
 | Batched `add` | 24,000 files with 5 kills, then copies and moves of deleted files | Exact counts, and none returned |
 | Damaged PST items | 1 to 3 flipped bits, before or after an item was walled or deleted | 362 replacements, none showed it |
