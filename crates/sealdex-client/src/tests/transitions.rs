@@ -11,7 +11,7 @@ use super::*;
 
 /// A cluster with `d0` to `d3` in one run, and a reader whose transitions cannot start.
 struct Fixture {
-    _servers: InProcessCluster,
+    servers: InProcessCluster,
     writer: Client,
     reader: Client,
     transition_guard: OwnedMutexGuard<()>,
@@ -24,7 +24,7 @@ impl Fixture {
         let reader = connect_client(&servers).await;
         assert_eq!(search_ids(&reader, "all").await.len(), 4);
         let transition_guard = reader.0.snapshots.transition.clone().lock_owned().await;
-        Self { _servers: servers, writer, reader, transition_guard }
+        Self { servers, writer, reader, transition_guard }
     }
 
     /// Publishes a seal whose updates the reader has seen.
@@ -185,7 +185,7 @@ async fn content_that_a_merge_moved_stays_readable_after_a_get_and_a_delete() {
 async fn transition_ends_by_itself_and_hides_the_documents_of_the_tail() {
     let fixture = Fixture::start().await;
     fixture.merge_runs().await;
-    let Fixture { reader, transition_guard, _servers, .. } = fixture;
+    let Fixture { reader, transition_guard, servers: _servers, .. } = fixture;
     drop(transition_guard);
     reader.delete_document("d2").await.unwrap();
     wait_until(async || get_catalog_version(&reader) == 2).await;
@@ -224,7 +224,7 @@ async fn streamed_phrase_is_still_checked_after_a_merge_has_replaced_its_run() {
 #[tokio::test(flavor = "multi_thread")]
 async fn slow_load_outlives_its_request_and_a_status_does_not_make_searches_wait_for_it() {
     let fixture = Fixture::start().await;
-    let Fixture { _servers: servers, writer, reader, .. } = &fixture;
+    let Fixture { servers, writer, reader, .. } = &fixture;
     fixture.merge_runs().await;
     writer.0.snapshots.wait_for_transition().await.unwrap();
     let paused_reads = pause_segment_reads(servers).await;
@@ -276,4 +276,16 @@ async fn replaced_segment_outlasts_the_grace_period_while_it_is_searched() {
         assert_eq!(search_ids(&reader, "rare").await, ["x"]);
     }
     assert_eq!(get_catalog_version(&reader), 1);
+}
+
+/// Expected to fail: `journal/bugs/open/searches-wait-for-rewritten-runs.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "searches need the unloaded run")]
+async fn get_during_a_slow_load_does_not_make_searches_wait() {
+    let fixture = Fixture::start().await;
+    fixture.merge_runs().await;
+    let _paused_reads = pause_segment_reads(&fixture.servers).await;
+    assert!(fixture.reader.get_document("d0").await.unwrap().is_some());
+    let catalog = fixture.reader.0.snapshots.get_cached_catalog();
+    assert!(catalog.is_loaded(), "searches need the unloaded run");
 }
