@@ -174,3 +174,20 @@ The reviewer wrote none of these changes, except where a row says so.
 | `test_links_open_a_search_and_a_document` | Opens the link in another browser context | As strict: the same assertions, and the same browser has a test of its own |
 | The fencing scenarios | Add saved searches and `add_text_files`. Only the latter's retry without a key may get 412 | As strict for the earlier routes. The state that is compared has one more listing |
 | `deletes_during_imports.rs`, `sync_model` | A random key for each import; an optional comparison of plans | As strict |
+
+## Mutations of the last tests
+
+A model reviewer put 24 mutations into one build, each behind an environment variable, for tests that nobody had seen fail.
+
+| Area | Mutations | Detected |
+|---|---|--:|
+| Audit reader | Recent days are not required | 1 of 1 |
+| Admission by scheduling delay, since reverted | Always loaded; no delay | 2 of 2 |
+| Prefetches and revocation | No bound; no wait; any barrier is recent | 3 of 3 |
+| Hedging | No avoidance; endless avoidance; no hedge; no budget; a wrong median; no share of late calls; no hedge before 1 s | 5 of 7 |
+| Holds and `verify` | No resident search; no wait for the index | 2 of 2 |
+| Verification and the scrub | No checksums; no hash; all tiers cached; no pause; one step only | 5 of 5 |
+| Edit distance | No swap; any distance; separate weights; no wall on suggestions | 4 of 4 |
+
+The tests of the scrub's pause and of its last step were written for this, and the share of late calls has a test since.
+No test shows that a hedge starts before 1 s, or that a round counts its replies toward the bound on prefetches.

@@ -30,6 +30,10 @@ of the new runs' manifests, in which it finds the tail's documents without a rou
 - Deletion checkpoints had been given a publication of their own, without a measured gain. That is
   reverted, because a transition loads them in the background.
 
+A model reviewer found by reading that a transition can end after 15 s instead of 30, which costs time but no answer. Only segments have
+a renewed grace period, so a later read of a replaced run's records fails and forces the switch. Owners also free a replaced
+index after 15 s. Neither case was reproduced.
+
 ## Affinity
 
 While a process answers 160 or more reads a second, its bulk threads are restricted to the last third

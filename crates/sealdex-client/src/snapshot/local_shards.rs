@@ -12,7 +12,7 @@ use sealdex_protocol::catalog::Run;
 use super::run::{IndexCell, RunView};
 use crate::ownership::{SAMPLE_SLOT, get_slot_index};
 
-/// Servers keep a replaced segment this long, so the snapshot of another gateway may still name it.
+/// Servers keep a replaced segment at least this long, so another gateway's snapshot may name it.
 const REPLACED_RUN_GRACE: Duration = Duration::from_secs(if cfg!(test) { 3 } else { 15 });
 
 /// A set of slots of the table of owners.

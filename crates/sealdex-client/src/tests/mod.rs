@@ -109,7 +109,7 @@ fn start_passive_client(config: ClientConfig) -> Client {
     Client::assemble(snapshots.into(), config.indexer, shutdown).unwrap()
 }
 
-async fn start_cluster(server_count: usize) -> (InProcessCluster, Client) {
+pub(crate) async fn start_cluster(server_count: usize) -> (InProcessCluster, Client) {
     let servers = InProcessCluster::start(server_count).await;
     let client = connect_client(&servers).await;
     (servers, client)

@@ -17,8 +17,7 @@
 //! idf   = ln((sampled texts + 1) / (those in which the term is prominent + 0.5))
 //! ```
 //!
-//! A word is *prominent* in a text if it occurs twice, or has a location other than the body. The
-//! frequency `f` is 1, 2, 3, 4.5, 7, 13, 24 or 60, for at least 1, 2, 3, 4, 6, 10, 18 or 36
+//! The frequency `f` is 1, 2, 3, 4.5, 7, 13, 24 or 60, for at least 1, 2, 3, 4, 6, 10, 18 or 36
 //! occurrences. A length is rounded down by less than an eighth. A label that matches counts as one
 //! occurrence.
 //!

@@ -1,12 +1,11 @@
 //! Searches the runs whose indexes other gateways hold. `docs/internals/partitioning.md` has an overview.
 //!
-//! The gateway that received a search is its *coordinator*. It divides the foreign runs of its snapshot
-//! into [`parts`], one for each [`owner`] that it asks, and sends each a [`call`] with the
-//! [`hidden_sets`] of those runs. The owner's [`service`] needs no other state than the indexes.
-//!
 //! The gateway that received a search is its *coordinator*. After its read barrier it divides the
-//! snapshot into *parts*: its local runs with the tail, and the foreign runs by owner
-//! (`search/scatter/`). Every part goes through the same code as an unpartitioned search, and the
+//! snapshot into [`parts`]: its local runs with the tail, and the foreign runs by [`owner`]. It sends
+//! each owner a [`call`] with the [`hidden_sets`] of those runs. The owner's [`service`] needs no other
+//! state than the indexes.
+//!
+//! Every part goes through the same code as an unpartitioned search, and the
 //! coordinator merges their partial results. The parts run their rounds beside the barrier: when a
 //! batch starts, the coordinator has the owners *prefetch* the replies of their servers
 //! (`search/prefetch.rs`). The call after the barrier needs no prefetch, and uses one only if it

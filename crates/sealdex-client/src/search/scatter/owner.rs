@@ -187,3 +187,23 @@ impl Owner {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::start_cluster;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn owner_is_avoided_only_once_most_of_its_small_calls_are_late() {
+        let (_servers, client) = start_cluster(1).await;
+        // This key has no registered address, so no probe ends the avoidance.
+        let (cluster, key) = (client.0.cluster.clone(), client.get_fingerprint());
+        let owner = Arc::new(Owner::new(cluster, key, Arc::default()));
+        for millis in [10, 10, 900].into_iter().cycle().take(90) {
+            owner.record_small_call(Duration::from_millis(millis), true);
+            assert!(!owner.is_avoided());
+        }
+        (0..4).for_each(|_| owner.record_small_call(Duration::from_millis(900), false));
+        assert!(owner.is_avoided());
+    }
+}
