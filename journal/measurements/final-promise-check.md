@@ -87,7 +87,7 @@ export must be unchanged afterwards. That passed. So did two servers whose page 
 
 | Find | State |
 |---|---|
-| The retry of a delete by query gets 409 after another request has changed a match | [Open](../bugs/open/resumed-delete-by-query-is-refused.md). It deletes nothing wrongly |
+| The retry of a delete by query gets 409 after another request has changed a match | [Open](../bugs/fixed/updates/resumed-delete-by-query-is-refused.md). It deletes nothing wrongly |
 | A server [refuses the leader](../bugs/open/unacknowledged-update-blocks-server.md) for an update that was never acknowledged | Known, and now seen under random faults. That server then had 670 MB after 3 minutes, and the others about 35. The soak now runs `accept-loss` for it, and counts that |
 | The manual said that a wrong clock deletes no audit file early. Each date that is ahead can cost one day | `audit read` reports the loss |
 | The rolling upgrade's check missed some failures | [Replaced](changed-tests.md#the-rolling-upgrade-the-audit-logs-expiry-and-later-features) |
