@@ -12,11 +12,11 @@ The machine had 32 cores and a load of 100 to 320 from other work, and the data 
 
 | Promise | Source | Check |
 |---|---|---|
-| An acknowledged update survives any minority, and every gateway | brief | Both record histories. Each soak ends by destroying a minority and all gateways' disks, and reads everything |
+| An acknowledged update survives any minority, and every gateway | requirements | Both record histories. Each soak ends by destroying a minority and all gateways' disks, and reads everything |
 | Old disks in a minority undo nothing, under any partition | manual | Soak: a bare majority acknowledges, a minority of it forgets, the rest is absent, and each gateway runs, restarts, is emptied, paused or cut off |
-| An update or a batch is all or nothing | brief | Histories; a word that batches move between documents must always have 12 matches |
-| A search has every acknowledged update, and nothing deleted or partial | brief | Histories; 250 random searches against a model |
-| No plaintext on servers | brief | Campaign: a marker in requests, files and logs. Soak: in files and logs |
+| An update or a batch is all or nothing | requirements | Histories; a word that batches move between documents must always have 12 matches |
+| A search has every acknowledged update, and nothing deleted or partial | requirements | Histories; 250 random searches against a model |
+| No plaintext on servers | requirements | Campaign: a marker in requests, files and logs. Soak: in files and logs |
 | 429 and 503 apply nothing | manual | Histories. The soak gives up 30% of such requests |
 | A retry applies once or expires, and never after its acknowledgement | manual | Soak with a window of 64 to 256 commands. Slow attempts keep running beside their retries, and old requests are replayed |
 | A job's retry keeps later puts and deletes. A canceled job stops | manual | Soak: imports, restores and both changes by query of 3,300 documents, with truncated bodies and killed or paused gateways |
