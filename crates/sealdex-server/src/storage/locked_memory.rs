@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use memmap2::{Advice, Mmap, MmapOptions};
+use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 use sealdex_segment::MemoryTier;
 use sysinfo::{MemoryRefreshKind, System};
 
@@ -102,12 +103,22 @@ impl MemoryBudgets {
         if let Some(limit) = budget_bytes.and_then(|bytes| i64::try_from(bytes).ok()) {
             cache = cache.limit_total(limit);
         }
-        match limits.map(|limits| limits.total_memory as i64) {
+        let budgets = match limits.map(|limits| limits.total_memory as i64) {
             Some(limit) if (0..total_bytes).contains(&limit) => Self {
                 cache: cache.limit_total(limit - limit / 5),
                 locks: TierBudget { tier_count: 1, ..cache.limit_total(limit / 5) },
             },
             _ => Self { cache, locks: cache },
+        };
+        let soft_limit = getrlimit(Resource::RLIMIT_AS).map_or(RLIM_INFINITY, |(soft, _)| soft);
+        budgets.limit_address_space(soft_limit)
+    }
+
+    /// A lock maps its range a second time, and must leave the addresses that new segments need.
+    fn limit_address_space(self, limit_bytes: u64) -> Self {
+        match limit_bytes {
+            RLIM_INFINITY => self,
+            _ => Self { locks: self.locks.limit_total((limit_bytes / 16) as i64), ..self },
         }
     }
 }
@@ -180,5 +191,14 @@ mod tests {
         assert_eq!(plan_tiers(0, [0, 3, 3]), [2, 2, 2]);
         assert_eq!(plan_tiers(0, [0, 2, 2]), [1, 2, 2]);
         assert_eq!(plan_tiers(-5, [0, 2, 2]), [1, 2, 1]);
+    }
+
+    #[test]
+    fn locks_take_a_small_part_of_a_limited_address_space() {
+        let limit_budgets = |limit| MemoryBudgets::from_limit(1 << 50).limit_address_space(limit);
+        let budgets = limit_budgets(1 << 40);
+        assert!(budgets.locks.has_room(1 << 35) && !budgets.locks.has_room(1 << 37));
+        assert!(budgets.cache.has_room(1 << 39));
+        assert!(limit_budgets(RLIM_INFINITY).locks.has_room(1 << 49));
     }
 }

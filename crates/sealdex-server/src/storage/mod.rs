@@ -11,7 +11,8 @@
 //! Servers map segments into memory, and lock them there while a fifth of the memory stays
 //! available: first the dictionaries and cross-tags of all segments, then their heaps, and the rest
 //! only if all of it fits. Locking needs a high `RLIMIT_MEMLOCK`. Under a container's memory limit,
-//! only dictionaries and cross-tags are locked, up to a fifth of it. Ordinary searches run on the
+//! only dictionaries and cross-tags are locked, up to a fifth of it. Locks take at most a sixteenth
+//! of `RLIMIT_AS`. Ordinary searches run on the
 //! network thread, and expensive ones on at most half the cores. Requests for what does not fit
 //! run on up to 128 threads, so that their disk reads overlap. So do all requests for what is not
 //! locked, while the process incurs major page faults.
