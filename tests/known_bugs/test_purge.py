@@ -91,6 +91,8 @@ def test_rotation_finishes_while_exports_overlap(cluster):
 def test_purge_continues_after_verify_is_interrupted(start_cluster):
     cluster = start_cluster(settings=SHORT_DEADLINE)
     fragments = store_large_file(cluster)
+    # A server that was late for the write gets its fragment from the rebalancing.
+    assert wait_until(lambda: cluster.list_files("fragment", 2 * MIB, cluster.servers[2:]))
     # Opening a FIFO blocks, as a read from a hung disk does.
     path = min(cluster.list_files("fragment", 2 * MIB, cluster.servers[2:]))
     path.unlink()
