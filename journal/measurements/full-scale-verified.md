@@ -77,7 +77,7 @@ the single generator may be the limit there. The journal has [the profile](full-
 | Import through the command line | searchable after 5.9 minutes, merged after about 11 | 5 minutes |
 | Start of a gateway | first answer after 10.5 s, in 2.2 GiB; at most 3.7 GiB under load | 15 s, 4 GiB |
 
-![Latency while the leader and then its zone fail](../../docs/images/failure.svg)
+![Latency while the leader and then its zone fail](failure.svg)
 
 Not measured on this code: runs of over a minute, searches during the largest merges, scaling with the number of servers, an index larger than
 memory, distant gateways, and updates with large contents.

@@ -427,6 +427,7 @@
 - [One unreachable address of a name hides its server](resources/first-address-hides-server.md)
 - [A server with the snapshot of another cluster neither rejoins nor exits](resources/foreign-snapshot-stalls-server.md)
 - [A full tail reserve makes the log's state too large to send](resources/full-reserve-exceeds-a-frame.md)
+- [A server under an address space limit refuses segments too early](resources/locked-segments-exhaust-address-space.md)
 - [A chain in the wrong order failed only after it had installed old settings](resources/misordered-chain-installs-settings.md)
 - [One writer fills the tail for all users](resources/one-writer-fills-the-tail.md)
 - [`-o /dev/fd/1` replaces the file that the output is appended to](resources/output-replaces-appended-file.md)
