@@ -174,6 +174,10 @@ The reviewer wrote none of these changes, except where a row says so.
 | `test_links_open_a_search_and_a_document` | Opens the link in another browser context | As strict: the same assertions, and the same browser has a test of its own |
 | The fencing scenarios | Add saved searches and `add_text_files`. Only the latter's retry without a key may get 412 | As strict for the earlier routes. The state that is compared has one more listing |
 | `deletes_during_imports.rs`, `sync_model` | A random key for each import; an optional comparison of plans | As strict |
+| The fencing scenarios, late seals | A late publication is no change if its session is that of a seal | Slightly looser, and justified: only the indexer's seal opens such a session, and what a user can read is still compared |
+| `test_header_of_a_message_without_received_grants_no_access` | A search now finds the folder | Another outcome. It is stricter on access, which it also checks by a get |
+| `test_resumed_deletes.py`, `intact_server_keeps_the_updates_that_the_leader_lacks…` | No longer expected to fail; also requires a refused fragment | Stricter |
+| `ServerRelays`, by the reviewer | Finds a connection's process with `find`, outside the accepting thread, because [it delayed connections by seconds](final-promise-check.md#the-whole-check) | None. No assertion, limit or seed changed |
 
 ## Mutations of the last tests
 

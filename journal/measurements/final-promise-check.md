@@ -26,7 +26,7 @@ The machine had 32 cores and a load of 100 to 320 from other work, and the data 
 | A sync keeps deletions and labels, also after an interruption | manual | Soak: edits, moves, deletions and a growing mailbox, with 40% of the commands killed if they are slow |
 | Every backup restores | manual | Soak: a chain of incremental jobs under faults, whose restore must equal the export |
 | Packing and collection lose nothing and free the space | manual | The heavy campaign with a purge deadline of 40 s. The soak has one of 60 s |
-| A crash during a migration is safe | manual | The soak with `--upgrade-from`: 15 rounds of kills, of which 3 to 8 were seen to hit the unfinished migration |
+| A crash during a migration is safe | manual | The soak with `--upgrade-from`: 15 rounds of kills, before 1 to 15 of which the status showed remaining work or could not count it |
 | No request fails in a rolling upgrade | manual | The campaign's scenario with the next version's binary, with and without partitioning |
 | Lying servers cause no wrong answer | manual | `lying_servers.rs` of the gateway's tests, and `test_verify.py` |
 | After a clean `verify`, any minority can be lost | manual | `test_verify.py` |
@@ -34,29 +34,34 @@ The machine had 32 cores and a load of 100 to 320 from other work, and the data 
 
 ## An hour of old disks and retries
 
-These runs used the release build of `7af9f76f`. Seeds choose the faults, and not the requests or the timing.
+These runs used the release build of `7af9f76f`, except that with seed 4106, a development build of `9e8a468d`. Seeds choose the faults, and not the requests or the timing.
 
 | Run | Seed | Minutes | Faults | Checked | Violations |
 |---|--:|--:|--:|---|---|
 | Soak, window of 64 | 4102 | 61 | 1,462, with 267 old or empty disks of servers | 17,309 updates, 645 of them jobs; 4,861 replays; 3,174 replies with 428; 34,533 reads | 0 |
 | Soak, window of 256 | 4104 | 61 | 1,480, with 279 | 18,975 updates, 278 of them jobs; 5,656 replays; 35,900 reads | 0. An error of the test stopped one of its two writers of jobs after 19 minutes |
-| Soak, window of 256 | 4103 | 10 | 227 | 4,489 updates | 0, until a server refused the leader and ended the run |
+| Soak, window of 128 | 4106 | 60 | 1,388, with 245 | 15,893 updates, 477 of them jobs; 4,551 replays; 32,587 reads | 0 |
+| Soak, window of 256 | 4103 | 10 | 227 | 4,490 updates | 0, until a server refused the leader and ended the run |
 | Campaign with only old and empty disks, partitions, kills and pauses | 4105 | 56 | 801, and 50 key rotations | 492,261 operations | 0 |
 | The same with too few groups, which ended it | 4101 | about 20 | 277 | 163,544 operations | 0, besides that end |
 
 ## The whole check
 
-These used development builds. A soak's cell has its faults, updates and, with searches, compared pages. A campaign's has its faults and operations. Every part passed.
+These used development builds. A soak's cell has its faults, updates and, with searches, compared pages. A campaign's has its faults and operations. Every part passed, except one.
 
-| Part | `9e8a468d`, seed 4120 | `bac084db`, seed 4150 |
-|---|---|---|
-| Soak with a window of 64 | 99; 344 | 105; 498 |
-| Soak with searches, a drive and backups | 61; 248; 1,703 | 111; 398; 2,319 |
-| The same, partitioned and from `d5e956bc` | 94; 245; 1,225 | 148; 436; 2,124 |
-| Campaign | 49; 126,367 | 66; 102,437 |
-| Heavy campaign with collection | 50; 39,224 | 97; 41,875 |
-| Rolling upgrade | 53; 75,221 | 52; 59,071 |
-| Partitioned rolling upgrade | 64; 83,595 | 59; 73,307 |
+| Part | `9e8a468d`, seed 4120 | `bac084db`, seed 4150 | `616c7dad`, seed 4170 |
+|---|---|---|---|
+| Soak with a window of 64 | 99; 344 | 105; 498 | 188; 2,442 |
+| Soak with searches, a drive and backups | 61; 248; 1,703 | 111; 398; 2,319 | 120; 1,297; 6,079 |
+| The same, partitioned and from `d5e956bc` | 94; 245; 1,225 | 148; 436; 2,124 | 85; 890; 4,303. **Failed,** see below |
+| Campaign | 49; 126,367 | 66; 102,437 | 75; 130,391 |
+| Heavy campaign with collection | 50; 39,224 | 97; 41,875 | 183; 41,002 |
+| Rolling upgrade | 53; 75,221 | 52; 59,071 | 53; 51,114 |
+| Partitioned rolling upgrade | 64; 83,595 | 59; 73,307 | 60; 66,444 |
+
+In the failed part, three restarted servers stayed unreachable for 180 s, and no answer was wrong. The test's relay found the owner of each new connection by reading `/proc`
+in Python, in its accepting thread. Beside the busy clients that took up to 5 s, so callers timed out and connected again. Two instrumented runs with that seed repeated this: up to 59 connections
+waited at a relay, and all had been closed when they were examined. A thread for each connection was not enough, and took up to 16 s. The relay now runs `find`. A lookup then took at most 0.41 s, and two runs of 270 s with that seed and binary passed: 321 faults, 1,703 updates and 7,242 pages.
 
 ## Lying servers
 
@@ -88,7 +93,7 @@ export must be unchanged afterwards. That passed. So did two servers whose page 
 | Find | State |
 |---|---|
 | The retry of a delete by query gets 409 after another request has changed a match | [Open](../bugs/fixed/updates/resumed-delete-by-query-is-refused.md). It deletes nothing wrongly |
-| A server [refuses the leader](../bugs/open/unacknowledged-update-blocks-server.md) for an update that was never acknowledged | Known, and now seen under random faults. That server then had 670 MB after 3 minutes, and the others about 35. The soak now runs `accept-loss` for it, and counts that |
+| A server [refuses the leader](../bugs/open/unacknowledged-update-blocks-server.md) for an update that was never acknowledged | Known, and now seen under random faults. That server then had 670 MB after 3 minutes, and the others about 35. The soak now runs `accept-loss` for it, and counts that. It did not recur in over 300 further rounds of rollbacks |
 | The manual said that a wrong clock deletes no audit file early. Each date that is ahead can cost one day | `audit read` reports the loss |
 | The rolling upgrade's check missed some failures | [Replaced](changed-tests.md#the-rolling-upgrade-the-audit-logs-expiry-and-later-features) |
 

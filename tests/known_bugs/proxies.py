@@ -3,11 +3,10 @@
 import contextlib
 import http.client
 import http.server
-import os
 import socket
 import struct
+import subprocess
 import threading
-from pathlib import Path
 
 HOP_BY_HOP_HEADERS = {"connection", "content-length", "host", "transfer-encoding"}
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
@@ -137,20 +136,19 @@ class ServerRelays:
         with contextlib.suppress(OSError):
             while True:
                 inbound, (_, source_port) = listener.accept()
-                link = self.find_source_address(source_port, port), address
-                start_thread(self.relay_connection, inbound, link, port)
+                start_thread(self.relay_connection, inbound, source_port, address, port)
 
     def find_source_address(self, source_port, port):
-        target = f"socket:[{get_socket_inode(source_port, port)}]"
-        for process in self.cluster.gateways + self.cluster.servers:
-            with contextlib.suppress(OSError):
-                for descriptor in Path(f"/proc/{process.get('pid')}/fd").iterdir():
-                    with contextlib.suppress(OSError):
-                        if os.readlink(descriptor) == target:
-                            return process["address"]
-        return None
+        """Beside busy threads each system call waits for the GIL, so `find` reads /proc."""
+        inode = get_socket_inode(source_port, port)
+        processes = self.cluster.gateways + self.cluster.servers
+        addresses = {f"/proc/{item.get('pid')}/fd": item["address"] for item in processes}
+        command = ["find", *addresses, "-lname", rf"socket:\[{inode}\]", "-printf", "%h", "-quit"]
+        return addresses.get(subprocess.run(command, capture_output=True, text=True).stdout)
 
-    def relay_connection(self, inbound, link, port):
+    def relay_connection(self, inbound, source_port, server_address, port):
+        link = self.find_source_address(source_port, port), server_address
+
         def copy_bytes(source, destination):
             with contextlib.suppress(OSError):
                 destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
