@@ -178,6 +178,7 @@ The reviewer wrote none of these changes, except where a row says so.
 | `test_header_of_a_message_without_received_grants_no_access` | A search now finds the folder | Another outcome. It is stricter on access, which it also checks by a get |
 | `test_resumed_deletes.py`, `intact_server_keeps_the_updates_that_the_leader_lacks…` | No longer expected to fail; also requires a refused fragment | Stricter |
 | `ServerRelays`, by the reviewer | Finds a connection's process with `find`, outside the accepting thread, because [it delayed connections by seconds](final-promise-check.md#the-whole-check) | None. No assertion, limit or seed changed |
+| `test_purge_continues_after_verify_is_interrupted` | Waits until the third server has its fragment | As strict: it is a precondition, and no assertion changed |
 
 ## Mutations of the last tests
 
