@@ -196,3 +196,5 @@ A model reviewer put 24 mutations into one build, each behind an environment var
 
 The tests of the scrub's pause and of its last step were written for this, and the share of late calls has a test since.
 No test shows that a hedge starts before 1 s, or that a round counts its replies toward the bound on prefetches.
+
+The test relay now finds a connection's source outside its accepting thread (`a42ef725`). A model that did not write that read it: the links are classified as before, and no limit, timing or seed has changed.
