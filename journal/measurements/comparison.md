@@ -2,6 +2,48 @@
 
 `scripts/compare_systems.py` runs each workload on each system in turn. Its lines have the rate, the CPU time of a search in all processes, the bytes and the share of searches on the server, the size on disk, and p50/p99 in ms.
 
+## Three rounds
+
+`current` is `bac084db`, on a 32-core AMD EPYC virtual machine, with seeds 9201 to 9203. No answer was wrong. Only OpenSearch's first round had errors: 141 in `ranked` and 18,788 in `updates`.
+The virtual CPUs waited for the host for 1,627, 6 and 184 s in the rounds of texts, and for 1, 221 and 88 s in those of labels. The time limit ended the third round of labels after the release's `peak`, so `few-texts` did not run.
+The release imported seed 9201 once, into tmpfs and beside the builds (335 s, 738 texts per CPU-second), and each round searched a copy of that on the disk.
+
+| Texts: CPU µs; p50/p99 ms | `current` | `d5e956bc` | OpenSearch |
+|---|---|---|---|
+| Import + merges, s | 87.9; 78.5; 83.2 | | 90.8 + 14.8; 49.0 + 15.2; 51.7 + 106.2 |
+| Texts per CPU-second | 1,339; 1,632; 1,579 | | 1,019; 1,204; 1,072 |
+| `searches` | 601 1.6/2.9; 611 1.6/2.9; 654 1.8/3.8 | 910 4.3/27.0; 531 1.7/4.7; 644 2.4/7.5 | 1,905 4.5/36.1; 1,489 3.4/8.8; 1,373 3.6/24.4 |
+| its bytes | 3,069; 3,053; 3,016 | 8,750; 8,691; 9,064 | |
+| `ranked` | 555 2.1/4.7; 533 2.0/5.1; 509 1.9/4.2 | | 3,441 2,507/3,424; 1,690 3.7/13.3; 1,457 3.6/15.0 |
+| `faceted` | 606 2.0/4.6; 618 2.1/5.5; 627 2.2/5.1 | | |
+| `positional` | 3,329 3.2/22.3; 2,900 2.7/23.6; 3,194 3.2/23.6 | 4,939 5.8/39.7; 3,534 3.4/27.8; 3,430 3.1/27.8 | |
+| its KB | 180; 172; 178 | 198; 188; 199 | |
+| `updates` | 689 1.9/4.7; 701 2.0/5.4; 705 2.0/4.8 | 1,386 3.6/12.9; 1,187 2.7/8.3; 1,068 2.3/9.0 | 5,913 6,095/30,016; 3,067 4.8/127; 3,071 7.5/184 |
+| p99 of its updates | 13.2; 13.7; 13.1 | 19.3; 15.2; 16.3 | 17,957; 1,524; 1,778 |
+
+| Labels: CPU µs; p50/p99 ms | `current` | `d5e956bc` | `eb5e9c6` |
+|---|---|---|---|
+| Import on 12 cores, s | 25.9; 29.9; 29.9 | 23.0; 31.4; 25.0 | 14.2; 15.6 |
+| Documents per CPU-second | 8,468; 8,121; 7,118 | 10,132; 8,438; 11,272 | 15,681; 14,101 |
+| Index bytes a pair | 72.3 | 74.4 | 36.4 |
+| `firm` | 95 5.1/40.2; 111 5.5/9.5; 151 9.5/21.5 | 93 4.8/7.8; 142 11.7/33.0; 94 4.8/8.5 | 68 6.0/11.6; 100 8.9/15.0 |
+| its searches a second | 42,742; 45,405; 25,330 | 52,498; 19,366; 51,881 | 41,156; 28,415 |
+| `peak` | 650 1.7/3.2; 676 1.7/3.4; 853 4.1/25.6 | 1,014 1.8/3.6; 1,051 4.1/211; 951 1.6/3.1 | 780 1.4/2.6; 895 2.2/5.8 |
+| p99 of its updates | 15.6; 16.0; 48.1 | 10.9; 299; 10.6 | 9.0; 12.3 |
+| `day` | 743 1.8/3.6; 687 1.7/3.3; 819 2.1/4.5 | 1,073 1.8/3.5; 1,111 2.5/16.4 | |
+| `day-closed` | 156 6.5/10.9; 139 5.9/9.9; 207 9.0/15.3 | 154 6.1/10.0; 240 11.3/24.3 | |
+| `merges` | 1,473 2.6/75.3; 1,531 3.2/5,374; 1,691 2.5/236 | 1,702 2.4/983; 1,852 10.4/279 | |
+| p99 of its worst second | 228; 5,505; 545 | 1,294; 365 | |
+| p99 of its updates | 138; 3,146; 406 | 1,155; 352 | |
+| The compaction, s | 28; 29; 23 | 27; 36 | |
+| `slow-disk` | 3,020 13.4/19.6; 2,849 13.3/18.7; 3,087 13.9/20.6 | 2,820 19.1/27.4; 2,736 19.7/29.1 | |
+| p99 of its updates | 57.9; 58.1; 64.0 | 63.0; 66.6 | |
+
+**`merges` stalled in all three rounds,** also in the first, in which the host took almost no CPU time. The first 8 s of a compaction did not, in `slow-disk` and in the rehearsal. So the stall probably comes later: at the publication,
+or when five servers on one disk delete about 14 GB. The timelines were not kept, and the host's disk may have stalled too. I did not find the cause.
+
+The import of labels is no faster than the release's, and takes more CPU time. The updates of `peak` are 5 ms slower at p99.
+
 ## A rehearsal
 
 One round with seed 9101 and steps of 8 s (20 s with text updates), on an idle 32-core AMD EPYC virtual machine. `current` is `7af9f76f`, `release` is `d5e956bc` and `first` is `eb5e9c6`. No answer was wrong.
