@@ -219,9 +219,15 @@ impl Indexer {
         Ok(self.cluster.read_state(|state| {
             let has_changed = !state.added.packs.has_bounds(&interval);
             match (is_done, has_changed, scope) {
-                (true, ..) | (false, true, CollectionScope::Sparse) => Vec::new(),
+                (true, ..) => Vec::new(),
                 (false, false, _) => vec![interval.clone()],
                 // Packing has copied the dead bytes into other packs.
+                (false, true, CollectionScope::Sparse) => {
+                    let packs = state.added.packs.iter_overlapping(interval.clone());
+                    let packs = packs.map(|pack| (pack, mark.live.measure_pack(pack)));
+                    let (plans, _) = plan_collection(packs, &mark.boundaries, scope);
+                    plans.into_iter().map(|(interval, _)| interval).collect()
+                }
                 (false, true, CollectionScope::All) => {
                     let packs = state.added.packs.iter_overlapping(interval.clone());
                     packs.map(|pack| pack.interval.clone()).collect()

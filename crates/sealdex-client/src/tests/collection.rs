@@ -407,3 +407,23 @@ async fn contents_survive_a_crash_at_each_write_and_the_loss_of_a_minority() {
     wait_until(async || client.synchronize().await.is_ok()).await;
     assert_eq!(check_all_contents(&client).await, Vec::from_iter(expected).join(" "));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sparse_collection_follows_dead_contents_that_packing_has_moved() {
+    let (_servers, client) = start_cluster(1).await;
+    import_files(&client, "a b c d").await;
+    import_files(&client, "kept").await;
+    delete_documents(&client, "a b c d").await;
+    client.seal().await.unwrap();
+    let indexer = &client.0.indexer;
+    let mark = Arc::new(indexer.mark_contents(Address::MIN, 1000).await.unwrap());
+    let packs = get_packs(&client).await;
+    let all = packs.iter_packs().next().unwrap().interval.start
+        ..packs.iter_packs().last().unwrap().interval.end;
+    let rewrite = || crate::packs::rewrite_packs(&client.0.cluster, all.clone(), None);
+    wait_until(async || rewrite().await.unwrap()).await;
+
+    indexer.sweep_packs(mark, CollectionScope::Sparse, None).await.unwrap();
+    assert_eq!(get_content_status(&client).await.stored_bytes, STORED_BYTES);
+    assert_eq!(check_all_contents(&client).await, "kept");
+}
