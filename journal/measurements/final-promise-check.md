@@ -106,3 +106,9 @@ Errors of the tests, all corrected:
 
 Lost fsyncs, except in `test_power_loss.py`; partitions between gateways, except by pauses; key rotations and membership changes together with a small window or a drive; restores from a store under these faults;
 the Python client and the page; leakage beyond the marker; and any scale above 14,000 documents.
+
+## The last run
+
+`8a77599a`, with development builds beside the whole test suite, passed seven parts and found no wrong answer or loss. **The unpartitioned rolling upgrade failed on liveness,** and was not repeated.
+One request got 503, "the request waited while the gateway was paused for over 10s", 0.3 s after a server's replacement began. That gateway's injected clock jump had ended 7 s earlier.
+The probable cause is that jump, which the check would then attribute to the replacement, because it counts a failure by its end. That is not shown.

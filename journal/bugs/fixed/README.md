@@ -446,6 +446,7 @@
 
 - [A `verify` that waits for a hung disk stops the purge on every server](storage/abandoned-verify-blocks-purge.md)
 - [Replaced files filled the disks between two collections](storage/churn-fills-disks-between-collections.md)
+- [A collection left dead contents that packing had moved](storage/collection-misses-packed-contents.md)
 - [`compact` left the copy that a retried put had uploaded](storage/compact-misses-copy-of-retry.md)
 - [`compact` missed the copy that a running merge had made](storage/compact-misses-copy-of-running-merge.md)
 - [`compact` returns without merging the shards below a split](storage/compact-skips-shards-below-split.md)
