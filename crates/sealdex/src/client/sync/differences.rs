@@ -16,6 +16,7 @@ use super::listing_depth::update_depth;
 use super::local_file::{LocalFile, hash_file};
 use super::new_directories::NewDirectories;
 use super::report::Outcome;
+use super::rules::Rename;
 use super::session::Session;
 use super::siblings::SiblingLabels;
 use super::spool::Spool;
@@ -47,6 +48,9 @@ pub(super) struct Differences {
     /// The entries whose paths have no file.
     pub missing_keys: HashSet<EntryKey>,
     pub new_directories: NewDirectories,
+    /// The directories with the only marker of another path. Each precedes those under it.
+    #[allow(dead_code)]
+    pub marker_renames: Vec<Rename>,
     /// The states that unchanged files get unless their directories are lost.
     pub confirmations: Vec<(EntryKey, FileState)>,
     pub trees: Vec<ListedTree>,

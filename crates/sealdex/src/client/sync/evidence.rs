@@ -69,6 +69,16 @@ pub(super) struct ChangedFile {
     pub own_entry: Option<usize>,
 }
 
+/// How the messages of a mailbox file compare with those of a stored mailbox.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[allow(dead_code)]
+pub(super) struct MessageOverlap {
+    /// The stored messages that the file has.
+    pub shared_count: usize,
+    /// All stored messages, without the deleted ones.
+    pub stored_count: usize,
+}
+
 /// An index of an entry or a file is into `entries` or `files`.
 #[derive(Default)]
 pub(super) struct Evidence {
@@ -78,6 +88,10 @@ pub(super) struct Evidence {
     pub documents: HashMap<String, EntryDocument>,
     /// See [`find_possible_versions`].
     pub possible_versions: HashSet<String>,
+    /// By the indexes of a file and of the entry of a mailbox that has left its path. A missing pair
+    /// was not compared, which proves nothing.
+    #[allow(dead_code)]
+    pub message_overlaps: BTreeMap<(usize, usize), MessageOverlap>,
     older_files: OlderFiles,
     pub entries_by_id: HashMap<String, usize>,
     entries_by_path: HashMap<PathDigest, Vec<usize>>,

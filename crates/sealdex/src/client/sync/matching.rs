@@ -268,6 +268,7 @@ impl<'a> Matcher<'a> {
                     old_path: old_path.to_vec(),
                     old_source,
                     new_source,
+                    is_proven: true,
                 });
             }
         }

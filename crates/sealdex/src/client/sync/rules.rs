@@ -21,11 +21,15 @@ const MAX_REQUEST_LABELS: usize = 2000;
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 
 /// A directory under a new path.
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Rename {
     pub old_path: PathDigest,
     /// Unknown if no file of the directory has a document.
     pub old_source: Option<String>,
     pub new_source: String,
+    /// False if a new directory with equal files, such as those of a template, would look the same.
+    #[allow(dead_code)]
+    pub is_proven: bool,
 }
 
 /// What applies to each file of one directory.
@@ -37,6 +41,10 @@ pub(super) struct DirectoryPolicy {
     pub required_labels: Vec<String>,
     /// Whether a rule states the labels of its files, even if there are none.
     pub has_rule: bool,
+    /// Why every file fails: the directory was renamed to a path with another directory's rule.
+    pub conflict: Option<String>,
+    /// Protected labels that a new file must not lack, each with a clause that says where it was seen.
+    pub vanished_rule_labels: Vec<(String, String)>,
 }
 
 /// `None` if the labels are outside the caller's access.
