@@ -21,11 +21,11 @@ use crate::document::validate_id;
 use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::record::relation::{
-    HAS_PENDING_CHANGE, IS_DELETED, IS_MEMBER, PendingChange, Relation, Role,
+    HAS_PENDING_CHANGE, IS_DELETED, IS_MEMBER, IS_UNREAD, PendingChange, Relation, Role,
 };
 use crate::snapshot::LoggedOperation;
 use crate::update::{Dependency, LabelChange, Records, UpdateRequest, Uploaded};
-use crate::{Attempt, Client, Error, Restriction, Result};
+use crate::{Attempt, Client, Error, Restriction, Result, StoredDocument};
 
 /// The new record of each of some documents, or `None` to delete it.
 pub(super) type Writes = Vec<(DocumentHash, Option<Record>)>;
@@ -295,6 +295,26 @@ impl ContainerChange {
             (pending.deletes_members, pending.is_user_deletion) = (false, false)
         })
         .await
+    }
+
+    /// Ends the split of `document`, whose file has `deleted_count` members that stay deleted.
+    pub async fn finish_split(&self, document: &StoredDocument, deleted_count: u64) -> Result<()> {
+        let unrestricted = Restriction::default();
+        let member_count = self.client.count_allowed_members(&self.id, &unrestricted).await?;
+        // Bytes with a deleted member stay only as the sole copy of held or unread ones. With this
+        // count, no restricted caller gets them.
+        let list_unread = || self.client.list_matching_ids(select_members(&self.id, &[IS_UNREAD]));
+        let keeps_bytes = deleted_count == 0
+            || self.client.is_held(document)?
+            || !list_unread().await?.is_empty();
+        let member_count = member_count + deleted_count;
+        let replace_container = move |record: &Record, relation| {
+            let deleted_content_hash =
+                (!keeps_bytes).then(|| record.get_content_hash().unwrap_or_default());
+            let role = Role::Container { member_count, deleted_content_hash };
+            Some(record.replace_relation(Some(Relation { role, pending: None, ..relation })))
+        };
+        self.commit_container(replace_container).await
     }
 
     /// Changes the labels of all members, and releases them from their inherited protection.

@@ -3,31 +3,19 @@
 //! This runs after the request has read its documents. It writes the record of each container that
 //! it checks, so the guard of the update fails if the members have changed since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use sealdex_protocol::job::JobId;
-use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use sealdex_text::query::Query;
 
 use super::queries::{build_member_query, select_members};
-use super::replacement::{RelatedRecords, adapt_delete, adapt_put};
+use super::replacement::{RelatedRecords, adapt_delete};
 use crate::holds::HoldTable;
 use crate::record::Record;
-use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED, IS_UNREAD, ROLE_TERMS, Relation, Role};
-use crate::snapshot::{HashedRecord, LoggedOperation};
-use crate::update::{LabelChange, Records};
+use crate::record::relation::{IS_UNREAD, Relation, Role};
+use crate::snapshot::LoggedOperation;
+use crate::update::LabelChange;
 use crate::{Client, Error, Restriction, Result};
-
-/// The versions of some containers.
-#[derive(Default, PartialEq)]
-pub(crate) struct ContainerVersions(BTreeSet<[u8; 16]>);
-
-impl ContainerVersions {
-    fn add_records(&mut self, records: &[Record]) {
-        let containers = records.iter().filter(|record| record.get_role().keeps_members());
-        self.0.extend(containers.map(Record::compute_version_hash));
-    }
-}
 
 impl Client {
     /// Call this before any of `records` is stored.
@@ -37,67 +25,6 @@ impl Client {
         match !is_guarded && records.into_iter().any(is_related) {
             true => self.require_guards().await,
             false => Ok(()),
-        }
-    }
-
-    /// Adapts the `records` of a bulk import to the containers and members that they replace.
-    /// Returns those containers, for [`Self::check_replaced_containers`].
-    pub(crate) async fn adapt_imported_records(
-        &self,
-        records: &mut [HashedRecord],
-    ) -> Result<ContainerVersions> {
-        let mut containers = ContainerVersions::default();
-        let cluster = &self.0.cluster;
-        self.prepare_related_puts(Vec::from_iter(records.iter().map(|new| &new.record))).await?;
-        let holds = self.0.holds.load_table(cluster)?;
-        for records in records.chunks_mut(MAX_BATCH_OPERATIONS).filter(|_| holds.requires_guards())
-        {
-            let hashes = Vec::from_iter(records.iter().map(|new| new.hash));
-            let replaced = self.read_marked_records(&hashes, &ROLE_TERMS).await?;
-            containers.add_records(&replaced);
-            let hash_record =
-                |old: Record| (cluster.keys.hash_document_id(old.get_header().id), old);
-            let replaced = Records::from_iter(replaced.into_iter().map(hash_record));
-            let absent = records.iter_mut().filter(|new| !replaced.contains_key(&new.hash));
-            self.add_later_labels(absent.map(|new| &mut new.record).collect()).await?;
-            for new in records {
-                let old = replaced.get(&new.hash);
-                new.record = adapt_put(old, &new.record)?;
-                if old.is_some() {
-                    self.check_container_change(
-                        old,
-                        &new.record,
-                        (&Restriction::default(), &holds),
-                    )
-                    .await?;
-                }
-                tokio::task::coop::consume_budget().await;
-            }
-        }
-        Ok(containers)
-    }
-
-    /// Fails unless the containers that `records` replace are still `expected`, so that the part
-    /// is built again: its pending changes lead only from those versions to the imported ones.
-    pub(crate) async fn check_replaced_containers(
-        &self,
-        records: &[HashedRecord],
-        expected: &ContainerVersions,
-    ) -> Result<()> {
-        if !self.0.holds.load_table(&self.0.cluster)?.requires_guards() {
-            return Ok(());
-        }
-        let mut actual = ContainerVersions::default();
-        for records in records.chunks(MAX_BATCH_OPERATIONS) {
-            let hashes = Vec::from_iter(records.iter().map(|new| new.hash));
-            let terms = [IS_CONTAINER, IS_UNEXPANDED];
-            actual.add_records(&self.read_marked_records(&hashes, &terms).await?);
-        }
-        match actual == *expected {
-            true => Ok(()),
-            false => Err(Error::Unavailable {
-                reason: "a container changed while it was being replaced".into(),
-            }),
         }
     }
 
@@ -168,7 +95,7 @@ impl Client {
     }
 
     /// Fails unless the caller may do to all members what replacing `old` with `new` implies.
-    async fn check_container_change(
+    pub(super) async fn check_container_change(
         &self,
         old: Option<&Record>,
         new: &Record,

@@ -14,6 +14,7 @@ mod copies;
 mod damaged_items;
 mod deletions;
 mod families;
+mod imports;
 mod late_members;
 mod marks;
 mod moves;
@@ -23,9 +24,9 @@ mod replacement;
 mod split;
 
 pub use access::{ContentAccess, DocumentRole};
-pub(crate) use commit::ContainerVersions;
 pub(crate) use deletions::MemberDeletions;
 pub use families::build_relative_query;
+pub(crate) use imports::ContainerVersions;
 pub(crate) use marks::{MarkCache, ReadMarks};
 pub use queries::build_member_query;
 pub(crate) use queries::{select_hidden_documents, selects_hidden_documents};

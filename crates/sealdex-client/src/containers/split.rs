@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use sealdex_protocol::limits::{MAX_KEYWORD_BYTES, MAX_MATCH_BATCH_BYTES};
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_text::query::{Grammar, Query};
+use sealdex_text::query::Grammar;
 use sealdex_text::{ExtractedText, UNVERIFIED_PREFIX, normalize_keyword};
 
 use super::change::ContainerChange;
@@ -26,8 +26,6 @@ use crate::record::Record;
 use crate::record::relation::{
     FamilyRole, IS_DELETED, IS_UNREAD, PendingChange, Relation, Role, WAS_UNREAD,
 };
-use crate::restriction::list_denials;
-use crate::snapshot::LoggedOperation;
 use crate::update::{Records, Uploaded};
 use crate::{
     Body, BodyKind, Client, Document, Error, QUARANTINE_LABEL, Restriction, Result, StoredDocument,
@@ -172,40 +170,6 @@ impl Client {
         };
         self.check_member_replacements(id, (restriction, &holds), keep_if_equal).await
     }
-
-    async fn begin_expansion(
-        &self,
-        id: &str,
-        denied_keywords: Vec<(String, Grammar)>,
-    ) -> Result<()> {
-        let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
-        let decide = move |records: &Records, holds: &HoldTable| {
-            let Some(whole) = records.get(&hash).filter(|record| record.awaits_expansion()) else {
-                return Ok(Vec::new());
-            };
-            // What covers the labels alone covers the members anyway, until a label is removed.
-            let labeled = whole.replace_relation(Some(Relation::for_new_container()));
-            let is_inherited = |query: &Query| {
-                let is_covered = match whole.get_analyzer_version() {
-                    0 => whole.may_match(query, sealdex_text::ANALYZER_VERSION),
-                    _ => whole.is_covered_by(query),
-                };
-                is_covered && !labeled.is_covered_by(query)
-            };
-            let walls = denied_keywords
-                .iter()
-                .flat_map(|(keyword, grammar)| list_denials(keyword, *grammar));
-            let mut inherited_walls =
-                Vec::from_iter(walls.filter_map(|(query, id)| id.filter(|_| is_inherited(&query))));
-            inherited_walls.sort_unstable();
-            inherited_walls.dedup();
-            let relation = Relation { inherited_walls, ..Relation::for_stored_container() };
-            let record = whole.replace_relation(Some(relation));
-            let record = record.keep_holds(holds.list_hold_ids(is_inherited));
-            Ok(vec![LoggedOperation::new(hash, Some(record))])
-        };
-        self.commit_derived_records(&[hash], &[], decide).await
-    }
 }
 
 impl ContainerSplit {
@@ -299,23 +263,7 @@ impl ContainerSplit {
             unseen_ids.retain(|id| !damaged_items.may_be_intact_version(id));
             change.delete_members(&Vec::from_iter(unseen_ids)).await?;
         }
-        let unrestricted = Restriction::default();
-        let member_count = change.client.count_allowed_members(&change.id, &unrestricted).await?;
-        // Bytes with a deleted member stay only as the sole copy of held or unread ones. With this
-        // count, no restricted caller gets them.
-        let list_unread =
-            || change.client.list_matching_ids(select_members(&change.id, &[IS_UNREAD]));
-        let keeps_bytes = deleted_count == 0
-            || change.client.is_held(&document)?
-            || !list_unread().await?.is_empty();
-        let member_count = member_count + deleted_count;
-        let replace_container = move |record: &Record, relation| {
-            let deleted_content_hash =
-                (!keeps_bytes).then(|| record.get_content_hash().unwrap_or_default());
-            let role = Role::Container { member_count, deleted_content_hash };
-            Some(record.replace_relation(Some(Relation { role, pending: None, ..relation })))
-        };
-        change.commit_container(replace_container).await?;
+        change.finish_split(&document, deleted_count).await?;
         Ok(deleted_count)
     }
 

@@ -15,7 +15,7 @@ use sealdex_client::{Client, JobKind, JobStatus};
 use sealdex_protocol::job::JobOutcome;
 use tokio::time::{Instant, sleep};
 
-use super::splitting::Splitter;
+use super::splitting::{LocalFile, SplitError, Splitter};
 use crate::admission::UserShare;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
@@ -93,6 +93,26 @@ async fn has_unfinished_restore(client: &Client) -> Result<bool, ApiError> {
         JobStatus::Ended(JobOutcome::Failed | JobOutcome::Expired) => Some(job.id) == latest_id,
         JobStatus::Ended(JobOutcome::Finished | JobOutcome::Canceled) => false,
     }))
+}
+
+impl Splitter<'_> {
+    /// Returns once the members of the container `id` are those of its file. The result is the number
+    /// of members of the file that stay deleted, if this call has split it.
+    pub async fn finish_container(
+        &self,
+        id: &str,
+        local_file: Option<LocalFile<'_>>,
+    ) -> Result<u64, ApiError> {
+        let lock = self.state.container_locks.get_lock(id);
+        let _guard = lock.lock().await;
+        loop {
+            match Box::pin(self.split_pending_file(id, local_file)).await {
+                Ok(deleted_count) => return Ok(deleted_count),
+                Err(SplitError::Superseded) => {}
+                Err(SplitError::Failed(error)) => return Err(error),
+            }
+        }
+    }
 }
 
 /// One container's failure does not stop the others.

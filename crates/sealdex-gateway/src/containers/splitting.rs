@@ -37,7 +37,7 @@ pub(crate) struct Splitter<'a> {
 pub(crate) type LocalFile<'a> = (&'a Path, [u8; 32]);
 
 /// Tells a split that another has overtaken from one that has failed.
-enum SplitError {
+pub(super) enum SplitError {
     Superseded,
     Failed(ApiError),
 }
@@ -59,25 +59,7 @@ impl<'a> Splitter<'a> {
         Self { state, account: user.get_memory_account().clone(), user }
     }
 
-    /// Returns once the members of the container `id` are those of its file. The result is the number
-    /// of members of the file that stay deleted, if this call has split it.
-    pub async fn finish_container(
-        &self,
-        id: &str,
-        local_file: Option<LocalFile<'_>>,
-    ) -> Result<u64, ApiError> {
-        let lock = self.state.container_locks.get_lock(id);
-        let _guard = lock.lock().await;
-        loop {
-            match Box::pin(self.split_pending_file(id, local_file)).await {
-                Ok(deleted_count) => return Ok(deleted_count),
-                Err(SplitError::Superseded) => {}
-                Err(SplitError::Failed(error)) => return Err(error),
-            }
-        }
-    }
-
-    async fn split_pending_file(
+    pub(super) async fn split_pending_file(
         &self,
         id: &str,
         local_file: Option<LocalFile<'_>>,
