@@ -1,0 +1,11 @@
+# `search --container` finds nothing if the ID begins with a hyphen
+
+A model tester found this.
+
+**Symptom.** `sealdex search --container -old.zip` prints nothing and exits with 0. By reading, `--family` is the same.
+
+**Cause.** `parse_arguments` in `client/search.rs` prefixes each such argument with a space, which only terms and the cursor lose again.
+
+**Proposed fix.** Remove the space from every option's value.
+
+**Test.** `test_container_id_may_begin_with_a_hyphen` in `tests/known_bugs/test_client_interfaces.py`.
