@@ -10,6 +10,7 @@ from outlook_files import (
     CREATION_TIME,
     MESSAGE_CLASS,
     SENDER_ADDRESS,
+    SENDING_TIME,
     attach_file,
     attach_message,
     build_message,
@@ -17,7 +18,7 @@ from outlook_files import (
 )
 
 CONTENT_ID, MEDIA_TYPE, MESSAGE_CODE_PAGE = 0x3712001F, 0x370E001F, 0x3FFD0003
-START_TIME, FIRST_NAMED_STRING = 0x00600040, 0x8000001F
+START_TIME, DELIVERY_TIME, FIRST_NAMED_STRING = 0x00600040, 0x0E060040, 0x8000001F
 EXPAND = "--expand-attachments"
 SECRET = b"falcon will bid forty million"
 SIGNED_ENTITY = f"""\
@@ -162,3 +163,14 @@ def test_load_file_has_each_recipient_once(cluster, add_file, directory):
     lines = (directory / "production/loadfile.dat").read_text("utf-8-sig").split("\n")
     cell = dict(zip(lines[0].split("\x14"), lines[1].split("\x14"), strict=True))["þTOþ"]
     check_behavior(cell == "þBob Ray <bob@firm.example>þ", cell)
+
+
+@known_bug("unset-submit-time-leaves-item-undated")
+def test_delivery_time_replaces_an_unset_submit_time(cluster, add_file):
+    for name, unix_seconds in [("year-1601", -11_644_473_600), ("year-4501", 79_870_665_600)]:
+        times = {SENDING_TIME: unix_seconds, DELIVERY_TIME: 1_600_000_000}
+        add_file(f"{name}/mail.pst", build_pst(build_message(name, "rebate") | times))
+    ids = cluster.search_ids("rebate")
+    assert len(ids) == 2
+    undated_ids = ids - cluster.search_ids("date:2020-09-13")
+    check_behavior(not undated_ids, f"{undated_ids} lack the date of delivery")
