@@ -15,7 +15,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from harness import check_behavior, known_bug, repeat_in_background, wait_until
+from harness import check_behavior, known_bug, repeat_in_background, wait_until, write_file
 from proxies import open_connection, start_thread
 
 CLONE_NEWNET, SIOCSIFFLAGS, IFF_UP = 0x40000000, 0x8914, 1
@@ -25,12 +25,15 @@ ALPN_PROTOCOLS = [f"sealdex/{version}" for version in range(20, 9, -1)]
 FRAME_HEADER = struct.Struct("<IQ")
 # The postcard encodings of `Lane`, `Request` and `Result<Response, ServerError>`.
 INTERACTIVE_LANE = b"\1"
-PROPOSE = b"\2"
+PROPOSE, GET_STATUS = b"\2", b"\3"
 COMMITTED = b"\0\2"
 REJECTED_AS_JOB_CHANGED = b"\1\1\x0f"
 # No authenticator, `first_index` 0, no conditions, no contents, and `OpenSession(Task::Repair)`.
 REPAIR_SESSION_BODY = bytes(7) + b"\3\6"
 PROPOSAL_MARKER = b"\xfc" + b"\xff" * 8 + b"\1" + bytes([PROPOSAL_VERSION])
+OVERLOADED = b"\1\3"
+# No conditions, no contents, and `Job(JobCommand::Create)`.
+JOB_CREATION_MARKER = bytes(5) + b"\x14\0"
 MAX_SESSIONS = 4096
 
 
@@ -73,19 +76,20 @@ async def read_frame(reader):
 
 
 @contextlib.contextmanager
-def reject_first_proposal(cluster, marker, reply):
+def reject_first_proposal(cluster, marker, reply, is_applied=False):
     """Make the only server answer the first proposal that contains `marker` with `reply`.
 
-    Yield a list, to which that proposal is appended. The server does not apply it.
+    Yield a list, to which that proposal is appended. The server gets it only if `is_applied`.
     """
     (server,), rejected, loop = cluster.servers, [], asyncio.new_event_loop()
     port = int(server["address"].split(":")[1])
     gateway_context = create_tls_context(cluster.gateway, ssl.PROTOCOL_TLS_CLIENT)
 
-    async def copy_replies(reader, writer):
+    async def copy_replies(reader, writer, false_replies):
         with contextlib.suppress(OSError, EOFError), contextlib.closing(writer):
             while True:
-                writer.write(encode_frame(*await read_frame(reader)))
+                call_id, true_reply = await read_frame(reader)
+                writer.write(encode_frame(call_id, false_replies.pop(call_id, true_reply)))
 
     async def relay_connection(reader, writer):
         with contextlib.suppress(OSError, EOFError), contextlib.closing(writer):
@@ -93,15 +97,16 @@ def reject_first_proposal(cluster, marker, reply):
                 "127.0.0.2", port, ssl=gateway_context, server_hostname="server-1.sealdex.invalid"
             )
             with contextlib.closing(server_writer):
-                copying = loop.create_task(copy_replies(server_reader, writer))
+                false_replies = {}
+                copying = loop.create_task(copy_replies(server_reader, writer, false_replies))
                 server_writer.write(await reader.readexactly(len(INTERACTIVE_LANE)))
                 while not copying.done():
                     call_id, request = await read_frame(reader)
                     if request.startswith(PROPOSE) and marker in request and not rejected:
                         rejected.append(request)
-                        writer.write(encode_frame(call_id, reply))
-                    else:
-                        server_writer.write(encode_frame(call_id, request))
+                        false_replies[call_id] = reply
+                        request = request if is_applied else GET_STATUS
+                    server_writer.write(encode_frame(call_id, request))
 
     cluster.kill_process(server)
     server["command"][server["command"].index("--listen") + 1] = f"127.0.0.2:{port}"
@@ -138,6 +143,23 @@ def test_revoked_key_stays_revoked_after_a_false_rejection(start_cluster, direct
         cluster.run_cli("restore", directory / "backup")
         status_code = get_search_status()
     check_behavior(status_code == 401, status_code)
+
+
+@known_bug("refused-restore-job-runs")
+@pytest.mark.usefixtures("network_namespace")
+def test_restore_job_that_the_leader_falsely_refuses_gets_no_429(start_cluster, directory):
+    store = write_file(directory / "store/.sealdex-store", "").parent
+    settings = {"backup_stores": {"nas": {"directory": str(store)}}}
+    cluster = start_cluster(server_count=1, settings=settings)
+    cluster.put_document("memo", "lease")
+    cluster.run_cli("backup", "--store=nas", "first")
+    cluster.request_json("DELETE", "/v1/documents/memo")
+    with reject_first_proposal(cluster, JOB_CREATION_MARKER, OVERLOADED, True) as rejected:
+        body = {"store": "nas", "name": "first"}
+        response = cluster.send_request("POST", "/v1/restore-jobs", body)
+        assert rejected
+        assert wait_until(lambda: cluster.search_ids("lease"), 30)
+    check_behavior(response.status_code not in (429, 503), response.text)
 
 
 @known_bug("repair-sessions-exclude-uploads", is_race=True)
