@@ -78,6 +78,13 @@ def build_png():
     )
 
 
+def convert_to_ansi(message):
+    converted = {MESSAGE_CODE_PAGE: 1252}
+    for tag, value in message.items():
+        converted |= {tag - 1: value.encode("cp1252")} if isinstance(value, str) else {tag: value}
+    return converted
+
+
 def check_distinct_count(cluster, add_file, mailboxes, expected_count):
     for index, content in enumerate(mailboxes):
         add_file(f"custodian-{index}/mail.pst", content, EXPAND)
@@ -127,10 +134,9 @@ def test_appointments_at_different_times_are_no_copies(cluster, add_file):
 
 @known_bug("outlook-copies-are-miscounted")
 def test_message_in_ansi_strings_is_a_copy(cluster, add_file):
-    message, converted = build_message("lease", "rebate"), {MESSAGE_CODE_PAGE: 1252}
-    for tag, value in message.items():
-        converted |= {tag - 1: value.encode()} if isinstance(value, str) else {tag: value}
-    check_distinct_count(cluster, add_file, [build_pst(message), build_pst(converted)], 1)
+    message = build_message("lease", "rebate")
+    mailboxes = [build_pst(message), build_pst(convert_to_ansi(message))]
+    check_distinct_count(cluster, add_file, mailboxes, 1)
 
 
 @known_bug("outlook-copies-are-miscounted")
@@ -174,3 +180,14 @@ def test_delivery_time_replaces_an_unset_submit_time(cluster, add_file):
     assert len(ids) == 2
     undated_ids = ids - cluster.search_ids("date:2020-09-13")
     check_behavior(not undated_ids, f"{undated_ids} lack the date of delivery")
+
+
+@known_bug("ansi-copy-escapes-wall")
+def test_message_in_ansi_strings_inherits_a_wall(cluster, add_file, walled_key):
+    message = build_message("Falcon", SECRET.decode())
+    add_file("ann/mail.pst", build_pst(message))
+    cluster.run_cli("label", "--query=forty", "--add=client:acme")
+    add_file("bob/mail.pst", build_pst(message | {CREATION_TIME: 1_700_000_005}))
+    assert not cluster.search_ids("forty", api_key=walled_key)
+    add_file("eve/mail.pst", build_pst(convert_to_ansi(message)))
+    check_secret_is_hidden(cluster, walled_key)
