@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Builds this checkout, and checks the guarantees with several campaigns at once. It needs about
-# 8 cores, 8 GB in OUTPUT_DIRECTORY and the Python packages of run.sh. It applies
-# experiments/next-version/next-version.patch for the time of one build.
+# 8 cores, 8 GB in OUTPUT_DIRECTORY and the Python packages of run.sh.
 #
-# Usage: check_promises.sh OUTPUT_DIRECTORY PREVIOUS_RELEASE_BINARY [SECONDS_OF_FAULTS [SEED]]
+# Usage: check_promises.sh OUTPUT_DIRECTORY D5E956BC_BINARY C8ABD800_BINARY [SECONDS_OF_FAULTS [SEED]]
 # CARGO_PROFILE=dev builds faster than the default, release.
 set -euo pipefail
-output=$(realpath -m "$1") previous=$(realpath "$2") seconds=${3:-420} seed=${4:-$RANDOM}
+output=$(realpath -m "$1") previous=$(realpath "$2") rolling=$(realpath "$3")
+seconds=${4:-420} seed=${5:-$RANDOM}
 profile=${CARGO_PROFILE:-release}
 cd "$(dirname "$0")/../.."
 binaries=${CARGO_TARGET_DIR:-target}/${profile/dev/debug}
@@ -46,15 +46,7 @@ start_campaign collection heavy --duration $((seconds * 2 / 3)) --purge-deadline
 start_check directed python -m pytest -p no:cacheprovider --numprocesses 2 \
     tests/known_bugs/test_{register_history,verify,audit_expiry,resumed_deletes}.py
 
-patch=experiments/next-version/next-version.patch
-build_next_version() (
-    git apply $patch || exit
-    trap 'git apply --reverse $patch' EXIT
-    cargo build --quiet --profile "$profile" --bin sealdex --bin sealdex-faults &&
-        cp "$binaries/sealdex" "$output/sealdex-next"
-)
-build_next_version || echo 1 > "$output/next-version-build.status"
-upgrade=(run --scenarios rolling-upgrade --next-binary "$output/sealdex-next")
+upgrade=(run --scenarios rolling-upgrade --binary "$rolling" --next-binary "$output/sealdex")
 start_campaign rolling-upgrade "${upgrade[@]}"
 start_campaign partitioned-rolling-upgrade "${upgrade[@]}" --partitioned --gateways 4
 wait

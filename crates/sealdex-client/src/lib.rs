@@ -34,6 +34,7 @@ mod arrival;
 mod attempt;
 mod client;
 mod cluster;
+mod cluster_version;
 mod compression;
 mod config;
 mod containers;

@@ -8,6 +8,7 @@ use sealdex_text::query::Query;
 use sealdex_text::{ANALYZER_VERSION, ExtractedText};
 
 use crate::cluster::run_blocking;
+use crate::cluster_version::get_analyzer_min_version;
 use crate::record::Record;
 use crate::snapshot::{ACTIVE_ANALYZER_SETTING, LoggedOperation, get_active_analyzer};
 use crate::update::{Dependency, Records, UpdateRequest};
@@ -62,6 +63,9 @@ impl Client {
         let setting_version = self.get_setting_version(ACTIVE_ANALYZER_SETTING);
         if self.get_active_analyzer() >= ANALYZER_VERSION {
             return Ok(true);
+        }
+        if !self.has_cluster_version(get_analyzer_min_version(ANALYZER_VERSION)) {
+            return Ok(false);
         }
         if state.min_analyzer_version < ANALYZER_VERSION
             && self.search_outdated(1).await?.count() > 0

@@ -99,7 +99,9 @@ impl Request {
             Self::Propose(proposal) => {
                 let is_origin_allowed = match proposal.origin {
                     Origin::Format5 => false,
-                    Origin::Unauthenticated => true,
+                    Origin::Unauthenticated => {
+                        role == Role::Gateway || proposal.needs_no_authenticator()
+                    }
                     Origin::Gateway(_) => role == Role::Gateway,
                 };
                 is_origin_allowed && proposal.command.is_allowed_for(role)

@@ -16,11 +16,13 @@ impl Version {
     /// Stands for every release whose state and commands record no version.
     pub const V9: Self = Self(9);
     /// The first version that processes negotiate. No process of [`Self::V9`] can connect to one
-    /// that supports it, so its first command raises the cluster version.
+    /// that supports it, so the first command of a later version raises the cluster version to its own.
     pub const V10: Self = Self(10);
+    /// The first version that a running cluster reaches by `sealdex upgrade finalize`.
+    pub const V11: Self = Self(11);
 
     /// The versions with which this release can communicate. It reads stored data of all earlier ones.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::V10..=Self::V10;
+    pub const SUPPORTED: RangeInclusive<Self> = Self::V10..=Self::V11;
 
     /// Whether the version is later than any that this release supports.
     pub fn is_unknown(self) -> bool {

@@ -120,6 +120,7 @@ fn format_all_types() -> String {
         format_variants::<Origin>(),
         format_proposals(Version::V9),
         format_proposals(Version::V10),
+        format_proposals(Version::V11),
         format_sample("LogState.v9", &decode_sample::<LogState>(&[]).unwrap()),
         format_sample("LogState.v10", &decode_sample::<LogState>(&versioned_prefix).unwrap()),
     ]
@@ -139,4 +140,14 @@ fn encodings_equal_those_of_the_golden_file() {
         assert_eq!(actual_line, expected_line, "in {}", path.display());
     }
     assert_eq!(actual.lines().count(), expected.lines().count());
+}
+
+/// A process of a released version must be able to decode what it could decode before.
+#[test]
+fn encodings_of_released_versions_are_unchanged() {
+    let actual = format_all_types();
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/version-10.txt");
+    for expected_line in std::fs::read_to_string(path).unwrap().lines() {
+        assert!(actual.lines().any(|line| line == expected_line), "changed: {expected_line}");
+    }
 }

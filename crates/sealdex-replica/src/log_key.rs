@@ -2,7 +2,6 @@
 
 use sealdex_protocol::chain::{ChainHead, Digest, HashedProposal, LogState};
 use sealdex_protocol::command::Checkpoint;
-use sealdex_protocol::message::Role;
 use sealdex_protocol::proposal::{Authenticator, Origin, Proposal};
 use sealdex_scheme::keys::{Keys, Purpose, SecretKey};
 
@@ -38,14 +37,13 @@ impl LogKey {
         hashed
     }
 
-    /// Whether a gateway has created the proposal, or its command is one that servers may create.
+    /// Whether a gateway has created the proposal, or it is one that servers may create.
     pub(crate) fn is_authentic(&self, hashed: &HashedProposal) -> bool {
         let proposal = hashed.get_proposal();
         match proposal.origin {
             // `blake3::Hash` compares in constant time.
             Origin::Gateway(authenticator) => self.compute_tag(hashed) == authenticator.tag.0,
-            Origin::Unauthenticated => proposal.command.is_allowed_for(Role::Server(0)),
-            Origin::Format5 => false,
+            Origin::Unauthenticated | Origin::Format5 => proposal.needs_no_authenticator(),
         }
     }
 
@@ -63,7 +61,8 @@ impl LogKey {
     /// Like [`Self::compute_checkpoint`], and authenticates it for `state`.
     #[doc(hidden)]
     pub fn create_checkpoint(&self, state: &LogState) -> HashedProposal {
-        self.authenticate_proposal(&self.compute_checkpoint(state), state.get_head())
+        let checkpoint = self.compute_checkpoint(state);
+        self.authenticate_proposal(&checkpoint.select_version(state), state.get_head())
     }
 
     fn compute_tag(&self, hashed: &HashedProposal) -> blake3::Hash {

@@ -187,6 +187,17 @@ impl FencedProposal {
         &self.0
     }
 
+    /// Returns the proposal in the encoding that raises a cluster without a version to the latest.
+    pub(crate) fn select_version(&self, state: &ClusterState) -> Cow<'_, Self> {
+        match state.version {
+            Version::V9 => Cow::Owned(Self(Proposal {
+                version: state.get_max_proposal_version(),
+                ..self.0.clone()
+            })),
+            _ => Cow::Borrowed(self),
+        }
+    }
+
     /// Whether the command belongs to a request, and so can be canceled.
     pub(crate) fn is_request(&self) -> bool {
         self.0.cancellation_id.is_some()

@@ -15,10 +15,12 @@ pub use chunks::read_chunks;
 use interception::InterceptedService;
 pub use interception::{Interceptor, ResultEditor};
 use sealdex_protocol::KeyFingerprint;
-use sealdex_protocol::message::Request;
+use sealdex_protocol::command::{Command, Task};
+use sealdex_protocol::message::{Request, Response};
+use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::StorageRequest;
-use sealdex_protocol::{ClusterId, ServerAddress};
+use sealdex_protocol::{ClusterId, ServerAddress, SessionId};
 pub use sealdex_server::LogOptions;
 use sealdex_server::{ServerConfig, format_data_directory, run_wrapped_server};
 use sealdex_transport::tls::{CertificateAuthority, TlsIdentity};
@@ -119,6 +121,30 @@ impl InProcessCluster {
         }
         let startup = tokio::time::timeout(START_TIMEOUT, cluster.wait_until_ready());
         startup.await.expect("the cluster was not ready before START_TIMEOUT");
+        cluster
+    }
+
+    /// Like [`Self::start`], for a cluster that the previous release has used and that is not finalized.
+    pub async fn start_at_previous_version(server_count: usize) -> Self {
+        let cluster = Self::start(server_count).await;
+        let connections =
+            Connections::new(&cluster.server_identity(0)).expect("invalid certificate");
+        let proposal = Proposal::new(Command::OpenSession(Task::Repair), 0);
+        let mut request = Request::Propose(proposal.into());
+        for server in cluster.servers.iter().cycle() {
+            let call =
+                connections.call(&server.address, Lane::Interactive, &request, START_TIMEOUT);
+            match (call.await, &request) {
+                (Ok(Response::Committed { index }), Request::Propose(sent))
+                    if matches!(*sent.command, Command::OpenSession(_)) =>
+                {
+                    let close = Command::CloseSession(SessionId(index));
+                    request = Request::Propose(Proposal::new(close, index).into());
+                }
+                (Ok(_), _) => break,
+                (Err(_), _) => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
         cluster
     }
 

@@ -196,6 +196,7 @@ impl Indexer {
         needs_segment: bool,
         build_memory: Option<Arc<MemoryReservation>>,
     ) -> Result<BuiltRun> {
+        self.cluster.check_record_versions(records.iter().map(|hashed| &hashed.record))?;
         let (id, document_count) = (RunId::generate(), records.len() as u32);
         let key_epoch = self.cluster.keys.get_data_keys().current.get_epoch();
         // A merge may remove a run before its table is read.

@@ -11,6 +11,7 @@ mod field_tests;
 mod fields;
 mod layout;
 mod matching;
+mod min_version;
 mod reanalysis;
 pub(crate) mod relation;
 mod renaming;

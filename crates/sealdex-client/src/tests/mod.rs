@@ -1,6 +1,7 @@
 //! Tests of the client against in-process servers with real sockets and disks.
 
 mod bulk_transfers;
+mod cluster_versions;
 mod collection;
 mod commits;
 mod conditional;

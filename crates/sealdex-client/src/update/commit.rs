@@ -82,6 +82,7 @@ impl Client {
     pub(super) async fn commit_update(&self, commit: Commit<'_>) -> Result<Result<u64, Rejection>> {
         let Commit { mut operations, streamed, attempt, digest, holds, read, is_input } = commit;
         let cluster = &self.0.cluster;
+        cluster.check_record_versions(operations.iter().flat_map(|operation| &operation.record))?;
         let hashes: Vec<_> = operations.iter().map(LoggedOperation::get_hash).collect();
         let read_index = read.as_ref().map(|read| read.index);
         let (known_resolution, read_addresses) =

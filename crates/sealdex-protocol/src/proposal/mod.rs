@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::{ChainHead, Digest};
 use crate::command::Command;
-use crate::ids::RequestId;
+use crate::ids::{RequestId, Role};
 use crate::job::JobCondition;
 use crate::pack::ContentUploads;
 use crate::version::Version;
@@ -86,6 +86,37 @@ impl Proposal {
         Self::with_request_id(command, first_index, RequestId::generate(), rand::random())
     }
 
+    /// Wraps a server's `command` in the earliest encoding that has it, so that only a gateway
+    /// decides the first version of a cluster.
+    pub fn from_server(command: Command, first_index: u64) -> Self {
+        Self { version: command.get_min_version(), ..Self::new(command, first_index) }
+    }
+
+    /// Whether a server may have created this without the master key. Gateways accept such a
+    /// proposal unauthenticated, so the pattern names every field, and a new one must be classified.
+    pub fn needs_no_authenticator(&self) -> bool {
+        let Self {
+            // These select only a server's own entry in the deduplication window.
+            request_id: _,
+            fingerprint: _,
+            first_index: _,
+            version,
+            command,
+            required_setting: None,
+            fence: None,
+            cancellation_id: None,
+            job: None,
+            contents: None,
+            origin: Origin::Unauthenticated,
+        } = self
+        else {
+            return false;
+        };
+        // Servers of version 10 have written that version.
+        *version <= command.get_min_version().max(Version::V10)
+            && command.is_allowed_for(Role::Server(0))
+    }
+
     /// Wraps `command` with the identity of a user's request.
     pub fn with_request_id(
         command: Command,
@@ -121,6 +152,46 @@ impl Proposal {
         match &self.origin {
             Origin::Gateway(authenticator) => Some(authenticator),
             Origin::Format5 | Origin::Unauthenticated => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SessionId;
+    use crate::command::Task;
+    use crate::message::Request;
+
+    #[test]
+    fn server_may_send_only_a_bare_command() {
+        let bare = Proposal::from_server(Command::OpenSession(Task::Repair), 0);
+        let is_allowed = |proposal: Proposal| {
+            let is_allowed = proposal.needs_no_authenticator();
+            assert_eq!(
+                Request::Propose(proposal.into()).is_allowed_for(Role::Server(1)),
+                is_allowed
+            );
+            is_allowed
+        };
+        assert!(is_allowed(bare.clone()));
+        assert!(is_allowed(Proposal::new(Command::CloseSession(SessionId(1)), 0)));
+
+        let id = Some(RequestId::generate());
+        let required_setting = Some(SettingVersion { name: String::new(), version: 0 });
+        let job = Some(crate::codec::decode(&[0; 64]).unwrap());
+        let version_10 = Proposal { version: Version::V10, ..bare.clone() };
+        for forged in [
+            Proposal { version: Version::V11, ..bare.clone() },
+            Proposal { command: Command::RequestPurge.into(), ..bare.clone() },
+            Proposal { required_setting, ..bare.clone() },
+            Proposal { fence: id, ..bare.clone() },
+            Proposal { cancellation_id: id, ..bare.clone() },
+            Proposal { job, ..version_10.clone() },
+            Proposal { contents: Some(Default::default()), ..version_10 },
+            Proposal { origin: Origin::Format5, ..bare },
+        ] {
+            assert!(!is_allowed(forged.clone()), "{forged:?}");
         }
     }
 }

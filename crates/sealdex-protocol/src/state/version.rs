@@ -13,12 +13,18 @@ impl ClusterState {
             let reason = format!("a proposal of version {} lacks the command", proposal.version);
             return Err(Rejection::Invalid { reason });
         }
-        let active = self.version.max(Version::V10);
         let is_raise = matches!(*proposal.command, Command::SetClusterVersion(_));
+        let active = self.get_max_proposal_version();
         if proposal.version > active && !(is_raise && proposal.version == required) {
             return Err(Rejection::VersionNotActive { required: proposal.version, active });
         }
         Ok(())
+    }
+
+    /// Returns the cluster version, or the latest one if the state records none. A new cluster, and
+    /// one that a release without versions has left, has no release to which it could go back.
+    pub fn get_max_proposal_version(&self) -> Version {
+        if self.version == Version::V9 { *Version::SUPPORTED.end() } else { self.version }
     }
 }
 
@@ -26,9 +32,10 @@ impl ClusterState {
 mod tests {
     use super::*;
     use crate::codec;
+    use crate::command::Task;
     use crate::ids::Role;
 
-    const NEXT: Version = Version(11);
+    const NEXT: Version = Version::V11;
 
     fn create_proposal(command: Command, version: Version) -> Proposal {
         Proposal { version, ..Proposal::new(command, 0) }
@@ -48,12 +55,23 @@ mod tests {
     }
 
     #[test]
-    fn later_command_waits_until_a_gateway_raises_the_cluster_version() {
+    fn command_of_a_server_leaves_the_first_version_to_a_gateway() {
         let mut state = ClusterState::default();
+        state
+            .apply_proposal(&Proposal::from_server(Command::OpenSession(Task::Repair), 0))
+            .unwrap();
+        assert_eq!(state.version, Version::V9);
+        state.apply_proposal(&create_proposal(Command::Noop, NEXT)).unwrap();
+        assert_eq!(state.version, NEXT);
+    }
+
+    #[test]
+    fn later_command_waits_until_a_gateway_raises_the_cluster_version() {
+        let mut state = ClusterState { version: Version::V10, ..Default::default() };
         let later = create_proposal(Command::Noop, NEXT);
         let expected = Rejection::VersionNotActive { required: NEXT, active: Version::V10 };
         assert_eq!(state.apply_proposal(&later), Err(expected));
-        assert_eq!((state.index, state.version), (0, Version::V9));
+        assert_eq!((state.index, state.version), (0, Version::V10));
 
         let raise = Command::SetClusterVersion(NEXT);
         assert!(!raise.is_allowed_for(Role::Server(1)));
@@ -67,9 +85,10 @@ mod tests {
 
     #[test]
     fn state_and_proposal_of_an_unknown_version_are_not_decoded() {
-        let state = ClusterState { version: NEXT, ..Default::default() };
+        let unknown = Version(Version::SUPPORTED.end().0 + 1);
+        let state = ClusterState { version: unknown, ..Default::default() };
         assert!(codec::decode::<ClusterState>(&codec::encode(&state)).is_err());
-        let proposal = create_proposal(Command::Noop, NEXT);
+        let proposal = create_proposal(Command::Noop, unknown);
         assert!(codec::decode::<Proposal>(&codec::encode(&proposal)).is_err());
     }
 }

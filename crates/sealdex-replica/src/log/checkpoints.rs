@@ -77,7 +77,8 @@ impl Log {
             return Ok(());
         }
         let key = self.context.keys.select_log_key(&base);
-        let proposals = vec![key.authenticate_proposal(&checkpoint, base.get_head())];
+        let proposals =
+            vec![key.authenticate_proposal(&checkpoint.select_version(&base), base.get_head())];
         let log = CheckpointedLog { base, proposals };
         let log = run_blocking(usize::MAX, move || codec::encode(&log).into()).await?;
         let proposal =

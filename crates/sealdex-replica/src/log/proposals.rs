@@ -118,11 +118,13 @@ impl Log {
         // A leader that has refused a request's command still has it.
         let mut is_received = false;
         loop {
-            let (key, seen) = {
+            let (key, seen, versioned) = {
                 let replica = self.replica.read();
-                (self.context.keys.select_log_key(&replica), replica.get_head())
+                let key = self.context.keys.select_log_key(&replica);
+                (key, replica.get_head(), proposal.select_version(&replica))
             };
-            let request = Request::Propose(key.authenticate_proposal(proposal, seen));
+            let request = Request::Propose(key.authenticate_proposal(&versioned, seen));
+            let is_raised = versioned.get_proposal().version > proposal.get_proposal().version;
             let error = match self.call_leader(&request, deadline).await {
                 Ok((server_number, Response::Committed { index })) => {
                     self.leader.is_refusing.store(false, Relaxed);
@@ -135,7 +137,12 @@ impl Log {
             };
             is_received |= proposal.is_request() && !matches!(error, CallError::NotSent { .. });
             match &error {
-                CallError::Server(ServerError::Rejected(Rejection::UnknownHead)) => {
+                // The replica was behind.
+                CallError::Server(ServerError::Rejected(rejection))
+                    if *rejection == Rejection::UnknownHead
+                        || (is_raised
+                            && matches!(rejection, Rejection::VersionNotActive { .. })) =>
+                {
                     match self.run_barrier().await {
                         Err(error) if may_apply || is_received => {
                             self.leader.is_refusing.store(true, Relaxed);

@@ -68,8 +68,10 @@ impl LogHandle {
     /// Retries across elections, and then waits until this server has applied the command. After
     /// any error but [`ServerError::Rejected`], the command may still apply.
     pub async fn propose(&self, command: Command) -> Result<u64, ServerError> {
-        let proposal =
-            HashedProposal::new(Proposal::new(command, self.read_state(|state| state.index)));
+        let proposal = HashedProposal::new(Proposal::from_server(
+            command,
+            self.read_state(|state| state.index),
+        ));
         let attempts = async {
             loop {
                 let result = match self.0.find_leader() {

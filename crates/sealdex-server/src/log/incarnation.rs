@@ -49,7 +49,7 @@ impl Log {
         let Some(previous) = report.member.filter(|&member| member != server) else { return false };
         let command =
             MembershipCommand::ReplaceServer { previous, incarnation: server.incarnation };
-        let proposal = Proposal::new(Command::Membership(command), report.index);
+        let proposal = Proposal::from_server(Command::Membership(command), report.index);
         forward_proposal(&self.connections, leader, proposal.into()).await.is_ok()
     }
 }

@@ -27,6 +27,8 @@ pub enum Release {
     SecondWithChangingTerms,
     /// Commit d5e956bc, with containers, mail labels, a synchronized drive and a second gateway.
     Fourth,
+    /// Commit c8abd800, with the same, and members, families, packs and a saved search.
+    Fifth,
 }
 
 pub struct Fixture {
@@ -41,13 +43,14 @@ pub struct Fixture {
 impl Fixture {
     pub fn unpack(release: Release) -> Self {
         // A released log holds the servers' ports, so only one copy of a fixture can run at a time.
-        static LOCKS: [Mutex<()>; 5] = [const { Mutex::new(()) }; 5];
+        static LOCKS: [Mutex<()>; 6] = [const { Mutex::new(()) }; 6];
         let (name, port_numbers) = match release {
             Release::First => ("0.1.0", 9811..=9813),
             Release::Second => ("fab3d6f", 9821..=9823),
             Release::Third => ("b6d62bf", 9831..=9833),
             Release::SecondWithChangingTerms => ("fab3d6f-reindexing", 9841..=9843),
             Release::Fourth => ("d5e956bc", 9861..=9863),
+            Release::Fifth => ("c8abd800", 9871..=9873),
         };
         let archive = format!("{ARCHIVE_DIRECTORY}/{name}.tar.xz");
         let lock = LOCKS[release as usize].lock().unwrap_or_else(PoisonError::into_inner);
@@ -94,7 +97,7 @@ impl Fixture {
         });
     }
 
-    /// Starts the second gateway of [`Release::Fourth`], and returns its `--url` option.
+    /// Starts the second gateway of a fixture that has one, and returns its `--url` option.
     pub fn start_second_gateway(&mut self, port: &ReservedPort) -> String {
         let arguments = ["gateway", "cluster/gateway-2", &format!("--listen={}", port.address)];
         self.processes.push(Process::spawn(&mut self.build_command(&arguments)));

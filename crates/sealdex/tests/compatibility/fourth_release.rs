@@ -11,12 +11,12 @@ use crate::fixture::{Fixture, Release};
 /// The ID prefix of every mailbox and archive.
 const CONTAINER_PREFIX: &str = "containers/";
 
-fn read_answers(fixture: &Fixture, section: &str) -> BTreeMap<String, Vec<String>> {
+pub fn read_answers(fixture: &Fixture, section: &str) -> BTreeMap<String, Vec<String>> {
     let mut answers: Value = serde_json::from_str(&fixture.read_file("answers.json")).unwrap();
     serde_json::from_value(answers[section].take()).unwrap()
 }
 
-fn parse_export(export: &str) -> BTreeMap<String, Value> {
+pub fn parse_export(export: &str) -> BTreeMap<String, Value> {
     let documents = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     documents.map(|document| (document["id"].as_str().unwrap().into(), document)).collect()
 }
@@ -63,6 +63,10 @@ fn assert_protection(fixture: &Fixture) {
             fixture.assert_failure(&["get", &hidden_id, &key], &hidden_id);
         }
     }
+    assert_holds(fixture);
+}
+
+pub fn assert_holds(fixture: &Fixture) {
     for (hold, held_ids) in read_answers(fixture, "held_ids") {
         assert!(!held_ids.is_empty(), "{hold}");
         held_ids.iter().for_each(|id| fixture.assert_failure(&["delete", id], &hold));

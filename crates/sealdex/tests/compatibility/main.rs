@@ -3,6 +3,7 @@
 
 mod background_migration;
 mod containers;
+mod fifth_release;
 mod file_entries;
 mod fixture;
 mod fourth_release;
@@ -141,6 +142,9 @@ fn assert_holds_groups_and_walls(fixture: &Fixture) {
 }
 
 fn assert_released_data(fixture: &Fixture) {
+    if fixture.release == Release::Fifth {
+        return fifth_release::assert_released_data(fixture);
+    }
     if fixture.release == Release::Fourth {
         fourth_release::assert_released_data(fixture);
         return containers::assert_expansion(fixture);
@@ -221,6 +225,11 @@ fn fourth_released_cluster_opens_whole_and_accepts_updates() {
 }
 
 #[test]
+fn fifth_released_cluster_opens_whole_and_accepts_updates() {
+    check_upgrade(Release::Fifth);
+}
+
+#[test]
 fn second_released_cluster_rotates_its_key_and_restores_its_old_backup() {
     let mut fixture = Fixture::unpack(Release::Second);
     let [master_key, next_key] = ["master.key", "next-master.key"]
@@ -289,6 +298,11 @@ fn third_released_backup_restores_into_a_new_cluster() {
 #[test]
 fn fourth_released_backup_restores_into_a_new_cluster() {
     check_restore(Release::Fourth);
+}
+
+#[test]
+fn fifth_released_backup_restores_into_a_new_cluster() {
+    check_restore(Release::Fifth);
 }
 
 #[test]

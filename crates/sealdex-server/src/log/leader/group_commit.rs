@@ -35,7 +35,7 @@ pub(in crate::log) async fn commit_proposal(
 
 /// Commits a decision of this leader. It is never forwarded: the next leader decides for itself.
 pub(super) async fn commit_command(replica: &Replica, command: Command) {
-    let proposal = Proposal::new(command, replica.machine.applied.read().state.index);
+    let proposal = Proposal::from_server(command, replica.machine.applied.read().state.index);
     if let Err(error) = commit_proposal(replica, proposal.into()).await {
         tracing::debug!(%error, "a command of the leader was not committed");
     }
