@@ -12,6 +12,7 @@ use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_protocol::{ObjectId, SegmentId};
+use sealdex_replica::FalseHolders;
 use sealdex_transport::{CallError, Lane};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -64,6 +65,7 @@ impl Client {
         let calls = members.iter().map(|member| {
             cluster.context.connections.call(&member.address, Lane::Bulk, &request, SERVER_TIMEOUT)
         });
+        let mut clean_numbers = Vec::new();
         for (member, response) in members.iter().zip(join_all(calls).await) {
             let problems = match response {
                 Ok(Response::Storage(StorageResponse::Verified {
@@ -79,6 +81,7 @@ impl Client {
                 Err(error) => vec![error.to_string()],
             };
             let number = member.id.number;
+            clean_numbers.extend(problems.is_empty().then_some(number));
             report
                 .problems
                 .extend(problems.iter().map(|problem| format!("server {number}: {problem}")));
@@ -98,18 +101,30 @@ impl Client {
         let objects = cluster.read_state(|state| state.objects.clone());
         let objects =
             Vec::from_iter(objects.iter_ids(ObjectId(*ids.start())..=ObjectId(*ids.end())));
+        let clean_numbers = &clean_numbers;
         let mut checks = futures::stream::iter(objects)
-            .map(|object| async move { (object, self.verify_listed_object(object).await) })
+            .map(|object| async move {
+                (object, self.verify_listed_object(object, clean_numbers).await)
+            })
             .buffer_unordered(8);
         let mut wrong_counts = BTreeMap::<u16, u64>::new();
+        let mut withheld_objects = BTreeMap::<u16, Vec<ObjectId>>::new();
         while let Some((object, result)) = checks.next().await {
             report.object_count += 1;
             match result {
-                Ok(numbers) => numbers
-                    .into_iter()
-                    .for_each(|number| *wrong_counts.entry(number).or_default() += 1),
+                Ok(FalseHolders { wrong, withholding }) => {
+                    for number in wrong {
+                        *wrong_counts.entry(number).or_default() += 1;
+                    }
+                    for number in withholding {
+                        withheld_objects.entry(number).or_default().push(object);
+                    }
+                }
                 Err(error) => report.problems.push(format!("object {object}: {error}")),
             }
+        }
+        for (number, objects) in withheld_objects {
+            cluster.servers.report_withheld_fragments(number, &objects);
         }
         for (member, earlier_count) in members.iter().zip(earlier_counts) {
             let number = member.id.number;
@@ -132,17 +147,41 @@ impl Client {
         Ok(())
     }
 
-    /// Returns the holders of wrong fragments, and none if a merge has removed `object` meanwhile.
-    async fn verify_listed_object(&self, object: ObjectId) -> Result<Vec<u16>> {
+    /// Returns no holders if a merge has removed `object` meanwhile. Only a server among `clean_numbers`,
+    /// which has reported no problem itself, counts as withholding.
+    async fn verify_listed_object(
+        &self,
+        object: ObjectId,
+        clean_numbers: &[u16],
+    ) -> Result<FalseHolders> {
         let cluster = &self.0.cluster;
-        let result = cluster.servers.verify_object(object).await;
-        if result.is_err()
-            && cluster.run_barrier().await.is_ok()
-            && cluster.read_state(|state| !state.objects.contains_object(object))
-        {
-            return Ok(Vec::new());
-        }
-        Ok(result?)
+        let check_fragments = async || {
+            let mut holders = cluster.servers.verify_object(object).await?;
+            holders.withholding.retain(|number| clean_numbers.contains(number));
+            Ok::<_, crate::Error>(holders)
+        };
+        let is_removed = async || {
+            cluster.run_barrier().await.is_ok()
+                && cluster.read_state(|state| !state.objects.contains_object(object))
+        };
+        let result = match check_fragments().await {
+            Ok(holders) if holders.withholding.is_empty() => return Ok(holders),
+            // A repair or a merge may have made the fragment garbage, or one call may have failed.
+            Ok(holders) => {
+                cluster.run_barrier().await?;
+                check_fragments().await.map(|repeated| FalseHolders {
+                    withholding: Vec::from_iter(
+                        repeated
+                            .withholding
+                            .into_iter()
+                            .filter(|number| holders.withholding.contains(number)),
+                    ),
+                    ..holders
+                })
+            }
+            Err(error) => Err(error),
+        };
+        if is_removed().await { Ok(FalseHolders::default()) } else { result }
     }
 
     /// The damage that an earlier check has found is no longer in the catalog, but may still wait for

@@ -1,5 +1,6 @@
 //! The binary encoding of messages and stored structures. Each container adds its own version.
 
+use postcard::de_flavors::{Flavor, Slice};
 use serde::de::{self, SeqAccess};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,48 @@ pub fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, De
     let (value, rest) = postcard::take_from_bytes(bytes)?;
     *bytes = rest;
     Ok(value)
+}
+
+/// Like [`decode`], for bytes from an untrusted process. Fails if more than `max_field_bytes` of them
+/// are outside strings and byte strings.
+///
+/// Such a byte can be a whole element of a list, which takes dozens of bytes in memory.
+pub fn decode_untrusted<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    max_field_bytes: usize,
+) -> Result<T, DecodeError> {
+    let input = BoundedInput { slice: Slice::new(bytes), remaining_field_bytes: max_field_bytes };
+    Ok(T::deserialize(&mut postcard::Deserializer::from_flavor(input))?)
+}
+
+struct BoundedInput<'a> {
+    slice: Slice<'a>,
+    remaining_field_bytes: usize,
+}
+
+impl<'a> Flavor<'a> for BoundedInput<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    #[inline]
+    fn pop(&mut self) -> postcard::Result<u8> {
+        let remaining = self.remaining_field_bytes.checked_sub(1);
+        self.remaining_field_bytes = remaining.ok_or(postcard::Error::DeserializeBadEncoding)?;
+        self.slice.pop()
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.slice.size_hint()
+    }
+
+    #[inline]
+    fn try_take_n(&mut self, length: usize) -> postcard::Result<&'a [u8]> {
+        self.slice.try_take_n(length)
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        self.slice.finalize()
+    }
 }
 
 /// Decodes the next of the `fields` of a tuple.

@@ -18,6 +18,7 @@ pub mod proposal;
 pub mod recovery;
 pub mod removal;
 mod replica_groups;
+pub mod reply_limits;
 pub mod segment_trailer;
 pub mod state;
 pub mod storage_message;

@@ -162,6 +162,11 @@ impl Membership {
         self.gateways.iter().find(|gateway| gateway.key == key)
     }
 
+    /// Whether an admin has revoked the certificate `key`. No process then heeds that gateway.
+    pub fn is_gateway_revoked(&self, key: KeyFingerprint) -> bool {
+        self.get_gateway(key).is_some_and(|gateway| gateway.is_revoked)
+    }
+
     /// Whether a server is being added or removed.
     pub fn is_changing(&self) -> bool {
         self.members.iter().any(|member| member.state != MemberState::Active)

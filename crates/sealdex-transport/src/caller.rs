@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use sealdex_protocol::message::Request;
+use sealdex_protocol::reply_limits::SMALL_REPLY_BYTES;
 use sealdex_protocol::{KeyFingerprint, ServerAddress};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -36,6 +37,7 @@ type CallResult = Result<Vec<u8>, CallError>;
 
 struct QueuedCall {
     frame: OutgoingFrame,
+    max_reply_bytes: usize,
     result_sender: oneshot::Sender<CallResult>,
     _queue_permit: OwnedSemaphorePermit,
 }
@@ -102,6 +104,7 @@ impl RpcCaller {
     pub async fn send_request(
         &self,
         request: &Request,
+        max_reply_bytes: usize,
     ) -> Result<oneshot::Receiver<CallResult>, CallError> {
         let length = OutgoingFrame::measure_payload(request)
             .map_err(|error| CallError::NotSent { reason: error.to_string() })?;
@@ -110,6 +113,7 @@ impl RpcCaller {
         let (result_sender, result_receiver) = oneshot::channel();
         let call = QueuedCall {
             frame: OutgoingFrame::encode(request, length),
+            max_reply_bytes,
             result_sender,
             _queue_permit: permit.expect("the semaphore is never closed"),
         };
@@ -125,8 +129,9 @@ pub(super) struct CallerTask {
     channel: Channel,
     lane: Lane,
     queue: mpsc::UnboundedReceiver<QueuedCall>,
-    /// Includes cancelled calls. The server bounds their number: it stops reading.
-    unanswered_calls: HashMap<u64, oneshot::Sender<CallResult>>,
+    /// Includes cancelled calls. The server bounds their number: it stops reading. Each has the
+    /// most bytes of its reply.
+    unanswered_calls: HashMap<u64, (oneshot::Sender<CallResult>, usize)>,
 }
 
 impl CallerTask {
@@ -137,6 +142,9 @@ impl CallerTask {
         // A sum of ticks, not elapsed time: a pause of this process is not the server's silence.
         let mut silence = Duration::ZERO;
         loop {
+            let get_limit = |call_id| {
+                self.unanswered_calls.get(&call_id).map_or(SMALL_REPLY_BYTES, |&(_, limit)| limit)
+            };
             tokio::select! {
                 biased;
                 // Behind a backlog, calls stay in the queue, where they can still be cancelled.
@@ -146,17 +154,17 @@ impl CallerTask {
                         last_call_id += 1;
                         traffic.record_request(call.frame.count_bytes());
                         self.channel.queue_frame(last_call_id, call.frame);
-                        self.unanswered_calls.insert(last_call_id, call.result_sender);
+                        self.unanswered_calls.insert(last_call_id, (call.result_sender, call.max_reply_bytes));
                     }
                 }
-                event = self.channel.next_event(true) => match event? {
+                event = self.channel.next_event(Some(&get_limit)) => match event? {
                     Event::Frame { call_id: REFUSAL_CALL_ID, payload } => {
                         self.refuse_calls(&payload).await;
                         return Err(io::ErrorKind::PermissionDenied.into());
                     }
                     Event::Frame { call_id, payload } => {
                         traffic.record_response(HEADER_BYTES + payload.len());
-                        if let Some(result_sender) = self.unanswered_calls.remove(&call_id) {
+                        if let Some((result_sender, _)) = self.unanswered_calls.remove(&call_id) {
                             let _ = result_sender.send(Ok(payload));
                         }
                     }
@@ -179,7 +187,7 @@ impl CallerTask {
 
     /// Answers all calls of one tick with `refusal`, which also limits the rate of handshakes.
     async fn refuse_calls(&mut self, refusal: &[u8]) {
-        for (_, result_sender) in self.unanswered_calls.drain() {
+        for (_, (result_sender, _)) in self.unanswered_calls.drain() {
             let _ = result_sender.send(Ok(refusal.to_vec()));
         }
         let answer_queued = async {
@@ -196,7 +204,7 @@ impl CallerTask {
         while let Ok(call) = self.queue.try_recv() {
             let _ = call.result_sender.send(Err(CallError::NotSent { reason: reason.into() }));
         }
-        for result_sender in self.unanswered_calls.into_values() {
+        for (result_sender, _) in self.unanswered_calls.into_values() {
             let _ = result_sender.send(Err(CallError::Disconnected { reason: reason.into() }));
         }
     }

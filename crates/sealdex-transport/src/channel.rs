@@ -50,12 +50,18 @@ pub(super) fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStr
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("a message of {0} bytes exceeds the frame limit of {MAX_FRAME_BYTES} bytes")]
-pub(super) struct FrameTooLarge(usize);
-
-fn check_length(length: usize) -> Result<usize, FrameTooLarge> {
-    if length > MAX_FRAME_BYTES { Err(FrameTooLarge(length)) } else { Ok(length) }
+#[error("a message of {length} bytes exceeds the frame limit of {limit} bytes")]
+pub(super) struct FrameTooLarge {
+    length: usize,
+    limit: usize,
 }
+
+fn check_length(length: usize, limit: usize) -> Result<usize, FrameTooLarge> {
+    if length > limit { Err(FrameTooLarge { length, limit }) } else { Ok(length) }
+}
+
+/// Returns the most payload bytes that a frame with a call ID may have.
+pub(super) type FrameLimit<'a> = &'a (dyn Fn(u64) -> usize + Sync);
 
 /// An encoded frame whose call ID is not yet set.
 pub(super) struct OutgoingFrame(Vec<u8>);
@@ -64,7 +70,8 @@ impl OutgoingFrame {
     /// Returns the payload length of `message` without copying its byte strings.
     pub fn measure_payload(message: &impl Serialize) -> Result<usize, FrameTooLarge> {
         let counter = postcard::ser_flavors::Size::default();
-        check_length(postcard::serialize_with_flavor(message, counter).unwrap_or(usize::MAX))
+        let length = postcard::serialize_with_flavor(message, counter).unwrap_or(usize::MAX);
+        check_length(length, MAX_FRAME_BYTES)
     }
 
     /// Encodes `message`, whose `length` is the result of [`Self::measure_payload`].
@@ -108,16 +115,20 @@ struct FrameDecoder {
 
 impl FrameDecoder {
     /// Consumes `input` up to the end of the current frame, and returns the frame if complete.
-    fn decode(&mut self, input: &mut &[u8]) -> Result<Option<Event>, FrameTooLarge> {
+    fn decode(
+        &mut self,
+        input: &mut &[u8],
+        get_limit: FrameLimit,
+    ) -> Result<Option<Event>, FrameTooLarge> {
         if !fill_buffer(&mut self.header, HEADER_BYTES, input) {
             return Ok(None);
         }
         let mut header = self.header.as_slice();
-        let length = check_length(header.get_u32_le() as usize)?;
+        let (length, call_id) = (header.get_u32_le() as usize, header.get_u64_le());
+        check_length(length, get_limit(call_id))?;
         if !fill_buffer(&mut self.payload, length, input) {
             return Ok(None);
         }
-        let call_id = header.get_u64_le();
         self.header.clear();
         Ok(Some(Event::Frame { call_id, payload: mem::take(&mut self.payload) }))
     }
@@ -186,12 +197,12 @@ impl Channel {
         }
     }
 
-    /// Writes queued frames until the next event, and reads only if `may_read`. It is cancel-safe.
-    pub async fn next_event(&mut self, may_read: bool) -> io::Result<Event> {
+    /// Writes queued frames until the next event, and reads only with a `frame_limit`. It is cancel-safe.
+    pub async fn next_event(&mut self, frame_limit: Option<FrameLimit<'_>>) -> io::Result<Event> {
         let had_backlog = self.queued_bytes >= BACKLOG_BYTES;
         loop {
             if let Some(event) =
-                poll_fn(|context| self.poll_event(context, may_read, had_backlog)).await?
+                poll_fn(|context| self.poll_event(context, frame_limit, had_backlog)).await?
             {
                 return Ok(event);
             }
@@ -204,14 +215,16 @@ impl Channel {
     fn poll_event(
         &mut self,
         context: &mut Context<'_>,
-        may_read: bool,
+        frame_limit: Option<FrameLimit>,
         had_backlog: bool,
     ) -> Poll<io::Result<Option<Event>>> {
-        if !(may_read && self.has_buffered_input) {
+        if !(frame_limit.is_some() && self.has_buffered_input) {
             // A full socket must not stop reading: the peer may be blocked on its own write.
             let _ = self.poll_write_queue(context)?;
         }
-        if may_read && let Poll::Ready(Some(frame)) = self.poll_read_frame(context)? {
+        if let Some(get_limit) = frame_limit
+            && let Poll::Ready(Some(frame)) = self.poll_read_frame(context, get_limit)?
+        {
             return Poll::Ready(Ok(Some(frame)));
         }
         if self.is_tick_scheduled && self.tick_timer.as_mut().poll(context).is_ready() {
@@ -258,14 +271,18 @@ impl Channel {
     }
 
     /// Returns `None` when the task must yield.
-    fn poll_read_frame(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Event>>> {
+    fn poll_read_frame(
+        &mut self,
+        context: &mut Context<'_>,
+        get_limit: FrameLimit,
+    ) -> Poll<io::Result<Option<Event>>> {
         loop {
             let chunk = ready!(Pin::new(&mut self.stream).poll_fill_buf(context))?;
             if chunk.is_empty() {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
             }
             let mut rest = chunk;
-            let frame = self.decoder.decode(&mut rest).map_err(io::Error::other)?;
+            let frame = self.decoder.decode(&mut rest, get_limit).map_err(io::Error::other)?;
             let consumed = chunk.len() - rest.len();
             self.has_buffered_input = !rest.is_empty();
             Pin::new(&mut self.stream).consume(consumed);
@@ -299,7 +316,7 @@ mod tests {
             let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
             for mut chunk in stream.chunks(chunk_size) {
                 while let Some(Event::Frame { call_id, payload }) =
-                    decoder.decode(&mut chunk).unwrap()
+                    decoder.decode(&mut chunk, &|_| MAX_FRAME_BYTES).unwrap()
                 {
                     frames.push((call_id, payload));
                 }
@@ -316,7 +333,9 @@ mod tests {
             let mut decoded = Vec::new();
             for mut chunk in input.chunks(1 + input.len() % 17) {
                 while !chunk.is_empty() {
-                    let Ok(event) = decoder.decode(&mut chunk) else { return };
+                    let Ok(event) = decoder.decode(&mut chunk, &|_| MAX_FRAME_BYTES) else {
+                        return;
+                    };
                     if let Some(Event::Frame { call_id, payload }) = event {
                         decoded.extend([encode_header(payload.len(), call_id), payload]);
                     }
@@ -330,7 +349,8 @@ mod tests {
     #[test]
     fn an_oversize_length_is_rejected_before_allocation() {
         let mut decoder = FrameDecoder::default();
-        assert!(decoder.decode(&mut encode_header(MAX_FRAME_BYTES + 1, 1).as_slice()).is_err());
+        let get_limit = |call_id| 100 * call_id as usize;
+        assert!(decoder.decode(&mut encode_header(201, 2).as_slice(), &get_limit).is_err());
         assert_eq!(decoder.payload.capacity(), 0);
     }
 }

@@ -122,10 +122,13 @@ impl Connections {
         request: &Request,
         timeout: Duration,
     ) -> Result<Response, CallError> {
-        let mut is_queued = false;
+        let (limits, mut is_queued) = (request.get_reply_limits(), false);
         let exchange = async {
-            let result_receiver =
-                self.get_caller(server, lane).await?.send_request(request).await?;
+            let result_receiver = self
+                .get_caller(server, lane)
+                .await?
+                .send_request(request, limits.max_bytes)
+                .await?;
             is_queued = true;
             let result = result_receiver.await;
             result
@@ -139,8 +142,9 @@ impl Connections {
                 return Err(CallError::NotSent { reason });
             }
         };
-        let result: Result<Response, ServerError> = codec::decode(&payload)
-            .map_err(|error| CallError::Disconnected { reason: error.to_string() })?;
+        let result: Result<Response, ServerError> =
+            codec::decode_untrusted(&payload, limits.max_field_bytes)
+                .map_err(|error| CallError::Disconnected { reason: error.to_string() })?;
         Ok(result?)
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt, stream};
+use sealdex_protocol::limits::MAX_FRAME_BYTES;
 use sealdex_protocol::message::{Request, Response, Role, ServerError};
 use sealdex_protocol::version::Version;
 use sealdex_protocol::{KeyFingerprint, codec};
@@ -34,6 +35,8 @@ const MAX_RUNNING_BYTES: usize = 128 << 20;
 const MIN_REQUEST_BYTES: usize = 8 << 10;
 /// A connection is not read while this many bytes of responses are unwritten.
 const MAX_UNWRITTEN_BYTES: usize = 8 << 20;
+/// A server's request has no long list. See [`codec::decode_untrusted`].
+const MAX_SERVER_REQUEST_FIELD_BYTES: usize = 64 << 10;
 
 type AcceptedStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
 
@@ -192,7 +195,7 @@ async fn start_connection(
 async fn send_refusal(stream: AcceptedStream, error: ServerError) {
     let mut channel = Channel::new(stream);
     channel.queue_frame(REFUSAL_CALL_ID, encode_result(Err(error)));
-    _ = channel.next_event(false).await;
+    _ = channel.next_event(None).await;
 }
 
 async fn serve_connection(
@@ -221,7 +224,7 @@ async fn serve_connection(
                 channel.queue_frame(call_id, frame);
                 continue;
             }
-            event = channel.next_event(may_read) => event?,
+            event = channel.next_event(may_read.then_some(&|_| MAX_FRAME_BYTES)) => event?,
         };
         match event {
             Event::Frame { call_id, payload } => {
@@ -257,7 +260,11 @@ async fn answer_request(
 ) -> OutgoingFrame {
     let execution = async move {
         handler.admit_peer(&peer)?;
-        let request: Request = codec::decode(&payload)
+        let max_field_bytes = match peer.role {
+            Role::Gateway => usize::MAX,
+            Role::Server(_) => MAX_SERVER_REQUEST_FIELD_BYTES,
+        };
+        let request: Request = codec::decode_untrusted(&payload, max_field_bytes)
             .map_err(|error| ServerError::InvalidRequest { reason: error.to_string() })?;
         drop(payload);
         if !request.is_allowed_for(peer.role) {

@@ -35,12 +35,19 @@ impl Handler for EchoHandler {
         request: Request,
     ) -> Result<Response, ServerError> {
         self.callers.lock().push((peer, lane));
-        let Request::Consensus(body) = request else { return Ok(Response::Purged) };
+        let body = match request {
+            Request::Consensus(body) => body,
+            Request::Purge { index } if index > 1 << 20 => {
+                return Ok(Response::Consensus(vec![0; index as usize].into()));
+            }
+            _ => return Ok(Response::Purged),
+        };
         match &*body {
             b"panic" => panic!("the test requested a panic"),
             b"block" => std::future::pending().await,
             b"slow" => tokio::time::sleep(Duration::from_secs(4)).await,
             b"oversize" => return Ok(Response::Consensus(vec![0; MAX_FRAME_BYTES].into())),
+            b"list" => return Ok(Response::PublishedHeads(vec![Bytes::new(); 1 << 20])),
             [delay @ 1..=40, ..] => {
                 tokio::time::sleep(Duration::from_millis((*delay).into())).await
             }
@@ -270,6 +277,20 @@ async fn a_timeout_tells_whether_the_request_was_sent() {
         ServerAddress { number: 3, address: unresponsive.local_addr().unwrap().to_string() };
     let result = connections.call(&address, Lane::Consensus, &request, timeout).await;
     assert!(matches!(result, Err(CallError::NotSent { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn reply_beyond_the_limits_of_its_request_is_not_decoded() {
+    let (authority, server, connections) = start_pair();
+    let result = call_echo(&connections, &server.address, "list").await;
+    assert!(matches!(result, Err(CallError::Disconnected { .. })), "{result:?}");
+
+    let gateway = Connections::new(&authority.issue_gateway().unwrap()).unwrap();
+    let request = Request::Purge { index: 2 << 20 };
+    let result = gateway.call(&server.address, Lane::Bulk, &request, TIMEOUT).await;
+    assert!(
+        matches!(result, Err(CallError::Disconnected { reason }) if reason.contains("frame limit"))
+    );
 }
 
 #[tokio::test]

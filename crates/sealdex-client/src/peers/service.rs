@@ -107,7 +107,7 @@ impl Handler for Service {
     /// A caller need not be registered: a Rust client is not.
     fn admit_peer(&self, peer: &Peer) -> Result<(), ServerError> {
         let membership = self.log.get_membership();
-        let is_revoked = membership.get_gateway(peer.key).is_some_and(|found| found.is_revoked);
+        let is_revoked = membership.is_gateway_revoked(peer.key);
         match peer.role == Role::Gateway && !is_revoked {
             true => Ok(()),
             false => Err(ServerError::CertificateRefused { key: peer.key }),

@@ -8,6 +8,7 @@ use sealdex_protocol::message::{Request, ServerError};
 use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::StorageRequest;
 use sealdex_segment::format::blocks::{BLOCK_BYTES, insert_checksums};
+use sealdex_segment::format::layout::MIN_FORMAT_VERSION;
 use sealdex_testkit::ResultEditor;
 
 use super::*;
@@ -34,6 +35,18 @@ fn falsify_segment(servers: &InProcessCluster, index: usize, is_forged: bool) {
     bytes.extend(trailer.to_bytes());
     let mut file = std::fs::File::options().write(true).open(path).unwrap();
     std::io::Write::write_all(&mut file, &bytes).unwrap();
+}
+
+/// Erases all blocks but the first, which then claims a format that has no checks.
+fn claim_obsolete_format(servers: &InProcessCluster, index: usize, keeps_trailer: bool) {
+    const VERSION_OFFSET: usize = 8;
+    let path = &list_segment_paths(servers, index)[0];
+    let mut bytes = std::fs::read(path).unwrap();
+    let end = bytes.len() - if keeps_trailer { TRAILER_BYTES } else { 0 };
+    bytes[BLOCK_BYTES..end].fill(0);
+    bytes[VERSION_OFFSET] = MIN_FORMAT_VERSION as u8 - 1;
+    insert_checksums(&mut bytes[..BLOCK_BYTES], 0);
+    std::fs::write(path, bytes).unwrap();
 }
 
 /// An upload leaves out a slow replica, which then copies the segment.
@@ -115,6 +128,54 @@ async fn verify_reports_an_unreadable_replica_that_its_server_has_not_checked() 
         matches!(&problems[..], [problem] if problem.ends_with("not on this server")),
         "{problems:?}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_that_claim_an_obsolete_format_are_reported_and_rebuilt() {
+    for keeps_trailer in [true, false] {
+        let (mut servers, client) = start_cluster(3).await;
+        import_replicated_corpus(&client).await;
+        for index in 0..3 {
+            servers.stop_server(index).await;
+            claim_obsolete_format(&servers, index, keeps_trailer);
+            servers.start_server(index).await;
+        }
+        if keeps_trailer {
+            wait_until(async || {
+                let problems = client.verify().await.unwrap().problems;
+                problems.iter().any(|problem| problem.contains("segment"))
+            })
+            .await;
+        }
+        let indexer = connect_indexer(&servers).await;
+        wait_until(async || try_search(&indexer).await).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_names_a_server_that_withholds_its_fragments() {
+    let (servers, client) = start_cluster(3).await;
+    import_replicated_corpus(&client).await;
+    wait_until(async || client.verify().await.unwrap().problems.is_empty()).await;
+    // An upload may leave out one slow server.
+    let holder = client.0.cluster.read_state(|state| {
+        *state.objects.iter_range(..).next().unwrap().1.holders.iter().flatten().next().unwrap()
+    });
+    let withhold_fragments = |request: &mut Request| -> ResultEditor {
+        match request {
+            Request::Storage(StorageRequest::Read { key, .. })
+                if matches!(key.id, FileId::Object(_)) =>
+            {
+                Box::new(|result| *result = Err(ServerError::NotFound))
+            }
+            _ => Box::new(|_| ()),
+        }
+    };
+    servers.set_interceptor(usize::from(holder.number) - 1, Some(Arc::new(withhold_fragments)));
+    let problems = client.verify().await.unwrap().problems;
+    let prefix = format!("server {}: it has not returned", holder.number);
+    assert!(matches!(&problems[..], [problem] if problem.starts_with(&prefix)), "{problems:?}");
+    assert!(client.0.cluster.context.get_failed_checks(holder.number).is_some());
 }
 
 /// Such a server checks only the files that it knows.

@@ -105,8 +105,8 @@ impl FilledCluster {
         let membership = self.client.0.cluster.get_membership();
         for (object, layout) in self.list_layouts() {
             assert_eq!(membership.count_holders(&layout, |_| true), membership.members.len());
-            let wrong_holders = self.client.0.cluster.servers.verify_object(object).await.unwrap();
-            assert_eq!(wrong_holders, [0; 0]);
+            let holders = self.client.0.cluster.servers.verify_object(object).await.unwrap();
+            assert_eq!(holders.wrong, [0; 0]);
         }
         assert_eq!(self.client.verify().await.unwrap().problems, [""; 0]);
         for seed in 0..FILE_COUNT {
@@ -189,8 +189,8 @@ async fn wrong_fragments_of_other_servers_do_not_enter_a_rebuilt_one() {
     })
     .await;
     for (object, _) in cluster.list_layouts() {
-        let wrong_holders = cluster.client.0.cluster.servers.verify_object(object).await.unwrap();
-        assert!(!wrong_holders.contains(&server.number));
+        let holders = cluster.client.0.cluster.servers.verify_object(object).await.unwrap();
+        assert!(!holders.wrong.contains(&server.number));
     }
 }
 

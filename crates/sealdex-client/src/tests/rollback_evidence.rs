@@ -45,6 +45,31 @@ async fn received_head_outlives_a_restart_of_the_gateway() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn head_of_a_revoked_gateway_is_ignored_before_and_after_the_first_state() {
+    let gateways = Gateways::new();
+    let servers = InProcessCluster::start(1).await;
+    let (config, revoked_config) = (create_config(&servers), create_config(&servers));
+    let gateway = gateways.start_with_config(config.clone(), "first").await.unwrap();
+    let revoked = gateways.start_with_config(revoked_config.clone(), "revoked").await.unwrap();
+    let mut head =
+        HeadFile::open(gateways.get_head_path("revoked"), config.cluster_id).unwrap().get_head();
+    drop(revoked);
+    let key = revoked_config.tls.compute_fingerprint().unwrap();
+    gateway.revoke_gateway(key).await.unwrap();
+
+    head.seen.index += 1000;
+    let receive_head = |client: &Cluster| {
+        let replica = client.log.lock_replica();
+        client.log.peers.heads.lock().record_head(key, head, &replica);
+    };
+    let (starting, _shutdown) = Cluster::start(&config, HeadFile::default()).unwrap();
+    for cluster in [&starting, &gateway.0.cluster] {
+        receive_head(cluster);
+        cluster.run_barrier().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_gateway_refuses_a_log_that_lacks_a_deposited_head() {
     check_deposited_head(false).await;
 }

@@ -280,7 +280,7 @@ pub(crate) struct BackupReader {
     frames: FrameSequence,
     section: Section,
     max_entry_bytes: usize,
-    /// Precedes the message of each error in the file.
+    /// Set for a file of a store. Precedes the message of each error in it.
     location: Option<String>,
 }
 
@@ -346,7 +346,7 @@ impl BackupReader {
         Self::open_input(vec![master_key.clone()], BASE_KEY_ERROR, body, account).await
     }
 
-    /// Opens the file of a store that is at `location`.
+    /// Opens the file of a store that is at `location`. It must be one whole file.
     pub async fn open_part(
         master_keys: Vec<MasterKey>,
         wrong_key_message: &'static str,
@@ -355,6 +355,10 @@ impl BackupReader {
         location: String,
     ) -> Result<Self, ApiError> {
         let reader = Self::open_input(master_keys, wrong_key_message, body, account).await;
+        let reader = reader.and_then(|reader| match reader.section {
+            Section::Documents => Ok(reader),
+            _ => Err(build_error("the file is only the manifest of a backup")),
+        });
         let reader = reader.map_err(|error| error.with_location(&location))?;
         Ok(Self { location: Some(location), ..reader })
     }
@@ -474,6 +478,9 @@ impl BackupReader {
         }
         if entries.last() == Some(&Entry::End) {
             self.section = self.end_section().await?;
+            if self.section == Section::Ended && self.location.is_some() {
+                self.expect_end().await?;
+            }
         }
         Ok(Some(entries))
     }
@@ -637,6 +644,24 @@ mod tests {
                 assert_eq!(read_file(&key, damaged).await, Err(ErrorCode::InvalidBackup));
             }
         }
+    }
+
+    #[tokio::test]
+    async fn file_of_a_store_is_refused_without_its_documents_or_with_a_suffix() {
+        let key = MasterKey::from_bytes([1; 32]);
+        let file = write_parts(&key).concat();
+        let manifest = file.windows(MANIFEST_MAGIC.len()).position(|next| next == MANIFEST_MAGIC);
+        let read_part = async |bytes: Vec<u8>| {
+            let account = sealdex_client::MemoryBudget::new(1 << 30).get_account("user");
+            let (keys, location) = (vec![key.clone()], "part".into());
+            let mut reader =
+                BackupReader::open_part(keys, "", bytes.into(), &account, location).await?;
+            while reader.read_entries().await?.is_some() {}
+            Ok::<_, ApiError>(())
+        };
+        assert!(read_part(file.clone()).await.is_ok());
+        assert!(read_part(file[manifest.unwrap()..].to_vec()).await.is_err());
+        assert!(read_part([&file[..], &[0]].concat()).await.is_err());
     }
 
     #[tokio::test]

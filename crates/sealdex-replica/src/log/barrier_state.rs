@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use sealdex_protocol::EntryId;
+use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::chain::LogState;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::{DigestReply, Witness};
@@ -39,7 +40,7 @@ pub(super) enum Step {
 /// The replies to requests that were all sent after the barrier began.
 pub(super) struct BarrierState {
     /// The heads of this gateway and of the others when the barrier began.
-    required_heads: Vec<GatewayHead>,
+    required_heads: Vec<(Option<KeyFingerprint>, GatewayHead)>,
     /// The members after the commands of `sync`.
     pub membership: Arc<Membership>,
     /// The last reply of a leader.
@@ -52,7 +53,11 @@ pub(super) struct BarrierState {
 impl BarrierState {
     pub fn new(replica: &LogState, own_head: GatewayHead, peer_heads: &PeerHeads) -> Self {
         Self {
-            required_heads: peer_heads.iter_heads().chain([own_head]).collect(),
+            required_heads: peer_heads
+                .iter_heads_by_sender()
+                .map(|(sender, head)| (Some(sender), head))
+                .chain([(None, own_head)])
+                .collect(),
             membership: replica.membership.clone(),
             sync: None,
             witnesses: Witnesses::default(),
@@ -100,6 +105,14 @@ impl BarrierState {
         self.confirming.get_witness(number).is_some()
     }
 
+    /// Omits those of the gateways that the verified sync revokes.
+    fn iter_required_heads(&self) -> impl Iterator<Item = GatewayHead> {
+        let is_revoked = |sender| self.membership.is_gateway_revoked(sender);
+        let heads =
+            self.required_heads.iter().filter(move |(sender, _)| !sender.is_some_and(is_revoked));
+        heads.map(|&(_, head)| head)
+    }
+
     pub fn choose_step(&self, replica: &LogState, peer_heads: &PeerHeads) -> Step {
         let Some(sync @ VerifiedSync { leader, voter_sets, .. }) = &self.sync else {
             return Step::Wait;
@@ -117,7 +130,7 @@ impl BarrierState {
             return if is_leader { Step::RepeatSync } else { Step::Wait };
         }
         let is_conflicting = sync.conflicts_with(replica);
-        let missing = self.required_heads.iter().copied().filter(|head| {
+        let missing = self.iter_required_heads().filter(|head| {
             is_conflicting
                 || head.seen.index > leader.head.index
                 || (is_applied && head.is_missing_from(replica))
@@ -130,7 +143,7 @@ impl BarrierState {
             return Step::Finish;
         }
         // A gateway has had such a head confirmed before, which matters if disks have filled since.
-        let mut known = self.required_heads.iter().copied().chain(peer_heads.iter_heads());
+        let mut known = self.iter_required_heads().chain(peer_heads.iter_heads());
         let known_entry = known.find(|head| head.seen == leader.head).map(|head| head.entry);
         match self.confirming.find_confirmed_entry(voter_sets, &self.membership).or(known_entry) {
             Some(entry) => Step::Apply { entry },
@@ -153,7 +166,7 @@ impl BarrierState {
             && has_majority(membership, |number| {
                 self.witnesses.get_witness(number).is_some_and(is_covered)
             })
-            && !self.required_heads.iter().any(|head| head.is_missing_from(replica))
+            && !self.iter_required_heads().any(|head| head.is_missing_from(replica))
             && peer_heads.find_fork(replica).is_none()
     }
 

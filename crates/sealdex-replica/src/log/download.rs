@@ -3,9 +3,11 @@
 //! The result is verified like a reply that had them. A follower's chunks are used only if they match
 //! the leader's digest and the checkpoint, so that every later violation is the leader's.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use sealdex_protocol::chain::{ChainHead, CheckpointedLog, Digest, HashedProposal, LogState};
 use sealdex_protocol::command::Command;
@@ -22,6 +24,19 @@ use crate::{Error, Result};
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// The followers that are tried before the leader.
 const MAX_FOLLOWER_COUNT: usize = 2;
+
+/// The servers that one attempt asks, in order.
+struct Sources<'a> {
+    addresses: &'a [ServerAddress],
+    /// The numbers of those whose chunks it has used.
+    senders: Mutex<BTreeSet<u16>>,
+}
+
+impl<'a> Sources<'a> {
+    fn new(addresses: &'a [ServerAddress]) -> Self {
+        Self { addresses, senders: Mutex::default() }
+    }
+}
 
 impl Log {
     /// Returns what [`Changes::Chunked`] with `start` and `state_bytes` stands for in the reply of `leader`,
@@ -44,64 +59,90 @@ impl Log {
         sources.shuffle(&mut rand::rng());
         sources.truncate(MAX_FOLLOWER_COUNT);
         sources.extend(leaders.clone());
-        let changes = match self.download_from(&sources, leader.head, start, state_bytes).await {
+        let (any, leader_only) = (Sources::new(&sources), Sources::new(&leaders));
+        let changes = match self.download_from(&any, leader.head, start, state_bytes).await {
             Ok((changes, true)) => changes,
-            _ => self.download_from(&leaders, leader.head, start, state_bytes).await?.0,
+            first_result => {
+                let (changes, is_consistent) =
+                    self.download_from(&leader_only, leader.head, start, state_bytes).await?;
+                let senders = Vec::from_iter(any.senders.into_inner());
+                if let ([sender], true) = (&senders[..], is_consistent && first_result.is_ok()) {
+                    self.context.quarantine_server(*sender, "it has sent a false chunk of the log");
+                }
+                changes
+            }
         };
+        let changes = changes.expect("the leader's changes are always decoded");
         self.downloads.record_success();
         Ok(changes)
     }
 
-    /// Also returns whether the changes match `end` and their checkpoint.
+    /// Also returns whether the changes match `end` and their checkpoint. If not, returns no changes
+    /// that a follower may have sent.
     async fn download_from(
         &self,
-        sources: &[ServerAddress],
+        sources: &Sources<'_>,
         end: ChainHead,
         start: ChainHead,
         state_bytes: Option<u64>,
-    ) -> Result<((Changes, Option<Digest>), bool)> {
+    ) -> Result<(Option<(Changes, Option<Digest>)>, bool)> {
+        let last_state = self.downloads.last_state.lock().clone();
+        let last_state = last_state.filter(|(state, _)| state.get_head() == start);
         // A server keeps a state beyond the next checkpoint only once it is being read.
-        let read_state = async {
-            match state_bytes {
-                Some(state_bytes) => {
-                    self.read_state_chunks(sources, start, state_bytes).await.map(Some)
+        let missing_bytes = state_bytes.filter(|_| last_state.is_none()).unwrap_or(0);
+        let ((proposals, head), bytes) = tokio::try_join!(
+            self.read_command_chunks(sources, start, end.index),
+            self.read_state_chunks(sources, start, missing_bytes),
+        )?;
+        if state_bytes.is_none() {
+            let changes = Changes::Commands { previous: start.digest, proposals };
+            return Ok((Some((changes, None)), head == end));
+        }
+        let (base, hash) = match last_state {
+            Some(state) => state,
+            None => {
+                // Decoded, false bytes can take dozens of times their size.
+                let hash_bytes = move || (blake3::hash(&bytes).into(), bytes);
+                let (hash, bytes) = run_blocking(usize::MAX, hash_bytes).await?;
+                if sources.addresses.len() > 1 && !has_checkpoint(&proposals, start.index, hash) {
+                    return Ok((None, false));
                 }
-                None => Ok(None),
+                let decoded = run_blocking(usize::MAX, move || codec::decode::<LogState>(&bytes));
+                let describe = |error| describe_failure(format_args!("the state has a {error}"));
+                (Arc::new(decoded.await?.map_err(describe)?), hash)
             }
-        };
-        let ((proposals, head), base) =
-            tokio::try_join!(self.read_command_chunks(sources, start, end.index), read_state)?;
-        let Some((base, hash)) = base else {
-            return Ok((
-                (Changes::Commands { previous: start.digest, proposals }, None),
-                head == end,
-            ));
         };
         let copy = base.clone();
         let state = run_blocking(usize::MAX, move || LogState::clone(&copy)).await?;
         let is_consistent = head == end && has_checkpoint(&proposals, start.index, hash);
         *self.downloads.last_state.lock() = is_consistent.then_some((base, hash));
         let changes = Changes::State(CheckpointedLog { base: state, proposals }.into());
-        Ok(((changes, Some(hash)), is_consistent))
+        Ok((Some((changes, Some(hash))), is_consistent))
     }
 
     /// Returns the commands from `head` to `end_index`, and the head that they lead to.
     async fn read_command_chunks(
         &self,
-        mut sources: &[ServerAddress],
+        sources: &Sources<'_>,
         mut head: ChainHead,
         end_index: u64,
     ) -> Result<(Vec<HashedProposal>, ChainHead)> {
         let (mut proposals, mut byte_count) = (Vec::new(), 0);
+        let mut remaining = sources.addresses;
         while head.index < end_index {
             let missing_count = (end_index - head.index) as usize;
-            let chunk = self.read_chunk(&mut sources, Request::GetCommandChunk(head), |response| {
-                let Response::CommandChunk(mut chunk) = response else { return None };
-                let chunk_bytes: usize = chunk.iter().map(HashedProposal::count_bytes).sum();
-                chunk.truncate(missing_count);
-                (chunk_bytes >= CHUNK_BYTES || chunk.len() == missing_count)
-                    .then_some((chunk, chunk_bytes))
-            });
+            let chunk = self.read_chunk(
+                sources,
+                &mut remaining,
+                Request::GetCommandChunk(head),
+                |response| {
+                    let Response::CommandChunk(mut chunk) = response else { return None };
+                    let chunk_bytes: usize = chunk.iter().map(HashedProposal::count_bytes).sum();
+                    chunk.truncate(missing_count);
+                    (chunk_bytes >= CHUNK_BYTES || chunk.len() == missing_count)
+                        .then_some((chunk, chunk_bytes))
+                },
+            );
             let (chunk, chunk_bytes) = chunk.await?;
             head = chunk.iter().fold(head, |head, hashed| hashed.extend_chain(head));
             proposals.extend(chunk);
@@ -111,55 +152,51 @@ impl Log {
         Ok((proposals, head))
     }
 
-    /// Returns the state at `head` and its hash.
+    /// Returns the encoded state at `head`.
     async fn read_state_chunks(
         &self,
-        mut sources: &[ServerAddress],
+        sources: &Sources<'_>,
         head: ChainHead,
         state_bytes: u64,
-    ) -> Result<(Arc<LogState>, Digest)> {
-        let last_state = self.downloads.last_state.lock().clone();
-        if let Some(state) = last_state.filter(|(state, _)| state.get_head() == head) {
-            return Ok(state);
-        }
+    ) -> Result<Vec<u8>> {
         check_size(state_bytes)?;
-        let mut bytes = Vec::with_capacity(state_bytes as usize);
+        let (mut bytes, mut remaining) = (Vec::new(), sources.addresses);
         while let missing_bytes @ 1.. = state_bytes as usize - bytes.len() {
             let request = Request::GetStateChunk { head, offset: bytes.len() as u64 };
-            let chunk = self.read_chunk(&mut sources, request, |response| match response {
-                Response::StateChunk(chunk) if chunk.len() == missing_bytes.min(CHUNK_BYTES) => {
-                    Some(chunk)
-                }
-                _ => None,
-            });
+            let chunk =
+                self.read_chunk(sources, &mut remaining, request, |response| match response {
+                    Response::StateChunk(chunk)
+                        if chunk.len() == missing_bytes.min(CHUNK_BYTES) =>
+                    {
+                        Some(chunk)
+                    }
+                    _ => None,
+                });
             bytes.extend_from_slice(&chunk.await?);
         }
-        let decode_state = move || {
-            codec::decode::<LogState>(&bytes).map(|state| {
-                let hash = state.compute_hash();
-                (Arc::new(state), hash)
-            })
-        };
-        let decoded = run_blocking(usize::MAX, decode_state).await?;
-        decoded.map_err(|error| describe_failure(format_args!("the state has a {error}")))
+        Ok(bytes)
     }
 
-    /// Sends `request` to the first of `sources`, and removes each that gives no whole chunk.
+    /// Sends `request` to the first of the `remaining` sources, and removes each that gives no whole chunk.
     async fn read_chunk<T>(
         &self,
-        sources: &mut &[ServerAddress],
+        sources: &Sources<'_>,
+        remaining: &mut &[ServerAddress],
         request: Request,
         extract_chunk: impl Fn(Response) -> Option<T>,
     ) -> Result<T> {
         let mut cause = "no server is known".to_owned();
-        while let Some(address) = sources.first() {
+        while let Some(address) = remaining.first() {
             let call = self.context.connections.call(address, Lane::Large, &request, CHUNK_TIMEOUT);
             cause = match call.await.map(&extract_chunk) {
-                Ok(Some(chunk)) => return Ok(chunk),
+                Ok(Some(chunk)) => {
+                    sources.senders.lock().insert(address.number);
+                    return Ok(chunk);
+                }
                 Ok(None) => format!("server {} sent an incomplete chunk", address.number),
                 Err(error) => format!("server {}: {error}", address.number),
             };
-            sources.split_off_first();
+            remaining.split_off_first();
         }
         Err(describe_failure(cause))
     }

@@ -13,6 +13,7 @@
 //! | Another gateway needs over 50 ms, or does not answer | The writer acknowledges, and stops waiting for it until it is quick again. |
 //! | Another active gateway is unreachable | Both keep serving. `status` marks it, and counts it in `unreachable_gateway_count`. |
 //! | The servers' log lacks a head | Requests fail with `log_diverged` until the servers show a log that has it. |
+//! | A revoked gateway sends a head | It is ignored, and so are its deposits. |
 //! | A starting gateway finds that, or no leader | It does not serve, and keeps sending its head to the gateways that it knew or is shown. |
 //! | Two gateways have different commands at one index | Both fail with `log_diverged`, delete no files, and report `log_forked`. An admin must accept the loss. |
 
@@ -121,7 +122,7 @@ impl Log {
             deposits.iter(),
         ));
         let missing = self
-            .select_current_heads(heads.collect())
+            .select_current_heads(heads.collect(), &self.get_membership())
             .find(|head| head.is_missing_from(&self.replica.read()));
         if let Some(head) = missing {
             return Some(MissingDeposit::Authentic { seen_index: head.seen.index });
@@ -133,18 +134,24 @@ impl Log {
             .then_some(MissingDeposit::UnknownEpoch)
     }
 
-    /// Returns those `heads` that no accepted loss has voided, and adopts their generation.
+    /// Returns those `heads` that neither an accepted loss nor a revocation in `membership` has voided,
+    /// and adopts their generation.
     pub(super) fn select_current_heads(
         &self,
-        heads: Vec<(GatewayHead, u64)>,
+        mut heads: Vec<ReportedHead>,
+        membership: &Membership,
     ) -> impl Iterator<Item = GatewayHead> + use<> {
-        let generations = heads.iter().map(|(_, generation)| *generation);
+        heads.retain(|reported| !membership.is_gateway_revoked(reported.sender));
+        let generations = heads.iter().map(|reported| reported.generation);
         let latest = generations.fold(self.head_file.get_generation(), u64::max);
         // Only a gateway connects again after its head is discarded.
         if self.peers.transport.get().is_some() || !self.has_state() {
             self.head_file.adopt_generation(latest);
         }
-        heads.into_iter().filter(move |(_, generation)| *generation == latest).map(|(head, _)| head)
+        heads
+            .into_iter()
+            .filter(move |reported| reported.generation == latest)
+            .map(|reported| reported.head)
     }
 
     /// Waits until a received head that the replica lacks is durable, for less than a writer waits.
@@ -253,8 +260,9 @@ impl Log {
     }
 
     fn receive_head(&self, keys: &Keys, request: &[u8], message: &[u8]) -> Result<KeyFingerprint> {
-        let (sender, head) = decrypt_head(keys, request, message)?;
-        let Some(head) = self.select_current_heads(vec![head]).next() else { return Ok(sender) };
+        let reported @ ReportedHead { sender, .. } = decrypt_head(keys, request, message)?;
+        let mut heads = self.select_current_heads(vec![reported], &self.get_membership());
+        let Some(head) = heads.next() else { return Ok(sender) };
         let peers = &self.peers;
         if let Some(link) = peers.links.lock().get(&sender) {
             *link.reported_head.lock() = head.seen;
@@ -268,14 +276,22 @@ impl Log {
     }
 }
 
-/// Returns the heads, with their generations, in those `deposits` that are authentic under `keys`.
+/// The plaintext of a message or a deposit.
+#[derive(Clone, Copy)]
+pub(super) struct ReportedHead {
+    sender: KeyFingerprint,
+    head: GatewayHead,
+    generation: u64,
+}
+
+/// Returns the heads in those `deposits` that are authentic under `keys`.
 pub(super) fn decrypt_deposits<'a>(
     keys: &DataKeys,
     deposits: impl Iterator<Item = &'a StoredHead>,
-) -> impl Iterator<Item = (GatewayHead, u64)> {
+) -> impl Iterator<Item = ReportedHead> {
     deposits.flat_map(move |deposit| {
         let mut keys = keys.iter_keys();
-        keys.find_map(|keys| Some(decrypt_head(keys, DEPOSIT_CONTEXT, &deposit.ciphertext).ok()?.1))
+        keys.find_map(|keys| decrypt_head(keys, DEPOSIT_CONTEXT, &deposit.ciphertext).ok())
     })
 }
 
@@ -285,26 +301,22 @@ pub(super) fn decrypt_later_deposits<'a>(
     keys: &Keyring,
     epoch: u32,
     deposits: impl Iterator<Item = &'a StoredHead>,
-) -> impl Iterator<Item = (GatewayHead, u64)> {
+) -> impl Iterator<Item = ReportedHead> {
     deposits.flat_map(move |StoredHead { ciphertext, .. }| {
         let has_version = |&later: &u32| ciphertext.first() == Some(&get_message_version(later));
         let later_epoch = (epoch + 1..).take(u8::MAX.into()).find(has_version)?;
         keys.installed.iter().find_map(|key| {
             let later_keys = key.base_keys.derive_epoch_keys(later_epoch, keys);
-            Some(decrypt_head(&later_keys, DEPOSIT_CONTEXT, ciphertext).ok()?.1)
+            decrypt_head(&later_keys, DEPOSIT_CONTEXT, ciphertext).ok()
         })
     })
 }
 
-fn decrypt_head(
-    keys: &Keys,
-    context: &[u8],
-    message: &[u8],
-) -> Result<(KeyFingerprint, (GatewayHead, u64))> {
+fn decrypt_head(keys: &Keys, context: &[u8], message: &[u8]) -> Result<ReportedHead> {
     let plaintext = decrypt_message(keys, Purpose::HeadExchange, context, message)?;
     let mut rest = &plaintext[..];
     let (sender, head) = codec::decode_next(&mut rest)?;
     // The deposits of earlier releases have no generation.
     let generation = if rest.is_empty() { 0 } else { codec::decode(rest)? };
-    Ok((sender, (head, generation)))
+    Ok(ReportedHead { sender, head, generation })
 }

@@ -59,7 +59,7 @@ pub struct PeerHeads(BTreeMap<(KeyFingerprint, u64), GatewayHead>);
 
 impl PeerHeads {
     pub fn record_head(&mut self, sender: KeyFingerprint, head: GatewayHead, replica: &LogState) {
-        if head.is_missing_from(replica) {
+        if is_required(sender, &head, replica) {
             let known = self.0.entry((sender, head.author)).or_insert(head);
             *known = std::cmp::max_by_key(head, *known, |head| head.seen.index);
         }
@@ -67,11 +67,15 @@ impl PeerHeads {
 
     /// Call this after each change of `replica`.
     pub fn remove_included(&mut self, replica: &LogState) {
-        self.0.retain(|_, head| head.is_missing_from(replica));
+        self.0.retain(|&(sender, _), head| is_required(sender, head, replica));
     }
 
     pub fn iter_heads(&self) -> impl Iterator<Item = GatewayHead> {
         self.0.values().copied()
+    }
+
+    pub fn iter_heads_by_sender(&self) -> impl Iterator<Item = (KeyFingerprint, GatewayHead)> {
+        self.0.iter().map(|(&(sender, _), &head)| (sender, head))
     }
 
     /// Returns a head that no continuation of `replica` can include.
@@ -79,6 +83,14 @@ impl PeerHeads {
         let adoption = Some(replica.get_adoption()?);
         self.iter_heads().find(|head| head.adoption != adoption || head.seen.index <= replica.index)
     }
+}
+
+/// Whether `replica` lacks the `head` of `sender`, and has to reach it.
+///
+/// A chain that revokes a gateway includes all that this gateway has acknowledged on it. What else it
+/// reports is an update whose loss an admin has accepted, or a lie.
+fn is_required(sender: KeyFingerprint, head: &GatewayHead, replica: &LogState) -> bool {
+    head.is_missing_from(replica) && !replica.membership.is_gateway_revoked(sender)
 }
 
 /// A deposit beside which no file may be deleted.

@@ -88,7 +88,7 @@ impl ServerStates {
         let deposited = data_keys.iter().flat_map(|keys| decrypt_deposits(keys, deposits.clone()));
         let later = decrypt_later_deposits(keys, state.get_key_epoch(), deposits.clone());
         let missing = log
-            .select_current_heads(deposited.chain(later).collect())
+            .select_current_heads(deposited.chain(later).collect(), &state.membership)
             .filter(|head| head.is_missing_from(state))
             .map(|head| head.seen);
         superseding

@@ -19,6 +19,7 @@ pub use assignment::{Assignment, SegmentIndexes};
 pub use envelopes::Payload;
 pub use extents::{Extent, Extents};
 pub use fanout::{Fanout, SegmentReply};
+pub use object_audit::FalseHolders;
 pub use objects::{Layouts, ObjectWriter};
 use parking_lot::Mutex;
 pub use rebalancing::FailedServers;

@@ -46,6 +46,15 @@ pub(super) struct CheckedLayout {
     wrong_holders: Vec<u16>,
 }
 
+/// The numbers of the members that the catalog lists as holders of an object, but that lack a right fragment.
+#[derive(Debug, Default, PartialEq)]
+pub struct FalseHolders {
+    /// These have returned other bytes.
+    pub wrong: Vec<u16>,
+    /// These have returned none.
+    pub withholding: Vec<u16>,
+}
+
 impl Servers {
     /// Waits until all fragments of `layout` may be in memory.
     pub(super) async fn reserve_check(&self, layout: &ObjectLayout) -> Result<SemaphorePermit<'_>> {
@@ -104,22 +113,36 @@ impl Servers {
         })
     }
 
-    /// Checks every fragment of `object` that its holder returns. Returns the numbers of the holders
-    /// of wrong ones, and schedules their repair.
-    pub async fn verify_object(&self, object: ObjectId) -> Result<Vec<u16>> {
+    /// Checks every fragment of `object`, and schedules the repair of the wrong ones.
+    pub async fn verify_object(&self, object: ObjectId) -> Result<FalseHolders> {
         let layout = self.log.read_state(|state| state.objects.get_layout(object));
         let layout = layout.ok_or(Rejection::ObjectMissing(object))?;
         let permit = self.reserve_check(&layout).await?;
         let checked = self.check_layout(object, &layout, None).await?;
         drop(permit);
-        let Some(CheckedLayout { wrong_holders, .. }) = checked else {
+        let Some(CheckedLayout { intact, wrong_holders: wrong, .. }) = checked else {
             // Repair may have replaced the layout in the meantime.
-            return self.read_whole_object(object).await.map(|_| Vec::new());
+            return self.read_whole_object(object).await.map(|_| FalseHolders::default());
         };
-        if !wrong_holders.is_empty() {
+        if !wrong.is_empty() {
             self.suspect_objects.lock().insert(object);
         }
-        Ok(wrong_holders)
+        let membership = self.log.get_membership();
+        let holders = layout.holders.iter().flatten().filter(|&&holder| {
+            membership.get_member(holder).is_some()
+                && !intact.holders.contains(&Some(holder))
+                && !wrong.contains(&holder.number)
+        });
+        let withholding = holders.map(|holder| holder.number).collect();
+        Ok(FalseHolders { wrong, withholding })
+    }
+
+    /// Names server `number`, which runs and has not returned its fragments of `objects`, and schedules
+    /// their repair.
+    pub fn report_withheld_fragments(&self, number: u16, objects: &[ObjectId]) {
+        let reason = format_args!("it has not returned {} of its fragments", objects.len());
+        self.context.quarantine_server(number, reason);
+        self.suspect_objects.lock().extend(objects);
     }
 
     /// Returns the objects that may have a wrong fragment and wait for their audit.

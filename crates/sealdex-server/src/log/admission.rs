@@ -36,7 +36,7 @@ pub(super) fn check_peer(replica: &Replica, peer: &Peer) -> Result<(), ServerErr
 /// that a later state may have added. That one may only announce itself until [`is_member`].
 fn is_admitted(replica: &Replica, membership: &Membership, peer: &Peer) -> bool {
     let Role::Server(number) = peer.role else {
-        return !membership.get_gateway(peer.key).is_some_and(|gateway| gateway.is_revoked);
+        return !membership.is_gateway_revoked(peer.key);
     };
     match membership.get_member_by_number(number) {
         Some(member) => member.key.is_none_or(|key| key == peer.key),

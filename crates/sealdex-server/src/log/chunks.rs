@@ -133,7 +133,7 @@ impl PartialSnapshot {
         let SnapshotChunk { source, offset, .. } = chunk;
         let total_bytes = source.total_bytes;
         if offset == 0 && total_bytes <= MAX_STATE_BYTES {
-            *self = Self { source, bytes: BytesMut::with_capacity(total_bytes as usize) };
+            *self = Self { source, bytes: BytesMut::new() };
         }
         if (source, offset) != (self.source, self.bytes.len() as u64)
             || offset + chunk.bytes.len() as u64 > total_bytes

@@ -12,6 +12,7 @@ use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, Bytes};
 use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey, NewFile};
 use sealdex_protocol::{ObjectId, SegmentId};
@@ -115,7 +116,12 @@ fn read_header(file: &File, read_bytes: ReadBytes, key: FileKey) -> Result<usize
     read_bytes(file, &mut header, 0).map_err(convert_io_error)?;
     let mut fields = &check_block(key, 0, &header)?[MAGIC.len()..];
     match fields.get_u16_le() {
-        VERSION => Ok(fields.get_u64_le() as usize),
+        VERSION => match fields.get_u64_le() {
+            length if length <= MAX_OBJECT_BYTES as u64 => Ok(length as usize),
+            length => Err(ServerError::Corrupt {
+                reason: format!("the header states {length} bytes, more than any object has"),
+            }),
+        },
         // Not `Corrupt`, which would make an older build delete the files of a newer one.
         version => Err(ServerError::Internal {
             reason: format!("fragment version {version} is unsupported"),
@@ -251,6 +257,15 @@ mod tests {
             handle.set_len(length as u64).unwrap();
             assert!(is_corrupt(), "length {length}");
         }
+    }
+
+    #[test]
+    fn header_with_an_impossible_length_is_corrupt() {
+        let (_root, directory, file, _) = store_fragment();
+        let header = [&MAGIC[..], &VERSION.to_le_bytes(), &(1u64 << 62).to_le_bytes()].concat();
+        let block = [&header[..], &compute_checksum(file.key, 0, &header)].concat();
+        directory.open_file(file.key, true).unwrap().write_all(&block).unwrap();
+        assert!(matches!(verify(&directory, file.key), Err(ServerError::Corrupt { .. })));
     }
 
     #[test]

@@ -29,6 +29,8 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Objects visited under one acquisition of the state lock.
 const PAGE_OBJECT_COUNT: usize = 1024;
+/// Keeps the reply to `StorageRequest::Verify` within its limit.
+const MAX_LISTED_PROBLEMS: usize = 1000;
 
 impl Storage {
     /// Schedules the verification of `key` if `error` suggests that the file is damaged.
@@ -44,6 +46,7 @@ impl Storage {
         ids: RangeInclusive<[u8; 16]>,
     ) -> Result<StorageResponse, ServerError> {
         let (mut file_count, mut byte_count, mut problems) = (0, 0, Vec::new());
+        let mut unlisted_count = 0;
         let mut cursor = Some(Bound::Included(ObjectId(*ids.start())));
         let mut keys = self.list_assigned_segments();
         while let Some(fragments) = self.list_assigned_fragments(&mut cursor, ObjectId(*ids.end()))
@@ -57,9 +60,13 @@ impl Storage {
                 file_count += 1;
                 match self.scrub_file(key).await {
                     Ok(disk_bytes) => byte_count += disk_bytes,
+                    Err(_) if problems.len() == MAX_LISTED_PROBLEMS => unlisted_count += 1,
                     Err(error) => problems.push(format!("{key}: {error}")),
                 }
             }
+        }
+        if unlisted_count > 0 {
+            problems.push(format!("{unlisted_count} further files have failed their check"));
         }
         Ok(StorageResponse::Verified { file_count, byte_count, problems })
     }

@@ -10,7 +10,7 @@ use sealdex_protocol::SegmentId;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::FileKey;
-use sealdex_segment::format::layout::Layout;
+use sealdex_segment::format::layout::{Layout, MIN_FORMAT_VERSION};
 use sealdex_segment::{IndexError, MemoryTier, Segment};
 
 use super::directory::{Directory, SegmentState, convert_io_error};
@@ -110,6 +110,10 @@ pub(super) fn lock_segments(
 pub fn convert_index_error(error: IndexError) -> ServerError {
     match error {
         IndexError::Corrupt { reason } => ServerError::Corrupt { reason: reason.into() },
+        // No gateway searches a run of an obsolete format, so one that does has found a false file.
+        IndexError::UnsupportedVersion(..MIN_FORMAT_VERSION) => {
+            ServerError::Corrupt { reason: error.to_string() }
+        }
         IndexError::UnsupportedVersion(_) => ServerError::Internal { reason: error.to_string() },
         IndexError::MalformedRequest(_) => {
             ServerError::InvalidRequest { reason: error.to_string() }

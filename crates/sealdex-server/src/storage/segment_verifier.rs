@@ -20,7 +20,8 @@ pub const STEP_BYTES: usize = 1 << 20;
 /// The progress of one verification. It keeps no file open, so it does not delay a deletion.
 pub struct SegmentVerifier {
     key: FileKey,
-    layout: Layout,
+    /// `None` for an obsolete format, of which only the hash is checked.
+    layout: Option<Layout>,
     trailer: Option<SegmentTrailer>,
     hasher: SegmentHasher,
     /// The bytes that have yet to be checked.
@@ -31,7 +32,7 @@ pub struct SegmentVerifier {
 
 impl SegmentVerifier {
     /// Checks the header, and the length of the file, which shows a lost trailer. Returns `None` for
-    /// a file of an obsolete format. That is stored and copied like any other, but never evaluated,
+    /// a file of an obsolete format without a trailer. That is stored and copied like any other, but never evaluated,
     /// until a gateway has rebuilt its run from the records.
     pub fn start(
         directory: &Directory,
@@ -46,13 +47,18 @@ impl SegmentVerifier {
             return Err(ServerError::Corrupt { reason });
         }
         let mut header = [0; BLOCK_BYTES];
-        if file.read_exact_at(&mut header, 0).is_ok()
-            && let Err(IndexError::UnsupportedVersion(..MIN_FORMAT_VERSION)) = Segment::open(header)
-        {
-            return Ok(None);
-        }
-        let layout = Layout::new(map_segment(&file, key)?.header());
-        let (trailer, remaining) = (read_trailer(&file)?.1, 0..layout.get_file_length());
+        let is_obsolete = file.read_exact_at(&mut header, 0).is_ok()
+            && matches!(
+                Segment::open(header),
+                Err(IndexError::UnsupportedVersion(..MIN_FORMAT_VERSION))
+            );
+        let (segment_bytes, trailer) = read_trailer(&file)?;
+        let layout = match (is_obsolete, trailer) {
+            (true, None) => return Ok(None),
+            (true, Some(_)) => None,
+            (false, _) => Some(Layout::new(map_segment(&file, key)?.header())),
+        };
+        let remaining = 0..layout.as_ref().map_or(segment_bytes as usize, Layout::get_file_length);
         let hasher = SegmentHasher::new();
         Ok(Some(Self { key, layout, trailer, hasher, remaining, evicts_text_lists }))
     }
@@ -80,10 +86,12 @@ impl SegmentVerifier {
         buffer.resize(self.remaining.len().min(STEP_BYTES), 0);
         file.read_exact_at(buffer, offset as u64).map_err(convert_io_error)?;
         self.remaining.start += buffer.len();
-        if self.evicts_text_lists {
-            evict_unmapped_pages(file, self.layout.text_blocks.start..self.remaining.start);
+        if let Some(layout) = &self.layout {
+            if self.evicts_text_lists {
+                evict_unmapped_pages(file, layout.text_blocks.start..self.remaining.start);
+            }
+            verify_range(layout, offset, buffer).map_err(convert_index_error)?;
         }
-        verify_range(&self.layout, offset, buffer).map_err(convert_index_error)?;
         let Some(trailer) = self.trailer else { return Ok(()) };
         self.hasher.update(buffer);
         if self.remaining.is_empty() && !trailer.matches_hasher(&self.hasher) {

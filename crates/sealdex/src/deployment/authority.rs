@@ -70,6 +70,12 @@ impl Deployment {
         for (role, bundle) in servers.chain(gateways) {
             let path = get_settings_file(role, &bundle);
             if path.exists() {
+                // The step would copy the secrets of the link's target into a file for the server.
+                ensure!(
+                    role == Role::Gateway || !(bundle.is_symlink() || path.is_symlink()),
+                    "{} is behind a symbolic link\nhint: copy the server's own file there",
+                    path.display()
+                );
                 bundles.push((role, bundle, read_json_file::<TlsSettings>(&path)?.tls));
                 continue;
             }

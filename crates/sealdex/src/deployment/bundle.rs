@@ -1,5 +1,6 @@
 //! A bundle is the directory with the configuration and the credentials of one process.
 
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use sealdex_client::IndexerConfig;
@@ -24,6 +25,10 @@ pub const API_KEY_FILE: &str = "api.key";
 pub const HTTPS_CERTIFICATE_FILE: &str = "https.crt";
 /// The private key of [`HTTPS_CERTIFICATE_FILE`].
 pub const HTTPS_KEY_FILE: &str = "https.key";
+
+pub fn get_gateway_bundle(deployment_directory: &Path, number: usize) -> PathBuf {
+    deployment_directory.join(format!("gateway-{number}"))
+}
 
 /// One edit of an `api.key`. In `gateway.json`, it survives copies that lose the files' times.
 #[derive(Serialize, Deserialize)]

@@ -6,7 +6,9 @@ use anyhow::{Context, Result, ensure};
 use sealdex_process::files::remove_file_if_present;
 use sealdex_scheme::keys::MasterKey;
 
-use super::bundle::{GATEWAY_SETTINGS_FILE, MASTER_KEY_FILE, NEXT_MASTER_KEY_FILE};
+use super::bundle::{
+    GATEWAY_SETTINGS_FILE, MASTER_KEY_FILE, NEXT_MASTER_KEY_FILE, get_gateway_bundle,
+};
 use super::key_file::{KeyFile, Passphrase};
 
 pub const WRONG_KEY_HINT: &str = "install the cluster's current key as master.key and restart the \
@@ -119,10 +121,15 @@ impl KeySet {
         [(MASTER_KEY_FILE, Some(&self.master)), (NEXT_MASTER_KEY_FILE, self.next.as_ref())]
     }
 
-    /// Includes the bundles that `sealdex local --gateways` has dropped from the inventory.
+    /// Includes the bundles that `sealdex local --gateways` has dropped from the inventory. Any other
+    /// directory may have been copied back from an untrusted server, and a key file can name a command.
     fn list_bundles(&self) -> impl Iterator<Item = PathBuf> {
         let entries = self.directory.read_dir().into_iter().flatten().flatten();
-        entries.map(|entry| entry.path()).filter(|path| path.join(GATEWAY_SETTINGS_FILE).exists())
+        let bundles = entries.filter_map(|entry| {
+            let number = entry.file_name().to_str()?.rsplit('-').next()?.parse().ok()?;
+            Some(entry.path()).filter(|path| *path == get_gateway_bundle(&self.directory, number))
+        });
+        bundles.filter(|path| path.join(GATEWAY_SETTINGS_FILE).exists())
     }
 }
 

@@ -27,6 +27,7 @@ use sealdex_transport::tls::CertificateAuthority;
 use serde::Serialize;
 
 pub use self::admin_key::{read_api_key, read_api_key_time};
+pub use self::bundle::get_gateway_bundle;
 use self::bundle::{
     API_KEY_FILE, DATA_DIRECTORY, GatewaySettings, KeyEdit, MASTER_KEY_FILE, ServerSettings,
 };
@@ -228,7 +229,9 @@ impl Deployment {
         settings.remove("version");
         settings.insert(name.into(), serde_json::to_value(value)?);
         // The new time of this file would hide the edit.
-        if let Some(edit) = self.find_edit_in_directory(bundle) {
+        if role == Role::Gateway
+            && let Some(edit) = self.find_edit_in_directory(bundle)
+        {
             settings.insert("admin_key_edit".into(), serde_json::to_value(edit)?);
         }
         write_json_file(&path, &settings)
@@ -259,10 +262,6 @@ impl Deployment {
 
 pub fn get_server_bundle(deployment_directory: &Path, number: u16) -> PathBuf {
     deployment_directory.join(format!("server-{number}"))
-}
-
-pub fn get_gateway_bundle(deployment_directory: &Path, number: usize) -> PathBuf {
-    deployment_directory.join(format!("gateway-{number}"))
 }
 
 fn get_settings_file(role: Role, bundle: &Path) -> PathBuf {

@@ -44,6 +44,26 @@ fn server_bundles_hold_no_secret_of_the_trusted_side() {
 }
 
 #[test]
+fn only_the_settings_of_a_returned_server_bundle_are_read() {
+    let home = TempDir::new().unwrap();
+    let run_command = |command: &str| capture_output(&mut build_command(&home, command));
+    run_command("init firm --servers a.invalid:1 --gateways b.invalid:1").assert_success();
+    let (bundle, marker) = (home.path().join("firm/server-1"), home.path().join("marker"));
+    let unwrap_command = format!("touch {}", marker.display());
+    let key_file = serde_json::json!(
+        {"version": 1, "protection": "kms", "ciphertext": "x", "unwrap_command": unwrap_command}
+    );
+    fs::write(bundle.join("master.key"), key_file.to_string()).unwrap();
+    fs::write(bundle.join("gateway.json"), "").unwrap();
+    run_command("bundle gateway firm c.invalid:1").assert_success();
+    assert!(!marker.exists());
+
+    fs::remove_file(bundle.join("server.json")).unwrap();
+    std::os::unix::fs::symlink("../gateway-1/gateway.json", bundle.join("server.json")).unwrap();
+    run_command("replace-authority trust firm").assert_failure(&["symbolic link"]);
+}
+
+#[test]
 fn gateway_bundles_get_their_zones() {
     let home = TempDir::new().unwrap();
     let run_command = |command: &str| capture_output(&mut build_command(&home, command));
