@@ -12,6 +12,11 @@ use crate::drives::hash_text;
 pub const MAX_LISTED_ENTRIES: usize = 10_000;
 /// The most files and keys of a `find`, files of an `add`, and operations of a `commit`.
 pub const MAX_ENTRY_OPERATIONS: usize = 1000;
+/// The most items of [`Drive::directory_sync_counts`].
+pub const MAX_COUNTED_DIRECTORIES: usize = 1000;
+/// The [`FileState::listing_depth`] of an entry whose path a caller with a grant or `require` has
+/// stated, and that no unrestricted command has verified. No listing records this value.
+pub const CLAIMED_LISTING_DEPTH: u8 = 0xfe;
 
 /// The [`hash_text`] of each component of a source. Entries are ordered by it, so a subtree is a range.
 pub type PathDigest = Vec<u64>;
@@ -228,7 +233,8 @@ pub struct PutEntry {
     pub removes: Vec<EntryKey>,
     /// Whether the put fails with 412 if this file's document was deleted and is not in `removes`.
     pub is_sync: bool,
-    /// Whether a restricted caller may omit the protected labels of entries that it cannot see.
+    /// Whether a restricted caller may omit the protected labels of hidden entries with the file's
+    /// bytes or birth time.
     pub allows_missing_labels: bool,
 }
 
@@ -256,7 +262,7 @@ pub enum EntryOperation {
     },
     /// Deletes the document, and retires its entry.
     Delete { id: String, etag: String },
-    /// Changes the state of an entry, if that exists.
+    /// Changes the state of an entry, if that exists and is not retired.
     Record { key: EntryKey, state: FileState },
     /// Writes an entry without a document. Only for a caller without a restriction.
     Skip {
@@ -317,6 +323,11 @@ impl FileState {
     /// Whether no `add` of this release has seen the file, as after an upgrade or an import.
     pub fn is_unlisted(&self) -> bool {
         (self.birth_time, self.modification_time) == (0, 0)
+    }
+
+    /// See [`CLAIMED_LISTING_DEPTH`].
+    pub fn is_claimed(&self) -> bool {
+        self.listing_depth == CLAIMED_LISTING_DEPTH
     }
 }
 

@@ -378,7 +378,10 @@ class AsyncClient:
 
         With `expand_attachments`, each attachment of a message becomes a document of its own.
         """
-        async with self._runtime.enter_blocking(lambda: open(path, "rb")) as file:
+        async with (
+            self._runtime.limit_open_files(),
+            self._runtime.enter_blocking(lambda: open(path, "rb")) as file,
+        ):
             if not file.seekable():
                 raise ValueError(f"{path} is not seekable, so a retry could not read it again")
             form = encode_upload(Path(path).name, file, keywords, expand_attachments)

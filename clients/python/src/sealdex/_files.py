@@ -1,6 +1,7 @@
 """Files as the bodies of requests and responses."""
 
 import os
+import shutil
 import struct
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
@@ -78,10 +79,8 @@ async def download_file(
     runtime = transport.runtime
     target = await runtime.run_blocking(resolve_output_path, path)
     async with (
-        runtime.enter_blocking(lambda: tempfile.TemporaryDirectory(dir=target.parent)) as directory,
-        runtime.enter_blocking(
-            lambda: tempfile.NamedTemporaryFile(dir=directory, delete=False)
-        ) as file,
+        runtime.limit_open_files(),
+        runtime.enter_blocking(lambda: create_nameless_file(target.parent)) as file,
     ):
         await transport.send_request(method, route, output=file, **options)
         await runtime.run_blocking(check_complete, file)
@@ -95,11 +94,32 @@ def resolve_output_path(path: FilePath) -> Path:
     return Path(path).resolve()
 
 
+def create_nameless_file(directory: Path) -> IO[bytes]:
+    """Return a file that vanishes with the process. That of `tempfile` could never get a name."""
+    with suppress(AttributeError, OSError):
+        return open(os.open(directory, os.O_TMPFILE | os.O_RDWR, 0o600), "w+b")
+    return tempfile.TemporaryFile(dir=directory)
+
+
+def name_file(file: IO[bytes], path: Path) -> None:
+    """Link the nameless `file` to the new `path`, or copy it where the system cannot do that."""
+    with suppress(OSError, NotImplementedError):
+        # Only with a directory descriptor does Python call `linkat`, which follows the link.
+        os.link(f"/proc/self/fd/{file.fileno()}", path, src_dir_fd=file.fileno())
+        return
+    with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as copy:
+        file.seek(0)
+        shutil.copyfileobj(file, copy)
+        copy.flush()
+        os.fsync(copy.fileno())
+
+
 def commit_file(file: IO[bytes], target: Path) -> None:
     file.flush()
     os.fsync(file.fileno())
-    file.close()
-    os.replace(file.name, target)
+    with tempfile.TemporaryDirectory(prefix="sealdex-incomplete-", dir=target.parent) as directory:
+        name_file(file, Path(directory, "output"))
+        os.replace(Path(directory, "output"), target)
     # Windows cannot open a directory, and neither can a user without its read permission.
     with suppress(PermissionError):
         descriptor = os.open(target.parent, os.O_RDONLY)

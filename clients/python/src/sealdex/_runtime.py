@@ -10,6 +10,7 @@ from contextlib import (
     AbstractContextManager,
     ExitStack,
     asynccontextmanager,
+    nullcontext,
 )
 from typing import Any, TypeVar, cast
 
@@ -51,6 +52,10 @@ class Runtime(ABC):
     @abstractmethod
     def iter_blocking(self, items: Iterable[Result]) -> AsyncGenerator[Result, None]:
         """Yield `items`, none of which is None. A cancellation does not wait for the next one."""
+
+    def limit_open_files(self) -> AbstractAsyncContextManager[Any]:
+        """Wait until the caller may keep the file of one request open."""
+        return nullcontext()
 
     @asynccontextmanager
     async def enter_blocking(
@@ -104,6 +109,10 @@ class AsyncioRuntime(Runtime):
         super().__init__(**options)
         self._http = httpx.AsyncClient(**options)
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        self._file_semaphore = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+
+    def limit_open_files(self) -> AbstractAsyncContextManager[Any]:
+        return self._file_semaphore
 
     @asynccontextmanager
     async def open_exchange(self, method: str, url: str, **request: Any) -> AsyncIterator[Exchange]:

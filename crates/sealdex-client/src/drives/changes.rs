@@ -239,9 +239,11 @@ fn list_entry_rows(
                 StoredEntry { document: None, state, ..old }.to_row()
             })),
             &EntryOperation::Record { ref key, state } => {
-                changed.extend(
-                    view.get_entry(key).map(|stored| StoredEntry { state, ..stored }.to_row()),
-                );
+                // The state of an overlapping command would turn a retired entry into a deletion.
+                let stored = view.get_entry(key).filter(|stored| {
+                    stored.document.is_some() || stored.state.status != FileStatus::Retired
+                });
+                changed.extend(stored.map(|stored| StoredEntry { state, ..stored }.to_row()));
             }
             &EntryOperation::Skip { ref path, content, ref label_hashes, state } => {
                 let key = EntryKey { path: path.clone(), content, id_hash: 0 };

@@ -1,6 +1,6 @@
 //! The named drives.
 
-use sealdex_api::Drive;
+use sealdex_api::{Drive, MAX_COUNTED_DIRECTORIES};
 use sealdex_protocol::codec;
 
 use crate::file_entry::{RowKind, decode_value};
@@ -17,21 +17,36 @@ impl Client {
         Ok(self.load_written_entries().await?.iter_drives().collect())
     }
 
-    /// Stores `drive`, unless one has its name and `may_replace` is false. Returns the stored one.
-    pub async fn put_drive(
-        &self,
-        drive: Drive,
-        may_replace: bool,
-        attempt: &Attempt,
-    ) -> Result<Drive> {
-        let digest = attempt.hash_request(&codec::encode(&("drive", &drive, may_replace)));
-        let row = build_drive_row(&drive);
-        let key = row.key.clone();
+    /// Stores `drive` without lowering a synchronization counter, and returns the stored one.
+    pub async fn put_drive(&self, drive: Drive, attempt: &Attempt) -> Result<Drive> {
+        // Earlier releases hash the same request with this flag.
+        let digest = attempt.hash_request(&codec::encode(&("drive", &drive, true)));
+        let (key, new) = (build_drive_row(&drive).key, drive.clone());
         self.write_rows(attempt, digest, move |view| {
-            Vec::from_iter((may_replace || view.get_row(&row.key).is_none()).then(|| row.clone()))
+            let stored = view.get_row(&build_drive_row(&new).key);
+            let stored = stored.as_ref().map(decode_value).unwrap_or_default();
+            vec![build_drive_row(&merge_counters(new.clone(), &stored))]
         })
         .await?;
         let stored = self.load_written_entries().await?.rows.get_row(&key);
         Ok(stored.as_ref().map_or(drive, decode_value))
     }
+}
+
+/// An overlapping command may have raised the counters of `stored` since the caller read `drive`.
+fn merge_counters(mut drive: Drive, stored: &Drive) -> Drive {
+    // Only a caller that has seen every synchronization may attach a copy with an earlier marker.
+    if drive.sync_count < stored.sync_count {
+        drive.sync_count = stored.sync_count;
+        drive.marker_version = drive.marker_version.max(stored.marker_version);
+    }
+    let counts = &mut drive.directory_sync_counts;
+    for &[hash, stored_count] in &stored.directory_sync_counts {
+        match counts.iter_mut().find(|[other, _]| *other == hash) {
+            Some([_, count]) => *count = stored_count.max(*count),
+            None => counts.push([hash, stored_count]),
+        }
+    }
+    counts.truncate(MAX_COUNTED_DIRECTORIES);
+    drive
 }

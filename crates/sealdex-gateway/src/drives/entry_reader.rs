@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use sealdex_api::{
-    ContentDigest, DirectoryRule, EntryDocument, EntryKey, FileEntry, FileQuery, FindEntriesBody,
-    FindEntriesResponse, FoundEntry, ListEntriesBody, ListEntriesResponse, digest_path,
+    ContentDigest, DirectoryRule, EntryDocument, EntryKey, FileEntry, FileQuery, FileStatus,
+    FindEntriesBody, FindEntriesResponse, FoundEntry, ListEntriesBody, ListEntriesResponse,
+    digest_path, hash_labels,
 };
 use sealdex_client::{Client, DocumentRole, RecordedFile, Restriction, StoredDocument};
 
@@ -151,13 +152,11 @@ impl EntryReader {
             let documents =
                 self.client.get_entry_documents(&self.shared.evidence.entries, chunk, &[]).await?;
             for RecordedFile { entry, document_id } in chunk {
-                let document =
-                    document_id.as_ref().and_then(|id| documents.get(id)).filter(|document| {
-                        document
-                            .source
-                            .as_deref()
-                            .is_some_and(|source| digest_path(source) == entry.key.path)
-                    });
+                let same_id = document_id.as_ref().and_then(|id| documents.get(id));
+                let document = same_id.filter(|document| {
+                    let source = document.source.as_deref();
+                    source.is_some_and(|source| digest_path(source) == entry.key.path)
+                });
                 let has_other_bytes = |document: &StoredDocument| {
                     let sha256 = document.content_hash.map(hex::encode);
                     sha256.as_deref().map(ContentDigest::from_sha256) != Some(entry.key.content)
@@ -165,8 +164,17 @@ impl EntryReader {
                 if document.is_some_and(has_other_bytes) {
                     continue;
                 }
+                let mut resolved_entry =
+                    FileEntry { has_document: document.is_some(), ..entry.clone() };
+                // A put without a source has stored the same file again, so nobody has deleted it.
+                if let Some(replacement) =
+                    same_id.filter(|other| other.source.is_none() && !has_other_bytes(other))
+                {
+                    resolved_entry.state.status = FileStatus::Retired;
+                    resolved_entry.label_hashes = hash_labels(&replacement.keywords);
+                }
                 resolved.push(ResolvedEntry {
-                    entry: FileEntry { has_document: document.is_some(), ..entry.clone() },
+                    entry: resolved_entry,
                     document: match document {
                         Some(found) => self.describe_document(found).await?,
                         None => None,

@@ -40,11 +40,9 @@ pub(crate) async fn create_directory_rule(
 ) -> HandlerResult {
     let rule = normalize_rule(read_json(context, request.into_body()).await?)?;
     context.set_audit_target(&rule);
-    if context.caller.restriction.iter_required().next().is_some() {
-        let message = "a caller with a grant or require cannot store a directory rule, which \
-                       could give it access to the files that others add";
-        return Err(ApiError::new(ErrorCode::Forbidden, message));
-    }
+    // Unrestricted commands apply the rule, also to the files that are hidden from this caller.
+    context.synchronize_caller().await?;
+    context.caller.check_unrestricted("storing a directory rule")?;
     let directory = &context.state.access.directory;
     directory.put_entry(DirectoryEntry::Rule(rule.clone().into()), context.get_attempt()).await?;
     Ok(respond_with_json(&rule))

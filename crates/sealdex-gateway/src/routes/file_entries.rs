@@ -142,7 +142,8 @@ pub(crate) async fn find_drives(context: &mut RequestContext, request: Request) 
     Ok(respond_with_json(&DriveList { drives }))
 }
 
-/// Register a drive, or replace the one with its name. A caller with a restriction replaces none
+/// Register a drive, or replace the one with its name. A caller with a restriction stores nothing,
+/// and gets the stored drive with that name or else its own
 #[utoipa::path(post, path = "/v1/drives", request_body = Drive,
     params(("Idempotency-Key" = Option<String>, Header)),
     responses((status = 200, description = "The stored drive", body = Drive)))]
@@ -152,8 +153,14 @@ pub(crate) async fn put_drive(context: &mut RequestContext, request: Request) ->
     drive.name = normalize_directory(&drive.name)?;
     context.set_audit_target(&drive);
     context.check_not_revoked()?;
-    let may_replace = context.caller.restriction.is_empty();
-    Ok(respond_with_json(
-        &context.state.client.put_drive(drive, may_replace, context.get_attempt()).await?,
-    ))
+    let client = &context.state.client;
+    // A drive decides which sources, and so which rules, the files of other callers get.
+    let drive = match context.caller.restriction.is_empty() {
+        true => client.put_drive(drive, context.get_attempt()).await?,
+        false => {
+            let mut drives = client.list_drives().await?.into_iter();
+            drives.find(|stored| stored.name == drive.name).unwrap_or(drive)
+        }
+    };
+    Ok(respond_with_json(&drive))
 }

@@ -275,14 +275,16 @@ async fn restricted_writer_obeys_hidden_entries_without_seeing_them() {
 }
 
 #[tokio::test]
-async fn restricted_writer_registers_a_drive_but_neither_lists_nor_replaces_any() {
+async fn restricted_writer_finds_drives_but_neither_lists_nor_stores_any() {
     let (_system, api) = start_single_server().await;
     let writer = api.create_walled_writer().await;
     let build_drive = |host: &str| json!({ "name": ROOT, "locations": [{ "host": host, "path": "/mnt/", "has_marker": true }] });
-    let first = writer.request("POST /v1/drives").json(&build_drive("first")).expect_json().await;
+    writer.request("POST /v1/drives").json(&build_drive("first")).expect_json().await;
+    assert_eq!(api.request("GET /v1/drives").expect_json().await["drives"], json!([]));
+    let stored = api.request("POST /v1/drives").json(&build_drive("first")).expect_json().await;
     assert_eq!(
         writer.request("POST /v1/drives").json(&build_drive("second")).expect_json().await,
-        first
+        stored
     );
     writer.request("GET /v1/drives").expect_error(403, "").await;
     let third = api.request("POST /v1/drives").json(&build_drive("third")).expect_json().await;

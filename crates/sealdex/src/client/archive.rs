@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::{BufReader, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +16,7 @@ use super::download::{
     Download, EndMarker, RequestBody, cancel_on_interrupt, download_chunks, write_download,
 };
 use super::output::{format_count, start_progress};
+use super::staging::StagingDirectory;
 
 /// Writes the matches of `body` to `destination`: a ZIP file, `-`, or else a new directory.
 pub(super) async fn export_matches(
@@ -50,17 +50,16 @@ pub(super) async fn export_matches(
     cancel_on_interrupt(download_chunks(&download, write_chunk)).await?;
     let mut archive =
         ZipArchive::new(BufReader::new(file)).context("the download is incomplete")?;
-    let mut builder = tempfile::Builder::new();
-    builder.permissions(fs::Permissions::from_mode(0o700));
-    let directory = builder.tempdir_in(parent).with_context(context)?;
-    archive.extract(&directory).with_context(context)?;
+    let staging = StagingDirectory::create(parent).with_context(context)?;
+    let directory = staging.get_path();
+    archive.extract(directory).with_context(context)?;
     if let Ok(metadata) = fs::metadata(&target) {
-        fs::set_permissions(&directory, metadata.permissions()).with_context(context)?;
+        fs::set_permissions(directory, metadata.permissions()).with_context(context)?;
     }
-    for entry in WalkDir::new(&directory) {
+    for entry in WalkDir::new(directory) {
         sync_path(entry.with_context(context)?.path()).with_context(context)?;
     }
-    fs::rename(&directory, &target).with_context(context)?;
+    fs::rename(directory, &target).with_context(context)?;
     sync_path(parent).with_context(context)?;
     progress.finish_and_clear();
     let files = format_count(archive.len() as u64 - 1, "file");

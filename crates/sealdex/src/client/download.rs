@@ -10,15 +10,14 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use indicatif::HumanBytes;
 use reqwest::{Body, Method, RequestBuilder};
 use sealdex_api::{BACKUP_TRAILER_BYTES, decode_backup_trailer};
-use sealdex_disk::{IfExists, commit_file};
 use sealdex_process::is_hangup_fatal;
-use tempfile::NamedTempFile;
 use tokio::io::AsyncSeekExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::io::ReaderStream;
 
 use super::GatewayClient;
 use super::output::{OutputClosed, start_progress, write_output};
+use super::staging::publish_file;
 
 pub(super) const READ_BUFFER_BYTES: usize = 1 << 20;
 /// The kernel's limit for one path.
@@ -111,13 +110,13 @@ pub(super) async fn write_download(download: &Download<'_>, destination: &Path) 
     let directory = target.parent().with_context(context)?;
     let progress = start_progress(None);
     let write_file = async {
-        let mut file = NamedTempFile::new_in(directory).with_context(context)?;
+        let mut file = tempfile::tempfile_in(directory).with_context(context)?;
         download_chunks(download, |chunk| {
             progress.inc(chunk.len() as u64);
             file.write_all(&chunk).with_context(context)
         })
         .await?;
-        commit_file(file, &target, IfExists::Replace).with_context(context)
+        publish_file(file, &target).with_context(context)
     };
     cancel_on_interrupt(write_file).await?;
     progress.finish_and_clear();

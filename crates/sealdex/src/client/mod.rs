@@ -28,6 +28,7 @@ mod search;
 mod search_output;
 mod settings;
 mod spool_file;
+mod staging;
 mod status;
 mod sync;
 mod table_input;

@@ -75,7 +75,10 @@ pub(super) async fn execute_plan(
         commit_records(session.gateway, &plan.records).await?;
     }
     let mut executor = Executor { session, files, statuses, may_retry, file_count };
-    let mut units = executor.group_files();
+    let mut units = Vec::new();
+    for unit in executor.group_files() {
+        units.extend(executor.divide_unit(unit).await?);
+    }
     while !units.is_empty() {
         let ready;
         (ready, units) = units.into_iter().partition::<Vec<_>, _>(|unit| executor.is_ready(unit));
@@ -114,6 +117,29 @@ impl Executor<'_, '_> {
         units.filter(|unit| !unit.is_empty()).collect()
     }
 
+    /// Divides a unit that exceeds one request into parts, each of which waits for the next one. The
+    /// first document of such a cycle gets a temporary ID now, which leaves a chain.
+    async fn divide_unit(&mut self, mut unit: Unit) -> Result<Vec<Unit>> {
+        if self.iter_operations(&unit).nth(MAX_ENTRY_OPERATIONS).is_none() {
+            return Ok(vec![unit]);
+        }
+        if self.is_cycle(std::slice::from_ref(&unit)) {
+            let head = vec![unit.remove(0)];
+            self.commit_cycle(&head).await?;
+        }
+        let (mut parts, mut operation_count) = (vec![Unit::new()], 0);
+        for index in unit {
+            let own_count = self.iter_operations(&vec![index]).count();
+            if operation_count > 0 && operation_count + own_count > MAX_BATCH_OPERATIONS {
+                parts.push(Unit::new());
+                operation_count = 0;
+            }
+            operation_count += own_count;
+            parts.last_mut().into_iter().for_each(|part| part.push(index));
+        }
+        Ok(parts)
+    }
+
     fn get_prerequisite(&self, unit: &Unit) -> Option<usize> {
         self.files[*unit.last()?].prerequisite.filter(|index| !unit.contains(index))
     }
@@ -147,6 +173,12 @@ impl Executor<'_, '_> {
                 _ => commits.push(unit),
             }
         }
+        // Nothing but the rename of its directory may relate an edited file to its document, and a later
+        // command no longer finds that rename once the other files have moved.
+        commits.sort_by_key(|unit| {
+            let request = &self.files[unit[0]].request;
+            !matches!(request, Request::Commit { needs_upload: true, .. })
+        });
         self.upload_files(edits).await?;
         self.commit_units(commits).await?;
         let additions = self.upload_batches(additions).await?;
@@ -275,6 +307,7 @@ impl Executor<'_, '_> {
             state.is_rename_pending = true;
         }
         let Session { gateway, options, .. } = *self.session;
+        operations.retain(|_| !options.dry_run);
         if let Err(error) =
             commit_operations(gateway, operations, options.allow_missing_labels).await
         {

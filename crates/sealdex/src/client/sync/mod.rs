@@ -112,9 +112,8 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let mut deletion = Ok(());
     if options.sync {
         let directories = paths.iter().filter(|path| path.is_directory);
-        for source in BTreeSet::from_iter(directories.map(|path| &path.position.source)) {
-            session.registry.count_synchronization(source).await?;
-        }
+        let sources = BTreeSet::from_iter(directories.map(|path| &*path.position.source));
+        session.registry.count_synchronization(&sources).await?;
         deletion = vanished.process_documents(session, lost_directories).await;
     }
     let summary = session.report.print_summary();

@@ -7,7 +7,7 @@ use sealdex_api::{Drive, DriveLocation};
 use serde::{Deserialize, Serialize};
 
 use super::marker::{Marker, has_marker, read_marker, write_marker};
-use super::registry::{Registry, format_directory, quote_path};
+use super::registry::{MarkerState, Registry, format_directory, quote_path};
 use crate::client::download::MAX_LINK_DEPTH;
 
 /// A directory in the tree of sources.
@@ -216,7 +216,7 @@ async fn apply_marker(
             format!("it is an earlier copy of the drive {name}, which has been synchronized since");
         bail!(format_attach_error(&cause, &name, spelling));
     }
-    registry.record_location(&name, directory, spelling, true).await?;
+    registry.record_location(&name, directory, spelling, MarkerState::Found).await?;
     position.enter_drive(&name, registry);
     Ok(position)
 }

@@ -1,12 +1,14 @@
 //! The drives that the cluster knows, and where this host has them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt};
 use reqwest::Method;
 use sealdex_api::{
-    Drive, DriveList, DriveLocation, ErrorCode, FindDrivesBody, hash_text, iter_source_directories,
+    Drive, DriveList, DriveLocation, ErrorCode, FindDrivesBody, MAX_COUNTED_DIRECTORIES, hash_text,
+    iter_source_directories,
 };
 
 use super::id_prefix::choose_id_prefix;
@@ -16,7 +18,34 @@ use crate::client::error::has_error_code;
 
 /// A job in a container can have a new host name each night.
 const MAX_LOCATIONS: usize = 8;
-const MAX_COUNTED_DIRECTORIES: usize = 1000;
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+/// Each synchronization reads one in this many unchanged files, and so finds an edit that kept the
+/// size and the times within as many runs.
+const VERIFICATION_PERIOD: u64 = 30;
+/// For a directory that follows its drive's counter, which other commands raise too. With a prime,
+/// every constant increment reaches each remainder.
+const UNCOUNTED_VERIFICATION_PERIOD: u64 = 29;
+
+/// The files whose name digests have `remainder` modulo `period`.
+#[derive(Clone, Copy)]
+pub(super) struct VerifiedFiles {
+    period: u64,
+    remainder: u64,
+}
+
+impl VerifiedFiles {
+    pub fn contains_name(self, name_digest: u64) -> bool {
+        name_digest % self.period == self.remainder
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum MarkerState {
+    Absent,
+    Written,
+    /// An earlier command has written it.
+    Found,
+}
 
 pub(super) struct Registry<'a> {
     pub gateway: &'a GatewayClient,
@@ -26,6 +55,8 @@ pub(super) struct Registry<'a> {
     /// Whether changes stay in memory.
     pub is_dry_run: bool,
     drives: BTreeMap<String, Drive>,
+    /// The names of the drives whose root directories this command has listed.
+    pub listed_drives: BTreeSet<String>,
 }
 
 impl<'a> Registry<'a> {
@@ -38,7 +69,14 @@ impl<'a> Registry<'a> {
         let is_restricted = list.is_none();
         let drives = list.into_iter().flat_map(|list| list.drives);
         let drives = drives.map(|drive| (drive.name.clone(), drive)).collect();
-        Ok(Self { gateway, host, is_restricted, is_dry_run, drives })
+        Ok(Self {
+            gateway,
+            host,
+            is_restricted,
+            is_dry_run,
+            drives,
+            listed_drives: BTreeSet::new(),
+        })
     }
 
     /// Makes known the drives that contain `source` or have a location at `directory`.
@@ -70,24 +108,58 @@ impl<'a> Registry<'a> {
         counts.find(|[hash, _]| *hash == hash_text(source)).map_or(0, |[_, count]| *count)
     }
 
-    /// Counts a synchronization of the directory `source`, also in the marker of its drive.
-    pub async fn count_synchronization(&mut self, source: &str) -> Result<()> {
-        let Some(mut drive) =
-            self.iter_enclosing_drives(source).next().filter(|_| !self.is_dry_run).cloned()
-        else {
-            return Ok(());
+    /// Selects the unchanged files under the given directory `source` that this command reads.
+    pub fn select_verified_files(&self, source: &str) -> VerifiedFiles {
+        let drive = self.iter_enclosing_drives(source).next();
+        let full_drive =
+            drive.filter(|drive| drive.directory_sync_counts.len() >= MAX_COUNTED_DIRECTORIES);
+        let (count, period) = match (self.get_sync_count(source), full_drive) {
+            (0, Some(drive)) => (drive.sync_count, UNCOUNTED_VERIFICATION_PERIOD),
+            (count, _) => (count, VERIFICATION_PERIOD),
         };
-        let (name, hash) = (&drive.name.clone(), hash_text(source));
-        drive.sync_count += 1;
-        drive.directory_sync_counts.retain(|[other, _]| *other != hash);
-        drive.directory_sync_counts.insert(0, [hash, self.get_sync_count(source) + 1]);
-        drive.directory_sync_counts.truncate(MAX_COUNTED_DIRECTORIES);
-        if let Some(root) = self.find_root(&drive).filter(|root| has_marker(root, name))
-            && write_marker(&root, name, drive.marker_version + 1)?
-        {
-            drive.marker_version += 1;
+        VerifiedFiles { period, remainder: count % period }
+    }
+
+    /// Counts one synchronization of the given directories `sources`, and raises the version of each
+    /// marker that it has listed.
+    pub async fn count_synchronization(&mut self, sources: &BTreeSet<&str>) -> Result<()> {
+        if self.is_dry_run || sources.is_empty() {
+            return Ok(());
         }
-        self.save_drive(drive).await
+        // An overlapping command may have changed any drive.
+        self.drives = Self::load(self.gateway, false).await?.drives;
+        let mut counts = BTreeMap::<_, Vec<_>>::new();
+        for &source in sources {
+            let count = [hash_text(source), self.get_sync_count(source) + 1];
+            let drive = self.iter_enclosing_drives(source).next();
+            drive.into_iter().for_each(|drive| counts.entry(&drive.name).or_default().push(count));
+        }
+        for name in &self.listed_drives {
+            counts.entry(name).or_default();
+        }
+        let count_drive = async |(name, mut counts): (&String, Vec<[u64; 2]>)| {
+            let Some(mut drive) = self.get_drive(name).cloned() else { return Ok(()) };
+            drive.sync_count += u64::from(!counts.is_empty());
+            let hashes = HashSet::<_>::from_iter(counts.iter().map(|[hash, _]| *hash));
+            counts.extend(
+                drive.directory_sync_counts.iter().filter(|[old, _]| !hashes.contains(old)),
+            );
+            counts.truncate(MAX_COUNTED_DIRECTORIES);
+            drive.directory_sync_counts = counts;
+            if let Some(root) = self.find_root(&drive)
+                && let Some(marker) = read_marker(&root).ok().flatten()
+                && marker.drive == *name
+            {
+                // Another cluster may synchronize the same drive.
+                let version = drive.marker_version.max(marker.version) + 1;
+                if write_marker(&root, name, version)? {
+                    drive.marker_version = version;
+                }
+            }
+            self.send_drive(&drive).await.map(drop)
+        };
+        let requests = futures::stream::iter(counts).map(count_drive);
+        requests.buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await
     }
 
     pub fn iter_drives(&self) -> impl Iterator<Item = &Drive> {
@@ -156,7 +228,8 @@ impl<'a> Registry<'a> {
         {
             self.save_drive(Drive { marker_version, ..drive.clone() }).await?;
         }
-        self.record_location(name, directory, spelling, has_marker).await
+        let marker = if has_marker { MarkerState::Written } else { MarkerState::Absent };
+        self.record_location(name, directory, spelling, marker).await
     }
 
     /// Like [`Self::attach_directory`], without writing a marker.
@@ -165,9 +238,9 @@ impl<'a> Registry<'a> {
         name: &str,
         directory: &Path,
         spelling: &Path,
-        has_marker: bool,
+        marker: MarkerState,
     ) -> Result<()> {
-        let path = format_directory(directory);
+        let (path, has_marker) = (format_directory(directory), marker != MarkerState::Absent);
         let stored = self.get_drive(name);
         let known = stored.and_then(|drive| self.get_location(drive));
         if known.is_some_and(|known| known.path == path && known.has_marker == has_marker) {
@@ -175,7 +248,10 @@ impl<'a> Registry<'a> {
         }
         let id_prefix = match self.build_id(name) {
             Some(id_prefix) => id_prefix,
-            None => choose_id_prefix(self.gateway, name, format_directory(spelling)).await?,
+            None => {
+                let was_added = marker == MarkerState::Found;
+                choose_id_prefix(self.gateway, name, format_directory(spelling), was_added).await?
+            }
         };
         let mut drive = stored.cloned().unwrap_or_else(|| Drive {
             name: name.to_owned(),
@@ -202,13 +278,15 @@ impl<'a> Registry<'a> {
 
     pub async fn save_drive(&mut self, mut drive: Drive) -> Result<()> {
         if !self.is_dry_run {
-            let request = self.gateway.send_json::<Drive>(Method::POST, "/v1/drives", &drive);
-            let stored =
-                request.await.with_context(|| format!("cannot record {:?}", drive.name))?;
-            drive.id_prefix = stored.id_prefix;
+            drive.id_prefix = self.send_drive(&drive).await?.id_prefix;
         }
         self.drives.insert(drive.name.clone(), drive);
         Ok(())
+    }
+
+    async fn send_drive(&self, drive: &Drive) -> Result<Drive> {
+        let request = self.gateway.send_json(Method::POST, "/v1/drives", drive);
+        request.await.with_context(|| format!("cannot record {:?}", drive.name))
     }
 }
 

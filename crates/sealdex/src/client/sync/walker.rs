@@ -20,15 +20,11 @@ use super::local_file::{LocalFile, build_file_state, hash_bytes, hash_file};
 use super::marker::is_marker_name;
 use super::positions::{Position, resolve_child, resolve_file_link};
 use super::registration::register_link_target;
-use super::registry::quote_path;
+use super::registry::{VerifiedFiles, quote_path};
 use super::report::Outcome;
 use super::session::Session;
 use super::siblings::SiblingLabels;
 use super::surroundings::find_surrounding_labels;
-
-/// Each synchronization reads one in this many unchanged files, and so finds an edit that kept the
-/// size and the times within as many runs.
-const VERIFICATION_PERIOD: u64 = 30;
 
 /// A path on the command line.
 pub(super) struct GivenPath {
@@ -48,8 +44,8 @@ struct Tree {
     link_parents: Vec<PathBuf>,
     /// Whether only files that have documents count. An earlier release gave them a second source.
     is_secondary: bool,
-    /// That of the given directory, which selects the unchanged files to read.
-    sync_count: u64,
+    /// Those of the given directory.
+    verified_files: Option<VerifiedFiles>,
 }
 
 struct Walker<'a, 'b> {
@@ -62,8 +58,8 @@ struct Walker<'a, 'b> {
     min_recorded_depth: usize,
     /// The largest directories without the entry of any listed file.
     unrecorded_subtrees: Vec<PathDigest>,
-    /// The files whose name digests have this remainder are read even if they seem unchanged.
-    verified_remainder: Option<u64>,
+    /// The files that are read even if they seem unchanged.
+    verified_files: Option<VerifiedFiles>,
 }
 
 /// Lists and compares everything under `paths`.
@@ -79,7 +75,7 @@ pub(super) async fn find_differences(
         listing_depth: usize::MAX,
         min_recorded_depth: usize::MAX,
         unrecorded_subtrees: Vec::new(),
-        verified_remainder: None,
+        verified_files: None,
     };
     for GivenPath { path, is_directory, position } in paths {
         let Differences { surrounding_labels, new_directories, .. } =
@@ -95,8 +91,8 @@ pub(super) async fn find_differences(
         }
         match is_directory {
             true => {
-                let sync_count = walker.session.registry.get_sync_count(&position.source);
-                walker.queue.push_back(Tree::new(path.clone(), position.clone(), sync_count));
+                let files = Some(walker.session.registry.select_verified_files(&position.source));
+                walker.queue.push_back(Tree::new(path.clone(), position.clone(), files));
             }
             false => walker.visit_given_file(path, position).await?,
         }
@@ -113,14 +109,14 @@ pub(super) async fn find_differences(
 }
 
 impl Tree {
-    fn new(path: PathBuf, position: Position, sync_count: u64) -> Self {
+    fn new(path: PathBuf, position: Position, verified_files: Option<VerifiedFiles>) -> Self {
         Self {
             path,
             position,
             id_filter: None,
             link_parents: Vec::new(),
             is_secondary: false,
-            sync_count,
+            verified_files,
         }
     }
 }
@@ -171,8 +167,8 @@ impl Walker<'_, '_> {
     fn start_tree(&mut self, tree: &Tree) {
         let (source, id_filter) = (tree.position.source.clone(), tree.id_filter.clone());
         let path_digest = digest_path(&source);
-        let remainder = tree.sync_count % VERIFICATION_PERIOD;
-        self.verified_remainder = (!self.session.report.is_second_listing).then_some(remainder);
+        self.verified_files =
+            tree.verified_files.filter(|_| !self.session.report.is_second_listing);
         self.listing_depth = path_digest.len();
         self.cursor = EntryCursor::new(self.session.gateway, path_digest.clone());
         self.comparison.differences.trees.push(ListedTree { source, path_digest, id_filter });
@@ -192,7 +188,7 @@ impl Walker<'_, '_> {
             };
             let Some(drive) = registry.iter_drives().find(is_missing) else { return Ok(()) };
             let position = Position { source: drive.name.clone(), ..Position::default() };
-            self.start_tree(&Tree::new(PathBuf::new(), position, 0));
+            self.start_tree(&Tree::new(PathBuf::new(), position, None));
             self.skip_entries(|_| true, true).await?;
         }
     }
@@ -226,6 +222,10 @@ impl Walker<'_, '_> {
     async fn visit_directory(&mut self, tree: &Tree, path_digest: &[u64]) -> Result<()> {
         let outer_depth = std::mem::replace(&mut self.min_recorded_depth, usize::MAX);
         let subtree_count = self.unrecorded_subtrees.len();
+        let registry = &mut self.session.registry;
+        if registry.get_drive(&tree.position.source).is_some() {
+            registry.listed_drives.insert(tree.position.source.clone());
+        }
         self.visit_children(tree, path_digest).await?;
         if self.min_recorded_depth == usize::MAX {
             self.unrecorded_subtrees.splice(subtree_count.., [path_digest.to_vec()]);
@@ -416,8 +416,8 @@ impl Walker<'_, '_> {
             self.comparison.differences.rejected_files.push(file);
             return Ok(());
         }
-        let remainder = file.get_name_digest() % VERIFICATION_PERIOD;
-        let is_verified = self.verified_remainder == Some(remainder);
+        let is_verified =
+            self.verified_files.is_some_and(|files| files.contains_name(file.get_name_digest()));
         let is_given = self.listing_depth == usize::MAX;
         self.comparison
             .add_file(self.session, ListedFile { file, entries, is_verified, is_given })
@@ -470,7 +470,7 @@ impl Walker<'_, '_> {
 }
 
 /// Whether the file at `path` begins like a mailbox or an archive.
-fn may_be_container(path: &Path) -> bool {
+pub(super) fn may_be_container(path: &Path) -> bool {
     let mut head = Vec::new();
     let result = std::fs::File::open(path)
         .and_then(|file| file.take(sealdex_extract::HEAD_BYTES as u64).read_to_end(&mut head));
