@@ -85,8 +85,8 @@ pub use client::{Client, GatewayOptions, StartingGateway};
 pub use cluster::HeadTransport;
 pub use config::{ClientConfig, IndexerConfig};
 pub use containers::{
-    ContainerSplit, ContentAccess, DocumentRole, MAX_CONCURRENT_MEMBERS, SplitMember,
-    build_member_query, build_relative_query,
+    ContainerSplit, ContentAccess, DocumentRole, ImportedContainers, MAX_CONCURRENT_MEMBERS,
+    SplitMember, build_member_query, build_relative_query,
 };
 pub use content_check::ContentCheck;
 pub use document::{

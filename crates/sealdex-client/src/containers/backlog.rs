@@ -18,7 +18,6 @@
 
 use std::sync::Arc;
 
-use sealdex_protocol::command::Task;
 use sealdex_text::query::Query;
 use tokio::sync::RwLockReadGuard;
 
@@ -83,20 +82,15 @@ impl Client {
         Ok(self.search(SearchRequest { limit: Some(0), ..request }).await?.count())
     }
 
-    /// Returns a value that differs after each batch of the pending change of `id`, if it has one,
-    /// and the length of the file that the change has to split.
+    /// Returns a value that differs after each batch of the pending change of `id`, and the length
+    /// of the file that the change has to split. Returns `None` if there is none, or it waits for a job.
     pub async fn load_change_progress(&self, id: &str) -> Result<Option<((u64, u64), u64)>> {
-        Ok(self.load_change(id).await?.map(|change| {
+        let change = self.load_change(id).await?;
+        Ok(change.filter(|change| self.find_owning_job(&change.pending).is_none()).map(|change| {
             let length =
                 change.pending.stored_count.map(|_| change.record.get_content().get_length());
             ((change.pending.id, change.pending.batch_count), length.unwrap_or(0))
         }))
-    }
-
-    /// Whether an import or a restore is in progress, as of the last read barrier.
-    pub fn is_importing(&self) -> bool {
-        self.0.cluster.read_state(|state| state.has_task(&Task::Import))
-            || self.find_background_restore().is_some()
     }
 
     async fn list_unfinished_ids(&self, query: Query) -> Result<Vec<String>> {

@@ -93,7 +93,10 @@ impl Client {
                 return Ok(());
             }
             for record in self.read_marked_records(hashes, &[HAS_PENDING_CHANGE]).await? {
-                self.apply_pending_change(&record.get_id()).await?;
+                let pending = record.get_relation().and_then(|relation| relation.pending);
+                if pending.is_none_or(|pending| self.find_owning_job(&pending).is_none()) {
+                    self.apply_pending_change(&record.get_id()).await?;
+                }
             }
             Ok(())
         };
@@ -103,7 +106,9 @@ impl Client {
     /// Applies the pending change of `id`, and returns what remains if that is a split.
     pub(super) async fn apply_pending_change(&self, id: &str) -> Result<Option<ContainerChange>> {
         while let Some(change) = self.load_change(id).await? {
-            let result = if change.pending.deletes_members {
+            let result = if change.pending.awaits_job() {
+                change.release_from_job(None).await
+            } else if change.pending.deletes_members {
                 change.delete_all_members().await
             } else if change.pending.is_move() {
                 change.advance_moves().await
@@ -280,7 +285,11 @@ impl ContainerChange {
         Ok(())
     }
 
+    /// The split of an imported file deletes nothing, as no other line does.
     pub async fn delete_members(&self, ids: &[String]) -> Result<()> {
+        if self.pending.get_owner().is_some() && !self.pending.deletes_members {
+            return Ok(());
+        }
         let keep_if_held = |old: &Record, holds: &HoldTable| {
             Ok((holds.check_replacement(old, None).is_err() && !is_refusal(old))
                 .then(|| old.clone()))

@@ -4,6 +4,7 @@ use sealdex_api::IncompleteContainer;
 use sealdex_protocol::job::JobId;
 
 use super::access::build_request;
+use super::ownership::build_reserved_error;
 use super::queries::select_members;
 use crate::record::relation::{IS_DELETED, Relation, Role};
 use crate::{Body, Client, Error, Restriction, Result, SearchRequest, StoredDocument};
@@ -56,12 +57,7 @@ impl Client {
             };
             job = is_incomplete.then_some(import);
         }
-        let Some(JobId(job_id)) = job else { return Ok(()) };
-        let reason = format!(
-            "job {job_id}, an import or a restore, may still store a part of the container {id:?}; \
-             retry once that job has finished, or cancel it"
-        );
-        Err(Error::Unavailable { reason })
+        job.map_or(Ok(()), |job| Err(build_reserved_error(id, job)))
     }
 
     async fn check_member_count(

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::document::{BodyKind, hash_content};
 use crate::record::Record;
 use crate::record::relation::{PendingChange, Relation, Role};
-use crate::snapshot::LoggedOperation;
+use crate::snapshot::{LoggedOperation, Precondition};
 use crate::update::Records;
 use crate::{Error, Result};
 
@@ -42,7 +42,30 @@ impl RelatedRecords {
     }
 }
 
+/// Makes a concurrent job decide on a container's members together with that container. So the
+/// request that deletes or moves them all counts for every version of it, and the deletes that a
+/// pending change derives, which have no `related` records, count for none.
+pub(crate) fn set_container_preconditions(
+    operations: &mut [LoggedOperation],
+    related: Option<&RelatedRecords>,
+) {
+    for operation in operations.iter_mut().filter(|next| !next.is_imported && next.row.is_none()) {
+        let record = operation.record.as_ref();
+        if related.is_some() && record.is_some_and(Record::removes_all_members) {
+            operation.precondition = Precondition::None;
+        } else if related.is_none() && record.is_none_or(|new| new.get_role().is_deleted()) {
+            operation.precondition = Precondition::Version(Default::default());
+        }
+    }
+}
+
 impl Record {
+    /// Whether the pending change deletes the members at this ID, or moves them away.
+    pub(crate) fn removes_all_members(&self) -> bool {
+        let pending = self.get_relation().and_then(|relation| relation.pending);
+        pending.is_some_and(|pending| pending.deletes_members || pending.moved_to.is_some())
+    }
+
     /// Whether the members at this ID belong to a container that a user has deleted.
     pub(crate) fn is_deleted_by_user(&self) -> bool {
         let pending = self.get_relation().and_then(|relation| relation.pending);

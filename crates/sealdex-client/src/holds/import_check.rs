@@ -42,7 +42,7 @@ impl ImportHoldCheck {
         if holds.is_empty() {
             return Ok(holds.get_required_setting());
         }
-        let binding = &BindingHolds { all: holds, exemptions, subsets: Mutex::default() };
+        let binding = &BindingHolds::new(holds, exemptions);
         for (run_id, ordinals) in deletions {
             if self.checked_runs.contains(&(*run_id, holds.version)) {
                 continue;
@@ -74,15 +74,19 @@ impl ImportHoldCheck {
 }
 
 /// Selects the holds that bind the replacement of each version.
-struct BindingHolds<'a> {
+pub(crate) struct BindingHolds<'a> {
     all: &'a Arc<HoldTable>,
     exemptions: &'a [HoldExemption],
     /// The remaining holds, by the indexes of the `exemptions` that apply.
     subsets: Mutex<HashMap<Vec<usize>, Arc<HoldTable>>>,
 }
 
-impl BindingHolds<'_> {
-    fn select_holds(&self, old: &Record) -> Result<Arc<HoldTable>> {
+impl<'a> BindingHolds<'a> {
+    pub fn new(all: &'a Arc<HoldTable>, exemptions: &'a [HoldExemption]) -> Self {
+        Self { all, exemptions, subsets: Mutex::default() }
+    }
+
+    pub fn select_holds(&self, old: &Record) -> Result<Arc<HoldTable>> {
         let mut indexes = Vec::from_iter(0..self.exemptions.len());
         indexes.retain(|&index| self.exemptions[index].contains_version(old));
         if indexes.is_empty() {

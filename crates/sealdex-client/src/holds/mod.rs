@@ -16,7 +16,7 @@ pub(crate) use coverage::CoverageCache;
 pub use exemptions::HoldExemption;
 use hold::encode_holds;
 pub use hold::{Format1Hold, Format3Hold, Hold, RESTORED_SUFFIX};
-pub(crate) use import_check::ImportHoldCheck;
+pub(crate) use import_check::{BindingHolds, ImportHoldCheck};
 pub use restore::RestoredHolds;
 use sealdex_protocol::limits::{MAX_HOLD_NAME_BYTES, MAX_HOLD_TABLE_BYTES};
 use sealdex_text::query::{Query, check_foreign_operators, check_storable_forms};

@@ -26,6 +26,7 @@ use crate::containers::ContainerVersions;
 use crate::holds::ImportHoldCheck;
 use crate::ownership::preload_runs;
 use crate::packs::check_addresses;
+use crate::record::relation::Role;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{DateStamp, encode_run_identity, find_ordinals};
 use crate::{Error, Result};
@@ -197,8 +198,9 @@ impl Indexer {
                 && !std::mem::replace(&mut pending.excludes_conditional_updates, true)
             {
                 self.order_after_conditional_updates(pending.session.id, imported_records).await?;
-                // The tail would hide a container that was deleted since the plan, but not its members.
-                if imported_records.iter().any(|new| new.record.get_role().keeps_members()) {
+                // A container may have changed since the checks. The tail would override its line, but
+                // not those of its members.
+                if imported_records.iter().any(|new| new.record.get_role() != Role::Single) {
                     continue;
                 }
             }

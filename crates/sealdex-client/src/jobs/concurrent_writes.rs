@@ -16,6 +16,9 @@
 //! | One that depended on the stored version: a label change, a condition, a query, or a caller with a wall or a rule | omits the line if that write saw the line's version. Otherwise the line replaces the document, as in a first attempt | changes the document if it still matches |
 //! | Another import | either may win | changes the document if it still matches |
 //!
+//! The line of a member is omitted after the deletion or the move of its container, and never
+//! because a pending change has deleted that member.
+//!
 //! An import with `?atomic=true` has one step, and applies like a batch.
 
 use std::collections::BTreeMap;
@@ -33,7 +36,7 @@ use crate::attempt::spawn_periodically;
 use crate::cluster::POLL_INTERVAL;
 use crate::holds::{HoldCache, HoldTable};
 use crate::record::{Record, VersionId};
-use crate::snapshot::{Precondition, Snapshots, load_updates};
+use crate::snapshot::{LoggedOperation, Precondition, Snapshots, load_updates};
 use crate::{Error, Result, WallLabels};
 
 /// The versions in the input of those records to which the import has added labels.
@@ -45,6 +48,8 @@ struct LoggedWrite {
     precondition: Precondition,
     /// The holds at its index, if this attempt has seen them.
     holds: Option<Arc<HoldTable>>,
+    /// Whether it left no members at its ID, if this attempt has seen it.
+    removes_members: Option<bool>,
 }
 
 impl LoggedWrite {
@@ -63,6 +68,16 @@ impl LoggedWrite {
         };
         is_satisfied && self.holds.iter().all(|holds| holds.check_replacement(record, None).is_ok())
     }
+}
+
+/// Whether `operation` deletes a document, all members of a container, or its bytes with a member.
+fn is_deletion(operation: &LoggedOperation) -> bool {
+    let Some(record) = &operation.record else { return true };
+    let role = record.get_role();
+    role.is_deleted()
+        || operation.precondition == Precondition::None
+            && !operation.is_imported
+            && (role.get_deleted_content_hash().is_some() || record.removes_all_members())
 }
 
 pub(crate) struct ConcurrentWrites {
@@ -138,8 +153,7 @@ impl ConcurrentWrites {
             update.operations.retain(|last| {
                 last.row.is_none()
                     && hashes.insert(last.get_hash())
-                    && (last.record.as_ref().is_none_or(|record| record.get_role().is_deleted())
-                        || (self.earlier.is_some() && !last.is_imported))
+                    && (is_deletion(last) || (self.earlier.is_some() && !last.is_imported))
             });
             if update.operations.is_empty()
                 || update.guard.is_some()
@@ -156,6 +170,9 @@ impl ConcurrentWrites {
                 listed.push(LoggedWrite {
                     precondition: operation.precondition,
                     holds: holds.clone(),
+                    removes_members: Some(operation.record.is_none_or(|record| {
+                        record.removes_all_members() || !record.get_role().keeps_members()
+                    })),
                 });
             }
         }
@@ -166,7 +183,9 @@ impl ConcurrentWrites {
     fn list_earlier_writes(&self, hash: DocumentHash) -> Vec<LoggedWrite> {
         let preconditions =
             self.earlier.iter().flat_map(|earlier| earlier.iter_preconditions(hash));
-        preconditions.map(|precondition| LoggedWrite { precondition, holds: None }).collect()
+        preconditions
+            .map(|precondition| LoggedWrite { precondition, holds: None, removes_members: None })
+            .collect()
     }
 
     /// Whether a write that preceded this attempt had a precondition on the document with `hash`.
@@ -174,13 +193,26 @@ impl ConcurrentWrites {
         self.list_earlier_writes(hash).iter().any(|write| write.precondition != Precondition::None)
     }
 
+    /// Returns the containers of those members among `records` whose ID had an unconditional write
+    /// before this attempt. A seal does not record whether that was a deletion.
+    pub fn list_rewritten_containers<'a>(
+        &self,
+        records: impl Iterator<Item = &'a Record>,
+    ) -> Vec<DocumentHash> {
+        let Some(earlier) = &self.earlier else { return Vec::new() };
+        let ids = HashSet::from_iter(records.flat_map(Record::get_container_id)).into_iter();
+        let hashes = ids.map(|id| self.snapshots.cluster.keys.hash_document_id(id.as_bytes()));
+        hashes.filter(|&hash| earlier.has_unconditional_write(hash)).collect()
+    }
+
     /// Returns the ascending hashes of those documents whose last one of `records` a write in the
     /// replica has replaced. The caller must store the others, unless another attempt has.
+    /// `kept_containers` are those of [`Self::list_rewritten_containers`] that still are containers.
     pub async fn list_replaced<'a>(
         &self,
         records: impl Iterator<Item = (DocumentHash, &'a Record)>,
         line_versions: &LineVersions,
-        holds: &HoldTable,
+        (holds, kept_containers): (&HoldTable, &HashSet<DocumentHash>),
     ) -> Result<Vec<DocumentHash>> {
         self.snapshots.retry_read(|| self.read_backlog()).await?;
         let mut writes = self.writes.lock().await;
@@ -188,13 +220,14 @@ impl ConcurrentWrites {
             |hash| writes.get(&hash).cloned().unwrap_or_else(|| self.list_earlier_writes(hash));
         let written = records.map(|(hash, record)| {
             let mut listed = list_writes(hash);
-            // A write that replaces a container, whatever its version, replaces its members too.
+            // A write that removes a container, whatever its version, removes its members too.
             if let Some(id) = record.get_container_id() {
                 let hash = self.snapshots.cluster.keys.hash_document_id(id.as_bytes());
                 let container_writes = list_writes(hash).into_iter();
-                listed.extend(
-                    container_writes.filter(|write| write.precondition == Precondition::None),
-                );
+                listed.extend(container_writes.filter(|write| {
+                    write.precondition == Precondition::None
+                        && write.removes_members.unwrap_or(!kept_containers.contains(&hash))
+                }));
             }
             (hash, (record, listed))
         });

@@ -42,7 +42,7 @@ impl JobKind {
     }
 
     /// Returns the job since whose start this one keeps what was written.
-    pub(super) fn get_parent(self) -> Option<JobId> {
+    pub(crate) fn get_parent(self) -> Option<JobId> {
         if let Self::RestorePart { parent } = self { Some(JobId(parent)) } else { None }
     }
 

@@ -20,7 +20,7 @@ use super::commit::{Commit, ReadVersions};
 use super::request::{Dependency, Records, UpdateRequest};
 use super::versions::Versions;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
-use crate::containers::RelatedRecords;
+use crate::containers::{RelatedRecords, set_container_preconditions};
 use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::snapshot::{LoggedOperation, Precondition, Resolution, Snapshot};
@@ -219,6 +219,8 @@ impl Client {
             Dependency::Analysis => false,
         };
         let is_analysis = matches!(dependency, Dependency::Analysis);
+        let import_job =
+            round.get_job_id().filter(|_| matches!(dependency, Dependency::Request(_)));
         let (mut operations, output, records, related) =
             run_blocking(8 * byte_count + 256 * update.hashes.len(), {
                 let restriction = update.restriction.clone();
@@ -228,7 +230,10 @@ impl Client {
                 move || {
                     let related = (!is_analysis).then(|| RelatedRecords::extract(&mut records));
                     let (mut operations, output) = decide(&records)?;
-                    related.iter().try_for_each(|related| related.adapt_puts(&mut operations))?;
+                    related.iter().try_for_each(|related| match import_job {
+                        Some(job) => related.copy_lines(&mut operations, job),
+                        None => related.adapt_puts(&mut operations),
+                    })?;
                     set_preconditions(
                         &mut operations,
                         depends_on_versions.then_some(&records),
@@ -254,6 +259,7 @@ impl Client {
         {
             resolution = Resolution::default();
         }
+        set_container_preconditions(&mut operations, related.as_ref());
         // A later write of one of its rows also supersedes a delayed update.
         let row_hashes = rows.iter().map(LoggedOperation::get_hash);
         let hashes = &Vec::from_iter(update.hashes.iter().copied().chain(row_hashes));

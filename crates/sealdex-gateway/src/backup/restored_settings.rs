@@ -41,6 +41,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sealdex_client::{Attempt, Hold, HoldExemption, RESTORED_SUFFIX, SingleSteps, Tombstone};
+use sealdex_text::query::Grammar;
 
 use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore, RestoreOutcome, StoredWall};
 use crate::backup::drives::SpooledDrives;
@@ -123,6 +124,7 @@ impl RestoredSettings {
 
     /// Adds the groups, the API keys and the sign-on provider, once the documents are published.
     pub async fn install_access(&mut self) -> Result<(), ApiError> {
+        let denied_keywords = self.list_denied_keywords();
         let entries = std::mem::take(&mut self.directory_entries);
         let install = async {
             self.state.client.end_hold_exemptions(&self.hold_exemptions, &self.step).await?;
@@ -130,10 +132,15 @@ impl RestoredSettings {
                 Some(_) => self.install_entries(entries).await?,
                 None => self.install_legacy_access(entries).await?,
             }
+            self.state.client.record_restored_denials(&denied_keywords, true, &self.step).await?;
             self.apply_removal(&DirectoryEntryId::SignOn).await
         };
         let result = install.await;
         self.ignore_error_after_retry(result).await
+    }
+
+    fn list_denied_keywords(&self) -> Vec<(String, Grammar)> {
+        self.directory_entries.iter().flat_map(DirectoryEntry::list_denied_keywords).collect()
     }
 
     /// The release that wrote `entries` may have removed them later without a tombstone. So they
@@ -196,7 +203,9 @@ impl RestoredSettings {
             )
         };
         let protections = self.directory_entries.extract_if(.., is_protection).collect();
-        self.install_entries(protections).await
+        self.install_entries(protections).await?;
+        let denied_keywords = self.list_denied_keywords();
+        Ok(self.state.client.record_restored_denials(&denied_keywords, false, &self.step).await?)
     }
 
     async fn install_holds(&mut self, holds: &[Hold]) -> Result<(), ApiError> {

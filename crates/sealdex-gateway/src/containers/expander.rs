@@ -1,24 +1,23 @@
 //! Finishes the containers that no request is working on: those of an earlier release, and those
-//! whose request was interrupted.
+//! whose request was interrupted. A change waits only for the job that has stored it, and always ends.
 //!
 //! Every gateway does so. The index lists what remains, and each container's record has its
 //! progress, so the work survives any crash. Two gateways that take one container only waste work.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use rand::seq::SliceRandom;
-use sealdex_client::{Client, JobKind, JobStatus};
-use sealdex_protocol::job::JobOutcome;
+use sealdex_client::ImportedContainers;
 use tokio::time::{Instant, sleep};
 
 use super::splitting::{LocalFile, SplitError, Splitter};
 use crate::admission::UserShare;
-use crate::context::{GatewayState, RequestContext};
-use crate::error::ApiError;
+use crate::context::GatewayState;
+use crate::error::{ApiError, ErrorCode};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A change without a new batch for this long is taken over.
@@ -51,9 +50,6 @@ pub(crate) async fn run_expander(state: Arc<GatewayState>) -> Infallible {
 async fn run_pass(state: &GatewayState, observations: &mut Observations) -> Result<bool, ApiError> {
     let client = &state.client;
     let mut ids = client.list_stored_containers().await?;
-    if !ids.is_empty() && has_unfinished_restore(client).await? {
-        ids.clear();
-    }
     // Each gateway has its own order, so two seldom take the same container at once.
     ids.shuffle(&mut rand::rng());
     ids.truncate(MAX_PASS_CONTAINERS);
@@ -65,8 +61,7 @@ async fn run_pass(state: &GatewayState, observations: &mut Observations) -> Resu
         let start_time = earlier_observations.get(&key).copied().unwrap_or_else(Instant::now);
         observations.insert(key, start_time);
         let timeout = PROGRESS_TIMEOUT + Duration::from_secs(length / LOADED_BYTES_PER_SECOND);
-        // The members that a restore has yet to publish may have labels that their container lacks.
-        if start_time.elapsed() > timeout && !client.is_importing() {
+        if start_time.elapsed() > timeout {
             ids.push(id);
         }
     }
@@ -79,25 +74,15 @@ async fn run_pass(state: &GatewayState, observations: &mut Observations) -> Resu
         user: state.admission.get_user_share(""),
         account: state.client.get_memory_budget().get_background_account(),
     };
-    finish_containers(&splitter, ids).await.map(|()| is_finished)
-}
-
-/// A restore installs its API keys last, and members inherit the words that those deny. So no stored
-/// container is expanded until the latest restore has finished, or an admin has canceled it.
-async fn has_unfinished_restore(client: &Client) -> Result<bool, ApiError> {
-    let mut restores = client.list_jobs(None).await?;
-    restores.retain(|job| job.kind == JobKind::Restore);
-    let latest_id = restores.iter().map(|job| job.id).max();
-    Ok(restores.iter().any(|job| match job.status {
-        JobStatus::Running | JobStatus::Interrupted => true,
-        JobStatus::Ended(JobOutcome::Failed | JobOutcome::Expired) => Some(job.id) == latest_id,
-        JobStatus::Ended(JobOutcome::Finished | JobOutcome::Canceled) => false,
-    }))
+    let tasks = ids.iter().map(|id| splitter.finish_container(id, None));
+    run_all(tasks.collect()).await.map(|()| is_finished)
 }
 
 impl Splitter<'_> {
     /// Returns once the members of the container `id` are those of its file. The result is the number
     /// of members of the file that stay deleted, if this call has split it.
+    ///
+    /// A split that no retry can finish ends as that of a damaged file does, and this returns its error.
     pub async fn finish_container(
         &self,
         id: &str,
@@ -105,55 +90,50 @@ impl Splitter<'_> {
     ) -> Result<u64, ApiError> {
         let lock = self.state.container_locks.get_lock(id);
         let _guard = lock.lock().await;
+        let (client, mut failed_change_id) = (&self.state.client, None);
         loop {
-            match Box::pin(self.split_pending_file(id, local_file)).await {
+            let error = match Box::pin(self.split_pending_file(id, local_file)).await {
                 Ok(deleted_count) => return Ok(deleted_count),
-                Err(SplitError::Superseded) => {}
-                Err(SplitError::Failed(error)) => return Err(error),
+                Err(SplitError::Superseded) => continue,
+                Err(SplitError::Failed(error)) => error,
+            };
+            if !matches!(error.code, ErrorCode::InvalidInput | ErrorCode::TooLarge) {
+                return Err(error);
+            }
+            // Only a second failure is certainly that of the current change.
+            let Some(((change_id, _), _)) = client.load_change_progress(id).await? else {
+                return Err(error);
+            };
+            if failed_change_id.replace(change_id) == Some(change_id) {
+                client.abandon_split(id, change_id, &error.message).await?;
+                return Err(error);
             }
         }
     }
 }
 
-/// One container's failure does not stop the others.
-async fn finish_containers(splitter: &Splitter<'_>, ids: Vec<String>) -> Result<(), ApiError> {
-    let tasks = Vec::from_iter(ids.iter().map(|id| splitter.finish_container(id, None)));
-    let results = futures::stream::iter(tasks).buffer_unordered(MAX_CONCURRENT_CONTAINERS);
-    results.collect::<Vec<_>>().await.into_iter().try_for_each(|result| result.map(drop))
+/// Finishes the containers that an import or a restore has stored, once it has stored its last line.
+pub(crate) async fn finish_imported_containers(
+    state: &GatewayState,
+    user: UserShare,
+    containers: &ImportedContainers,
+) -> Result<(), ApiError> {
+    let (client, splitter) = (&state.client, Splitter::for_user(state, user));
+    let finish_container = async |id: &String| {
+        if client.release_imported_change(id, containers.job_id).await? {
+            splitter.finish_container(id, None).await?;
+        }
+        Ok(())
+    };
+    let finish_all = async {
+        let ids = client.list_imported_containers(containers).await?;
+        run_all(ids.iter().map(finish_container).collect()).await
+    };
+    finish_all.await.map_err(|error| error.qualify(true))
 }
 
-/// The containers of an earlier release that awaited their expansion before an import or a restore,
-/// which need not wait for them: searches find each as one document.
-#[derive(Default)]
-pub(crate) struct ContainerBacklog(Option<HashSet<String>>);
-
-impl ContainerBacklog {
-    /// Searches may fail while imports work. The expander then takes all such containers.
-    pub async fn capture(client: &Client) -> Self {
-        Self(client.list_stored_containers().await.ok().map(HashSet::from_iter))
-    }
-
-    /// Finishes all other containers, since an earlier attempt may have stored any of them.
-    pub async fn finish_new_containers(self, context: &RequestContext) -> Result<(), ApiError> {
-        self.finish_containers(&context.state, context.get_user_share()).await
-    }
-
-    /// Like [`Self::finish_new_containers`], without a request. The default finishes only the changing ones.
-    pub async fn finish_containers(
-        self,
-        state: &GatewayState,
-        user: UserShare,
-    ) -> Result<(), ApiError> {
-        let client = &state.client;
-        let finish = async {
-            let mut ids = client.list_changing_containers().await?;
-            if let Some(earlier_ids) = self.0 {
-                let stored_ids = client.list_stored_containers().await?;
-                ids.extend(stored_ids.into_iter().filter(|id| !earlier_ids.contains(id)));
-            }
-            let splitter = Splitter::for_user(state, user);
-            finish_containers(&splitter, ids).await
-        };
-        finish.await.map_err(|error| error.qualify(true))
-    }
+/// One container's failure does not stop the others.
+async fn run_all<T>(tasks: Vec<impl Future<Output = Result<T, ApiError>>>) -> Result<(), ApiError> {
+    let results = futures::stream::iter(tasks).buffer_unordered(MAX_CONCURRENT_CONTAINERS);
+    results.collect::<Vec<_>>().await.into_iter().try_for_each(|result| result.map(drop))
 }

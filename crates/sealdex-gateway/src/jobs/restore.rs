@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use sealdex_api::{RestoreJobBody, RestoreResponse};
-use sealdex_client::{JobTask, JobWorker, MasterKey, Tombstone};
+use sealdex_client::{ImportedContainers, JobTask, JobWorker, MasterKey, Tombstone};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::documents::DocumentImporter;
@@ -16,7 +16,7 @@ use crate::backup::index::{BackupIndex, PartId};
 use crate::backup::quarantine::Quarantine;
 use crate::backup::restored_settings::RestoredSettings;
 use crate::backup::stored_files::StoreAccess;
-use crate::containers::expander::ContainerBacklog;
+use crate::containers::expander::finish_imported_containers;
 use crate::context::GatewayState;
 use crate::error::ApiError;
 
@@ -177,8 +177,10 @@ impl RestoreTask<'_> {
             }
         }
         documents.import_encoded(0).await?;
+        documents.importer.publish_documents().await?;
+        let warnings = documents.importer.list_warnings();
         let document_count = documents.importer.finish().await?;
-        Ok(self.worker.commit_part(document_count, &()).await?)
+        Ok(self.worker.commit_part(document_count, &warnings).await?)
     }
 
     /// Returns those of `group` that have a document of the newest snapshot, in their order.
@@ -223,8 +225,19 @@ impl RestoreTask<'_> {
         self.quarantine.record_origin(&settings.step).await?;
         settings.install_drives().await?;
         settings.install_access().await?;
-        // The expander takes the containers of an earlier release once the job has ended.
-        ContainerBacklog::default().finish_containers(self.state, self.access.user.clone()).await?;
+        // The expander takes the containers of an earlier release.
+        let job = &self.worker.job;
+        let containers = ImportedContainers {
+            job_id: job.id,
+            may_own_changes: true,
+            unexpanded_ids: Vec::new(),
+        };
+        finish_imported_containers(self.state, self.access.user.clone(), &containers).await?;
+        // A part without documents, or of an earlier release, has no output.
+        let parts = (0..job.count_parts().unwrap_or(0)).map(JobTask::Part);
+        settings
+            .warnings
+            .extend(parts.flat_map(|part| job.decode_output::<Vec<String>>(part)).flatten());
         settings.warnings.retain(|warning| !warnings.contains(warning));
         warnings.extend(settings.warnings.into_iter().take(MAX_WARNINGS));
         warnings.extend(self.quarantine.build_warning().await);

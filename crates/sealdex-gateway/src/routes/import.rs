@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, ImportResponse};
-use sealdex_client::{BatchImporter, ContentCheck, EncodedDocuments, JobKind};
+use sealdex_client::{BatchImporter, ContentCheck, EncodedDocuments, ImportedContainers, JobKind};
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 
-use crate::containers::expander::ContainerBacklog;
+use crate::containers::expander::finish_imported_containers;
 use crate::content_encoding::decode_body;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -23,8 +23,8 @@ use crate::response::respond_with_json;
 const CHECKED_BATCH_OPERATIONS: usize = 1000;
 const CHECKED_BATCH_BYTES: usize = 4 << 20;
 
-/// The number of documents, and the IDs of the exported containers among them.
-type ImportOutcome = (u64, Vec<String>);
+/// The number of documents, the IDs of the exported containers among them, and all containers.
+type ImportOutcome = (u64, Vec<String>, ImportedContainers);
 
 /// Add or replace any number of documents, one JSON object a line
 #[utoipa::path(post, path = "/v1/import",
@@ -46,15 +46,14 @@ pub(crate) async fn import_documents(
         ContentSpooler::new(context.state.prepare_spool_directory().to_owned(), max_inline_bytes);
     let body = decode_body(request)?;
     let reader = LineBlockReader::new(body, spooler, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
-    let backlog = ContainerBacklog::capture(&context.state.client).await;
-    let (imported, mut container_ids) = if is_atomic {
+    let (imported, mut container_ids, containers) = if is_atomic {
         import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await?
     } else if context.caller.restriction.needs_records() {
         import_as_checked_batches(context, reader, guard).await?
     } else {
         import_as_segments(context, reader, guard).await?
     };
-    backlog.finish_new_containers(context).await?;
+    finish_imported_containers(&context.state, context.get_user_share(), &containers).await?;
     context.set_audit_target(&ImportResponse { imported, incomplete_containers: Vec::new() });
     container_ids.sort_unstable();
     container_ids.dedup();
@@ -101,7 +100,8 @@ async fn import_as_segments(
         Ok::<_, ApiError>(())
     };
     add_blocks.await.map_err(|error| error.qualify(importer.may_have_published()))?;
-    Ok((importer.finish().await?, parser.container_ids))
+    let containers = importer.get_containers();
+    Ok((importer.finish().await?, parser.container_ids, containers))
 }
 
 /// A bulk import replaces documents without reading them, which a restricted key must not do.
@@ -132,7 +132,8 @@ async fn import_as_checked_batches(
         context.check_not_revoked()?;
         Ok::<_, ApiError>(importer.finish(batch).await?)
     };
-    let result = apply_batches.await.map(|count| (count, parser.container_ids));
+    let result =
+        apply_batches.await.map(|count| (count, parser.container_ids, importer.get_containers()));
     result.map_err(|error| error.with_applied_count(importer.get_applied_count()))
 }
 
@@ -158,7 +159,7 @@ async fn import_as_one_batch(
     // The body can arrive long after the request head was authenticated.
     context.check_not_revoked()?;
     let result = importer.finish_atomically(documents).await;
-    let result = result.map(|count| (count, parser.container_ids));
+    let result = result.map(|count| (count, parser.container_ids, importer.get_containers()));
     result.map_err(|error| ApiError::from(error).with_applied_count(importer.get_applied_count()))
 }
 

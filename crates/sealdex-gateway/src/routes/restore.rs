@@ -12,7 +12,7 @@ use crate::backup::quarantine::Quarantine;
 use crate::backup::relabeled::RelabeledDocuments;
 use crate::backup::restored_settings::RestoredSettings;
 use crate::backup::version_set::VersionSet;
-use crate::containers::expander::ContainerBacklog;
+use crate::containers::expander::finish_imported_containers;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
@@ -63,14 +63,16 @@ pub(crate) async fn restore_backup(
         documents: DocumentImporter::new(state.clone(), context.get_user_share(), importer)?,
         relabeled: RelabeledDocuments::new(&account)?,
     };
-    let backlog = ContainerBacklog::capture(&state.client).await;
     let result = restore.store_all(assumes_order).await;
     let has_changes =
         restore.settings.has_changes || restore.documents.importer.may_have_published();
     result.map_err(|error| error.qualify(has_changes))?;
-    let restored = restore.documents.importer.finish().await;
+    let importer = restore.documents.importer;
+    let containers = importer.get_containers();
+    restore.settings.warnings.extend(importer.list_warnings());
+    let restored = importer.finish().await;
     let restored = restored.map_err(|error| ApiError::from(error).qualify(has_changes))?;
-    backlog.finish_new_containers(context).await?;
+    finish_imported_containers(&state, restore.user, &containers).await?;
     let RestoredSettings { added_key_names: api_keys, mut warnings, .. } = restore.settings;
     warnings.extend(restore.quarantine.build_warning().await);
     let response = RestoreResponse { restored, api_keys, warnings };

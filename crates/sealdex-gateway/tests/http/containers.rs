@@ -5,12 +5,12 @@ use std::io::Write;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use reqwest::RequestBuilder;
 use reqwest::multipart::{Form, Part};
-use sealdex_client::{Body, Client, Document, JobKind, Operation};
+use sealdex_client::{Body, Client, Document, EncodedDocuments, JobKind};
 use serde_json::{Value, json};
 
 use crate::harness::{Api, ExpectResponse, TestSystem, start_single_server, wait_until};
 
-fn build_mailbox(bodies: &[&str]) -> Vec<u8> {
+pub fn build_mailbox(bodies: &[&str]) -> Vec<u8> {
     let build_message = |body: &&str| {
         let name = body.split(' ').next().unwrap();
         format!(
@@ -22,7 +22,7 @@ fn build_mailbox(bodies: &[&str]) -> Vec<u8> {
     bodies.iter().map(build_message).collect::<String>().into()
 }
 
-fn build_archive(members: &[(&str, &str)]) -> Vec<u8> {
+pub fn build_archive(members: &[(&str, &str)]) -> Vec<u8> {
     let mut archive = rawzip::ZipArchiveWriter::new(Vec::new());
     for (name, text) in members {
         let (mut entry, config) = archive.new_file(name).start().unwrap();
@@ -44,7 +44,7 @@ fn build_archive_with_encrypted_member(text: &str) -> Vec<u8> {
 }
 
 /// Returns a mailbox as the releases before its expansion exported it.
-fn build_stored_mailbox_line(id: &str, bodies: &[&str]) -> Value {
+pub fn build_stored_mailbox_line(id: &str, bodies: &[&str]) -> Value {
     let members = Vec::from_iter((0..bodies.len()).map(|index| {
         json!({"parts": {"start": index, "end": index + 1}, "from": [], "to": [], "date": null})
     }));
@@ -61,7 +61,7 @@ impl Api {
         self.request(&format!("{method} /v1/documents/{id}{suffix}"))
     }
 
-    fn upload_mailbox(&self, bodies: &[&str]) -> RequestBuilder {
+    pub fn upload_mailbox(&self, bodies: &[&str]) -> RequestBuilder {
         self.upload_file("a.mbox", &build_mailbox(bodies), "client:acme")
     }
 
@@ -190,7 +190,6 @@ async fn members_follow_every_change_of_their_container() {
         (api.request("DELETE /v1/documents/a.mbox").header("Idempotency-Key", "1"), 0),
         (api.request("POST /v1/batch").json(&batch).header("Idempotency-Key", "2"), 0),
         (api.request("PUT /v1/documents/a.mbox").json(&text), 1),
-        (api.import_lines([text.clone()]), 1),
     ];
     for (change, document_count) in changes {
         api.upload_mailbox(&["first", "second", "third"]).expect_json().await;
@@ -223,7 +222,6 @@ async fn held_member_protects_its_container_and_the_other_members() {
         api.change_labels("a.mbox", &[], &["client:acme"]),
         api.upload_mailbox(&["second"]),
         api.request_document("PUT", "a.mbox", "").json(&json!({"text": "memo"})),
-        api.import_lines([json!({"id": "a.mbox", "text": "memo"})]),
         api.import_lines([build_stored_mailbox_line("a.mbox", &["second", "third"])]),
     ];
     for request in refused {
@@ -426,25 +424,22 @@ async fn split_adopts_an_equal_document_and_follows_a_new_file_name() {
     assert!(api.search_ids("kestrel").await.is_empty());
 }
 
-/// The put of a container without its split is what a gateway leaves when it crashes.
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_split_is_refused_by_queries_and_then_finished() {
     let system = TestSystem::start(1).await;
     let api = system.start_gateway("gateway").await;
     let client = Client::connect(system.build_config("client").client).await.unwrap();
     let reader = api.create_key(json!({"name": "r", "scope": "read", "deny": ["team:x"]})).await;
-    // A gateway takes over no split during an import.
-    #[expect(clippy::disallowed_methods, reason = "no HTTP request has a fence to bypass")]
-    let importer = client.begin_import().await.unwrap();
-    let put_container = async |id: &str| {
-        let content = bytes::Bytes::from(build_mailbox(&["first", "second"]));
-        let mut body = Body::from_extracted_file("a.mbox".into(), content, Default::default());
-        body.mark_as_container(None);
-        let document = Document { id: id.into(), keywords: vec!["client:acme".into()], body };
-        #[expect(clippy::disallowed_methods, reason = "no HTTP request has a fence to bypass")]
-        client.apply_batch(vec![Operation::Put(document)], None).await.unwrap();
-    };
-    put_container("a.mbox").await;
+    let content = bytes::Bytes::from(build_mailbox(&["first", "second"]));
+    let mut body = Body::from_extracted_file("a.mbox".into(), content, Default::default());
+    body.mark_as_container(None);
+    let mut documents = EncodedDocuments::default();
+    let keywords = vec!["client:acme".into()];
+    documents.push(Document { id: "a.mbox".into(), keywords, body }).unwrap();
+    // No gateway takes the split over while its import is running.
+    let mut importer = client.begin_import().await.unwrap();
+    importer.add_documents(documents).await.unwrap();
+    importer.publish_documents().await.unwrap();
 
     let refused = [
         api.request("POST /v1/export-by-query").json(&json!({"query": "first"})),
@@ -458,13 +453,6 @@ async fn interrupted_split_is_refused_by_queries_and_then_finished() {
     api.request("POST /v1/delete-by-query").json(&unrelated).expect_json().await;
     let get_status = async || api.request("GET /v1/status").expect_json().await;
     wait_until(async || get_status().await["unexpanded_container_count"] == 1).await;
-    // An import finishes what an earlier attempt of it may have left.
-    put_container("b.mbox").await;
-    api.import_lines([json!({"id": "memo"})]).expect_json().await;
-    assert_eq!(api.search_ids("client:acme").await.len(), 4);
-    api.request_document("DELETE", "b.mbox", "").expect_json().await;
-    api.request_document("DELETE", "a.mbox", "").expect_json().await;
-    put_container("a.mbox").await;
     drop(importer);
     let get_container = async || api.request_document("GET", "a.mbox", "").expect_json().await;
     wait_until(async || get_container().await["container"] == "complete").await;
@@ -581,37 +569,6 @@ async fn stored_container_brings_a_member_back_with_its_walled_label() {
         assert_eq!(api.search_ids("client:acme").await.len(), 2);
         assert_eq!(reader.search_ids("client:acme").await, [api.find_only_id("other").await]);
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn expansion_waits_for_the_keys_of_an_interrupted_restore() {
-    let (system, api) = start_single_server().await;
-    let client = Client::connect(system.build_config("client").client).await.unwrap();
-    let attempt = client.begin_attempt(Some("restore"), None);
-    let kind = JobKind::Restore;
-    let _job = client.begin_job(&attempt, kind, attempt.hash_request(b"backup")).await.unwrap();
-    let line = build_stored_mailbox_line("a.mbox", &["falcon", "sibling"]);
-    let body = Body::File {
-        name: "a.mbox".into(),
-        media_type: "application/mbox".into(),
-        words: Vec::new(),
-        content: bytes::Bytes::from(build_mailbox(&["falcon", "sibling"])).into(),
-        source: None,
-        extracted: serde_json::from_value(line["file"]["extracted"].clone()).unwrap(),
-    };
-    client
-        .put_document(Document { id: "a.mbox".into(), keywords: Vec::new(), body })
-        .await
-        .unwrap();
-    // The expander looks once a second.
-    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
-    assert_eq!(api.search_ids("sibling").await, ["a.mbox"]);
-
-    let reader = api.create_key(json!({"name": "r", "scope": "read", "deny": ["falcon"]})).await;
-    let id = client.list_jobs(None).await.unwrap()[0].id;
-    api.request(&format!("POST /v1/jobs/{id}/cancel")).expect_json().await;
-    wait_until(async || api.search_ids("sibling NOT falcon").await.len() == 1).await;
-    assert!(reader.search_ids("sibling").await.is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]

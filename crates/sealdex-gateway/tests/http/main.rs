@@ -23,6 +23,7 @@ mod grammars;
 mod harness;
 mod hits;
 mod holds;
+mod imported_containers;
 mod interruptions;
 mod invalid_input;
 mod jobs;

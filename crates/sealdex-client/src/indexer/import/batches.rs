@@ -8,6 +8,7 @@ use sealdex_scheme::keys::DocumentHash;
 use super::job::{ImportJob, PartPlan, hash_input_document};
 use super::lines::{LineState, PendingPart};
 use crate::cluster::run_blocking;
+use crate::containers::ImportedContainers;
 use crate::record::Record;
 use crate::update::PreparedBatch;
 use crate::{
@@ -51,6 +52,11 @@ impl BatchImporter {
     /// Returns the number of documents in the batches that have applied.
     pub fn get_applied_count(&self) -> u64 {
         self.applied_count
+    }
+
+    /// Returns the containers in the input so far, which the caller finishes after this import.
+    pub fn get_containers(&self) -> ImportedContainers {
+        self.import.containers.lock().clone()
     }
 
     /// Puts `documents` atomically, unless another attempt has done this import's work.
@@ -123,7 +129,12 @@ impl BatchImporter {
         if self.import.fence.is_superseded().await? {
             return Ok(());
         }
-        let part = PendingPart { buckets: 0..=u8::MAX, lines, line_versions: Default::default() };
+        let part = PendingPart {
+            buckets: 0..=u8::MAX,
+            lines,
+            line_versions: Default::default(),
+            skipped: Vec::new(),
+        };
         match self.commit_operations(operations, done_flags, part.into()).await {
             Ok(()) => self.applied_count += operation_count,
             Err(Error::Superseded) if self.import.fence.is_superseded().await? => {}
@@ -156,6 +167,8 @@ impl BatchImporter {
         let is_imported = !self.import.fence.is_atomic.load(Relaxed);
         all.operations.iter_mut().for_each(|put| put.is_imported = is_imported);
         let all = Arc::new(all);
+        iter_puts(&all).for_each(|(_, line)| self.import.containers.lock().add_line(line));
+        self.client.check_imported_members(iter_puts(&all).as_slice()).await?;
         let mut plan = plan_batch(&self.import, &part, &all).await?;
         loop {
             let ids = self.client.list_omitted_containers(iter_puts(&all), &plan.omitted).await?;

@@ -14,6 +14,7 @@ use super::lines::{PendingLines, PendingPart};
 use super::plan::{Part, plan_parts};
 use super::spool::Spool;
 use crate::cluster::run_blocking;
+use crate::containers::CopiedPart;
 use crate::indexer::Indexer;
 use crate::indexer::build::BuildTarget;
 use crate::packs::select_uploads;
@@ -24,7 +25,10 @@ use crate::{Error, Result};
 /// Each reserves its memory, which allows fewer large ones.
 const MAX_CONCURRENT_PARTS: usize = 8;
 const MAX_CONCURRENT_SPILL_READS: usize = 8;
+const MAX_WARNINGS: usize = 100;
 const MAX_PART_ATTEMPTS: usize = 3;
+/// How often a part waits for containers that requests are changing. It has built nothing then.
+const MAX_CONTAINER_WAITS: usize = 64;
 
 /// The records that fitted in the spool.
 pub(super) struct Chunk {
@@ -61,7 +65,7 @@ impl Chunk {
     async fn import_part(&self, part: &Part) -> Result<()> {
         let upload_bytes =
             part.size.estimate_upload_memory(self.indexer.get_segment_buffer_bytes());
-        let mut attempt = 1;
+        let (mut attempt, mut wait_count) = (1, 0);
         loop {
             let mut memory = self.indexer.reserve_build_memory(part.size).await;
             // The next part is built while this one is uploaded.
@@ -73,21 +77,31 @@ impl Chunk {
                     tracing::warn!(reason, attempt, "failed to import a part");
                     attempt += 1;
                 }
-                result => return result,
+                Err(error) => return Err(error),
+                Ok(busy_ids) if busy_ids.is_empty() => return Ok(()),
+                Ok(busy_ids) if wait_count == MAX_CONTAINER_WAITS => {
+                    return Err(Error::from_busy_container(&busy_ids[0]));
+                }
+                Ok(busy_ids) => {
+                    drop(memory);
+                    wait_count += 1;
+                    Box::pin(self.import.client.wait_for_containers(&busy_ids)).await?;
+                }
             }
         }
     }
 
+    /// Returns the IDs of the containers whose changes keep it from publishing `part`.
     async fn build_and_publish(
         &self,
         part: &Part,
         target: BuildTarget,
         is_last_attempt: bool,
-    ) -> Result<()> {
+    ) -> Result<Vec<String>> {
         let cluster = &self.indexer.cluster;
         cluster.run_barrier().await?;
         if self.import.fence.is_superseded().await? {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let session = cluster.open_session(Task::Import).await?;
         let spills = self.read_spills(part).await?;
@@ -105,7 +119,7 @@ impl Chunk {
         })
         .await??;
         if records.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let (first, last) = (records[0].hash.0, records[records.len() - 1].hash.0);
         let common_depth = (first ^ last).leading_zeros() as u8;
@@ -124,7 +138,13 @@ impl Chunk {
         if let Some(keeper) = &mut label_keeper {
             keeper.add_labels(&catalog, &mut records).await?;
         }
-        let replaced_containers = self.import.client.adapt_imported_records(&mut records).await?;
+        let job = (self.import.owner, self.import.list_hold_exemptions());
+        let copy = self.import.client.copy_imported_records(&mut records, job, is_last_attempt);
+        let CopiedPart { containers, skipped, busy_ids } = Box::pin(copy).await?;
+        if !busy_ids.is_empty() {
+            return Ok(busy_ids);
+        }
+        let (skipped, warnings): (Vec<_>, Vec<_>) = skipped.into_iter().unzip();
         self.import.load_holds()?.keep_held_analyses(cluster, &catalog, &mut records).await?;
         drop(catalog);
         let (line_versions, records) = run_blocking(64 * records.len(), move || {
@@ -146,12 +166,18 @@ impl Chunk {
         pending.contents.packs.extend(select_uploads(records, streamed));
         pending.contents.sessions.extend(self.contents.get_session());
         pending.label_keeper = label_keeper;
-        pending.replaced_containers = replaced_containers;
+        pending.replaced_containers = containers;
         pending.excludes_conditional_updates = excludes_conditional_updates;
         let buckets = part.buckets.start as u8..=(part.buckets.end - 1) as u8;
-        pending.import =
-            Some((self.import.clone(), PendingPart { buckets, lines: self.lines, line_versions }));
-        self.indexer.publish_runs(pending).await
+        pending.import = Some((
+            self.import.clone(),
+            PendingPart { buckets, lines: self.lines, line_versions, skipped },
+        ));
+        self.indexer.publish_runs(pending).await?;
+        let mut all_warnings = self.import.warnings.lock();
+        let free_count = MAX_WARNINGS.saturating_sub(all_warnings.len());
+        all_warnings.extend(warnings.into_iter().take(free_count));
+        Ok(Vec::new())
     }
 
     /// Returns the part's records for each spill.

@@ -1,10 +1,14 @@
 //! What an import in bulk and one in batches share: their job, and which lines they must omit.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use foldhash::HashSet;
 use parking_lot::Mutex;
 use sealdex_protocol::command::{Command, Publication, Rejection};
+use sealdex_protocol::job::JobId;
+use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use sealdex_protocol::pack::ContentUploads;
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::keys::DocumentHash;
@@ -13,10 +17,12 @@ use super::label_keeper::LabelSource;
 use super::lines::{DoneLines, InputPosition, LineState, PendingPart};
 use super::repeats::RepeatFence;
 use crate::attempt::{Attempt, Guard};
+use crate::containers::{CopyJob, ImportedContainers};
 use crate::content_check::EarlierAttempts;
 use crate::holds::HoldTable;
 use crate::jobs::ConcurrentWrites;
 use crate::record::Record;
+use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED};
 use crate::snapshot::{CatalogView, HashedRecord};
 use crate::update::hash_document;
 use crate::{Client, ContentCheck, Document, Error, HoldExemption, Job, JobKind, NextStep, Result};
@@ -51,6 +57,12 @@ pub(in crate::indexer) struct ImportJob {
     pub(super) kept_labels: OnceLock<LabelSource>,
     /// Set if the documents may replace some held versions.
     pub(super) hold_exemptions: OnceLock<Vec<HoldExemption>>,
+    /// Owns the pending changes that this stores.
+    pub(super) owner: CopyJob,
+    /// Those in the input so far.
+    pub(super) containers: Mutex<ImportedContainers>,
+    /// About the lines that this attempt of a restore has omitted.
+    pub(super) warnings: Mutex<BTreeSet<String>>,
 }
 
 impl ImportJob {
@@ -61,7 +73,16 @@ impl ImportJob {
     ) -> Result<Arc<Self>> {
         let job = Arc::new(client.begin_job(attempt, kind, attempt.hash_request(&[])).await?);
         let progress = job.load_progress(LINES_PART).await.map_err(Error::into_unapplied)?;
+        let id = kind.get_parent().unwrap_or(JobId(job.get_id()));
+        let containers = ImportedContainers {
+            job_id: id.0,
+            may_own_changes: job.is_resumed(),
+            unexpanded_ids: Vec::new(),
+        };
         Ok(Arc::new(Self {
+            owner: CopyJob { id, is_restore: kind != JobKind::Import },
+            containers: containers.into(),
+            warnings: Mutex::default(),
             client: client.clone(),
             fence: RepeatFence::new(job.clone()),
             job,
@@ -124,7 +145,11 @@ impl ImportJob {
         if self.get_writes().has_earlier_conditional_write(hash) {
             let (record, holds) = (encode_record()?, self.load_holds()?);
             self.get_writes()
-                .list_replaced([(hash, &record)].into_iter(), &Default::default(), &holds)
+                .list_replaced(
+                    [(hash, &record)].into_iter(),
+                    &Default::default(),
+                    (&holds, &Default::default()),
+                )
                 .await?;
         }
         Ok(())
@@ -148,10 +173,14 @@ impl ImportJob {
         let new_count = (records.clone().count() - omitted.len()) as u64;
         // An atomic import is ordered like any other batch.
         if !self.fence.is_atomic.load(Relaxed) {
+            let kept = self.list_kept_containers(records.clone().map(|(_, record)| record)).await?;
             omitted.extend(
-                self.get_writes().list_replaced(records, &part.line_versions, holds).await?,
+                self.get_writes()
+                    .list_replaced(records, &part.line_versions, (holds, &kept))
+                    .await?,
             );
         }
+        omitted.extend(&part.skipped);
         omitted.sort_unstable();
         omitted.dedup();
         let skips = self.content_check.get().map(|check| check.list_skips(part.buckets.clone()));
@@ -161,6 +190,22 @@ impl ImportJob {
             omitted,
             step: progress.advance(progress.document_count + new_count, &lines),
         })
+    }
+
+    /// Returns the containers of `records` that were written before this attempt, and not deleted.
+    async fn list_kept_containers<'a>(
+        &self,
+        records: impl Iterator<Item = &'a Record>,
+    ) -> Result<HashSet<DocumentHash>> {
+        let (keys, mut kept) = (&self.client.0.cluster.keys, HashSet::default());
+        for hashes in
+            self.get_writes().list_rewritten_containers(records).chunks(MAX_BATCH_OPERATIONS)
+        {
+            let stored =
+                self.client.read_marked_records(hashes, &[IS_CONTAINER, IS_UNEXPANDED]).await?;
+            kept.extend(stored.iter().map(|record| keys.hash_document_id(record.get_header().id)));
+        }
+        Ok(kept)
     }
 
     /// Whether the job has had another step since `plan` was made.

@@ -382,6 +382,10 @@ fn has_other_content(new: &Record, old: &Record) -> bool {
     if matches!(relation.role, Role::Container { .. }) && relation.get_stored_count().is_none() {
         return !old.get_role().keeps_members();
     }
+    // Its labels are all that a document without content discloses.
+    if !new.has_content() && !new.subtract_labels(old).is_empty() {
+        return true;
+    }
     match new.get_content_hash().zip(old.get_content_hash()) {
         Some((new_hash, old_hash)) => new_hash != old_hash,
         None => new.hash_content() != old.hash_content(),

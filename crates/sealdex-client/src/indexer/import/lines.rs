@@ -134,6 +134,8 @@ pub(in crate::indexer) struct PendingPart {
     pub buckets: RangeInclusive<u8>,
     pub lines: PendingLines,
     pub line_versions: LineVersions,
+    /// The lines that a restore omits with a warning.
+    pub skipped: Vec<DocumentHash>,
 }
 
 /// This attempt's position in its input, and the progress that preceded it.

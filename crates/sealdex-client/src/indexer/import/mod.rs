@@ -31,6 +31,7 @@ use self::receiver::ChunkReceiver;
 pub(crate) use self::spool::get_bucket;
 use super::{Indexer, check_build_memory};
 use crate::cluster::run_blocking;
+use crate::containers::ImportedContainers;
 use crate::packs::InlineContents;
 use crate::record::Record;
 use crate::update::Uploaded;
@@ -47,6 +48,7 @@ pub struct EncodedDocuments {
     /// One hash for each document.
     hashes: Vec<u8>,
     streamed: Vec<Uploaded>,
+    containers: ImportedContainers,
     /// A cluster has stored the documents, so no limit of input applies.
     pub(crate) is_restored: bool,
 }
@@ -65,6 +67,7 @@ impl EncodedDocuments {
 
     pub(crate) fn push_record(&mut self, record: Record, document: Document) {
         self.hashes.extend(hash_input_document(&document));
+        self.containers.add_line(&record);
         let has_contents = record.count_oversized_bytes() > 0;
         self.contents.push(has_contents.then(|| InlineContents::encode(slice::from_ref(&record))));
         self.records.push(record);
@@ -177,6 +180,7 @@ impl Importer {
         })
         .await??;
         self.document_count += documents.records.len() as u64;
+        self.import.containers.lock().extend(&documents.containers);
         self.import.fence.input.lock().add_hashes(&documents.hashes);
         self.receive_documents(documents).await.map_err(|error| self.import.qualify_error(error))
     }
@@ -221,6 +225,16 @@ impl Importer {
         let digest = fence.add_request(request);
         job.get_attempt().check_no_earlier_release(digest)?;
         Ok(SingleSteps::new(job.clone(), fence.get_step(), digest))
+    }
+
+    /// Returns the containers in the input so far, which the caller finishes after this import.
+    pub fn get_containers(&self) -> ImportedContainers {
+        self.import.containers.lock().clone()
+    }
+
+    /// Returns the warnings about the lines that the publications of this restore have omitted.
+    pub fn list_warnings(&self) -> Vec<String> {
+        self.import.warnings.lock().iter().cloned().collect()
     }
 
     /// Whether some documents may be stored already.

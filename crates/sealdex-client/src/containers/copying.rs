@@ -1,0 +1,137 @@
+//! An import or a restore copies records. It deletes no member, and a container whose members are
+//! other lines changes none of them.
+//!
+//! | Line | Over a stored container |
+//! |---|---|
+//! | A container that was split | Replaces only that record. If the bytes differ, an empty change then decides whether they stay |
+//! | A file that was not split | Stands for its members: they get its labels, and it is split |
+//! | Another document | An import fails. A restore replaces only the container's record |
+//! | The record of a deletion | Is omitted |
+
+use sealdex_protocol::job::JobId;
+
+use super::ownership::{ChangeOwner, CopyJob};
+use super::replacement::{RelatedRecords, adapt_put};
+use crate::record::Record;
+use crate::record::relation::{FamilyRole, PendingChange, Relation, Role};
+use crate::snapshot::LoggedOperation;
+use crate::{Error, Result};
+
+impl RelatedRecords {
+    /// Applies [`copy_record`] to the `lines` of the import in batches `id`.
+    pub fn copy_lines(&self, lines: &mut [LoggedOperation], id: JobId) -> Result<()> {
+        for operation in lines {
+            let old = self.0.get(&operation.get_hash());
+            if let Some(line) = &mut operation.record {
+                let record = copy_record(old, line, CopyJob { id, is_restore: false })?;
+                *line = record.expect("only a backup has the record of a deletion");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns what `job` stores for `line`, or `None` if `old` stays. `old` may be omitted if it has no
+/// relation.
+pub(super) fn copy_record(
+    old: Option<&Record>,
+    line: &Record,
+    job: CopyJob,
+) -> Result<Option<Record>> {
+    let line_relation = line.get_relation();
+    let has_member_lines = line_relation.as_ref().is_some_and(|relation| {
+        job.is_restore || relation.role == Role::Unexpanded || relation.get_stored_count().is_none()
+    });
+    let record = match old.and_then(|old| Some((old, old.get_relation()?))) {
+        Some((old, _)) if !old.admits_import_lines() => {
+            return Err(Error::from_busy_container(&old.get_id()));
+        }
+        Some((old, old_relation)) if old.get_container_id().is_some() => {
+            let record = adapt_put(Some(old), line)?;
+            let relation = record.get_relation().unwrap_or_default();
+            if old_relation.family_role == Some(FamilyRole::Parent)
+                && matches!((relation.role, relation.family_role), (Role::Member { .. }, None))
+            {
+                // The message was expanded after the job's own check, which a retry repeats.
+                return Err(Error::Unavailable { reason: describe_whole_message(&old.get_id()) });
+            }
+            record
+        }
+        Some((old, old_relation)) if old_relation.role.keeps_members() => match line_relation {
+            Some(relation) if relation.role.is_deleted() => return Ok(None),
+            Some(relation) if relation.role.keeps_members() && has_member_lines => {
+                copy_container((old, old_relation), (line, relation))
+            }
+            Some(relation) if relation.role.keeps_members() => adapt_put(Some(old), line)?,
+            None if line.awaits_expansion()
+                || line.get_content_hash() == old.get_content_hash() =>
+            {
+                adapt_put(Some(old), line)?
+            }
+            Some(relation) if job.is_restore => {
+                line.replace_relation(Some(Relation { pending: None, ..relation }))
+            }
+            None if job.is_restore => line.clone(),
+            _ => {
+                let reason = format!(
+                    "of {:?} is no mailbox or archive, but the stored document is one; delete that \
+                     first, because an import deletes no members",
+                    old.get_id()
+                );
+                return Err(Error::from_input("the line", reason));
+            }
+        },
+        _ => line.clone(),
+    };
+    let Some(mut relation) = record.get_relation().filter(|relation| relation.pending.is_some())
+    else {
+        return Ok(Some(record));
+    };
+    for pending in relation.pending.iter_mut() {
+        pending.id = rand::random();
+        pending.set_owner(ChangeOwner { job, has_member_lines, is_released: false });
+    }
+    Ok(Some(record.replace_relation(Some(relation))))
+}
+
+/// Returns `line`, whose members are other lines, with what it keeps of the container `old`.
+fn copy_container(
+    (old, old_relation): (&Record, Relation),
+    (line, mut relation): (&Record, Relation),
+) -> Record {
+    // Members may have got labels that the whole file lacks, so it is never searchable again.
+    if relation.role == Role::Unexpanded && old_relation.role != Role::Unexpanded {
+        relation.role = Role::NEW_CONTAINER;
+    }
+    let has_same_bytes = old.get_content_hash() == line.get_content_hash()
+        && old_relation.role.get_deleted_content_hash().is_none();
+    if old_relation.expands_attachments && !relation.expands_attachments {
+        // The line's counts lack the attachments.
+        relation.expands_attachments = true;
+        if let Some(count) = relation.pending.as_mut().and_then(|own| own.stored_count.as_mut()) {
+            *count = 0;
+        } else if has_same_bytes
+            && old_relation.pending.is_none()
+            && relation.role.get_deleted_content_hash().is_none()
+        {
+            relation.role = old_relation.role;
+        }
+    }
+    let labels = line.list_labels();
+    relation.later_labels = old_relation.later_labels;
+    relation.later_labels.retain(|label| labels.contains(&label.as_str()));
+    if relation.role.get_deleted_content_hash().is_none()
+        && (!has_same_bytes || old_relation.pending.is_some())
+    {
+        relation.pending.get_or_insert_with(PendingChange::generate);
+    }
+    line.replace_relation(Some(relation)).inherit_protection(old)
+}
+
+/// Says why the line `id` cannot replace the stored message.
+pub(super) fn describe_whole_message(id: &str) -> String {
+    format!(
+        "of {id:?} does not replace that message, because its attachments are now documents of \
+         their own, which would be readable through it"
+    )
+}
