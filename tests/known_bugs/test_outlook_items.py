@@ -93,7 +93,6 @@ def check_distinct_count(cluster, add_file, mailboxes, expected_count):
     check_behavior(len(ids) == expected_count, f"the distinct documents are {ids}")
 
 
-@known_bug("outlook-picture-escapes-wall")
 def test_attached_picture_with_a_content_id_inherits_a_wall(cluster, add_file, walled_key):
     scan = build_png()
     add_file("acme/settlement.png", scan, "--keyword=client:acme")
@@ -105,7 +104,6 @@ def test_attached_picture_with_a_content_id_inherits_a_wall(cluster, add_file, w
         check_behavior(scan not in content, f"the walled key gets the scan in {document_id}")
 
 
-@known_bug("signed-outlook-attachment-escapes-wall")
 def test_attachment_of_a_signed_message_inherits_a_wall(cluster, add_file, walled_key):
     add_file("acme/terms.txt", SECRET, "--keyword=client:acme")
     attachment = attach_file("smime.p7m", SIGNED_ENTITY, {MEDIA_TYPE: "multipart/signed"})
@@ -113,7 +111,6 @@ def test_attachment_of_a_signed_message_inherits_a_wall(cluster, add_file, walle
     check_secret_is_hidden(cluster, walled_key)
 
 
-@known_bug("attached-outlook-message-escapes-wall")
 def test_attached_message_with_its_own_creation_time_inherits_a_wall(cluster, add_file, walled_key):
     message = build_message("Falcon", SECRET.decode())
     add_file("ann/mail.pst", build_pst(message | {CREATION_TIME: 1_700_000_005}))
@@ -182,7 +179,6 @@ def test_delivery_time_replaces_an_unset_submit_time(cluster, add_file):
     check_behavior(not undated_ids, f"{undated_ids} lack the date of delivery")
 
 
-@known_bug("ansi-copy-escapes-wall")
 def test_message_in_ansi_strings_inherits_a_wall(cluster, add_file, walled_key):
     message = build_message("Falcon", SECRET.decode())
     add_file("ann/mail.pst", build_pst(message))

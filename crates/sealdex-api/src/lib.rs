@@ -13,6 +13,7 @@ mod compression;
 mod documents;
 mod drives;
 mod encode;
+mod entry_kinds;
 mod error;
 mod file_entries;
 mod fingerprints;
@@ -36,6 +37,7 @@ pub use compression::{Decompressor, ZSTD_CODING, compress_chunk, is_loopback_hos
 pub use documents::*;
 pub use drives::*;
 pub use encode::ReplyEncoder;
+pub use entry_kinds::*;
 pub use error::*;
 pub use file_entries::*;
 pub use fingerprints::*;

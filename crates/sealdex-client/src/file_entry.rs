@@ -2,13 +2,16 @@
 
 use bytes::{Buf, Bytes};
 use sealdex_api::{
-    ContentDigest, EntryKey, FileState, PathDigest, digest_path, hash_labels, hash_text,
+    ContentDigest, EntryKey, FileState, FileStatus, MEMBER_ROOT, MESSAGE_ROOT, PathDigest,
+    UPLOAD_ROOT, digest_path, hash_labels, hash_text,
 };
 use sealdex_protocol::codec;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
+use sealdex_text::DuplicateKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::document::BodyKind;
 use crate::record::Record;
 use crate::snapshot::{Row, RowTerm, RowView};
 
@@ -19,7 +22,7 @@ pub(crate) enum RowKind {
     /// Two hashes that a release before file entries recorded.
     Fingerprint = 2,
     Drive = 3,
-    /// The one row that says which documents have their entries.
+    /// The rows that say which documents have their entries.
     Adoption = 4,
     SavedSearch = 5,
     /// The digests of the matches that the owner of a saved search has seen.
@@ -98,6 +101,45 @@ impl StoredEntry {
         Some(Self { key, document, state: FileState::default(), label_hashes })
     }
 
+    /// Returns the entries by which a copy finds the labels and the deletion of `record`, besides that
+    /// of a source or a member. They derive from the record alone, so a put need not read them.
+    ///
+    /// A file without a source has one with its labels. Its deletion is not recorded, because servers
+    /// would see the get that this takes. A message has one for each of its keys, which leads to the
+    /// entries of its bytes.
+    pub fn list_fingerprints(keys: &LookupKeys, record: &Record) -> Vec<Self> {
+        let Some(details) = record.get_details() else { return Vec::new() };
+        let relation = details.relation.unwrap_or_default();
+        let is_file = matches!(record.get_kind(), BodyKind::File { .. });
+        let content_hash = details.content_hash.filter(|_| is_file && !relation.role.is_deleted());
+        let Some(content_hash) = content_hash else { return Vec::new() };
+        let content = ContentDigest::from_sha256(&hex::encode(content_hash));
+        let state = FileState { status: FileStatus::Retired, ..FileState::default() };
+        let mut entries = Vec::new();
+        if details.source.is_none() && record.get_container_id().is_none() {
+            let path = digest_path(&format!("{UPLOAD_ROOT}/{:016x}", hash_text(&record.get_id())));
+            let (key, label_hashes) =
+                (EntryKey { path, content, id_hash: 0 }, hash_labels(details.labels));
+            entries.extend((!label_hashes.is_empty()).then_some(Self {
+                key,
+                document: None,
+                state,
+                label_hashes,
+            }));
+        }
+        entries.extend(record.list_message_keys().iter().map(|message_key| Self {
+            key: EntryKey {
+                path: digest_message_path(message_key),
+                content: invert_digest(content),
+                id_hash: 0,
+            },
+            document: Some(keys.hash_document_id(record.get_header().id)),
+            state,
+            label_hashes: Vec::new(),
+        }));
+        entries
+    }
+
     pub fn from_row(row: &Row) -> Self {
         let (document, state, labels): ([u8; 16], _, Vec<[u8; 8]>) = decode_value(row);
         let (mut rest, mut path) = (row.key.slice(1..), Vec::new());
@@ -136,21 +178,33 @@ impl StoredEntry {
     }
 }
 
-/// Returns the path of the entries of the member with `key` and the hexadecimal `sha256`. That of a
-/// message has its day and the hash of its identity, from a key such as `2031-03-04-9f2c41d07a3b5e68 (2).eml`.
+/// Returns the day and the hash of a message's identity from the `key` that a mailbox has given it,
+/// such as `2031-03-04-9f2c41d07a3b5e68 (2).eml`. Any other name says nothing about the content.
+pub(crate) fn parse_message_name(key: &str) -> Option<&str> {
+    let name = key.rsplit('/').next()?;
+    let name = name.strip_suffix(".eml").or(name.strip_suffix(".msg"))?.split(" (").next()?;
+    let (day, hash) = name.rsplit_once('-')?;
+    let has_shape = |text: &str, shape: &str, is_digit: fn(&u8) -> bool| {
+        text.bytes().map(|byte| if is_digit(&byte) { b'0' } else { byte }).eq(shape.bytes())
+    };
+    let is_day = day == "undated" || has_shape(day, "0000-00-00", u8::is_ascii_digit);
+    (is_day && has_shape(hash, "0000000000000000", u8::is_ascii_hexdigit)).then_some(name)
+}
+
+/// Returns the path of the entries of the member with `key` and the hexadecimal `sha256`.
 pub(crate) fn digest_member_path(key: &str, sha256: &str) -> PathDigest {
-    const MESSAGE_HASH_DIGITS: usize = 16;
-    let name = key
-        .rsplit('/')
-        .next()
-        .and_then(|name| name.strip_suffix(".eml").or(name.strip_suffix(".msg")));
-    let message = name.and_then(|name| name.split(" (").next()).filter(|name| {
-        name.rsplit_once('-').is_some_and(|(_, hash)| {
-            hash.len() == MESSAGE_HASH_DIGITS && hash.bytes().all(|byte| byte.is_ascii_hexdigit())
-        })
-    });
-    // The first component of a source ends with a colon.
-    digest_path(&format!("members/{}", message.unwrap_or(sha256)))
+    digest_path(&format!("{MEMBER_ROOT}/{}", parse_message_name(key).unwrap_or(sha256)))
+}
+
+/// Returns the path of the entries that name the stored forms of the message with `key`.
+pub(crate) fn digest_message_path(key: &DuplicateKey) -> PathDigest {
+    digest_path(&format!("{MESSAGE_ROOT}/{}", hex::encode(key)))
+}
+
+/// Converts the digest of some bytes to and from that in such an entry, which is no evidence about
+/// them, and which a lookup of them must not return.
+pub(crate) fn invert_digest(content: ContentDigest) -> ContentDigest {
+    ContentDigest(content.0.map(|byte| !byte))
 }
 
 /// Returns the start of the keys of all entries at or below `path`.
@@ -207,8 +261,6 @@ impl RowView {
 
 #[cfg(test)]
 mod tests {
-    use sealdex_api::FileStatus;
-
     use super::*;
 
     /// `FileState` is also a body of the HTTP API, where a new field would look harmless.

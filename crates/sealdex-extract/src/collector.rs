@@ -50,6 +50,8 @@ pub struct Extraction {
     pub zoneless_dates: ZonelessDates,
     /// Set if the file is a message.
     pub duplicate_key: Option<sealdex_text::DuplicateKey>,
+    /// See [`Fingerprints::version_key`](crate::Fingerprints::version_key).
+    pub version_key: Option<sealdex_text::DuplicateKey>,
     /// Why `text` is empty or incomplete. It may quote the file, so do not log it.
     pub warning: Option<String>,
     /// A failure that the file did not cause, such as a killed parser. The result must then not be
@@ -81,6 +83,7 @@ impl From<Extraction> for ExtractedText {
             zoneless_dates,
             readable_bytes,
             duplicate_key,
+            copy_keys: Vec::new(),
         }
     }
 }
@@ -101,6 +104,7 @@ pub(super) struct Collector {
     mail_fields: IndexSet<Field>,
     has_ocr: bool,
     duplicate_key: Option<sealdex_text::DuplicateKey>,
+    version_key: Option<sealdex_text::DuplicateKey>,
     members: Members,
     format: Option<OfficeFormat>,
     warnings: IndexSet<String>,
@@ -125,6 +129,7 @@ impl Collector {
             Event::OwnDate(date, zone) => self.add_field(Field::Date(date, zone), true),
             Event::OcrText => self.has_ocr = true,
             Event::DuplicateKey(key) => self.duplicate_key = Some(key),
+            Event::VersionKey(key) => self.version_key = Some(key),
             Event::Member { depth } => {
                 append_text(&mut self.text, &PART_SEPARATOR.to_string());
                 self.members.begin_member(depth, self.text.len());
@@ -290,6 +295,7 @@ impl Collector {
             mail,
             has_ocr: self.has_ocr,
             duplicate_key: self.duplicate_key,
+            version_key: self.version_key,
             zoneless_dates,
             warning: (!warnings.is_empty()).then(|| warnings.join("; ")),
             interruption: self.interruption,

@@ -25,6 +25,9 @@ pub(super) fn parse_stream(
         if let Some(key) = mail::identity::compute_duplicate_key(&bytes, format) {
             output.set_duplicate_key(key);
         }
+        if let Some(key) = mail::identity::compute_version_key(&bytes, format) {
+            output.set_version_key(key);
+        }
         parse_bytes(&bytes, format, output)
     });
 }

@@ -19,6 +19,8 @@ pub(super) enum Event {
     OcrText,
     /// The whole file is a message with this key.
     DuplicateKey(DuplicateKey),
+    /// That message shares this key with its edited versions.
+    VersionKey(DuplicateKey),
     /// A message of a mailbox or a file of an archive begins, at this depth of nesting.
     Member {
         depth: usize,

@@ -68,8 +68,8 @@ use ocr::OcrQueue;
 pub use options::ExtractOptions;
 use process::{Task, WorkerInput, WorkerLauncher};
 pub use split::{
-    AttachmentDigest, ContainerMember, FamilyLink, Folders, SplitInterruption, SplitSummary,
-    find_original_key, is_container, may_be_container, split_container,
+    ContainerMember, FamilyLink, Fingerprints, Folders, SplitInterruption, SplitSummary,
+    find_original_key, inspect_file, is_container, may_be_container, split_container,
 };
 pub use worker::run_extraction_worker;
 pub use worker_command::WORKER_SUBCOMMAND;

@@ -40,3 +40,8 @@ pub(super) const MAX_MEMBER_FOLDERS: usize = 100;
 pub(super) const MEMBER_BYTES_PER_CONTAINER_BYTE: u64 = 8;
 /// The size of a container extends the timeout of splitting it at this rate.
 pub(super) const MIN_SPLIT_BYTES_PER_SECOND: u64 = 4 << 20;
+/// The files in one member whose fingerprints are compared.
+pub(super) const MAX_FINGERPRINTED_PARTS: usize = 100_000;
+/// To compare those, this many bytes are decompressed, and as many more for each byte of the member.
+pub(super) const MIN_PART_BYTES: u64 = 16 << 20;
+pub(super) const PART_BYTES_PER_FILE_BYTE: u64 = 100;

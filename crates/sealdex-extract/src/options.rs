@@ -33,6 +33,8 @@ pub struct ExtractOptions {
     pub keeps_overflow: bool,
     /// Whether a split makes each attachment a member of its own.
     pub expands_attachments: bool,
+    /// Whether a split gives [`ContainerMember::parts`](crate::ContainerMember::parts).
+    pub lists_parts: bool,
     /// Limits the OCR processes of all files together.
     pub acquire_ocr_permit: AcquireOcrPermit,
     /// Returns the zone of the dates that state none. It is called after parsing, which can be long.
@@ -50,6 +52,7 @@ impl Default for ExtractOptions {
             max_text_bytes: sealdex_text::limits::MAX_TEXT_BYTES,
             keeps_overflow: true,
             expands_attachments: false,
+            lists_parts: false,
             acquire_ocr_permit: Arc::new(|| Some(Box::new(()))),
             get_time_zone: Arc::new(TimeZone::default),
         }

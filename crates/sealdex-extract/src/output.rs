@@ -226,6 +226,10 @@ impl<'a> Output<'a> {
         (self.sink)(Event::DuplicateKey(key));
     }
 
+    pub(super) fn set_version_key(&mut self, key: sealdex_text::DuplicateKey) {
+        (self.sink)(Event::VersionKey(key));
+    }
+
     pub(super) fn add_date(&mut self, date: Option<WrittenDate>) {
         if let Some(WrittenDate { time: date, zone }) =
             date.filter(|date| date.time.is_valid() && !self.is_quotation)

@@ -18,10 +18,11 @@ use super::error::{ExtractError, Result};
 use super::fork_server::{ForkServerPool, ForkedWorker};
 use super::format::Format;
 use super::limits::{MAX_MEMBER_BYTES, MAX_WARNING_BYTES};
+use super::split::event::WalkOptions;
 use super::worker_command::build_worker_command;
 
 /// Detects a binary that was replaced while the gateway was running.
-pub(super) const PROTOCOL_VERSION: u8 = 5;
+pub(super) const PROTOCOL_VERSION: u8 = 6;
 /// What a worker of another version writes to its standard error.
 pub(super) const VERSION_ERROR: &str = "unsupported worker version";
 
@@ -49,7 +50,7 @@ pub(super) enum Task {
     /// Parse standard input, and write one event a line as JSON.
     Parse { format: Format, has_ocr: bool },
     /// Like `Parse`, with the events of the members of a container. Standard input must be a file.
-    Split { format: Format, expands_attachments: bool },
+    Split { format: Format, options: WalkOptions },
     /// Become `program`, with access to `readable_paths` only.
     Execute { program: PathBuf, arguments: Vec<String>, readable_paths: Vec<PathBuf> },
 }

@@ -39,7 +39,7 @@ pub fn run_extraction_worker(request: &str) -> io::Result<()> {
             parse_stream(io::stdin().lock(), format, has_ocr, &mut write_event);
             Ok(())
         }
-        Task::Split { format, expands_attachments } => {
+        Task::Split { format, options } => {
             let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
             #[cfg(target_os = "linux")]
             sandbox::confine_parser().map_err(io::Error::other)?;
@@ -47,7 +47,7 @@ pub fn run_extraction_worker(request: &str) -> io::Result<()> {
                 write_event(event);
                 Ok(())
             };
-            walk_container(file, format, expands_attachments, &mut sink).map_err(io::Error::other)
+            walk_container(file, format, options, &mut sink).map_err(io::Error::other)
         }
         Task::Execute { program, arguments, readable_paths } => {
             #[cfg(target_os = "linux")]

@@ -40,6 +40,10 @@ pub struct ExtractedText {
     /// Set for a message or an attachment, whose copies can have other bytes.
     #[serde(skip)]
     pub duplicate_key: Option<DuplicateKey>,
+    /// The further keys of a message, by which its other forms and its edited versions inherit its
+    /// labels and its deletion. A record with any needs cluster version 11.
+    #[serde(skip)]
+    pub copy_keys: Vec<DuplicateKey>,
 }
 
 /// A hash that exactly the copies of one file or message share.

@@ -1,7 +1,8 @@
 //! Finds the stored members that equal a member of another file.
 //!
 //! `sealdex add` applies the rules for copies to each new member, and to a file that equals a
-//! member. Messages are equal if they have one key, and other members if they have the same bytes.
+//! member. Documents are equal if they have the same bytes, or are deliveries of one message, whole or
+//! without its attachments. A file in a member, and an expanded attachment, give only `unverified LABEL`.
 //!
 //! | An equal document | The new member |
 //! |---|---|
@@ -13,6 +14,7 @@
 //! already stored inherits nothing from a later one. The members of a container that
 //! `--sync --delete` has deleted can return, so remove a mere duplicate that way.
 
+use sealdex_text::DuplicateKey;
 use sealdex_text::query::Query;
 
 use super::access::build_request;
@@ -25,6 +27,23 @@ const MAX_CANDIDATES: usize = 16;
 const MAX_NAME_WORDS: usize = 16;
 
 impl Client {
+    /// Returns those of the documents `ids` that have one of `message_keys`, and no inherited wall.
+    pub async fn list_equal_messages(
+        &self,
+        ids: &[String],
+        message_keys: &[DuplicateKey],
+    ) -> Result<Vec<StoredDocument>> {
+        if ids.is_empty() || message_keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut messages = self.get_documents(ids).await?;
+        messages.retain(|StoredDocument { record, .. }| {
+            record.list_message_keys().iter().any(|key| message_keys.contains(key))
+                && record.get_relation().is_none_or(|relation| relation.inherited_walls.is_empty())
+        });
+        Ok(messages)
+    }
+
     /// Returns some of the members that have the name of `key`, equal the member with that key and
     /// the hexadecimal `sha256`, and have neither one of `excluded_labels` nor an inherited wall.
     pub async fn list_equal_members(

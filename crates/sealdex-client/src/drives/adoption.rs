@@ -1,5 +1,5 @@
-//! Gives entries to the documents that have a source but did not pass through the log with one: those
-//! of earlier releases, of imports and of restores.
+//! Gives entries to the documents that did not pass through the log with them: those of earlier
+//! releases, of imports and of restores.
 
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use sealdex_api::{
     FileStatus, hash_label_identity, hash_text, hash_time_identity, iter_name_identities,
 };
 use sealdex_protocol::command::Task;
+use sealdex_protocol::version::Version;
 use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use tokio::sync::oneshot;
 
@@ -17,7 +18,7 @@ use crate::cluster::{retry_operation, run_blocking};
 use crate::file_entry::{StoredEntry, build_removal, decode_fingerprint};
 use crate::record::Record;
 use crate::snapshot::{Row, RowView};
-use crate::update::RecordCache;
+use crate::update::{ContainerLabels, MemberEntryWriter, RecordCache, has_member_entries};
 use crate::{Client, Error, Result, StoredDocument};
 
 /// How long a request waits for the adoption, which then continues without it.
@@ -28,7 +29,15 @@ impl Adoption {
     /// Whether `entries` cover the documents that were imported up to the catalog's `import_version`.
     fn is_complete(entries: &FileEntries, import_version: u64) -> bool {
         let adoption = Self::from_view(&entries.rows);
-        adoption.has_fingerprint_rows && adoption.catalog_version >= Some(import_version)
+        adoption.has_fingerprint_rows
+            && adoption.catalog_version >= Some(import_version)
+            && !Self::needs_restart(entries)
+    }
+
+    /// Whether the finished passes may be those of cluster version 10, which gave entries only to
+    /// files with a source.
+    fn needs_restart(entries: &FileEntries) -> bool {
+        entries.source.cluster.has_version(Version::V11) && !Self::has_restarted(&entries.rows)
     }
 }
 
@@ -97,6 +106,10 @@ impl Client {
         } else if !Adoption::from_view(&entries.rows).has_fingerprint_rows {
             self.convert_fingerprint_settings().await?;
         }
+        if Adoption::needs_restart(&entries) {
+            let restart = |view: &RowView, _: &_| Adoption::list_restart_rows(view);
+            self.write_background_rows(&[], &RecordCache::default(), restart).await?;
+        }
         let session = cluster.open_session(Task::Scan).await?;
         retry_operation(|| cluster.run_barrier()).await?;
         // The session does not keep the objects of runs that were replaced before it.
@@ -134,7 +147,10 @@ impl Client {
     ) -> Result<()> {
         let (keys, earlier) = (self.0.cluster.keys.clone(), earlier.clone());
         let records = run_blocking(usize::MAX, move || {
-            records.retain(|(record, _)| !list_adoption_rows(&keys, &earlier, record).is_empty());
+            let unknown = ContainerLabels::default();
+            records.retain(|(record, _)| {
+                !list_missing_rows(&keys, &earlier, [record], (&unknown, false)).is_empty()
+            });
             records
         });
         for chunk in records.await?.chunks(MAX_ADOPTED_DOCUMENTS) {
@@ -145,11 +161,11 @@ impl Client {
             let located =
                 chunk.iter().filter_map(|(record, location)| Some(((*location)?, record.clone())));
             let cache = RecordCache::new(HashMap::from_iter(located));
+            let members = chunk.iter().map(|(record, _)| record).collect();
+            let containers = self.load_container_labels(members).await?;
+            let spreads_own_labels = self.has_cluster_version(Version::V11);
             self.write_background_rows(&hashes, &cache, move |view, records| {
-                records
-                    .values()
-                    .flat_map(|record| list_adoption_rows(&keys, view, record))
-                    .collect()
+                list_missing_rows(&keys, view, records.values(), (&containers, spreads_own_labels))
             })
             .await?;
         }
@@ -157,7 +173,31 @@ impl Client {
     }
 }
 
-/// Returns the writes that give `record` its entry, and remove the fingerprints that it explains.
+/// Returns the writes that give `records` all their entries.
+fn list_missing_rows<'a>(
+    keys: &LookupKeys,
+    view: &RowView,
+    records: impl IntoIterator<Item = &'a Record>,
+    (containers, spreads_own_labels): (&ContainerLabels, bool),
+) -> Vec<Row> {
+    let (mut rows, mut members) = (Vec::new(), MemberEntryWriter::new(view, spreads_own_labels));
+    for record in records {
+        rows.extend(list_adoption_rows(keys, view, record));
+        // Equal messages share an entry, which names any of them.
+        let missing = StoredEntry::list_fingerprints(keys, record).into_iter().filter(|entry| {
+            view.get_entry(&entry.key)
+                .is_none_or(|stored| stored.label_hashes != entry.label_hashes)
+        });
+        rows.extend(missing.map(|entry| entry.to_row()));
+        if has_member_entries(record) {
+            members.add_copied_member(record, containers);
+        }
+    }
+    rows.extend(members.into_rows());
+    rows
+}
+
+/// Returns the writes that give `record` the entry of its source, and remove the fingerprints that it explains.
 /// The remaining ones are those of deleted documents.
 fn list_adoption_rows(keys: &LookupKeys, view: &RowView, record: &Record) -> Vec<Row> {
     let Some(mut entry) = StoredEntry::from_record(keys, record) else { return Vec::new() };

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use sealdex_api::{Drive, EntryKey, FileEntry, UnseenDeletions};
+use sealdex_api::{ContentDigest, Drive, EntryKey, FileEntry, UnseenDeletions};
 use sealdex_scheme::keys::DocumentHash;
+use sealdex_text::DuplicateKey;
 use serde::{Deserialize, Serialize};
 
 use super::adoption_state::Adoption;
 use crate::cluster::{Cluster, run_concurrently};
 use crate::file_entry::{
     EntryAttribute, RowKind, StoredEntry, decode_fingerprint, decode_value, digest_member_path,
-    encode_entry_key, encode_path_prefix,
+    digest_message_path, encode_entry_key, encode_path_prefix, invert_digest,
 };
 use crate::record::Record;
 use crate::snapshot::{CatalogView, RowView, Snapshot, TailRecords, TailRows};
@@ -29,7 +30,7 @@ pub struct RecordedFile {
 /// The parts of a snapshot from which [`FileEntries`] are loaded once it is unlocked.
 #[derive(Clone)]
 pub struct EntrySource {
-    cluster: Arc<Cluster>,
+    pub(super) cluster: Arc<Cluster>,
     pub(super) catalog: Arc<CatalogView>,
     pub(super) tail_records: TailRecords,
     tail_rows: TailRows,
@@ -92,6 +93,16 @@ impl FileEntries {
         sha256: &str,
     ) -> impl Iterator<Item = RecordedFile> + use<'a> {
         self.iter_path(&digest_member_path(key, sha256))
+    }
+
+    /// Iterates over the bytes that were stored for the message with `key`, each with the ID under
+    /// which that was last done, if a document still has it.
+    pub fn iter_message_forms<'a>(
+        &'a self,
+        key: &DuplicateKey,
+    ) -> impl Iterator<Item = (ContentDigest, Option<String>)> + use<'a> {
+        let files = self.iter_path(&digest_message_path(key));
+        files.map(|file| (invert_digest(file.entry.key.content), file.document_id))
     }
 
     /// Iterates in any order over the entries that have `attribute`.

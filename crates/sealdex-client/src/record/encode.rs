@@ -201,6 +201,9 @@ impl<'a> Parts<'a> {
         // The content alone does not give the key of a family's member.
         details.duplicate_key =
             details.duplicate_key.or(analysis.extracted.and_then(|text| text.duplicate_key));
+        if let Some(text) = analysis.extracted.filter(|text| !text.copy_keys.is_empty()) {
+            details.version_11.copy_keys.clone_from(&text.copy_keys);
+        }
         let zoneless_dates = analysis.extracted.map(|text| &text.zoneless_dates);
         details.zoneless_dates = zoneless_dates.filter(|dates| !dates.is_empty()).cloned();
     }

@@ -26,6 +26,7 @@ impl Record {
             zoneless_dates: details.zoneless_dates.unwrap_or_default(),
             readable_bytes: None,
             duplicate_key: None,
+            copy_keys: Vec::new(),
         })
     }
 

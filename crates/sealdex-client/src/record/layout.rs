@@ -89,6 +89,22 @@ pub(crate) struct Details<'a> {
     /// See [`Record::get_duplicate_key`].
     #[serde(deserialize_with = "deserialize_later_field")]
     pub duplicate_key: Option<DuplicateKey>,
+    #[serde(deserialize_with = "deserialize_later_field")]
+    #[serde(skip_serializing_if = "Version11Details::is_empty")]
+    pub version_11: Version11Details,
+}
+
+/// The details that need cluster version 11. A record without any keeps the bytes of version 10.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Version11Details {
+    /// See [`ExtractedText::copy_keys`](sealdex_text::ExtractedText::copy_keys).
+    pub copy_keys: Vec<DuplicateKey>,
+}
+
+impl Version11Details {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl Details<'_> {
@@ -108,6 +124,7 @@ impl Details<'_> {
             zoneless_dates: other.zoneless_dates,
             relation: other.relation,
             duplicate_key: other.duplicate_key,
+            version_11: other.version_11,
             ..self
         }
     }

@@ -50,7 +50,11 @@ impl Details<'_> {
                     later_labels: _,
                 }),
             duplicate_key: _,
+            version_11,
         } = self;
-        get_analyzer_min_version(*analyzer_version)
+        match version_11.is_empty() {
+            true => get_analyzer_min_version(*analyzer_version),
+            false => Version::V11,
+        }
     }
 }

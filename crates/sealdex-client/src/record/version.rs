@@ -7,7 +7,7 @@ use sealdex_text::DuplicateKey;
 
 use super::contents::ContentLocation;
 use super::layout::Record;
-use super::relation::Role;
+use super::relation::{FamilyRole, Role};
 use crate::document::{BodyKind, StoredAnalysis, hash_content};
 
 /// Identifies the labels, the source and the content of a document.
@@ -60,6 +60,17 @@ impl Record {
             .content_hash
             .filter(is_comparable)
             .and_then(|hash| hash.first_chunk().copied()))
+    }
+
+    /// Returns the keys by which the other forms and versions of this message find it.
+    pub fn list_message_keys(&self) -> Vec<DuplicateKey> {
+        /// An import can supply any number.
+        const MAX_MESSAGE_KEYS: usize = 8;
+        let Some(details) = self.get_details() else { return Vec::new() };
+        // The duplicate key of an attachment is its position in a family.
+        let family_role = details.relation.and_then(|relation| relation.family_role);
+        let own = details.duplicate_key.filter(|_| family_role != Some(FamilyRole::Attachment));
+        own.into_iter().chain(details.version_11.copy_keys).take(MAX_MESSAGE_KEYS).collect()
     }
 
     /// Returns a hash of the content and its file name.

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use sealdex_api::EntryKind;
+use sealdex_protocol::version::Version;
 use sealdex_scheme::keys::LookupKeys;
 
-use super::member_entries::{iter_changed_members, list_member_rows};
+use super::member_entries::{MemberEntryWriter, describe_container, iter_changed_members};
 use super::request::{Dependency, Records, RowWriter};
 use crate::cluster::run_blocking;
 use crate::file_entry::{StoredEntry, build_removal, encode_entry_key};
@@ -39,12 +41,30 @@ impl Client {
                 self.run_row_writer(&writer, records, operations).await?
             }
         };
+        for operation in operations {
+            let (old, new) = (records.get(&operation.get_hash()), operation.record.as_ref());
+            rows.extend(new.into_iter().flat_map(|new| list_fingerprint_rows(&keys, old, new)));
+            tokio::task::coop::consume_budget().await;
+        }
         // A user who deletes a container deletes each of its members.
         let follow_container = matches!(dependency, Dependency::Analysis)
             && !records.values().any(Record::is_deleted_by_user);
         if iter_changed_members(records, operations, follow_container).next().is_some() {
+            // An import stores members without their history.
+            let changes = iter_changed_members(records, operations, follow_container);
+            let imported = changes.filter(|(old, _)| old.is_none() && !follow_container);
+            let mut containers =
+                self.load_container_labels(imported.flat_map(|(_, new)| new).collect()).await?;
+            let written = operations.iter().flat_map(|operation| &operation.record);
+            let written = written.filter(|record| record.get_role().keeps_members());
+            containers.extend(written.map(describe_container));
+            let spreads_own_labels = self.has_cluster_version(Version::V11);
             let writer: RowWriter = Arc::new(move |view, records, operations| {
-                Ok(list_member_rows(view, records, operations, follow_container))
+                let mut entries = MemberEntryWriter::new(view, spreads_own_labels);
+                for change in iter_changed_members(records, operations, follow_container) {
+                    entries.add_change(change, follow_container, &containers);
+                }
+                Ok(entries.into_rows())
             });
             rows.extend(self.run_row_writer(&writer, records, operations).await?);
         }
@@ -69,6 +89,24 @@ impl Client {
         drop(snapshot);
         rows.load_view(&self.0.cluster, &catalog.row_runs).await
     }
+}
+
+/// Returns the changes of [`StoredEntry::list_fingerprints`] for a put of `new`. `old` may be unknown.
+fn list_fingerprint_rows(keys: &LookupKeys, old: Option<&Record>, new: &Record) -> Vec<Row> {
+    let entries = StoredEntry::list_fingerprints(keys, new);
+    let old_entries = old.map_or(Vec::new(), |old| StoredEntry::list_fingerprints(keys, old));
+    // The labels of replaced bytes still count, but not those that the same bytes have lost.
+    let is_obsolete = |entry: &&StoredEntry| {
+        EntryKind::from_key(&entry.key) == EntryKind::Upload
+            && old.and_then(Record::get_content_hash) == new.get_content_hash()
+            && entries.iter().all(|next| next.key != entry.key)
+    };
+    let removals = old_entries
+        .iter()
+        .filter(is_obsolete)
+        .map(|entry| build_removal(encode_entry_key(&entry.key)));
+    let changed = entries.iter().filter(|entry| !old_entries.contains(entry));
+    removals.chain(changed.map(StoredEntry::to_row)).collect()
 }
 
 /// Gives each put with a source its entry, so that the entry has the labels at the time of any delete.

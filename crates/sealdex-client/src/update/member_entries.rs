@@ -1,98 +1,220 @@
-//! Records the labels and the deletion of a member in an entry that outlives its container, so that
+//! Records the labels and the deletion of a member in entries that outlive its container, so that
 //! they follow the member into any other file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use sealdex_api::{ContentDigest, EntryKey, FileState, FileStatus, hash_labels};
+use sealdex_api::{
+    CONTAINER_LABELS_ID, CUSTODIAN_FIELD, ContentDigest, EntryKey, FileState, FileStatus,
+    PathDigest, hash_labels, hash_text,
+};
+use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use sealdex_text::UNVERIFIED_PREFIX;
 
 use super::request::Records;
 use crate::document::FOLDER_PREFIX;
 use crate::file_entry::{StoredEntry, digest_member_path, encode_path_prefix};
 use crate::record::Record;
-use crate::record::relation::{MEMBER_SEPARATOR, Role};
+use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED, MEMBER_SEPARATOR, Role};
 use crate::snapshot::{LoggedOperation, Row, RowView};
+use crate::{Client, Result};
+
+/// Equal members spread their own labels over this many entries, so that their changes seldom conflict.
+const OWN_ENTRY_COUNT: u64 = 256;
 
 /// A member's old and new record, of which at least one exists.
 type MemberChange<'a> = (Option<&'a Record>, Option<&'a Record>);
 
-/// Iterates over the members whose labels `operations` change, and over those that they delete
-/// unless they only `follow_container`.
+/// The labels of some containers, by their IDs.
+pub(crate) type ContainerLabels = HashMap<String, BTreeSet<String>>;
+
+/// Whether `record` is a member that has entries. The bytes of an unread one are not its own.
+pub(crate) fn has_member_entries(record: &Record) -> bool {
+    matches!(record.get_role(), Role::Member { is_unread: false, .. })
+}
+
+/// Iterates over the members whose labels or bytes `operations` change, and over those that they
+/// delete unless they only `follow_container`.
 pub(super) fn iter_changed_members<'a>(
     records: &'a Records,
     operations: &'a [LoggedOperation],
     follow_container: bool,
 ) -> impl Iterator<Item = MemberChange<'a>> {
-    let changes =
-        operations.iter().map(|next| (records.get(&next.get_hash()), next.record.as_ref()));
-    changes.filter(move |&(old, new)| {
-        let subject = if follow_container { new } else { old };
-        // The bytes of an unread member are not its own.
-        subject.is_some_and(|record| {
-            matches!(record.get_role(), Role::Member { is_unread: false, .. })
-        }) && new.is_none_or(|new| new.list_labels() != old.map_or(Vec::new(), Record::list_labels))
+    let changes = operations.iter().map(|next| {
+        let old = records.get(&next.get_hash()).filter(|old| has_member_entries(old));
+        (old, next.record.as_ref())
+    });
+    changes.filter(move |&change| match change {
+        (old, None) => old.is_some() && !follow_container,
+        (_, Some(new)) if !has_member_entries(new) => false,
+        (None, Some(new)) => !new.list_labels().is_empty(),
+        (Some(old), Some(new)) => {
+            new.list_labels() != old.list_labels()
+                || new.get_content_hash() != old.get_content_hash()
+        }
     })
 }
 
-/// An entry of a member never has a document. It is `Present` once a member was deleted, as that of
-/// a deleted file is, and otherwise `Retired`, so that only its labels count.
-///
-/// Equal members share their entries. One with the `id_hash` 0 has the labels that requests have
-/// given to a member itself, or all labels of a deleted one. One with 1 has those from containers.
-pub(super) fn list_member_rows(
-    view: &RowView,
-    records: &Records,
-    operations: &[LoggedOperation],
-    follow_container: bool,
-) -> Vec<Row> {
-    let id_hash = u64::from(follow_container);
-    let mut entries_by_path = HashMap::<_, Vec<StoredEntry>>::default();
-    for (old, new) in iter_changed_members(records, operations, follow_container) {
-        let Some(key) = new.or(old).and_then(|member| build_entry_key(member, id_hash)) else {
-            continue;
-        };
-        // The copies of a message can differ in their transport and status headers.
-        let entries = entries_by_path.entry(key.path.clone()).or_insert_with(|| {
-            let rows = view.iter_range(encode_path_prefix(&key.path), &[]);
-            rows.map(|row| StoredEntry::from_row(&row)).collect()
-        });
-        if entries.iter().all(|entry| entry.key != key) {
-            let state = FileState { status: FileStatus::Retired, ..FileState::default() };
-            entries.push(StoredEntry { key, document: None, state, label_hashes: Vec::new() });
+impl Client {
+    /// Returns the labels of those containers of `members` that are stored.
+    pub(crate) async fn load_container_labels(
+        &self,
+        members: Vec<&Record>,
+    ) -> Result<ContainerLabels> {
+        let ids = BTreeSet::from_iter(members.into_iter().filter_map(Record::get_container_id));
+        let keys = &self.0.cluster.keys;
+        let hashes = Vec::from_iter(ids.into_iter().map(|id| keys.hash_document_id(id.as_bytes())));
+        let mut labels = ContainerLabels::default();
+        for hashes in hashes.chunks(MAX_BATCH_OPERATIONS) {
+            let containers =
+                self.read_marked_records(hashes, &[IS_CONTAINER, IS_UNEXPANDED]).await?;
+            labels.extend(containers.iter().map(describe_container));
         }
-        // A copy would inherit the label itself, which grants access. It derives its own.
-        let hash_own = |record: &Record| {
-            let mut labels = record.list_labels();
-            let unverified = BTreeSet::from_iter(
-                labels.iter().filter_map(|label| label.strip_prefix(UNVERIFIED_PREFIX)),
-            );
-            let is_chosen_folder =
-                |label: &str| label.starts_with(FOLDER_PREFIX) && unverified.contains(label);
-            labels
-                .retain(|label| !label.starts_with(UNVERIFIED_PREFIX) && !is_chosen_folder(label));
-            BTreeSet::from_iter(hash_labels(labels))
-        };
-        let (old_hashes, new_hashes) = (old.map(hash_own).unwrap_or_default(), new.map(hash_own));
-        for entry in entries {
-            let mut hashes = BTreeSet::from_iter(entry.label_hashes.iter().copied());
-            let is_target = entry.key.id_hash == id_hash;
-            if let Some(new_hashes) = &new_hashes {
-                hashes.retain(|hash| new_hashes.contains(hash) || !old_hashes.contains(hash));
-                hashes.extend(new_hashes.difference(&old_hashes).filter(|_| is_target));
-            } else if is_target {
-                hashes.extend(&old_hashes);
-                entry.state.status = FileStatus::Present;
-            }
-            entry.label_hashes = Vec::from_iter(hashes);
-        }
+        Ok(labels)
     }
-    entries_by_path.values().flatten().map(StoredEntry::to_row).collect()
 }
 
-fn build_entry_key(member: &Record, id_hash: u64) -> Option<EntryKey> {
-    let (id, sha256) = (member.get_id(), hex::encode(member.get_content_hash()?));
-    let key = &id[member.get_container_id()?.len() + MEMBER_SEPARATOR.len()..];
-    let content = ContentDigest::from_sha256(&sha256);
-    Some(EntryKey { path: digest_member_path(key, &sha256), content, id_hash })
+pub(super) fn describe_container(container: &Record) -> (String, BTreeSet<String>) {
+    (container.get_id(), container.list_labels().into_iter().map(str::to_owned).collect())
+}
+
+/// Changes the entries of members, and gives the rows of those that differ from the stored ones.
+///
+/// Such an entry never has a document. It is `Present` once a member was deleted, as that of a
+/// deleted file is, and otherwise `Retired`, so that only its labels count. Equal members share
+/// their entries. That with the `id_hash` [`CONTAINER_LABELS_ID`] has the labels from containers.
+/// The others have those that requests have given to a member itself, and that with 0 also has all
+/// labels of a deleted one.
+pub(crate) struct MemberEntryWriter<'a> {
+    view: &'a RowView,
+    /// Whether own labels may use other entries than 0, which cluster version 10 misreads.
+    spreads_own_labels: bool,
+    /// Each entry with whether it has changed.
+    entries: BTreeMap<PathDigest, Vec<(StoredEntry, bool)>>,
+}
+
+impl<'a> MemberEntryWriter<'a> {
+    pub fn new(view: &'a RowView, spreads_own_labels: bool) -> Self {
+        Self { view, spreads_own_labels, entries: BTreeMap::new() }
+    }
+
+    /// Records one result of [`iter_changed_members`].
+    pub(super) fn add_change(
+        &mut self,
+        change: MemberChange,
+        follow_container: bool,
+        containers: &ContainerLabels,
+    ) {
+        match change {
+            (None, None) => {}
+            (Some(old), None) => self.add_labels(old, 0, &hash_own(old, |_| true), true),
+            (None, Some(new)) if !follow_container => self.add_copied_member(new, containers),
+            (old, Some(new)) => {
+                let old_hashes = old.map(|old| hash_own(old, |_| true)).unwrap_or_default();
+                let new_hashes = hash_own(new, |_| true);
+                let id_hash =
+                    if follow_container { CONTAINER_LABELS_ID } else { self.get_own_id(new) };
+                self.add_labels(new, id_hash, &(&new_hashes - &old_hashes), false);
+                // One removal ends the inheritance from all equal members.
+                self.remove_labels(new, &(&old_hashes - &new_hashes));
+                if old.is_some_and(|old| old.get_content_hash() != new.get_content_hash()) {
+                    self.add_copied_member(new, containers);
+                }
+            }
+        }
+    }
+
+    /// Records the labels of `member` that no entry has, as after an import or a restore.
+    pub fn add_copied_member(&mut self, member: &Record, containers: &ContainerLabels) {
+        let container = member.get_container_id().and_then(|id| containers.get(id));
+        let is_own = |label: &str| match container {
+            _ if label.starts_with(FOLDER_PREFIX) => false,
+            Some(labels) => !labels.contains(label),
+            None => label.split(':').next() != Some(CUSTODIAN_FIELD),
+        };
+        let (all, own) = (hash_own(member, |_| true), hash_own(member, is_own));
+        let Some((key, entries)) = self.load_entries(member) else { return };
+        let equal = entries.iter().filter(|(entry, _)| entry.key.content == key.content);
+        let recorded = BTreeSet::from_iter(equal.flat_map(|(entry, _)| entry.label_hashes.clone()));
+        self.add_labels(member, self.get_own_id(member), &(&own - &recorded), false);
+        self.add_labels(member, CONTAINER_LABELS_ID, &(&(&all - &own) - &recorded), false);
+    }
+
+    pub fn into_rows(self) -> Vec<Row> {
+        let entries = self.entries.into_values().flatten();
+        entries.filter(|(_, is_changed)| *is_changed).map(|(entry, _)| entry.to_row()).collect()
+    }
+
+    fn get_own_id(&self, member: &Record) -> u64 {
+        match self.spreads_own_labels {
+            true => 2 * (hash_text(&member.get_id()) % OWN_ENTRY_COUNT),
+            false => 0,
+        }
+    }
+
+    /// Returns the key of an entry of `member`, and the entries with its path. Those include the
+    /// versions of a message with other status headers.
+    fn load_entries(
+        &mut self,
+        member: &Record,
+    ) -> Option<(EntryKey, &mut Vec<(StoredEntry, bool)>)> {
+        let (id, sha256) = (member.get_id(), hex::encode(member.get_content_hash()?));
+        let key = &id[member.get_container_id()?.len() + MEMBER_SEPARATOR.len()..];
+        let path = digest_member_path(key, &sha256);
+        let entries = self.entries.entry(path.clone()).or_insert_with(|| {
+            let rows = self.view.iter_range(encode_path_prefix(&path), &[]);
+            rows.map(|row| (StoredEntry::from_row(&row), false)).collect()
+        });
+        Some((EntryKey { path, content: ContentDigest::from_sha256(&sha256), id_hash: 0 }, entries))
+    }
+
+    fn add_labels(
+        &mut self,
+        member: &Record,
+        id_hash: u64,
+        hashes: &BTreeSet<u64>,
+        is_deleted: bool,
+    ) {
+        if hashes.is_empty() && !is_deleted {
+            return;
+        }
+        let Some((key, entries)) = self.load_entries(member) else { return };
+        let key = EntryKey { id_hash, ..key };
+        if entries.iter().all(|(entry, _)| entry.key != key) {
+            let state = FileState { status: FileStatus::Retired, ..FileState::default() };
+            entries
+                .push((StoredEntry { key, document: None, state, label_hashes: Vec::new() }, true));
+        }
+        for (entry, is_changed) in
+            entries.iter_mut().filter(|(entry, _)| entry.key.id_hash == id_hash)
+        {
+            let all = BTreeSet::from_iter(entry.label_hashes.iter().chain(hashes).copied());
+            let status = if is_deleted { FileStatus::Present } else { entry.state.status };
+            *is_changed |= all.len() > entry.label_hashes.len() || status != entry.state.status;
+            (entry.label_hashes, entry.state.status) = (Vec::from_iter(all), status);
+        }
+    }
+
+    fn remove_labels(&mut self, member: &Record, hashes: &BTreeSet<u64>) {
+        let entries = self.load_entries(member).map(|(_, entries)| entries);
+        for (entry, is_changed) in entries.into_iter().flatten() {
+            *is_changed |= entry.label_hashes.iter().any(|hash| hashes.contains(hash));
+            entry.label_hashes.retain(|hash| !hashes.contains(hash));
+        }
+    }
+}
+
+/// Hashes the selected labels of `member`, except the unverified ones: a copy would inherit the
+/// label itself, which grants access. It derives its own.
+fn hash_own(member: &Record, is_selected: impl Fn(&str) -> bool) -> BTreeSet<u64> {
+    let mut labels = member.list_labels();
+    let unverified = BTreeSet::from_iter(
+        labels.iter().filter_map(|label| label.strip_prefix(UNVERIFIED_PREFIX)),
+    );
+    let is_chosen_folder =
+        |label: &str| label.starts_with(FOLDER_PREFIX) && unverified.contains(label);
+    labels.retain(|label| {
+        !label.starts_with(UNVERIFIED_PREFIX) && !is_chosen_folder(label) && is_selected(label)
+    });
+    BTreeSet::from_iter(hash_labels(labels))
 }

@@ -20,6 +20,7 @@ pub use by_query::{MatchChange, QueryUpdate};
 pub use condition::{Condition, VersionSet};
 pub(crate) use contention::ContendedDocuments;
 pub use labels::LabelChange;
+pub(crate) use member_entries::{ContainerLabels, MemberEntryWriter, has_member_entries};
 pub(crate) use prepare::{PreparedBatch, hash_document};
 pub(crate) use request::{Dependency, RecordCache, Records, RowWriter, UpdateRequest};
 use sealdex_protocol::codec;

@@ -1,5 +1,6 @@
 //! Message bodies that are encoded text: quoted-printable, flowed lines and uuencoded files.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use mail_parser::decoders::base64::base64_decode;
@@ -35,20 +36,28 @@ pub(super) fn decode_quoted_printable(bytes: &[u8]) -> Vec<u8> {
     decoded
 }
 
-/// Adds a plain text body, and the files that are uuencoded in it.
-pub(super) fn extract_plain_text(text: &str, output: &mut Output) -> Result {
-    let mut start = 0;
+/// Returns the location, the name and the bytes of each file that is uuencoded in `text`.
+pub(crate) fn list_uuencoded_files(text: &str) -> Vec<(Range<usize>, &str, Vec<u8>)> {
     // The test avoids compiling the pattern for most messages.
     let files = text.contains("begin").then(|| UUENCODED_FILE.captures_iter(text));
-    for captures in files.into_iter().flatten() {
+    let decoded = files.into_iter().flatten().map(|captures| {
         let (block, [name, lines]) = captures.extract();
         let content = match block.starts_with("begin-base64") {
             true => base64_decode(lines.as_bytes()).unwrap_or_default(),
             false => lines.lines().flat_map(decode_uuencoded_line).collect(),
         };
-        output.add_text(&text[start..captures.get_match().start()]);
-        output.add_file("attachment", name.trim(), &content);
-        start = captures.get_match().end();
+        (captures.get_match().range(), name.trim(), content)
+    });
+    decoded.collect()
+}
+
+/// Adds a plain text body, and the files that are uuencoded in it.
+pub(super) fn extract_plain_text(text: &str, output: &mut Output) -> Result {
+    let mut start = 0;
+    for (location, name, content) in list_uuencoded_files(text) {
+        output.add_text(&text[start..location.start]);
+        output.add_file("attachment", name, &content);
+        start = location.end;
     }
     output.add_text(&text[start..]);
     add_other_readings(&text[start..], output);

@@ -5,8 +5,8 @@ use std::path::Path;
 use sealdex_text::DuplicateKey;
 
 use super::envelope::unescape_sender;
-use super::headers::split_headers;
-use super::outlook::{PROPERTIES_STREAM, TIME, find_number};
+use super::headers::{find_header_date, split_headers};
+use super::outlook::{PROPERTIES_STREAM, TIME, convert_file_time, find_number};
 use crate::format::Format;
 use crate::mail_syntax::{get_header_name, split_lines, strip_envelope};
 use crate::storage::Storages;
@@ -77,6 +77,38 @@ pub(crate) fn compute_duplicate_key(bytes: &[u8], format: Format) -> Option<Dupl
     hash.as_bytes().first_chunk().copied()
 }
 
+/// Returns the key that the message in `bytes` shares with its edited versions, and with its conversions
+/// between MIME and Outlook: a hash of its message ID and the minute of sending, since IDs can recur.
+pub(crate) fn compute_version_key(bytes: &[u8], format: Format) -> Option<DuplicateKey> {
+    let (mut id, date) = match format {
+        Format::Email | Format::EmailOrMbox => {
+            let (header_bytes, _) = split_headers(strip_envelope(bytes).1);
+            let (_, id) =
+                list_headers(header_bytes).into_iter().find(|(name, _)| name == "message-id")?;
+            (id, find_header_date(header_bytes).map(|date| date.time))
+        }
+        Format::Compound => {
+            let (mut storages, root) = (Storages::open(bytes).ok()?, Path::new("/"));
+            let properties = storages.read_stream(root, PROPERTIES_STREAM).ok()??;
+            (read_outlook_id(&mut storages)?, find_number(&properties, TIME).map(convert_file_time))
+        }
+        _ => return None,
+    };
+    id.retain(|byte| byte.is_ascii_graphic() && !b":<>".contains(byte));
+    let minute = date.map_or(0, |date| date.to_timestamp().div_euclid(60));
+    let mut hasher = blake3::Hasher::new_derive_key("sealdex message version");
+    let hash = hasher.update(&minute.to_le_bytes()).update(&id).finalize();
+    hash.as_bytes().first_chunk().copied().filter(|_| !id.is_empty())
+}
+
+/// Returns the stream with the message ID of an Outlook item.
+fn read_outlook_id(storages: &mut Storages) -> Option<Vec<u8>> {
+    ["1035001E", "1035001F"].into_iter().find_map(|tag| {
+        let id = storages.read_stream(Path::new("/"), &[PROPERTY_PREFIX, tag].concat());
+        id.ok().flatten().filter(|id| id.len() > 2)
+    })
+}
+
 /// Without a message ID, any header that is not known to be from the transport may be content.
 fn hash_mime_message(bytes: &[u8]) -> Option<blake3::Hash> {
     let message = unescape_sender(strip_envelope(bytes).1);
@@ -129,10 +161,7 @@ fn hash_message(headers: impl Iterator<Item = (String, Vec<u8>)>, body: &[u8]) -
 /// Returns `None` for an item without a message ID, such as a contact, whose content is in other properties.
 fn hash_outlook_message(bytes: &[u8]) -> Option<blake3::Hash> {
     let (mut storages, root) = (Storages::open(bytes).ok()?, Path::new("/"));
-    let mut id_names =
-        ["1035001E", "1035001F"].map(|tag| [PROPERTY_PREFIX, tag].concat()).into_iter();
-    id_names
-        .find(|name| matches!(storages.read_stream(root, name), Ok(Some(id)) if id.len() > 2))?;
+    read_outlook_id(&mut storages)?;
     let streams = storages.read_tree(root, root).ok()?;
     let mut hasher = blake3::Hasher::new_derive_key("sealdex Outlook message");
     let sending_time = find_number(streams.get(Path::new(PROPERTIES_STREAM))?, &TIME[..1]);

@@ -20,6 +20,7 @@ use crate::timestamp::WrittenDate;
 
 pub(crate) const PROPERTIES_STREAM: &str = "__properties_version1.0";
 pub(crate) const ATTACHED_STORAGE: &str = "__substg1.0_3701000D";
+pub(crate) const ATTACHED_BYTES_STREAM: &str = "__substg1.0_37010102";
 pub(crate) const NAME_MAP_STORAGE: &str = "__nameid_version1.0";
 /// What precedes the entries in the [`PROPERTIES_STREAM`] of a whole file.
 pub(crate) const MESSAGE_HEADER_BYTES: usize = 32;
@@ -86,6 +87,12 @@ pub(crate) fn extract_message(storages: &mut Storages, path: &Path, output: &mut
     }
     item.other_decodings.iter().for_each(|text| output.add_alternative(text));
     Ok(())
+}
+
+/// Whether the compound file `bytes` is an MSG file.
+pub(crate) fn is_outlook_item(bytes: &[u8]) -> bool {
+    Storages::open(bytes)
+        .is_ok_and(|storages| storages.has_entry(Path::new("/"), PROPERTIES_STREAM))
 }
 
 /// Returns the name of the file's `attachment`, and its bytes unless it is a picture of the body or has none.

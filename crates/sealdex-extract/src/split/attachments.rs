@@ -28,6 +28,8 @@ pub(super) struct Attachment {
     /// As the sender wrote it.
     pub name: String,
     pub content: Vec<u8>,
+    /// The bytes of an attached message whose own attachments `content` lacks.
+    pub whole_message: Option<Vec<u8>>,
 }
 
 /// Like [`remove_attachments`], but each attached message is followed by its own attachments, and each
@@ -46,15 +48,18 @@ fn flatten_attachments(
     output: &mut Vec<Attachment>,
 ) {
     let mut names = MemberKeys::default();
-    for Attachment { name, content } in attachments {
+    for Attachment { name, content, .. } in attachments {
         // The key of an attachment has no further `!/`.
         let path = join_path(directory, &names.assign_attachment_name(name.trim_end_matches('!')));
         // A name can also get the number of a duplicate.
         let has_room = path.len() + MAX_ATTACHMENT_NAME_BYTES + 16 <= MAX_ATTACHMENT_PATH_BYTES;
         let is_message = has_room && Format::detect(&content, &name).may_be_message();
         let split = is_message.then(|| remove_attachments(&content)).flatten();
-        let (content, nested) = split.unwrap_or((content, Vec::new()));
-        output.push(Attachment { name: path.clone(), content });
+        let (content, whole_message, nested) = match split {
+            Some((remainder, nested)) => (remainder, Some(content), nested),
+            None => (content, None, Vec::new()),
+        };
+        output.push(Attachment { name: path.clone(), content, whole_message });
         flatten_attachments(nested, &path, output);
     }
 }
@@ -158,7 +163,32 @@ fn decode_attachment(
         is_resource(headers) && (format == Format::Image || headers.attachment_name().is_none());
     let is_mislabeled = subtype == "html" && format == Format::Text;
     let stays = !undecoded.is_empty() || needs_charset || is_displayed || is_mislabeled;
-    Ok((!stays).then(|| Attachment { name, content: content.into_owned() }))
+    Ok((!stays).then(|| Attachment { name, content: content.into_owned(), whole_message: None }))
+}
+
+/// Returns the file or the item that `storage` of an Outlook item attaches, unless the body displays it.
+pub(super) fn read_attached_item(
+    storages: &mut Storages,
+    storage: &Path,
+) -> Result<Option<Attachment>> {
+    let (name, content) = read_attachment(storages, storage)?;
+    let (root, attached) = (Path::new("/"), storage.join(ATTACHED_STORAGE));
+    let (name, content) = match content {
+        Some(content) => (name, content),
+        None if storages.has_entry(&attached, PROPERTIES_STREAM) => {
+            let mut streams = storages.read_tree(&attached, &attached)?;
+            // The header of an attached message lacks the last 8 bytes.
+            let properties = streams.entry(PROPERTIES_STREAM.into()).or_default();
+            let offset = properties.len().min(MESSAGE_HEADER_BYTES - 8);
+            properties.splice(offset..offset, [0; 8]);
+            let name_map = storages.read_tree(&root.join(NAME_MAP_STORAGE), root);
+            streams.extend(name_map.unwrap_or_default());
+            let name = if name.is_empty() { "attachment" } else { name.trim_end_matches(".msg") };
+            (format!("{name}.msg"), build_compound_file(&streams)?)
+        }
+        None => return Ok(None),
+    };
+    Ok(Some(Attachment { name, content, whole_message: None }))
 }
 
 /// Returns a new compound file, because one keeps the bytes of a removed stream.
@@ -167,29 +197,12 @@ fn split_outlook_item(message: &[u8], attachments: &mut Vec<Attachment>) -> Resu
     if !storages.has_entry(root, PROPERTIES_STREAM) {
         return Ok(Vec::new());
     }
-    let name_map = storages.read_tree(&root.join(NAME_MAP_STORAGE), root).unwrap_or_default();
     let mut streams = storages.read_tree(root, root)?;
     let mut kept_count = 0_u32;
     for storage in storages.list_storages(root, "__attach") {
-        let (name, content) = read_attachment(&mut storages, &storage)?;
-        let attached = storage.join(ATTACHED_STORAGE);
-        let attachment = match content {
-            Some(content) => Attachment { name, content },
-            None if storages.has_entry(&attached, PROPERTIES_STREAM) => {
-                let mut streams = storages.read_tree(&attached, &attached)?;
-                // The header of an attached message lacks the last 8 bytes.
-                let properties = streams.entry(PROPERTIES_STREAM.into()).or_default();
-                let offset = properties.len().min(MESSAGE_HEADER_BYTES - 8);
-                properties.splice(offset..offset, [0; 8]);
-                streams.extend(name_map.clone());
-                let name =
-                    if name.is_empty() { "attachment" } else { name.trim_end_matches(".msg") };
-                Attachment { name: format!("{name}.msg"), content: build_compound_file(&streams)? }
-            }
-            None => {
-                kept_count += 1;
-                continue;
-            }
+        let Some(attachment) = read_attached_item(&mut storages, &storage)? else {
+            kept_count += 1;
+            continue;
         };
         attachments.push(attachment);
         streams.retain(|path, _| !root.join(path).starts_with(&storage));

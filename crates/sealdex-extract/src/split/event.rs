@@ -1,8 +1,23 @@
 //! What the walk of a container reports. Events cross the boundary of the worker process.
 
+use sealdex_text::DuplicateKey;
 use serde::{Deserialize, Serialize};
 
+use super::fingerprints::{FamilyHash, Fingerprints};
+use super::mailbox::Folders;
 use crate::event::{deserialize_base64, serialize_base64};
+
+/// What a walk reports.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct WalkOptions {
+    pub expands_attachments: bool,
+    /// Whether each member is preceded by its [`SplitEvent::Part`]s.
+    pub lists_parts: bool,
+    /// Whether the file is stored as a container, which a message stays without its last attachment.
+    pub was_container: bool,
+    /// Whether the file itself is the only member, and is sent without its bytes.
+    pub inspects_file: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum SplitEvent {
@@ -11,7 +26,9 @@ pub(crate) enum SplitEvent {
     /// The next bytes of the current member.
     #[serde(serialize_with = "serialize_base64", deserialize_with = "deserialize_base64")]
     Chunk(Vec<u8>),
-    MemberEnd(MemberDescription),
+    /// A file in the current member.
+    Part(Fingerprints),
+    MemberEnd(Box<MemberDescription>),
     /// Why a container was not read to its end.
     UnreadMembers(String),
     /// The local disk failed.
@@ -28,33 +45,19 @@ pub(crate) struct MemberDescription {
     pub warning: Option<String>,
     pub family: Option<FamilyLink>,
     pub folders: Folders,
-    /// Those of a message that is not attached itself, whether or not they remain in it.
-    pub attachments: Vec<AttachmentDigest>,
-}
-
-/// The folder of a message, or its labels in Gmail.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Folders {
-    /// An outsider may have chosen them.
-    pub names: Vec<String>,
-    /// Whether they come from a header that the sender may have written.
-    pub is_unverified: bool,
-}
-
-/// An attachment as it would be stored if it were a member.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AttachmentDigest {
-    /// The names of the attached messages that contain it, and its own.
-    pub path: String,
-    /// The SHA-256 of its bytes.
-    pub content_hash: [u8; 32],
+    /// Empty for a file that the walk does not hold in memory, which only its bytes identify.
+    pub fingerprints: Fingerprints,
+    /// Set for a message that is stored whole.
+    pub duplicate_key: Option<DuplicateKey>,
+    /// Set for a [`FamilyLink::Parent`].
+    pub family_hash: Option<FamilyHash>,
 }
 
 /// What a member is to a message whose attachments are members too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FamilyLink {
-    /// The message. It has the SHA-256 of the message with its attachments, which follow it.
-    Parent([u8; 32]),
+    /// The message, which its attachments follow.
+    Parent,
     /// Its key is that of the last parent, `!/`, and a path without another `!/`.
     Attachment,
 }

@@ -3,8 +3,8 @@
 use std::io::Read;
 
 use mail_parser::DateTime;
+use serde::{Deserialize, Serialize};
 
-use super::event::Folders;
 use crate::error::{ExtractError, Result};
 use crate::limits::MAX_FILE_BYTES;
 use crate::mail::envelope::{attach_envelope, unescape_sender};
@@ -23,6 +23,15 @@ const SEPARATOR_PREFIX: &[u8] = b"From ";
 /// Each part of a concatenated file may begin with it.
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 const HASH_DIGITS: usize = 16;
+
+/// The folder of a message, or its labels in Gmail.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folders {
+    /// An outsider may have chosen them.
+    pub names: Vec<String>,
+    /// Whether they come from a header that the sender may have written.
+    pub is_unverified: bool,
+}
 
 /// Passes each message of `input` to `consume_message`, with its envelope line.
 pub(super) fn read_messages(

@@ -4,7 +4,8 @@
 //! gives them their `keys`.
 
 mod attachments;
-mod event;
+pub(super) mod event;
+mod fingerprints;
 mod keys;
 mod mailbox;
 pub(super) mod walk;
@@ -15,17 +16,21 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
 
+use sealdex_text::DuplicateKey;
 use tempfile::NamedTempFile;
 
-pub use self::event::{AttachmentDigest, FamilyLink, Folders};
-use self::event::{MemberDescription, SplitEvent};
+pub use self::event::FamilyLink;
+use self::event::{MemberDescription, SplitEvent, WalkOptions};
+use self::fingerprints::FamilyHash;
+pub use self::fingerprints::Fingerprints;
 pub use self::keys::find_original_key;
 use self::keys::{MemberKeys, get_file_name};
+pub use self::mailbox::Folders;
 use crate::error::{ExtractError, Result};
 use crate::format::Format;
 use crate::limits::{
-    MAX_CONTAINER_MEMBERS, MAX_DECOMPRESSED_BYTES, MAX_FILE_BYTES, MAX_MEMBER_FOLDERS,
-    MAX_WARNINGS, MEMBER_BYTES_PER_CONTAINER_BYTE, MIN_SPLIT_BYTES_PER_SECOND,
+    MAX_CONTAINER_MEMBERS, MAX_DECOMPRESSED_BYTES, MAX_FILE_BYTES, MAX_FINGERPRINTED_PARTS,
+    MAX_MEMBER_FOLDERS, MAX_WARNINGS, MEMBER_BYTES_PER_CONTAINER_BYTE, MIN_SPLIT_BYTES_PER_SECOND,
     SPLIT_TIME_PER_EVENT,
 };
 use crate::options::ExtractOptions;
@@ -49,8 +54,12 @@ pub struct ContainerMember {
     pub family: Option<FamilyLink>,
     /// Empty unless it is a message of a mailbox, or an attachment of one.
     pub folders: Folders,
-    /// Those of a message that is not attached itself. Without `family`, they remain in `content`.
-    pub attachments: Vec<AttachmentDigest>,
+    /// They may lack the hash of `content`.
+    pub fingerprints: Fingerprints,
+    /// Those of the files that remain in `content`. Only with [`ExtractOptions::lists_parts`].
+    pub parts: Vec<Fingerprints>,
+    /// Set for a message and for each member of a family.
+    pub duplicate_key: Option<DuplicateKey>,
 }
 
 /// The result of [`split_container`] for a container.
@@ -75,14 +84,38 @@ pub fn may_be_container(head: &[u8], file_name: &str, expands_attachments: bool)
     Format::detect(head, file_name).may_be_container(expands_attachments)
 }
 
-/// Whether [`split_container`] splits the file at `path`. Blocks, and reads no member.
-pub fn is_container(
+/// Returns the fingerprints of the file at `path` and of the files in it, unless only its bytes
+/// identify it and it has none. Blocks.
+pub fn inspect_file(
     path: &Path,
     file_name: &str,
     options: &ExtractOptions,
+) -> std::result::Result<Option<(Fingerprints, Vec<Fingerprints>)>, SplitInterruption> {
+    let (mut fingerprints, mut parts) = (None, Vec::new());
+    let walk = WalkOptions { inspects_file: true, lists_parts: true, ..WalkOptions::default() };
+    let result = walk_file(path, file_name, options, walk, |event| {
+        match event {
+            SplitEvent::Part(part) if parts.len() < MAX_FINGERPRINTED_PARTS => parts.push(part),
+            SplitEvent::MemberEnd(description) => fingerprints = Some(description.fingerprints),
+            _ => {}
+        }
+        Ok(())
+    });
+    check_interruption(&result).map(|()| fingerprints.map(|own| (own, parts)))
+}
+
+/// Whether the file at `path` is stored as a container. If its earlier version `was_container`, that
+/// holds for each file that [`split_container`] splits. Blocks, and reads no member.
+pub fn is_container(
+    path: &Path,
+    file_name: &str,
+    was_container: bool,
+    options: &ExtractOptions,
 ) -> std::result::Result<bool, SplitInterruption> {
     let mut is_container = false;
-    let result = walk_file(path, file_name, options, |event| {
+    let expands_attachments = options.expands_attachments;
+    let walk = WalkOptions { expands_attachments, was_container, ..WalkOptions::default() };
+    let result = walk_file(path, file_name, options, walk, |event| {
         is_container = matches!(event, SplitEvent::Container);
         Err(ExtractError::Cancelled)
     });
@@ -103,7 +136,8 @@ pub fn split_container(
         consume_member,
         is_container: false,
         keys: MemberKeys::default(),
-        parent_key: None,
+        parent: None,
+        parts: Vec::new(),
         content: None,
         size_bytes: 0,
         total_bytes: 0,
@@ -112,7 +146,10 @@ pub fn split_container(
         member_count: 0,
         warnings: Vec::new(),
     };
-    let result = walk_file(path, file_name, options, |event| receiver.add_event(event));
+    let &ExtractOptions { expands_attachments, lists_parts, .. } = options;
+    let walk =
+        WalkOptions { expands_attachments, lists_parts, was_container: true, inspects_file: false };
+    let result = walk_file(path, file_name, options, walk, |event| receiver.add_event(event));
     check_interruption(&result)?;
     receiver.warnings.extend(result.err().map(|error| error.to_string()));
     Ok(receiver.is_container.then(|| SplitSummary {
@@ -136,12 +173,16 @@ fn walk_file(
     path: &Path,
     file_name: &str,
     options: &ExtractOptions,
+    walk: WalkOptions,
     mut consume_event: impl FnMut(SplitEvent) -> Result,
 ) -> Result {
     let (file, format) =
         Format::open_file(path, file_name).map_err(ExtractError::from_interruption)?;
-    let expands_attachments = options.expands_attachments;
-    if !format.may_be_container(expands_attachments) {
+    let needs_walk = match walk.inspects_file {
+        true => format.may_be_message() || format == Format::Gzip,
+        false => format.may_be_container(walk.expands_attachments),
+    };
+    if !needs_walk {
         return Ok(());
     }
     let mut check_event = |event| match event {
@@ -149,14 +190,14 @@ fn walk_file(
         event => consume_event(event),
     };
     let Some(program) = &options.worker_program else {
-        return walk::walk_container(file, format, expands_attachments, &mut check_event);
+        return walk::walk_container(file, format, walk, &mut check_event);
     };
     let reading_time = Duration::from_secs(get_file_length(path) / MIN_SPLIT_BYTES_PER_SECOND);
     let mut timeout = options.timeout.saturating_add(reading_time);
     let input = WorkerInput::File(file);
     run_worker(
         WorkerLauncher { program, fork_servers: options.fork_servers.as_ref() },
-        Task::Split { format, expands_attachments },
+        Task::Split { format, options: walk },
         &mut timeout,
         input,
         |line, remaining| {
@@ -173,8 +214,9 @@ struct MemberReceiver<'a, F> {
     consume_member: F,
     is_container: bool,
     keys: MemberKeys,
-    /// That of the message whose attachments may follow.
-    parent_key: Option<String>,
+    /// The key and the hash of the message whose attachments may follow.
+    parent: Option<(String, FamilyHash)>,
+    parts: Vec<Fingerprints>,
     content: Option<NamedTempFile>,
     size_bytes: u64,
     total_bytes: u64,
@@ -188,7 +230,10 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
         match event {
             SplitEvent::Container => self.is_container = true,
             SplitEvent::Chunk(bytes) => self.append_chunk(&bytes)?,
-            SplitEvent::MemberEnd(description) => self.end_member(description)?,
+            SplitEvent::Part(part) => {
+                self.parts.extend((self.parts.len() < MAX_FINGERPRINTED_PARTS).then_some(part));
+            }
+            SplitEvent::MemberEnd(description) => self.end_member(*description)?,
             SplitEvent::UnreadMembers(reason) | SplitEvent::Interruption(reason) => {
                 self.warnings.extend((self.warnings.len() < MAX_WARNINGS).then_some(reason));
             }
@@ -216,14 +261,22 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
     }
 
     fn end_member(&mut self, description: MemberDescription) -> Result {
-        let MemberDescription { path, guessed_path, warning, family, mut folders, attachments } =
-            description;
+        let MemberDescription {
+            path,
+            guessed_path,
+            warning,
+            family,
+            mut folders,
+            fingerprints,
+            duplicate_key,
+            family_hash,
+        } = description;
         if self.member_count == MAX_CONTAINER_MEMBERS {
             return Err(ExtractError::TooManyMembers);
         }
         self.member_count += 1;
-        let key = match (family, &self.parent_key) {
-            (Some(FamilyLink::Attachment), Some(parent_key)) => {
+        let key = match (family, &self.parent) {
+            (Some(FamilyLink::Attachment), Some((parent_key, _))) => {
                 self.keys.assign_attachment_key(parent_key, &path)
             }
             (Some(FamilyLink::Attachment), None) => {
@@ -233,10 +286,13 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
             }
             _ => {
                 let key = self.keys.assign_key(&path);
-                self.parent_key = family.map(|_| key.clone());
+                self.parent = family_hash.map(|hash| (key.clone(), hash));
                 key
             }
         };
+        let duplicate_key = self.parent.as_ref().map_or(duplicate_key, |(parent_key, hash)| {
+            Some(hash.derive_duplicate_key(&key[parent_key.len()..]))
+        });
         folders.names.truncate(MAX_MEMBER_FOLDERS);
         let file_name = get_file_name(guessed_path.as_deref().unwrap_or(&path));
         let (content, size_bytes) = (self.take_content()?, std::mem::take(&mut self.size_bytes));
@@ -248,7 +304,9 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
             warning,
             family,
             folders,
-            attachments,
+            fingerprints,
+            parts: std::mem::take(&mut self.parts),
+            duplicate_key,
         };
         (self.consume_member)(member).continue_value().ok_or(ExtractError::Cancelled)
     }

@@ -5,19 +5,23 @@ use std::fs::File;
 use std::io::{self, BufReader, Cursor, Read, Seek};
 
 use flate2::read::MultiGzDecoder;
-use sha2::{Digest, Sha256};
 use zip::ZipArchive;
 
 use super::attachments::{Attachment, split_attachments};
-use super::event::{AttachmentDigest, FamilyLink, Folders, MemberDescription, SplitEvent};
+use super::event::{FamilyLink, MemberDescription, SplitEvent, WalkOptions};
+use super::fingerprints::{FamilyHash, Fingerprints, list_parts};
 use super::keys::join_path;
-use super::mailbox::{convert_message, format_message_name, list_gmail_labels, read_messages};
+use super::mailbox::{
+    Folders, convert_message, format_message_name, list_gmail_labels, read_messages,
+};
 use super::zip_volumes::{SeekableInput, list_volumes};
 use crate::archive::{is_user_file, list_member_names};
 use crate::error::{ExtractError, Result};
 use crate::format::{COMPOUND_SIGNATURE, Format, HEAD_BYTES};
 use crate::input::MonitoredInput;
 use crate::limits::{MAX_FILE_BYTES, MAX_NESTING_DEPTH};
+use crate::mail::identity::compute_duplicate_key;
+use crate::mail::outlook::is_outlook_item;
 use crate::mail::series::find_second_message;
 use crate::office::package::{detect_format, open_member};
 use crate::output::read_limited;
@@ -33,19 +37,20 @@ const PEEKED_BYTES: u64 = 64 << 10;
 pub(crate) fn walk_container(
     file: File,
     format: Format,
-    expands_attachments: bool,
+    options: WalkOptions,
     sink: &mut dyn FnMut(SplitEvent) -> Result,
 ) -> Result {
     let mut input = BufReader::new(MonitoredInput::new(file));
     let mut walker = Walker {
         sink,
-        expands_attachments,
+        options,
         sink_error: None,
         is_container: false,
         depth: 0,
         guessed_path: None,
     };
     let result = match format {
+        _ if options.inspects_file => walker.inspect_file(&mut input, format),
         Format::Zip => walker.walk_zip(&mut input, "").map(drop),
         Format::Pst => walker.walk_pst(&mut input, "").map(drop),
         _ => walker.walk_stream(&mut input, format, ""),
@@ -59,7 +64,7 @@ pub(crate) fn walk_container(
 
 struct Walker<'a> {
     sink: &'a mut dyn FnMut(SplitEvent) -> Result,
-    expands_attachments: bool,
+    options: WalkOptions,
     /// It ends the walk.
     sink_error: Option<ExtractError>,
     is_container: bool,
@@ -132,8 +137,31 @@ impl Walker<'_> {
         let name_warning =
             description.guessed_path.as_ref().map(|_| LEGACY_NAME_WARNING.to_owned());
         description.warning = result.err().map(|error| error.to_string()).or(name_warning);
-        self.send_event(SplitEvent::MemberEnd(description));
+        self.send_event(SplitEvent::MemberEnd(description.into()));
         self.check_sink()
+    }
+
+    fn send_parts(&mut self, path: &str, bytes: &[u8]) {
+        if self.options.lists_parts {
+            list_parts(path, bytes)
+                .into_iter()
+                .for_each(|part| self.send_event(SplitEvent::Part(part)));
+        }
+    }
+
+    fn inspect_file(&mut self, input: &mut dyn Read, format: Format) -> Result {
+        let mut bytes = Vec::new();
+        read_limited(input, MAX_FILE_BYTES, &mut bytes)?;
+        // Only its extension makes some message one.
+        let path = if format == Format::Email { "message.eml" } else { "" };
+        self.begin_container()?;
+        self.send_parts(path, &bytes);
+        let fingerprints = Fingerprints::compute(path, &bytes);
+        self.send_content(
+            io::empty(),
+            MemberDescription { fingerprints, ..Default::default() },
+            Ok(()),
+        )
     }
 
     /// Sends `message`, and its attachments if those are members. With an empty `path`, it is the
@@ -145,38 +173,49 @@ impl Walker<'_> {
         folders: Folders,
         result: Result,
     ) -> Result {
+        let WalkOptions { expands_attachments, was_container, .. } = self.options;
+        if !expands_attachments && !self.is_container {
+            return Ok(());
+        }
+        let split = split_attachments(message);
+        let mut path = path.to_owned();
+        if path.is_empty() {
+            let is_compound = message.starts_with(COMPOUND_SIGNATURE);
+            let stays_container = was_container && (!is_compound || is_outlook_item(message));
+            if !(self.is_container || split.is_some() || stays_container) {
+                return Ok(());
+            }
+            self.begin_container()?;
+            path = if is_compound { "message.msg".into() } else { convert_message(message).0 };
+        }
+        let family = split.as_ref().map(|(remainder, attachments)| {
+            (&remainder[..], FamilyHash::compute(&path, remainder, attachments))
+        });
+        let fingerprints = Fingerprints::compute_with_family(&path, message, family);
         let mut description =
-            MemberDescription { path: path.into(), folders, ..Default::default() };
-        let is_inspected = self.expands_attachments || self.is_container;
-        let Some((remainder, attachments)) =
-            is_inspected.then(|| split_attachments(message)).flatten()
-        else {
+            MemberDescription { path, folders, fingerprints, ..Default::default() };
+        let Some((remainder, family_hash)) = family.filter(|_| expands_attachments) else {
+            drop(split);
+            description.duplicate_key =
+                compute_duplicate_key(message, Format::detect(message, &description.path));
+            self.send_parts(&description.path, message);
             return self.send_content(message, description, result);
         };
-        let digests = attachments.iter().map(|Attachment { name, content }| AttachmentDigest {
-            path: name.clone(),
-            content_hash: Sha256::digest(content).into(),
-        });
-        description.attachments = digests.collect();
-        if !self.expands_attachments {
-            drop((remainder, attachments));
-            return self.send_content(message, description, result);
-        }
-        if path.is_empty() {
-            self.begin_container()?;
-            description.path = match message.starts_with(COMPOUND_SIGNATURE) {
-                true => "message.msg".into(),
-                false => convert_message(message).0,
-            };
-        }
-        description.family = Some(FamilyLink::Parent(Sha256::digest(message).into()));
+        (description.family, description.family_hash) =
+            (Some(FamilyLink::Parent), Some(family_hash));
         let folders = description.folders.clone();
-        self.send_content(&*remainder, description, result)?;
-        attachments.into_iter().try_for_each(|Attachment { name: path, content }| {
+        self.send_parts(&description.path, remainder);
+        self.send_content(remainder, description, result)?;
+        for Attachment { name: path, content, whole_message } in split.unwrap_or_default().1 {
+            let fingerprints =
+                Fingerprints::compute_attached(&path, whole_message.as_ref().unwrap_or(&content));
             let (family, folders) = (Some(FamilyLink::Attachment), folders.clone());
-            let description = MemberDescription { path, family, folders, ..Default::default() };
-            self.send_content(&*content, description, Ok(()))
-        })
+            self.send_parts(&path, &content);
+            let description =
+                MemberDescription { path, family, folders, fingerprints, ..Default::default() };
+            self.send_content(&*content, description, Ok(()))?;
+        }
+        Ok(())
     }
 
     /// Sends the file of an archive at `path`, or its members if it is a container.
@@ -256,7 +295,13 @@ impl Walker<'_> {
         let (head, _) = read_head(&mut MultiGzDecoder::new(&*compressed_head), HEAD_BYTES as u64);
         let mut input = compressed_head.chain(input);
         if result.is_err() || !Format::detect(&head, "").may_be_container(false) {
-            return self.send_member(input, path, result);
+            if result.is_err() || !self.is_container || !self.options.lists_parts {
+                return self.send_member(input, path, result);
+            }
+            let mut bytes = Vec::new();
+            let result = read_limited(input, MAX_FILE_BYTES, &mut bytes);
+            self.send_parts(path, &bytes);
+            return self.send_member(&*bytes, path, result);
         }
         self.walk_member(&mut MultiGzDecoder::new(&mut input), path)
     }

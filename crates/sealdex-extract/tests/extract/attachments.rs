@@ -93,7 +93,7 @@ fn part_stays_if_it_is_displayed_or_needs_its_headers() {
     ] {
         assert_eq!(
             split_family("a.eml", build_multipart("b", &["\r\ncover", part])).0,
-            [""; 0],
+            [""],
             "{part}"
         );
     }

@@ -27,7 +27,7 @@ fn split_bytes(name: &str, bytes: impl AsRef<[u8]>) -> Option<(Vec<Member>, Spli
         ControlFlow::Continue(())
     });
     let summary = summary.unwrap();
-    assert_eq!(is_container(&path, name, &options).unwrap(), summary.is_some());
+    assert_eq!(is_container(&path, name, false, &options).unwrap(), summary.is_some());
     Some((members, summary?))
 }
 

@@ -1,54 +1,60 @@
-//! Applies the rules for copies to the attachments of a message that is a file of its own.
+//! Applies the rules for copies to a message or a compressed file that is a file of its own. Its
+//! writer has compared its bytes, but knows neither its other forms nor the files in it.
 
 use std::path::Path;
 
 use sealdex_api::PutEntry;
-use sealdex_extract::{AttachmentDigest, FamilyLink, may_be_container};
+use sealdex_extract::inspect_file;
 use sealdex_text::normalize_keyword;
 
-use super::members::{MemberReader, read_head};
-use crate::admission::UserShare;
-use crate::context::GatewayState;
-use crate::drives::{MemberEvidence, MemberOrigin};
+use super::members::convert_interruption;
+use crate::admission::{RequestClass, UserShare};
+use crate::context::RequestContext;
+use crate::drives::MemberEvidence;
 use crate::error::ApiError;
 
-/// Fails if the file `name` at `path` would return a deleted document in an attachment, or show a
-/// protected one whose label `keywords` lack.
-pub(crate) async fn check_attachments(
-    state: &GatewayState,
+/// Adds the protected labels of the messages that equal the file `name` at `path` to `keywords`. Fails
+/// if it would return a deleted document, or show a protected one whose label it cannot inherit.
+pub(crate) async fn apply_copy_rules(
+    context: &RequestContext,
     user: &UserShare,
-    (path, name): (&Path, &str),
-    keywords: &[String],
+    (id, path, name): (&str, &Path, &str),
+    keywords: &mut Vec<String>,
     entry: &PutEntry,
 ) -> Result<(), ApiError> {
-    if !may_be_container(&read_head(path)?, name, true) {
-        return Ok(());
-    }
-    let (mut reader, mut attachments) = (MemberReader::start(state, path, name, true), Vec::new());
-    while let Some(group) = reader.read_group().await {
-        let attached = group.into_iter().filter(|next| next.family == Some(FamilyLink::Attachment));
-        attachments.extend(attached.map(|member| AttachmentDigest {
-            path: member.key,
-            content_hash: member.content_hash,
-        }));
-    }
-    reader.finish().await?;
-    if attachments.is_empty() {
-        return Ok(());
-    }
+    let state = &*context.state;
+    let (options, file) = (state.extract_options.clone(), (path.to_owned(), name.to_owned()));
+    let inspect = move || inspect_file(&file.0, &file.1, &options);
+    let inspection = user.run_in_slot(RequestClass::Extraction, inspect).await?;
+    let Some((own, parts)) = inspection.map_err(convert_interruption)? else { return Ok(()) };
+    let message_keys = own.message_keys.clone();
     let labels = Vec::from_iter(keywords.iter().map(|next| normalize_keyword(next).into_owned()));
-    let evidence = MemberEvidence::load(state, &labels, false, false).await?;
-    let mut origins = [MemberOrigin::default()];
-    evidence.add_attachments(&state.client, user, vec![attachments], &mut origins).await?;
-    let [origin] = origins;
-    let (kind, alternative) = if origin.has_deleted_attachment && entry.is_sync {
-        ("a deleted document", "without `--sync` to store all of it")
-    } else if !origin.protected_labels.is_empty() && !entry.allows_missing_labels {
+    let evidence = MemberEvidence::load(state, None, &labels, false, false).await?;
+    let evidence =
+        evidence.exclude_content(own.content_hashes.first().copied().unwrap_or_default());
+    let origins = evidence.find_origins(&state.client, user, vec![(own, parts)]).await?;
+    let Some(mut origin) = origins.into_iter().next() else { return Ok(()) };
+    let is_deleted = entry.is_sync && (origin.is_deleted || origin.has_deleted_part);
+    if entry.allows_missing_labels {
+        (origin.protected_labels, origin.unverified_labels) = Default::default();
+    }
+    let has_labels = !origin.protected_labels.is_empty() || !origin.unverified_labels.is_empty();
+    // A message that is already stored inherits nothing, also if its status headers change.
+    if !(is_deleted || has_labels)
+        || !state.client.list_equal_messages(&[id.to_owned()], &message_keys).await?.is_empty()
+    {
+        return Ok(());
+    }
+    let (kind, alternative) = if is_deleted {
+        ("a deleted document", "without `--sync` to store all of it, or with `--skip`")
+    } else if !origin.unverified_labels.is_empty() || !context.caller.restriction.is_empty() {
         ("a walled or held document", "with that label or `--allow-missing-labels`")
     } else {
+        keywords.extend(origin.protected_labels);
         return Ok(());
     };
     Err(ApiError::invalid_input(format!(
-        "an attachment of {name:?} equals {kind}; add the file with `--expand-attachments`, or {alternative}"
+        "{name:?}, another version of it or an attachment equals {kind}; add the file with \
+         `--expand-attachments`, or {alternative}"
     )))
 }

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use sealdex_extract::{FamilyLink, find_original_key};
-use sealdex_protocol::codec;
-use sealdex_text::{DuplicateKey, ExtractedText};
+use sealdex_text::ExtractedText;
 use tempfile::TempPath;
 use tokio::sync::OnceCell;
 
@@ -17,22 +16,8 @@ pub(super) struct Parent {
     pub file_name: String,
     pub path: Arc<TempPath>,
     origin: MemberOrigin,
-    content_hash: [u8; 32],
-    /// That of the paths and bytes of its attachments.
-    attachment_hash: blake3::Hash,
     /// Its text and media type. The first member that needs them extracts them.
     pub extraction: OnceCell<(ExtractedText, String)>,
-}
-
-impl Parent {
-    /// Returns the duplicate key of the member `key` in the family of this outermost message, whose
-    /// text is `extracted`. Only the same member of an equal family shares it, so no family loses a part.
-    pub fn derive_duplicate_key(&self, extracted: &ExtractedText, key: &str) -> DuplicateKey {
-        let mut hasher = blake3::Hasher::new_derive_key("sealdex family member");
-        hasher.update(extracted.duplicate_key.as_ref().map_or(&self.content_hash[..16], |own| own));
-        hasher.update(self.attachment_hash.as_bytes()).update(&key.as_bytes()[self.key.len()..]);
-        *hasher.finalize().as_bytes().first_chunk().expect("32 bytes")
-    }
 }
 
 /// Follows the members of one file, in their order. It holds the path from the message of the
@@ -49,14 +34,16 @@ impl FamilyTracker {
         member: &SpooledMember,
         origin: &mut MemberOrigin,
     ) -> (Vec<Arc<Parent>>, Vec<String>) {
+        if member.family == Some(FamilyLink::Attachment) {
+            // It has the sender, the recipients and the subject of a message that anyone can write.
+            origin.unverified_labels.append(&mut origin.protected_labels);
+        }
         let next = member.family.map(|_| {
             Arc::new(Parent {
                 key: member.key.clone(),
                 file_name: member.file_name.clone(),
                 path: member.path.clone(),
                 origin: origin.clone(),
-                content_hash: member.content_hash,
-                attachment_hash: blake3::hash(&codec::encode(&member.attachments)),
                 extraction: OnceCell::new(),
             })
         });
@@ -65,7 +52,6 @@ impl FamilyTracker {
             self.0 = Vec::from_iter(next);
             return (self.0.clone(), find_original_key(&member.key).into_iter().collect());
         };
-        origin.add_origin(&root.origin);
         let original = find_original_key(&root.key);
         let copy = original.as_ref().map(|key| [key, &member.key[root.key.len()..]].concat());
         let has_member = |parent: &Arc<Parent>| {
@@ -73,6 +59,12 @@ impl FamilyTracker {
         };
         self.0.retain(|parent| Arc::ptr_eq(parent, &root) || has_member(parent));
         let messages = self.0.clone();
+        for Parent { origin: outer, .. } in messages.iter().map(|parent| &**parent) {
+            origin.is_deleted |= outer.is_deleted;
+            origin.has_deleted_part |= outer.has_deleted_part;
+            origin.protected_labels.extend(outer.protected_labels.iter().cloned());
+            origin.unverified_labels.extend(outer.unverified_labels.iter().cloned());
+        }
         self.0.extend(next);
         (messages, [root.key.clone()].into_iter().chain(original).chain(copy).collect())
     }

@@ -7,10 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use sealdex_extract::{
-    AttachmentDigest, ContainerMember, ExtractOptions, FamilyLink, Folders, HEAD_BYTES,
-    SplitSummary, may_be_container, split_container,
+    ContainerMember, ExtractOptions, FamilyLink, Fingerprints, Folders, HEAD_BYTES, SplitSummary,
+    may_be_container, split_container,
 };
 use sealdex_protocol::limits::{MAX_CONTAINER_BYTES, MAX_CONTENT_BYTES};
+use sealdex_text::DuplicateKey;
 use sha2::{Digest, Sha256};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::mpsc;
@@ -23,6 +24,8 @@ use crate::error::{ApiError, ErrorCode};
 /// A group of members ends at either limit.
 const MAX_GROUP_MEMBERS: usize = 1000;
 const MAX_GROUP_BYTES: u64 = 32 << 20;
+/// About the memory of the fingerprints of one file in a member, and of their lookup.
+const PART_BYTES: u64 = 1 << 10;
 /// The key of the empty member that stands for those which a damaged file does not give.
 const UNREAD_REST_KEY: &str = "(unread members)";
 
@@ -37,7 +40,11 @@ pub(crate) struct SpooledMember {
     pub warning: Option<String>,
     pub family: Option<FamilyLink>,
     pub folders: Folders,
-    pub attachments: Vec<AttachmentDigest>,
+    /// They include `content_hash`.
+    pub fingerprints: Fingerprints,
+    /// Those of the files that remain in it.
+    pub parts: Vec<Fingerprints>,
+    pub duplicate_key: Option<DuplicateKey>,
 }
 
 /// Splits a file on a thread of its own, which ends when this is dropped.
@@ -50,8 +57,19 @@ pub(crate) struct MemberReader {
 pub(crate) async fn detect_container(
     state: &GatewayState,
     user: &UserShare,
+    file: (&Path, &str),
+    expands_attachments: bool,
+) -> Result<Option<String>, ApiError> {
+    detect_container_version(state, user, file, expands_attachments, false).await
+}
+
+/// Like [`detect_container`]. A file that `was_container` stays one if it can, and so keeps its members.
+pub(crate) async fn detect_container_version(
+    state: &GatewayState,
+    user: &UserShare,
     (path, name): (&Path, &str),
     expands_attachments: bool,
+    was_container: bool,
 ) -> Result<Option<String>, ApiError> {
     let head = read_head(path)?;
     if !may_be_container(&head, name, expands_attachments) {
@@ -61,7 +79,7 @@ pub(crate) async fn detect_container(
         !may_be_container(&head, name, false) || name.to_ascii_lowercase().ends_with(".eml");
     let options = ExtractOptions { expands_attachments, ..state.extract_options.clone() };
     let (path, name) = (path.to_owned(), name.to_owned());
-    let test_file = move || sealdex_extract::is_container(&path, &name, &options);
+    let test_file = move || sealdex_extract::is_container(&path, &name, was_container, &options);
     let is_container = user.run_in_slot(RequestClass::Extraction, test_file).await?;
     let media_type = match head[..] {
         [b'P', b'K', ..] => "application/zip",
@@ -99,21 +117,28 @@ pub(crate) fn check_spooled_length(
     }
 }
 
-fn convert_interruption(interruption: impl std::fmt::Display) -> ApiError {
+pub(super) fn convert_interruption(interruption: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, format!("{interruption}; retry"))
 }
 
 impl MemberReader {
     /// The split takes no slot of a parser, because it waits for the extraction of its members.
-    pub fn start(state: &GatewayState, path: &Path, name: &str, expands_attachments: bool) -> Self {
-        let options = ExtractOptions { expands_attachments, ..state.extract_options.clone() };
+    pub fn start(
+        state: &GatewayState,
+        path: &Path,
+        name: &str,
+        expands_attachments: bool,
+        lists_parts: bool,
+    ) -> Self {
+        let options =
+            ExtractOptions { expands_attachments, lists_parts, ..state.extract_options.clone() };
         let (path, name) = (path.to_owned(), name.to_owned());
         let directory = state.prepare_spool_directory().to_owned();
         let (sender, groups) = mpsc::channel(1);
         let task = tokio::task::spawn_blocking(move || {
             let (mut group, mut group_bytes, mut result) = (Vec::new(), 0, Ok(()));
             let mut add_member = |member: ContainerMember| {
-                group_bytes += member.size_bytes;
+                group_bytes += member.size_bytes + PART_BYTES * member.parts.len() as u64;
                 result = spool_member(member).map(|member| group.push(member));
                 if group.len() >= MAX_GROUP_MEMBERS || group_bytes >= MAX_GROUP_BYTES {
                     group_bytes = 0;
@@ -139,7 +164,9 @@ impl MemberReader {
                         warning,
                         family: None,
                         folders: Folders::default(),
-                        attachments: Vec::new(),
+                        fingerprints: Fingerprints::default(),
+                        parts: Vec::new(),
+                        duplicate_key: None,
                     })
                 });
                 group.push(rest.map_err(ApiError::from_spool_error)?);
@@ -170,11 +197,19 @@ fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
         warning,
         family,
         folders,
-        attachments,
+        mut fingerprints,
+        parts,
+        duplicate_key,
     } = member;
     let mut hasher = Sha256::new();
     std::io::copy(&mut content.reopen()?, &mut hasher)?;
     let (path, content_hash) = (content.into_temp_path().into(), hasher.finalize().into());
+    if fingerprints.content_hashes.is_empty() {
+        fingerprints.name.clone_from(&file_name);
+    }
+    if !fingerprints.content_hashes.contains(&content_hash) {
+        fingerprints.content_hashes.push(content_hash);
+    }
     Ok(SpooledMember {
         key,
         file_name,
@@ -184,7 +219,9 @@ fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
         warning,
         family,
         folders,
-        attachments,
+        fingerprints,
+        parts,
+        duplicate_key,
     })
 }
 

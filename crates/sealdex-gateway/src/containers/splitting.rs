@@ -1,5 +1,6 @@
 //! Finishes the pending change of one container: splits its file, and extracts each new member.
 
+use std::mem::take;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use sealdex_client::{
 };
 use sealdex_extract::FamilyLink;
 use sealdex_protocol::limits::{MAX_FILE_NAME_BYTES, MAX_MATCH_BATCH_BYTES};
+use sealdex_protocol::version::Version;
 use sealdex_text::ExtractedText;
 use sealdex_text::limits::MAX_TEXT_BYTES;
 use tokio_util::io::ReaderStream;
@@ -86,12 +88,10 @@ impl<'a> Splitter<'a> {
                 spool.path()
             }
         };
-        self.store_members(
-            split,
-            MemberReader::start(state, path, name, document.expands_attachments()),
-            name,
-        )
-        .await
+        let (expands_attachments, lists_parts) =
+            (document.expands_attachments(), split.has_copy_rules());
+        let reader = MemberReader::start(state, path, name, expands_attachments, lists_parts);
+        self.store_members(split, reader, name).await
     }
 
     async fn store_members(
@@ -101,26 +101,26 @@ impl<'a> Splitter<'a> {
         container_name: &str,
     ) -> Result<u64, SplitError> {
         let mut families = FamilyTracker::default();
-        while let Some(group) = reader.read_group().await {
+        while let Some(mut group) = reader.read_group().await {
             let memory_bytes = estimate_memory(&group).min(self.account.get_max_bytes() / 2);
             let _reservation =
                 self.account.reserve_with_timeout(memory_bytes, TRANSFER_MEMORY_TIMEOUT).await?;
-            let origins = self.find_origins(&split, &group).await?;
+            let origins = self.find_origins(&split, &mut group).await?;
             let members =
                 Vec::from_iter(group.into_iter().zip(origins).map(|(member, mut origin)| {
                     let (parents, original_keys) = families.add_member(&member, &mut origin);
                     SplitMember {
                         is_copy_of_deleted: origin.is_deleted,
-                        inherited_labels: origin.protected_labels,
+                        inherited_labels: origin.list_labels(),
                         key: member.key.clone(),
                         original_keys,
                         family_role: member.family.map(|link| match link {
-                            FamilyLink::Parent(_) => FamilyRole::Parent,
+                            FamilyLink::Parent => FamilyRole::Parent,
                             FamilyLink::Attachment => FamilyRole::Attachment,
                         }),
                         folders: member.folders.names.clone(),
                         has_unverified_folders: member.folders.is_unverified,
-                        has_deleted_attachment: origin.has_deleted_attachment,
+                        has_deleted_attachment: origin.has_deleted_part,
                         content_hash: member.content_hash,
                         is_unread: member.warning.is_some(),
                         body: self.load_body(member, parents, container_name),
@@ -138,7 +138,7 @@ impl<'a> Splitter<'a> {
     async fn find_origins(
         &self,
         split: &ContainerSplit,
-        group: &[SpooledMember],
+        group: &mut [SpooledMember],
     ) -> Result<Vec<MemberOrigin>, ApiError> {
         if !split.has_copy_rules() {
             return Ok(group.iter().map(|_| MemberOrigin::default()).collect());
@@ -147,37 +147,15 @@ impl<'a> Splitter<'a> {
         let is_held = self.state.client.is_held(container)?;
         let evidence = MemberEvidence::load(
             self.state,
+            Some(&container.id),
             &container.keywords,
             is_held,
             split.inherits_only_own_labels(),
         )
         .await?;
-        let members =
-            group.iter().map(|member| (member.key.clone(), hex::encode(member.content_hash)));
-        let members = Vec::from_iter(members);
-        let links = Vec::from_iter(group.iter().map(|member| member.family));
-        let find_origins = move || {
-            let origins = members.iter().zip(links).map(|((key, sha256), link)| {
-                let mut origin = evidence.find_origin(key, sha256);
-                // A file that equals the message has its attachments.
-                if let Some(FamilyLink::Parent(whole)) = link {
-                    origin.add_origin(&evidence.find_origin("", &hex::encode(whole)));
-                }
-                origin
-            });
-            (Vec::from_iter(origins), members, evidence)
-        };
-        let (mut origins, members, evidence) = self.user.run_blocking(find_origins).await?;
-        for (member, origin) in members.iter().zip(&mut origins) {
-            evidence.exempt_public_copy(&self.state.client, member, origin).await?;
-        }
-        let list_remaining = |member: &SpooledMember| match member.family {
-            None => member.attachments.clone(),
-            Some(_) => Vec::new(),
-        };
-        let attachments = group.iter().map(list_remaining).collect();
-        evidence.add_attachments(&self.state.client, &self.user, attachments, &mut origins).await?;
-        Ok(origins)
+        let files =
+            group.iter_mut().map(|member| (member.fingerprints.clone(), take(&mut member.parts)));
+        evidence.find_origins(&self.state.client, &self.user, files.collect()).await
     }
 
     async fn load_body(
@@ -186,7 +164,17 @@ impl<'a> Splitter<'a> {
         parents: Vec<Arc<Parent>>,
         container_name: &str,
     ) -> Result<Body, SplitError> {
-        let SpooledMember { key, file_name: name, path, size_bytes, warning, family, .. } = member;
+        let SpooledMember {
+            key,
+            file_name: name,
+            path,
+            size_bytes,
+            warning,
+            family,
+            duplicate_key,
+            fingerprints,
+            ..
+        } = member;
         // Searches, walls and holds see the names of the container and of the directories in it.
         let directories = &key[..key.rfind('/').map_or(0, |index| index + 1)];
         let full_name = format!("{container_name}/{directories}{name}");
@@ -207,7 +195,7 @@ impl<'a> Splitter<'a> {
             messages.push(parent.extraction.get_or_try_init(extract).await?);
         }
         let (mut extracted, media_type) = match (family, messages.first()) {
-            (Some(FamilyLink::Parent(_)), Some((extracted, media_type))) => {
+            (Some(FamilyLink::Parent), Some((extracted, media_type))) => {
                 (extracted.clone(), Some(media_type.clone()))
             }
             _ if size_bytes == 0 && warning.is_some() => (ExtractedText::default(), None),
@@ -220,8 +208,13 @@ impl<'a> Splitter<'a> {
             // The last date replaces the others, and the first subject is the displayed one.
             messages.iter().rev().for_each(|(message, _)| extracted.inherit_envelope(message));
         }
-        if let Some((root, (message, _))) = parents.first().zip(messages.first()) {
-            extracted.duplicate_key = Some(root.derive_duplicate_key(message, &key));
+        extracted.duplicate_key = duplicate_key;
+        if self.state.client.has_cluster_version(Version::V11) {
+            // The first key is that of the whole message, which each copy computes.
+            let whole_key =
+                fingerprints.message_keys.first().filter(|&&key| Some(key) != duplicate_key);
+            extracted.copy_keys =
+                whole_key.copied().into_iter().chain(fingerprints.version_key).collect();
         }
         let warnings = warning.into_iter().chain(extracted.warning.take());
         extracted.warning = warnings.reduce(|first, second| format!("{first}; {second}"));
@@ -237,7 +230,7 @@ impl<'a> Splitter<'a> {
     ) -> Result<(ExtractedText, String), ApiError> {
         let (class, options) = (RequestClass::Extraction, self.state.extract_options.clone());
         let mut extraction = extract_spooled_file(&self.user, class, path, name, options).await?;
-        let media_type = std::mem::take(&mut extraction.media_type);
+        let media_type = take(&mut extraction.media_type);
         Ok((extraction.into(), media_type))
     }
 }

@@ -75,8 +75,13 @@ impl ContainerUpload {
         if has_same_members || client.list_holds().await?.is_empty() {
             return Ok(());
         }
-        let mut reader =
-            MemberReader::start(state, self.spool.path(), &self.name, self.expands_attachments);
+        let mut reader = MemberReader::start(
+            state,
+            self.spool.path(),
+            &self.name,
+            self.expands_attachments,
+            false,
+        );
         let mut content_hashes = Vec::new();
         while let Some(group) = reader.read_group().await {
             content_hashes

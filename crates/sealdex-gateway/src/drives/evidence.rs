@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use sealdex_api::{
-    ContentDigest, DeletedName, EntryKey, FileEntry, FileQuery, FileState, FileStatus,
+    ContentDigest, DeletedName, EntryKey, EntryKind, FileEntry, FileQuery, FileState, FileStatus,
     LABEL_MARKER, digest_path, hash_directory_identity, hash_label_identity, hash_text,
     hash_time_identity, iter_name_identities, iter_source_directories,
 };
@@ -97,10 +97,23 @@ impl Evidence {
             versions.push(build_key(time_key));
         }
         let released = self.describe_fingerprints(versions, build_key(hash_label_identity(sha256)));
+        self.list_by_digest(content, released)
+    }
+
+    /// Returns the entries with `content`, and the `released` ones that fingerprints give.
+    pub fn list_by_digest(
+        &self,
+        content: ContentDigest,
+        released: Vec<RecordedFile>,
+    ) -> Vec<RecordedFile> {
         let matches = self.entries.iter_matches(EntryAttribute::Content(content.get_prefix()));
-        self.select_distinct(
-            matches.filter(|file| file.entry.key.content == content).chain(released),
-        )
+        // An upload may have been deleted, so it does not show that its bytes need no label.
+        let matches = matches.filter(|RecordedFile { entry, .. }| {
+            entry.key.content == content
+                && (EntryKind::from_key(&entry.key) != EntryKind::Upload
+                    || !self.protected.select_hashes(&entry.label_hashes).is_empty())
+        });
+        self.select_distinct(matches.chain(released))
     }
 
     /// An equal name or birth time matters only if it points to a deletion or a protected label.
@@ -209,7 +222,8 @@ impl Evidence {
         let selected = files.enumerate().filter(|(index, RecordedFile { entry, .. })| {
             let FileState { status, allows_copies, .. } = entry.state;
             let labels = self.protected.select_hashes(&entry.label_hashes);
-            kinds.insert((entry.has_document, status, allows_copies, labels))
+            let kind = EntryKind::from_key(&entry.key) as u8;
+            kinds.insert((kind, entry.has_document, status, allows_copies, labels))
                 || *index < MAX_SIMILAR_ENTRIES
         });
         selected.map(|(_, file)| file).collect()

@@ -1,10 +1,14 @@
-//! Applies the rules for copies of files to a new member of a mailbox or an archive.
+//! Applies the rules for copies to a new member of a mailbox or an archive, and to a new message.
+//!
+//! Each of its fingerprints, and each of those of the files in it, leads to the same entries by
+//! [`MemberEvidence::find_matches`]. Only an equal document passes on a label itself. Anyone can
+//! attach a file or reuse a message ID, so the other matches restrict, but grant no access.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
-use sealdex_api::{FileEntry, FileStatus, hash_labels};
+use sealdex_api::{ContentDigest, EntryKind, FileEntry, FileStatus, hash_labels};
 use sealdex_client::{Client, QUARANTINE_LABEL, StoredDocument, build_unverified_label};
-use sealdex_extract::AttachmentDigest;
+use sealdex_extract::Fingerprints;
 
 use super::evidence::{EMPTY_FILE_SHA256, Evidence};
 use super::protected_hashes::ProtectedHashes;
@@ -14,38 +18,59 @@ use crate::backup::quarantine::list_protected_labels;
 use crate::context::GatewayState;
 use crate::error::ApiError;
 
-/// What the entries of equal files and members say about a member.
+/// The stored forms of one message that are read to find one without a protected label.
+const MAX_PUBLIC_CANDIDATES: usize = 4;
+
+/// What the entries of equal files and members say about a file.
 #[derive(Clone, Default)]
 pub(crate) struct MemberOrigin {
     /// Whether someone has deleted an equal document.
     pub is_deleted: bool,
-    /// Whether that holds for an attachment that remains in it.
-    pub has_deleted_attachment: bool,
-    pub protected_labels: Vec<String>,
-    /// Those of `protected_labels` that equal members only have from their containers.
-    container_labels: Vec<String>,
+    /// Whether that holds for another version of the message, or for a file that remains in it.
+    pub has_deleted_part: bool,
+    /// The protected labels of equal documents.
+    pub protected_labels: BTreeSet<String>,
+    /// Those of other versions, and of the files that remain in it.
+    pub unverified_labels: BTreeSet<String>,
 }
 
 impl MemberOrigin {
-    pub fn add_origin(&mut self, other: &Self) {
-        self.is_deleted |= other.is_deleted;
-        self.protected_labels.extend_from_slice(&other.protected_labels);
+    /// Returns the labels that the file inherits.
+    pub fn list_labels(&self) -> Vec<String> {
+        let unverified = self.unverified_labels.difference(&self.protected_labels);
+        let unverified = unverified.map(|label| build_unverified_label(label));
+        self.protected_labels.iter().cloned().chain(unverified).collect()
     }
+}
+
+/// The documents that share one of some fingerprints.
+#[derive(Default)]
+struct Matches {
+    is_deleted: bool,
+    labels: BTreeSet<String>,
+    /// The further labels that members among them only have from their containers.
+    container_labels: BTreeSet<String>,
+    /// Stored forms of the message whose entries have no protected label.
+    candidate_ids: Vec<String>,
 }
 
 /// The entries at one index, for the members of one container.
 pub(crate) struct MemberEvidence {
     evidence: Evidence,
+    container_id: Option<String>,
     container_hashes: Vec<u64>,
     /// The protected ones among them, if a hold covers the container.
     held_hashes: Vec<u64>,
     /// See [`sealdex_client::ContainerSplit::inherits_only_own_labels`].
     inherits_only_own_labels: bool,
+    /// The bytes of a file whose writer has already applied their entries.
+    decided_content: Option<ContentDigest>,
 }
 
 impl MemberEvidence {
     pub async fn load(
         state: &GatewayState,
+        container_id: Option<&str>,
         container_labels: &[String],
         is_container_held: bool,
         inherits_only_own_labels: bool,
@@ -64,120 +89,167 @@ impl MemberEvidence {
             true => evidence.protected.select_hashes(&container_hashes),
             false => Vec::new(),
         };
-        Ok(Self { evidence, container_hashes, held_hashes, inherits_only_own_labels })
+        let (container_id, decided_content) = (container_id.map(str::to_owned), None);
+        Ok(Self {
+            evidence,
+            container_id,
+            container_hashes,
+            held_hashes,
+            inherits_only_own_labels,
+            decided_content,
+        })
     }
 
-    /// May block. `sha256` is hexadecimal.
-    pub fn find_origin(&self, key: &str, sha256: &str) -> MemberOrigin {
-        if sha256 == EMPTY_FILE_SHA256 {
-            return MemberOrigin::default();
+    /// Takes no label and no deletion from the entries of the bytes with `content_hash`.
+    pub fn exclude_content(mut self, content_hash: [u8; 32]) -> Self {
+        self.decided_content = Some(ContentDigest::from_sha256(&hex::encode(content_hash)));
+        self
+    }
+
+    /// Returns the origin of each of `files`, which come with the fingerprints of the files in them.
+    pub async fn find_origins(
+        self,
+        client: &Client,
+        user: &UserShare,
+        files: Vec<(Fingerprints, Vec<Fingerprints>)>,
+    ) -> Result<Vec<MemberOrigin>, ApiError> {
+        let find_matches = move || {
+            let mut matches = HashMap::new();
+            for file in files.iter().flat_map(|(own, parts)| [own].into_iter().chain(parts)) {
+                matches.entry(file.clone()).or_insert_with(|| {
+                    let message_keys = Vec::from_iter(file.version_key);
+                    let versions = Fingerprints { message_keys, ..Fingerprints::default() };
+                    [self.find_matches(file), self.find_matches(&versions)]
+                });
+            }
+            (files, matches, self)
+        };
+        let (files, mut matches, evidence) = user.run_blocking(find_matches).await?;
+        for (file, [equal, versions]) in &mut matches {
+            let labels = Vec::from_iter(&equal.container_labels | &versions.container_labels);
+            if !labels.is_empty()
+                && !evidence.has_public_copy(client, file, &equal.candidate_ids, &labels).await?
+            {
+                equal.labels.append(&mut equal.container_labels);
+                versions.labels.append(&mut versions.container_labels);
+            }
         }
+        let describe_origin = |(own, parts): &(Fingerprints, Vec<Fingerprints>)| {
+            let [equal, versions] = &matches[own];
+            let others = parts.iter().flat_map(|part| &matches[part]).chain([versions]);
+            let other_labels =
+                others.clone().flat_map(|found| found.labels.difference(&equal.labels));
+            MemberOrigin {
+                is_deleted: equal.is_deleted,
+                has_deleted_part: others.clone().any(|found| found.is_deleted),
+                protected_labels: equal.labels.clone(),
+                unverified_labels: other_labels.cloned().collect(),
+            }
+        };
+        Ok(files.iter().map(describe_origin).collect())
+    }
+
+    /// Ignores the version key of `lookup`. May block.
+    fn find_matches(&self, lookup: &Fingerprints) -> Matches {
         let Evidence { entries, protected } = &self.evidence;
-        let mut members =
-            Vec::from_iter(entries.iter_member_entries(key, sha256).map(|file| file.entry));
-        let copies = self.evidence.list_by_content(sha256).into_iter().map(|file| file.entry);
-        let mut copies =
-            Vec::from_iter(copies.filter(|copy| members.iter().all(|own| own.key != copy.key)));
-        if self.inherits_only_own_labels {
-            members.retain(|entry| entry.key.id_hash == 0);
-            copies.clear();
+        let list_protected = |entry: &FileEntry| protected.select_hashes(&entry.label_hashes);
+        let (mut found, mut contents, mut candidate_ids) =
+            (Vec::new(), BTreeSet::new(), Vec::new());
+        for sha256 in lookup.content_hashes.iter().map(hex::encode) {
+            if sha256 == EMPTY_FILE_SHA256 {
+                return Matches::default();
+            }
+            contents.insert(ContentDigest::from_sha256(&sha256));
+            found.extend(entries.iter_member_entries(&lookup.name, &sha256));
+            found.extend(self.evidence.list_by_content(&sha256));
         }
-        // What was deleted before it came under the container's hold is another document.
-        let is_deletion = |entry: &FileEntry| {
-            !entry.has_document
+        let forms = lookup.message_keys.iter().flat_map(|key| entries.iter_message_forms(key));
+        let forms = Vec::from_iter(forms);
+        // A message file whose attachments are members has no labels of its own, and no such form.
+        let stored_forms = BTreeSet::from_iter(forms.iter().map(|&(content, _)| content));
+        let may_be_container = |entry: &FileEntry| {
+            !lookup.message_keys.is_empty() && !stored_forms.contains(&entry.key.content)
+        };
+        found.retain(|file| file.document_id.is_none() || file.document_id != self.container_id);
+        for (content, document_id) in
+            forms.into_iter().filter(|&(content, _)| contents.insert(content))
+        {
+            let files = self.evidence.list_by_digest(content, Vec::new());
+            let is_public = files.iter().all(|file| list_protected(&file.entry).is_empty());
+            candidate_ids.extend(document_id.filter(|_| is_public));
+            found.extend(files);
+        }
+        candidate_ids.truncate(MAX_PUBLIC_CANDIDATES);
+        let found =
+            found.into_iter().map(|file| (EntryKind::from_key(&file.entry.key), file.entry));
+        let mut found = Vec::from_iter(
+            found.filter(|(kind, _)| !self.inherits_only_own_labels || *kind == EntryKind::Member),
+        );
+        // As for a file, a copy needs no label of another file if an equal one has none, and no deletion if it is stored.
+        let stored = Vec::from_iter(
+            found
+                .iter()
+                .map(|(_, entry)| entry)
+                .filter(|entry| entry.has_document && !may_be_container(entry)),
+        );
+        let (is_stored, is_public) =
+            (!stored.is_empty(), stored.into_iter().any(|entry| list_protected(entry).is_empty()));
+        found.retain(|(_, entry)| Some(entry.key.content) != self.decided_content);
+
+        let (mut is_deleted, mut hashes, mut container_hashes) =
+            (false, BTreeSet::new(), BTreeSet::new());
+        for (kind, entry) in &found {
+            // What was deleted before it came under the container's hold is another document.
+            is_deleted |= !entry.has_document
                 && entry.state.status != FileStatus::Retired
                 && !entry.state.allows_copies
                 && self.held_hashes.iter().all(|hash| entry.label_hashes.contains(hash))
-        };
-        let is_deleted = members.iter().any(is_deletion)
-            || copies.iter().any(is_deletion) && !copies.iter().any(|copy| copy.has_document);
-
-        let list_protected = |entry: &FileEntry| protected.select_hashes(&entry.label_hashes);
-        let has_name = |hash: u64| self.container_hashes.iter().any(|own| own >> 48 == hash >> 48);
-        let (mut hashes, mut container_hashes) = (BTreeSet::new(), BTreeSet::new());
-        for entry in &members {
+                && (*kind != EntryKind::File || !is_stored);
             // One message is in the mailboxes of several people, each with its own `custodian:`.
-            match entry.key.id_hash {
-                0 => hashes.extend(list_protected(entry)),
-                _ => container_hashes
-                    .extend(list_protected(entry).into_iter().filter(|&hash| !has_name(hash))),
-            }
-        }
-        // As for a file, a copy needs no label if an equal document has none, or if the container has
-        // another of the same name.
-        if !copies.iter().any(|copy| copy.has_document && list_protected(copy).is_empty()) {
-            for copy in &copies {
-                let own =
-                    self.container_hashes.iter().filter(|own| !copy.label_hashes.contains(own));
-                let is_replaced = |hash: &u64| own.clone().any(|own| own >> 48 == hash >> 48);
-                hashes.extend(list_protected(copy).into_iter().filter(|hash| !is_replaced(hash)));
+            let is_replaced = |hash: &u64| {
+                let mut same_name =
+                    self.container_hashes.iter().filter(|own| *own >> 48 == hash >> 48);
+                same_name.any(|own| {
+                    *kind == EntryKind::ContainerLabels || !entry.label_hashes.contains(own)
+                })
+            };
+            let unreplaced = list_protected(entry).into_iter().filter(|hash| !is_replaced(hash));
+            match kind {
+                EntryKind::Member => hashes.extend(list_protected(entry)),
+                EntryKind::ContainerLabels => container_hashes.extend(unreplaced),
+                EntryKind::File | EntryKind::Upload if is_public => {}
+                EntryKind::File | EntryKind::Upload => hashes.extend(unreplaced),
             }
         }
         hashes.retain(|hash| !self.container_hashes.contains(hash));
         // A hash in a period or a range does not give its label.
         let find_label = |hash| protected.find_label(hash).map_or(QUARANTINE_LABEL, String::as_str);
-        let [own, others] = [hashes, container_hashes]
-            .map(|hashes| BTreeSet::from_iter(hashes.into_iter().map(find_label)));
-        MemberOrigin {
-            is_deleted,
-            has_deleted_attachment: false,
-            protected_labels: own.union(&others).map(|&label| label.into()).collect(),
-            container_labels: others.difference(&own).map(|&label| label.into()).collect(),
-        }
+        let [labels, others] = [hashes, container_hashes].map(|hashes| {
+            BTreeSet::from_iter(hashes.into_iter().map(find_label).map(String::from))
+        });
+        Matches { is_deleted, container_labels: &others - &labels, labels, candidate_ids }
     }
 
-    /// Adds to each of `origins` what is recorded about the `attachments` that remain in its message.
-    /// Anyone can attach a file, so their labels restrict the message, but grant no access to it.
-    pub async fn add_attachments(
-        self,
-        client: &Client,
-        user: &UserShare,
-        attachments: Vec<Vec<AttachmentDigest>>,
-        origins: &mut [MemberOrigin],
-    ) -> Result<(), ApiError> {
-        let find_origins = move || {
-            let mut found = Vec::new();
-            for (index, attachments) in attachments.into_iter().enumerate() {
-                for AttachmentDigest { path, content_hash } in attachments {
-                    let sha256 = hex::encode(content_hash);
-                    found.push((index, self.find_origin(&path, &sha256), (path, sha256)));
-                }
-            }
-            (found, self)
-        };
-        let (found, evidence) = user.run_blocking(find_origins).await?;
-        for (index, mut attached, attachment) in found {
-            let origin = &mut origins[index];
-            origin.has_deleted_attachment |= attached.is_deleted;
-            evidence.exempt_public_copy(client, &attachment, &mut attached).await?;
-            attached.protected_labels.retain(|label| !origin.protected_labels.contains(label));
-            let labels =
-                attached.protected_labels.iter().map(|label| build_unverified_label(label));
-            origin.protected_labels.extend(labels);
-        }
-        Ok(())
-    }
-
-    /// Removes from `origin` the labels of other containers if a stored equal member has no protected
-    /// label, as for a circular in a walled and a public mailbox. An entry outlives its member, so
-    /// only a search shows that.
-    pub async fn exempt_public_copy(
+    /// Whether the `labels` of other containers do not count, because a stored equal member has no
+    /// protected label, as for a circular in a walled and a public mailbox. An entry outlives its
+    /// member, so only its record shows that.
+    async fn has_public_copy(
         &self,
         client: &Client,
-        (key, sha256): &(String, String),
-        origin: &mut MemberOrigin,
-    ) -> Result<(), ApiError> {
-        if origin.container_labels.is_empty() {
-            return Ok(());
-        }
+        lookup: &Fingerprints,
+        candidate_ids: &[String],
+        labels: &[String],
+    ) -> Result<bool, ApiError> {
         let is_public = |member: &StoredDocument| {
             self.evidence.protected.select_hashes(&hash_labels(&member.keywords)).is_empty()
                 && member.keywords.iter().all(|label| label != QUARANTINE_LABEL)
         };
-        let members = client.list_equal_members(key, sha256, &origin.container_labels).await?;
-        if members.iter().any(is_public) {
-            origin.protected_labels.retain(|label| !origin.container_labels.contains(label));
+        let messages = client.list_equal_messages(candidate_ids, &lookup.message_keys).await?;
+        if messages.iter().any(is_public) {
+            return Ok(true);
         }
-        Ok(())
+        let Some(content_hash) = lookup.content_hashes.first() else { return Ok(false) };
+        let sha256 = hex::encode(content_hash);
+        Ok(client.list_equal_members(&lookup.name, &sha256, labels).await?.iter().any(is_public))
     }
 }

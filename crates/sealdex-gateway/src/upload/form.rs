@@ -8,10 +8,11 @@ use axum::http::{HeaderMap, header};
 use multer::{Field, Multipart};
 use sealdex_api::PutEntry;
 use sealdex_client::{
-    Body, MAX_CONTAINER_ID_BYTES, MAX_FAMILY_CONTAINER_ID_BYTES, MemoryReservation,
+    Body, DocumentRole, MAX_CONTAINER_ID_BYTES, MAX_FAMILY_CONTAINER_ID_BYTES, MemoryReservation,
 };
 use sealdex_extract::may_be_container;
 use sealdex_protocol::limits::{MAX_CONTAINER_BYTES, MAX_CONTENT_BYTES};
+use sealdex_protocol::version::Version;
 use sealdex_text::ExtractedText;
 use sealdex_text::limits::MAX_TEXT_BYTES;
 use tempfile::NamedTempFile;
@@ -20,8 +21,8 @@ use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
 use crate::admission::RequestClass;
-use crate::containers::attachments::check_attachments;
-use crate::containers::members::{check_spooled_length, detect_container, read_head};
+use crate::containers::attachments::apply_copy_rules;
+use crate::containers::members::{check_spooled_length, detect_container_version, read_head};
 use crate::containers::upload::ContainerUpload;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
@@ -98,19 +99,22 @@ pub(crate) async fn receive_upload(
     context.synchronize_caller().await?;
     let state = &context.state;
     let account = permit.get_memory_account();
-    let UploadForm { file, keywords, source, file_name, entry, expand_attachments } =
+    let UploadForm { file, mut keywords, source, file_name, entry, expand_attachments } =
         read_form(state, id, account.try_reserve(0)?, body, boundary).await?;
     let name = file_name.map_or(file.name, Ok)?;
     let keyword_bytes: usize = keywords.iter().map(|keyword| keyword.len() + 8).sum();
+    let stored = match may_be_container(&read_head(file.spool.path())?, &name, true) {
+        true => state.client.get_document(id).await?,
+        false => None,
+    };
     let expands_attachments = expand_attachments == Some(true)
-        || may_be_container(&read_head(file.spool.path())?, &name, true)
-            && state
-                .client
-                .get_document(id)
-                .await?
-                .is_some_and(|stored| stored.expands_attachments());
+        || stored.as_ref().is_some_and(|stored| stored.expands_attachments());
+    let was_container = stored.is_some_and(|stored| {
+        matches!(stored.get_role(), DocumentRole::Container { .. } | DocumentRole::Unexpanded)
+    });
+    let spooled = (file.spool.path(), name.as_str());
     let container_type =
-        detect_container(state, &permit.user, (file.spool.path(), &name), expands_attachments)
+        detect_container_version(state, &permit.user, spooled, expands_attachments, was_container)
             .await?;
     let (subject, max_id_bytes) = match expands_attachments {
         true => ("the ID of a file whose attachments are expanded", MAX_FAMILY_CONTAINER_ID_BYTES),
@@ -122,10 +126,9 @@ pub(crate) async fn receive_upload(
     if container_type.is_none() && file.length as u64 > MAX_CONTENT_BYTES {
         return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
     }
-    if let Some(entry) = entry.as_ref().filter(|_| container_type.is_none() && !expands_attachments)
-    {
-        let file = (file.spool.path(), name.as_str());
-        Box::pin(check_attachments(state, &permit.user, file, &keywords, entry)).await?;
+    if let Some(entry) = entry.as_ref().filter(|_| container_type.is_none()) {
+        let file = (id, file.spool.path(), name.as_str());
+        Box::pin(apply_copy_rules(context, &permit.user, file, &mut keywords, entry)).await?;
     }
     // The text is taken to be as long as the file until it is known.
     let text_bytes = if container_type.is_some() { 0 } else { file.length.min(MAX_TEXT_BYTES) };
@@ -196,8 +199,10 @@ pub(crate) async fn receive_upload(
         result => result?,
     }
     let media_type = std::mem::take(&mut extraction.media_type);
+    let copy_key =
+        extraction.version_key.filter(|_| state.client.has_cluster_version(Version::V11));
     let count_words = move || {
-        let extracted = ExtractedText::from(extraction);
+        let extracted = ExtractedText { copy_keys: Vec::from_iter(copy_key), ..extraction.into() };
         let (analyzer, warning) = extracted.analyze_text();
         (extracted, analyzer.iter_words().len(), warning)
     };

@@ -1,5 +1,7 @@
 //! The deletion and the walled labels of a member follow it into other files of a drive.
 
+mod message_copies;
+
 use std::fs;
 
 use crate::deletions::build_zip;

@@ -6,6 +6,6 @@ A model tester found this.
 
 **Cause.** `write_properties` in `pst/item.rs` hashes the type and the bytes of each string into the member's key, by which `find_origin` finds equal members.
 
-**Proposed fix.** Also compare members by a duplicate key of [decoded strings](outlook-copies-are-miscounted.md). Their IDs must not change.
+**Fix.** Both have the same version key, a hash of the message ID and the minute of sending, so the copy gets `unverified LABEL`.
 
 **Test.** `test_message_in_ansi_strings_inherits_a_wall` in `tests/known_bugs/test_outlook_items.py`.

@@ -7,6 +7,6 @@ compared nor expanded, so a walled key finds the copy of a walled file. There is
 
 **Cause.** `flatten_attachments` descends only if `Format::may_be_message`. The entity has no mail headers, so it is detected as text, which the extraction then parses as MIME.
 
-**Proposed fix.** Descend into whatever the extraction parses as MIME, and at least into an attachment of the type `multipart/signed`.
+**Fix.** `list_parts` descends into any text that begins with MIME headers. The entity stays one attachment, which gets `unverified LABEL`.
 
 **Test.** `test_attachment_of_a_signed_message_inherits_a_wall` in `tests/known_bugs/test_outlook_items.py`.

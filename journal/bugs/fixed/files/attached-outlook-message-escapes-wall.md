@@ -6,6 +6,6 @@ A model tester found this.
 
 **Cause.** `split_outlook_item` builds an MSG file of all the copy's properties, and `find_origin` compares that file's SHA-256.
 
-**Proposed fix.** Compare attached messages by their duplicate key.
+**Fix.** An attached message has the fingerprints of any other, among them its duplicate key.
 
 **Test.** `test_attached_message_with_its_own_creation_time_inherits_a_wall` in `tests/known_bugs/test_outlook_items.py`.

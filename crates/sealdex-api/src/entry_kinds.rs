@@ -1,0 +1,40 @@
+//! The entries of what has no source. The first component of a source ends with a colon, unlike theirs.
+
+use crate::drives::hash_text;
+use crate::file_entries::EntryKey;
+
+/// The first component of the paths of members.
+pub const MEMBER_ROOT: &str = "members";
+/// That of the files without a source.
+pub const UPLOAD_ROOT: &str = "uploads";
+/// That of the entries that lead from the key of a message to its bytes.
+pub const MESSAGE_ROOT: &str = "messages";
+/// The [`EntryKey::id_hash`] of the entry with the labels that equal members have from their containers.
+pub const CONTAINER_LABELS_ID: u64 = 1;
+
+/// What an entry that has the digest of some bytes records about them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryKind {
+    /// The labels and the deletion of a file with a source.
+    File,
+    /// The labels of a file without one.
+    Upload,
+    /// The labels that requests have given to members, and their deletion.
+    Member,
+    /// The labels that members have from their containers.
+    ContainerLabels,
+}
+
+impl EntryKind {
+    /// Returns the kind of the entry with `key`.
+    pub fn from_key(key: &EntryKey) -> Self {
+        match key.path.first().copied() {
+            Some(root) if root == hash_text(UPLOAD_ROOT) => Self::Upload,
+            Some(root) if root == hash_text(MEMBER_ROOT) => match key.id_hash {
+                CONTAINER_LABELS_ID => Self::ContainerLabels,
+                _ => Self::Member,
+            },
+            _ => Self::File,
+        }
+    }
+}
