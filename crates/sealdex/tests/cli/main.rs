@@ -32,6 +32,7 @@ mod sync_evidence;
 mod sync_members;
 mod sync_model;
 mod sync_moves;
+mod sync_safety;
 mod sync_second_ids;
 mod sync_tombstones;
 mod sync_walls;

@@ -26,7 +26,7 @@ fn file_in_an_empty_mount_point_does_not_end_the_refusal() {
     for _ in 0..2 {
         cluster.run_command(SYNC).assert_failure(&["d/m/\" has lost all", "--expected-count 2"]);
     }
-    assert_eq!(cluster.search_ids("lease").len(), 6);
+    assert_eq!(cluster.search_ids("lease").len(), 7);
 
     run_commands(&cluster, &[&format!("{SYNC} --expected-count 2")]);
     fs::remove_file(cluster.get_path("d/m/single")).unwrap();

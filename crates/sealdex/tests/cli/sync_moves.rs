@@ -10,7 +10,7 @@ use crate::sync_evidence::wait_for_new_birth_time;
 const SYNC: &str = "add d --sync --delete";
 const COMMIT: &str = "POST /v1/file-entries/commit";
 
-fn format_mailbox(words: &[&str]) -> String {
+pub fn format_mailbox(words: &[&str]) -> String {
     String::from_iter(words.iter().map(|word| {
             format!("From a@x.example Mon Jan  1 00:00:00 2024\nFrom: a@x.example\nMessage-ID: <{word}@x.example>\nSubject: memo\n\n{word}\n\n")
         }))

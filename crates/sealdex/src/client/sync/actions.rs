@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use sealdex_api::{EntryDocument, EntryKey, FileStatus, hash_label};
 
+use super::differences::is_file_expected;
 use super::evidence::{ChangedFile, KnownEntry, Presence};
 use super::local_file::LocalFile;
 use super::matching::Origin;
@@ -40,6 +41,12 @@ pub(super) enum Action<'a> {
     Fail(String),
 }
 
+impl Action<'_> {
+    pub fn is_failure(&self) -> bool {
+        matches!(self, Self::Refuse { .. } | Self::Fail(_))
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct ActionChooser<'a> {
     pub relations: &'a Relations<'a>,
@@ -52,10 +59,13 @@ impl<'a> ActionChooser<'a> {
     pub fn choose_action(&self, index: usize, policy: &DirectoryPolicy) -> Action<'a> {
         let Relations { evidence, matching, .. } = self.relations;
         let changed @ ChangedFile { file, own_entry } = &evidence.files[index];
-        let own_entry = own_entry.filter(|&own| !self.is_moving(own));
+        let own_entry = own_entry.filter(|&own| !matching.is_moving(own));
         let own_document = own_entry.map(|own| evidence.get_document(own));
         if self.options.skip {
             return self.skip_on_request(changed);
+        }
+        if let Some(reason) = &policy.conflict {
+            return Action::Fail(reason.clone());
         }
         match &matching.origins[index] {
             Origin::Ambiguous(entries) if !self.options.allow_missing_labels => {
@@ -96,43 +106,10 @@ impl<'a> ActionChooser<'a> {
         {
             return action;
         }
-        if let Some(container) = container.filter(|_| !self.options.allow_missing_labels) {
-            let (path, id) = (quote_path(&file.path), quote_word(&container.id));
-            return Action::Fail(format!(
-                "it has the former bytes of the container {:?}, and only one of the two keeps the labels \
-     and deletions of its members; run `sealdex add {path} --moved-from {id}` if this is that \
-     container, or `sealdex add {path} --skip` if it is a backup",
-                container.id
-            ));
-        }
         match own_document {
             Some(_) => Action::Put { replaced: own_document },
-            None => self.check_containers(index, policy).unwrap_or_else(|| self.claim_id(file)),
+            None => self.claim_id(file),
         }
-    }
-
-    /// As a new container, a file would lose the labels and the deletions of its members.
-    fn check_containers(&self, index: usize, policy: &DirectoryPolicy) -> Option<Action<'a>> {
-        let changed = &self.relations.evidence.files[index];
-        let versions = self.relations.list_former_versions(changed, policy.has_rule).into_iter();
-        let mut documents = versions.filter_map(|(entry, _)| entry.document.as_ref());
-        let document = documents
-            .find(|document| document.is_container && !self.options.allow_missing_labels)?;
-        let (path, id) = (quote_path(&changed.file.path), quote_word(&document.id));
-        Some(Action::Fail(format!(
-            "it may be the vanished container {:?}, whose members have labels and deletions of \
-             their own; run `sealdex add {path} --moved-from {id}`, or \
-             `sealdex add {path} --allow-missing-labels` if it is a new file",
-            document.id
-        )))
-    }
-
-    fn is_moving(&self, entry: usize) -> bool {
-        let matching = self.relations.matching;
-        matching
-            .successors
-            .get(&entry)
-            .is_some_and(|&file| matching.origins[file] == Origin::Moved(entry))
     }
 
     /// Decides for a file without a document, whose ID may have one from another source.
@@ -140,8 +117,10 @@ impl<'a> ActionChooser<'a> {
         let evidence = self.relations.evidence;
         let index = evidence.entries_by_id.get(&file.id).copied();
         let document = evidence.documents.get(&file.id);
-        let is_leaving =
-            |index| self.is_moving(index) || evidence.entries[index].state.is_rename_pending;
+        let is_leaving = |index| {
+            self.relations.matching.is_moving(index)
+                || evidence.entries[index].state.is_rename_pending
+        };
         let Some(document) = document.filter(|_| !index.is_some_and(is_leaving)) else {
             return Action::Put { replaced: None };
         };
@@ -171,8 +150,9 @@ impl<'a> ActionChooser<'a> {
     ) -> Option<Action<'a>> {
         let (evidence, file) = (self.relations.evidence, &changed.file);
         let equal_entries = self.relations.iter_equal_entries(file).map(|(_, entry)| entry);
-        let refused = Vec::from_iter(equal_entries.clone().filter(|entry| entry.state.is_refused));
-        if !refused.is_empty() {
+        let is_refused = |entry: &&KnownEntry| entry.is_tombstone() && entry.state.is_refused;
+        let refused = Vec::from_iter(equal_entries.clone().filter(is_refused));
+        if !refused.is_empty() && !self.has_deleted_bytes(file) {
             let is_skipped = evidence
                 .find_own_tombstone(file)
                 .is_some_and(|(_, own)| own.state.status == FileStatus::Skipped);
@@ -197,7 +177,11 @@ impl<'a> ActionChooser<'a> {
             );
         }
         let path_entries = evidence.iter_path_entries(file).map(|(_, entry)| entry);
-        let at_path = path_entries.filter(|entry| entry.is_tombstone() && own_document.is_none());
+        let at_path = path_entries.filter(|entry| match own_document {
+            // The last run has refused an earlier version of the file, and has kept the document.
+            Some(_) => is_refused(entry) && entry.has_left() && is_file_expected(&entry.state),
+            None => entry.is_tombstone(),
+        });
         let at_path = Vec::from_iter(at_path);
         if at_path.iter().any(|entry| entry.state.status == FileStatus::Skipped) {
             return Some(build_skip(at_path, FileStatus::Skipped));
@@ -209,7 +193,7 @@ impl<'a> ActionChooser<'a> {
                 .or(self.find_gained_label(&policy.required_labels, &copied));
             let equal_document = equal_entries.clone().find_map(|entry| entry.document.as_ref());
             let cause = match (own_document, equal_document, gained) {
-                (Some(document), ..) => return Some(refuse_overwrite(file, document)),
+                (Some(document), ..) => return Some(refuse_overwrite(file, document, &copied)),
                 (_, Some(document), _) => format!("also those of the document {:?}", document.id),
                 (_, _, Some(label)) => format!("would get the walled or held label {label}"),
                 _ => return Some(build_skip(copied, FileStatus::Present)),
@@ -227,6 +211,37 @@ impl<'a> ActionChooser<'a> {
             && evidence.possible_versions.contains(&file.source)
             && equal_entries.clone().all(|entry| entry.document.is_none());
         (may_be_released_version || !versions.is_empty()).then(|| refuse_version(file, &versions))
+    }
+
+    /// Whether `file` has the bytes of a deleted document, and not just of a possible version of one.
+    fn has_deleted_bytes(&self, file: &LocalFile) -> bool {
+        self.relations.iter_equal_entries(file).any(|(_, entry)| {
+            entry.is_tombstone()
+                && !entry.state.is_refused
+                && entry.state.status != FileStatus::Skipped
+        })
+    }
+
+    /// Refuses the uploads of bytes that another file is refused for, as a possible version.
+    pub fn refuse_copies(&self, actions: &mut [Action]) {
+        let (files, mut refused) = (&self.relations.evidence.files, HashMap::new());
+        for (ChangedFile { file, .. }, action) in files.iter().zip(&*actions) {
+            if let (Some(content), Action::Refuse { label_hashes, .. }) =
+                (file.get_content_identity(), action)
+                && !self.has_deleted_bytes(file)
+            {
+                refused.insert(content, label_hashes.clone());
+            }
+        }
+        for (ChangedFile { file, .. }, action) in files.iter().zip(actions) {
+            if let (Some(label_hashes), Action::Put { .. }) = (refused.get(&file.content), &action)
+            {
+                *action = Action::Refuse {
+                    reason: describe_version(file),
+                    label_hashes: label_hashes.clone(),
+                };
+            }
+        }
     }
 
     /// Returns a protected one of `labels` that none of `entries` has.
@@ -248,11 +263,11 @@ impl<'a> ActionChooser<'a> {
         tombstone: &'a KnownEntry,
         own_document: Option<&EntryDocument>,
     ) -> Action<'a> {
-        if tombstone.state.is_refused {
+        if tombstone.state.is_refused && !self.has_deleted_bytes(file) {
             return refuse_version(file, &[tombstone]);
         }
         if let Some(document) = own_document {
-            return refuse_overwrite(file, document);
+            return refuse_overwrite(file, document, &[tombstone]);
         }
         let successors = &self.relations.matching.successors;
         let rival = self.relations.iter_equal_entries(file).find_map(|(index, entry)| {
@@ -333,36 +348,21 @@ fn describe_version(file: &LocalFile) -> String {
     )
 }
 
-/// Refuses the uploads of bytes that another of `files` is refused for.
-pub(super) fn refuse_copies(files: &[ChangedFile], actions: &mut [Action]) {
-    let mut refused = HashMap::new();
-    for (ChangedFile { file, .. }, action) in files.iter().zip(&*actions) {
-        if let (Some(content), Action::Refuse { label_hashes, .. }) =
-            (file.get_content_identity(), action)
-        {
-            refused.insert(content, label_hashes.clone());
-        }
-    }
-    for (ChangedFile { file, .. }, action) in files.iter().zip(actions) {
-        if let (Some(label_hashes), Action::Put { .. }) = (refused.get(&file.content), &action) {
-            *action = Action::Refuse {
-                reason: describe_version(file),
-                label_hashes: label_hashes.clone(),
-            };
-        }
-    }
-}
-
 fn format_choice(file: &LocalFile) -> String {
     let path = quote_path(&file.path);
     format!("run `sealdex add {path}` to store it, or `sealdex add {path} --skip`")
 }
 
 /// Skipping the file would leave an outdated `document` at its path.
-fn refuse_overwrite<'a>(file: &LocalFile, document: &EntryDocument) -> Action<'a> {
+fn refuse_overwrite<'a>(
+    file: &LocalFile,
+    document: &EntryDocument,
+    tombstones: &[&KnownEntry],
+) -> Action<'a> {
     let (path, id) = (quote_path(&file.path), quote_word(&document.id));
-    Action::Fail(format!(
+    let reason = format!(
         "it now has the bytes of a deleted document; run `sealdex add {path}` to store it, or \
          `sealdex delete {id}` to delete the outdated document and keep the file skipped"
-    ))
+    );
+    Action::Refuse { reason, label_hashes: merge_label_hashes(tombstones) }
 }

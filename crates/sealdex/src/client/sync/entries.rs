@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
+use futures::Stream;
 use reqwest::Method;
 use sealdex_api::{
     CommitEntriesBody, EntryKey, EntryOperation, FileEntry, FindEntriesBody, FindEntriesResponse,
@@ -48,6 +49,16 @@ impl<'a> EntryCursor<'a> {
         let is_match = self.peek_entry().await?.is_some_and(|entry| predicate(&entry.key));
         Ok(if is_match { self.page.pop_front() } else { None })
     }
+}
+
+/// Returns all entries under `prefix`.
+pub(super) fn stream_entries(
+    gateway: &GatewayClient,
+    prefix: PathDigest,
+) -> impl Stream<Item = Result<FileEntry>> {
+    futures::stream::try_unfold(EntryCursor::new(gateway, prefix), async |mut cursor| {
+        Ok(cursor.pop_entry_if(|_| true).await?.map(|entry| (entry, cursor)))
+    })
 }
 
 pub(super) async fn find_entries(

@@ -92,7 +92,12 @@ pub(super) async fn execute_plan(
         }
         executor.send_units(ready).await?;
     }
-    Ok(executor.statuses)
+    let Executor { session, statuses, .. } = executor;
+    let failed = files.iter().zip(&statuses).filter(|(_, status)| **status == Status::Failed);
+    let records = failed.filter_map(|(plan, _)| plan.failure_record.clone());
+    commit_records(session.gateway, &Vec::from_iter(records.filter(|_| !session.options.dry_run)))
+        .await?;
+    Ok(statuses)
 }
 
 impl Executor<'_, '_> {

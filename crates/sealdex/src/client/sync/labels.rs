@@ -22,6 +22,7 @@ use super::relations::Relations;
 use super::rules::{DirectoryPolicy, extend_labels};
 
 const VANISHED_FILE_EVIDENCE: &str = "a vanished file has, and no rule covers this directory";
+const EQUAL_FILE_EVIDENCE: &str = "an identical file needs";
 const MAX_PRINTED_FORMER_FILES: usize = 4;
 
 /// The labels of one file, and those that it must not lack.
@@ -32,13 +33,15 @@ pub(super) struct LabelChoice {
     requirements: Vec<(ProtectedLabel, String)>,
     /// The vanished files with protected labels of which it may be an edited version.
     former_files: Vec<FormerFile>,
+    /// Like `requirements`, but a rule for its directory lifts them, so no failure records them.
+    rule_requirements: Vec<(ProtectedLabel, String)>,
 }
 
 struct FormerFile {
     id: String,
     protected_labels: Vec<ProtectedLabel>,
-    /// The options of `sealdex add` that give the file all labels of the document `id`.
-    options: String,
+    /// The options of `sealdex add` that give the file all labels of the document `id`, unless it can move.
+    keyword_options: Option<String>,
 }
 
 impl LabelChoice {
@@ -47,7 +50,21 @@ impl LabelChoice {
     }
 
     fn iter_missing(&self) -> impl Iterator<Item = &(ProtectedLabel, String)> {
-        self.requirements.iter().filter(|(label, _)| !has_label(&self.labels, label))
+        let requirements = self.requirements.iter().chain(&self.rule_requirements);
+        requirements.filter(|(label, _)| !has_label(&self.labels, label))
+    }
+
+    /// Returns the hashes that the record of the file's failure needs, if it has or needs a protected label.
+    pub fn list_recorded_hashes(&self, protected_labels: &HashSet<String>) -> Option<Vec<u64>> {
+        // The identical file has its own record.
+        let required = self.requirements.iter().filter(|(label, evidence)| {
+            label.hash != LABEL_MARKER && evidence != EQUAL_FILE_EVIDENCE
+        });
+        let mut hashes = Vec::from_iter(required.map(|(label, _)| label.hash));
+        let is_protected =
+            !hashes.is_empty() || self.labels.iter().any(|label| protected_labels.contains(label));
+        hashes.extend(hash_labels(&self.labels));
+        is_protected.then_some(hashes)
     }
 
     /// Whether the file fails because some unrelated file has vanished.
@@ -55,7 +72,12 @@ impl LabelChoice {
         self.iter_missing().any(|(_, evidence)| evidence == VANISHED_FILE_EVIDENCE)
     }
 
-    pub fn find_refusal(&self, file: &LocalFile) -> Option<String> {
+    /// `format_command` returns the command that adds `file` with some options.
+    pub fn find_refusal(
+        &self,
+        format_command: impl Fn(&str) -> String,
+        file: &LocalFile,
+    ) -> Option<String> {
         let (first, evidence) = self.iter_missing().next()?;
         let quote_label = |label: &ProtectedLabel| {
             label.name.as_ref().map_or("LABEL".into(), |name| shell_words::quote(name).into_owned())
@@ -68,10 +90,12 @@ impl LabelChoice {
             former.protected_labels.iter().any(|label| !has_label(&self.labels, label))
         });
         let former_commands = String::from_iter(former_files.take(MAX_PRINTED_FORMER_FILES).map(
-            |FormerFile { id, options, .. }| {
-                format!(
-                    "`sealdex add {path}{options}` if it is an edited version of {id:?}, or else "
-                )
+            |FormerFile { id, keyword_options, .. }| {
+                let command = match keyword_options {
+                    Some(options) => format_command(options),
+                    None => format!("`sealdex add {path} --moved-from {}`", quote_word(id)),
+                };
+                format!("{command} if it is an edited version of {id:?}, or else ")
             },
         ));
         let hint = match former_commands.is_empty() && self.depends_on_vanished_files() {
@@ -82,8 +106,9 @@ impl LabelChoice {
         };
         Some(format!(
             "it would lack the walled or held label {label}, which {evidence}; run \
-             {former_commands}`sealdex add {path}{options}`, or `sealdex add {path} \
-             --allow-missing-labels` if that does not apply{hint}"
+             {former_commands}{}, or {} if that does not apply{hint}",
+            format_command(&options),
+            format_command(" --allow-missing-labels")
         ))
     }
 }
@@ -187,10 +212,15 @@ impl LabelChooser<'_> {
     fn follow_documents(&self, index: usize) -> LabelChoice {
         let Relations { evidence, matching, .. } = self.relations;
         let (changed, policy) = (&evidence.files[index], self.policies[index]);
-        let own_document = changed.own_entry.map(|own| evidence.get_document(own));
+        // A document that moves away leaves its labels only to a new file, as after a rotation.
+        let is_paired = matching.origins[index].get_entry().is_some();
+        let own_entry = changed
+            .own_entry
+            .filter(|&own| !matching.is_moving(own) || !is_paired && !matching.is_renamed(own));
+        let own_document = own_entry.map(|own| evidence.get_document(own));
         let mut choice = LabelChoice::default();
         let (continued, overwritten) = match self.actions[index] {
-            Action::Put { replaced } => (None, replaced),
+            Action::Put { replaced } => (None, replaced.or(own_document)),
             Action::Update { document, overwritten, .. } => (Some(document), overwritten),
             _ => return choice,
         };
@@ -204,25 +234,27 @@ impl LabelChooser<'_> {
         }
         extend_labels(&mut choice.labels, &policy.labels);
         choice.require_labels(self.select_protected(&kept), "its document has");
-        if let Some(document) = own_document {
-            self.inherit_labels(
-                &mut choice,
-                self.select_protected(&document.keywords),
-                "its path had",
-            );
-        }
         if own_document.is_none() || !self.options.keeps_labels() {
             let required = policy.required_labels.iter().map(name_label);
             choice.require_labels(required, "all files of its nearest directory have");
         }
-        for (_, entry) in
-            evidence.iter_path_entries(&changed.file).filter(|_| own_document.is_none())
-        {
-            match entry.presence {
-                Presence::Present if !entry.state.is_refused => {
-                    self.inherit_labels(&mut choice, self.list_protected(entry), "it had")
-                }
-                _ => choice.require_labels(self.list_protected(entry), "a file with its path had"),
+        if own_document.is_none() && !is_paired {
+            let labels = policy.vanished_rule_labels.iter();
+            let requirements = labels.map(|(label, clause)| (name_label(label), clause.clone()));
+            choice.rule_requirements.extend(requirements);
+        }
+        for (_, entry) in evidence.iter_path_entries(&changed.file) {
+            let mut labels = self.list_protected(entry);
+            if entry.state.is_refused && !entry.is_tombstone() {
+                let given = &self.options.keywords;
+                labels.retain(|label| !has_other_value(label, &entry.label_hashes, given));
+                choice.require_labels(labels, "it needed when it last failed");
+            } else if changed.own_entry.is_some() {
+                continue;
+            } else if entry.presence == Presence::Present && !entry.state.is_refused {
+                self.inherit_labels(&mut choice, labels, "it had");
+            } else {
+                choice.require_labels(labels, "a file with its path had");
             }
         }
         if self.has_new_content(index) && !matches!(matching.origins[index], Origin::Copied(_)) {
@@ -248,11 +280,14 @@ impl LabelChooser<'_> {
                 || !is_label_replaced(label, keywords, &self.policies[index].labels)
         };
         let format_option = |label: &String| format!(" --keyword={}", quote_word(label));
-        let options = match matching.successors.contains_key(&evidence.entries_by_id[id]) {
-            true => keywords.iter().filter(is_kept).map(format_option).collect(),
-            false => format!(" --moved-from {}", quote_word(id)),
-        };
-        FormerFile { id: id.clone(), protected_labels: self.select_protected(keywords), options }
+        let has_successor = matching.successors.contains_key(&evidence.entries_by_id[id]);
+        let keyword_options =
+            has_successor.then(|| keywords.iter().filter(is_kept).map(format_option).collect());
+        FormerFile {
+            id: id.clone(),
+            protected_labels: self.select_protected(keywords),
+            keyword_options,
+        }
     }
 
     /// Returns the labels that the file takes from the document of the entry `origin`.
@@ -368,7 +403,9 @@ impl LabelChooser<'_> {
                 && self.get_file(index).length > 0
                 && self.relations.iter_equal_entries(self.get_file(index)).next().is_none()
             {
-                choice.require_labels(labels.values().cloned(), VANISHED_FILE_EVIDENCE);
+                let describe =
+                    |label: &ProtectedLabel| (label.clone(), VANISHED_FILE_EVIDENCE.to_owned());
+                choice.rule_requirements.extend(labels.values().map(describe));
             }
         }
     }
@@ -396,7 +433,7 @@ impl LabelChooser<'_> {
                 };
                 let choice = &mut choices[index];
                 self.inherit_labels(choice, select_labels(&inherited), "an identical file has");
-                choice.require_labels(select_labels(&required), "an identical file needs");
+                choice.require_labels(select_labels(&required), EQUAL_FILE_EVIDENCE);
             }
         }
     }

@@ -3,18 +3,42 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
-use sealdex_api::{PathDigest, iter_source_directories};
+use futures::{Stream, TryStreamExt};
+use sealdex_api::{FileEntry, FileStatus, PathDigest, iter_source_directories};
 
 use super::differences::{ListedTree, is_file_expected};
-use super::entries::EntryCursor;
 use super::evidence::{Evidence, KnownEntry, Presence};
-use super::listing_depth::{get_depth, is_rewritten};
-use super::matching::Matching;
-use crate::client::GatewayClient;
+use super::invariants::Invariant;
+use super::listing_depth::{get_depth, is_rewritten, update_depth};
+use super::matching::{Matching, Origin};
 
-/// Their sources, by their paths.
 #[derive(Default)]
-pub(super) struct LostDirectories(BTreeMap<PathDigest, String>);
+pub(super) struct LostDirectories {
+    /// Their sources, by their paths.
+    sources: BTreeMap<PathDigest, String>,
+    /// Whether `--expected-count` has confirmed that their files are gone.
+    is_loss_confirmed: bool,
+}
+
+/// The inputs of [`LostDirectories::find`].
+pub(super) struct Listing<'a> {
+    pub evidence: &'a Evidence,
+    pub matching: &'a Matching,
+    pub trees: &'a [ListedTree],
+    pub expected_count: Option<usize>,
+    /// Whether this command has listed the trees before, and has moved the files that it found.
+    pub is_second_listing: bool,
+}
+
+/// What an entry whose file has left says about the mount of its directory.
+#[derive(Clone, Copy, PartialEq)]
+enum MountEvidence {
+    Vanished,
+    Neutral,
+    /// Its file was replaced or moved, which counts only against as many vanished ones.
+    Doubtful,
+    Mounted,
+}
 
 struct VanishedFiles<'a> {
     directory_source: &'a str,
@@ -23,58 +47,121 @@ struct VanishedFiles<'a> {
 }
 
 impl LostDirectories {
-    pub async fn find(
-        gateway: &GatewayClient,
-        evidence: &Evidence,
-        matching: &Matching,
-        trees: &[ListedTree],
-    ) -> Result<Self> {
+    /// Adds the lost directories of `listing`. `list_entries` returns the entries under a path.
+    pub async fn find<S: Stream<Item = Result<FileEntry>>>(
+        &mut self,
+        listing: Listing<'_>,
+        list_entries: impl Fn(PathDigest) -> S,
+    ) -> Result<()> {
+        let Listing { evidence, matching, trees, .. } = listing;
         let mut directories = BTreeMap::<&[u64], VanishedFiles>::new();
-        // For each entry whose file has left, whether the file has a new version or path.
-        let mut left_entries = HashMap::new();
+        let (mut left_entries, mut vanished_count) = (HashMap::new(), 0);
         for (index, entry) in
             evidence.entries.iter().enumerate().filter(|(_, entry)| entry.has_left())
         {
-            let is_continued =
-                entry.presence == Presence::Overwritten || matching.successors.contains_key(&index);
-            left_entries.insert(&entry.key, is_continued);
-            if !is_continued {
+            let mount_evidence = listing.classify_entry(index);
+            left_entries.insert(&entry.key, mount_evidence);
+            if mount_evidence == MountEvidence::Vanished {
                 add_vanished_entry(&mut directories, entry, trees);
             }
+            let is_vanished = entry.is_listed && entry.presence == Presence::Missing;
+            let has_successor = matching.successors.contains_key(&index);
+            vanished_count +=
+                usize::from(is_vanished && entry.document.is_some() && !has_successor);
         }
-        let mut lost = Self::default();
+        let moves = matching.origins.iter().filter(|origin| matches!(origin, Origin::Moved(_)));
+        let counts = [vanished_count, vanished_count + moves.count()];
+        self.is_loss_confirmed =
+            listing.expected_count.is_some_and(|count| counts.contains(&count));
         'directories: for (path, vanished) in directories {
-            if lost.find_directory(path).is_some() {
+            if self.find_directory(path).is_some() {
                 continue;
             }
             let max_depth = path.len().max(vanished.min_listing_depth);
-            let (mut cursor, mut doubtful_count) = (EntryCursor::new(gateway, path.to_vec()), 0);
-            while let Some(entry) = cursor.pop_entry_if(|_| true).await? {
-                let is_continued = left_entries.get(&entry.key).copied();
-                if is_continued == Some(false)
-                    || !is_file_expected(&entry.state)
-                    || get_depth(&entry.state) > max_depth
-                {
-                    continue;
+            let (mut entries, mut doubtful_count) =
+                (std::pin::pin!(list_entries(path.to_vec())), 0);
+            while let Some(entry) = entries.try_next().await? {
+                match left_entries.get(&entry.key) {
+                    _ if !is_file_expected(&entry.state) || get_depth(&entry.state) > max_depth => {
+                    }
+                    Some(MountEvidence::Vanished | MountEvidence::Neutral) => {}
+                    None | Some(MountEvidence::Mounted) if !is_rewritten(&entry.state) => {
+                        continue 'directories;
+                    }
+                    _ => doubtful_count += 1,
                 }
-                if is_continued.is_none() && !is_rewritten(&entry.state) {
-                    continue 'directories;
-                }
-                // Edited and moved files count only if they are as many as the vanished ones.
-                doubtful_count += 1;
                 if doubtful_count >= vanished.count {
                     continue 'directories;
                 }
             }
-            lost.0.insert(path.to_vec(), vanished.directory_source.to_owned());
+            self.sources.insert(path.to_vec(), vanished.directory_source.to_owned());
         }
-        Ok(lost)
+        Ok(())
     }
 
     /// Returns the source of a lost directory that contains `path`.
     pub fn find_directory(&self, path: &[u64]) -> Option<&str> {
-        (0..path.len()).find_map(|length| self.0.get(&path[..length])).map(String::as_str)
+        let mut ancestors = (0..path.len()).filter(|_| Invariant::LostDirectories.is_enforced());
+        ancestors.find_map(|length| self.sources.get(&path[..length])).map(String::as_str)
     }
+
+    /// Returns the lost directory of `entry`, if its file is older than the loss and so may return.
+    pub fn find_protecting_directory(&self, entry: &KnownEntry) -> Option<&str> {
+        let unconfirmed_depth = usize::from(update_depth(None, &entry.state, false));
+        let may_return = get_depth(&entry.state) < unconfirmed_depth && !self.is_loss_confirmed;
+        self.find_directory(&entry.path).filter(|_| may_return)
+    }
+
+    /// Turns each move out of a lost directory into a copy, unless the file itself has moved.
+    pub fn keep_documents(&self, evidence: &Evidence, matching: &mut Matching) {
+        for index in 0..matching.origins.len() {
+            if let Origin::Moved(origin) = matching.origins[index]
+                && let entry = &evidence.entries[origin]
+                && entry.document.is_some()
+                && self.find_protecting_directory(entry).is_some()
+                && !matching.is_same_file(evidence, origin)
+            {
+                matching.origins[index] = Origin::Copied(origin);
+            }
+        }
+    }
+}
+
+impl Listing<'_> {
+    fn classify_entry(&self, index: usize) -> MountEvidence {
+        let Self { evidence, matching, .. } = self;
+        let entry = &evidence.entries[index];
+        let get_file = |file_index: usize| &evidence.files[file_index].file;
+        if entry.presence == Presence::Overwritten {
+            return match matching.get_occupant(index).map(get_file) {
+                Some(file) if file.has_birth_time(&entry.state) => MountEvidence::Mounted,
+                _ if matching.is_container_recreated(evidence, index) => MountEvidence::Vanished,
+                _ => MountEvidence::Doubtful,
+            };
+        }
+        match matching.successors.get(&index).map(|&successor| get_file(successor)) {
+            Some(_) if matching.is_same_file(evidence, index) => MountEvidence::Doubtful,
+            Some(file) if get_parent(&file.path_digest) == get_parent(&entry.path) => {
+                MountEvidence::Doubtful
+            }
+            // A move between volumes keeps this time, and an earlier release recorded none.
+            Some(file)
+                if file.state.modification_time == entry.state.modification_time
+                    || entry.state.is_unlisted() =>
+            {
+                MountEvidence::Neutral
+            }
+            // The first listing has counted it, beside the files that have moved since.
+            _ if self.is_second_listing && entry.state.status == FileStatus::Gone => {
+                MountEvidence::Neutral
+            }
+            _ => MountEvidence::Vanished,
+        }
+    }
+}
+
+fn get_parent(path: &[u64]) -> &[u64] {
+    &path[..path.len().saturating_sub(1)]
 }
 
 /// Counts `entry` for each listed directory that contains it, if it has a document.

@@ -1,15 +1,16 @@
 //! Pairs changed files with the entries that they continue, and finds renamed directories. No I/O.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::Hash;
 
-use sealdex_api::{PathDigest, digest_path, iter_source_directories};
+use sealdex_api::{ContentDigest, PathDigest, digest_path, iter_source_directories};
 
 use super::differences::{Differences, is_file_expected};
 use super::evidence::{ChangedFile, Evidence, KnownEntry, Presence};
 use super::local_file::LocalFile;
 use super::new_directories::NewDirectories;
 use super::options::AddOptions;
+use super::overlap::{Overlap, get_overlap, is_container};
 use super::rules::Rename;
 
 /// How a file relates to the entries of other paths.
@@ -26,6 +27,17 @@ pub(super) enum Origin {
     Ambiguous(Vec<usize>),
 }
 
+impl Origin {
+    /// Returns the entry that the file is paired with.
+    pub fn get_entry(&self) -> Option<usize> {
+        match self {
+            Self::Moved(entry) | Self::Copied(entry) => Some(*entry),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Default)]
 pub(super) struct Matching {
     /// For each file.
     pub origins: Vec<Origin>,
@@ -33,6 +45,58 @@ pub(super) struct Matching {
     pub successors: HashMap<usize, usize>,
     /// Each precedes those under it.
     pub renames: Vec<Rename>,
+    /// The paired files that may as well be unrelated to the missing file of their entry's document.
+    pub guesses: HashSet<usize>,
+    /// The entries whose successors have the same path under a renamed directory.
+    renamed_entries: HashSet<usize>,
+    /// For each entry with a document, the file that has its path.
+    occupants: HashMap<usize, usize>,
+}
+
+impl Matching {
+    pub fn get_occupant(&self, entry: usize) -> Option<usize> {
+        self.occupants.get(&entry).copied()
+    }
+
+    /// Whether the document or the tombstone of `entry` leaves its path.
+    pub fn is_moving(&self, entry: usize) -> bool {
+        self.successors.get(&entry).is_some_and(|&file| self.origins[file] == Origin::Moved(entry))
+    }
+
+    /// Whether `entry` has moved with its directory.
+    pub fn is_renamed(&self, entry: usize) -> bool {
+        self.renamed_entries.contains(&entry)
+    }
+
+    /// Whether the successor of `entry` is its file itself, and not just an equal one.
+    pub fn is_same_file(&self, evidence: &Evidence, entry: usize) -> bool {
+        let successor = self.successors.get(&entry).map(|&file| &evidence.files[file].file);
+        self.is_renamed(entry)
+            || successor.is_some_and(|file| file.has_birth_time(&evidence.entries[entry].state))
+    }
+
+    /// Whether the members of the container `entry` are nowhere, and a new file has its path.
+    pub fn is_container_recreated(&self, evidence: &Evidence, entry: usize) -> bool {
+        self.get_occupant(entry).is_some_and(|occupant| {
+            is_container(&evidence.entries[entry])
+                && !self.successors.contains_key(&entry)
+                && self.origins[occupant] == Origin::Own
+                && !evidence.files[occupant].file.has_birth_time(&evidence.entries[entry].state)
+                && get_overlap(evidence, occupant, entry) == Overlap::Disjoint
+        })
+    }
+}
+
+/// The paired files that have one path under an old and a new directory.
+#[derive(Default)]
+struct RenameVotes<'a> {
+    count: usize,
+    old_source: Option<&'a str>,
+    new_path: &'a [u64],
+    /// Whether the content of one of them shows which file it is.
+    is_identified: bool,
+    /// Whether that one has no other birth time than its entry.
+    is_proven: bool,
 }
 
 struct Matcher<'a> {
@@ -42,6 +106,8 @@ struct Matcher<'a> {
     /// The files and the entries that may still be paired.
     files: Vec<usize>,
     entries: Vec<usize>,
+    /// The bytes of the documents whose files are still there.
+    present_contents: HashSet<ContentDigest>,
 }
 
 /// `is_directory_missing` asks the file system about a path.
@@ -71,12 +137,17 @@ pub(super) fn match_files(
             matcher.matching.origins[index] = Origin::Copied(entry);
         }
     }
+    matcher.pair_mailboxes(true);
     matcher.pair_equal_files();
-    matcher.pair_edited_files(|path, birth_time| {
-        Some((*path.last()?, Some(birth_time).filter(|&time| time != 0)?))
-    });
+    matcher.pair_mailboxes(false);
+    matcher.pair_files_by_name();
+    matcher.find_guesses();
     matcher.find_renames(&differences.new_directories, is_directory_missing);
+    matcher.add_marker_renames(&differences.marker_renames);
     matcher.pair_files_of_renamed_directories();
+    if options.allow_missing_labels && differences.trees.is_empty() {
+        matcher.remove_disputed_pairs();
+    }
     matcher.keep_documents_in_place();
     matcher.matching
 }
@@ -92,8 +163,20 @@ impl<'a> Matcher<'a> {
             entry.has_left() && (entry.document.is_some() || options.sync && entry.is_tombstone())
         });
         let origins = vec![Origin::Own; evidence.files.len()];
-        let matching = Matching { origins, successors: HashMap::new(), renames: Vec::new() };
-        Self { evidence, options, matching, files: files.collect(), entries: entries.collect() }
+        let occupants = evidence.files.iter().enumerate();
+        let occupants = occupants.filter_map(|(index, changed)| Some((changed.own_entry?, index)));
+        let matching = Matching { origins, occupants: occupants.collect(), ..Matching::default() };
+        let originals =
+            evidence.entries.iter().filter(|entry| entry.document.is_some() && !entry.has_left());
+        let present_contents = originals.map(|entry| entry.key.content).collect();
+        Self {
+            evidence,
+            options,
+            matching,
+            files: files.collect(),
+            entries: entries.collect(),
+            present_contents,
+        }
     }
 
     fn get_file(&self, index: usize) -> &'a LocalFile {
@@ -103,6 +186,11 @@ impl<'a> Matcher<'a> {
     fn add_pair(&mut self, file: usize, entry: usize) {
         self.matching.origins[file] = Origin::Moved(entry);
         self.matching.successors.insert(entry, file);
+    }
+
+    fn list_pairs(&self) -> Vec<(usize, usize)> {
+        let origins = self.matching.origins.iter().enumerate();
+        origins.filter_map(|(file, origin)| Some((file, origin.get_entry()?))).collect()
     }
 
     /// Returns the unpaired ones of `files` and `entries` that share a key, grouped by it.
@@ -206,38 +294,117 @@ impl<'a> Matcher<'a> {
         }
     }
 
-    /// Pairs each new file with the only missing document that has its key. `get_key` takes a path
-    /// and a birth time.
-    fn pair_edited_files<K: Eq + Hash>(&mut self, get_key: impl Fn(&[u64], u64) -> Option<K>) {
-        let groups = self.group_candidates(
-            (&self.files, &self.entries),
-            |ChangedFile { file, own_entry }| {
-                get_key(&file.path_digest, file.state.birth_time).filter(|_| own_entry.is_none())
-            },
-            |entry| {
-                let is_movable = entry.presence == Presence::Missing && entry.document.is_some();
-                get_key(&entry.path, entry.state.birth_time).filter(|_| is_movable)
-            },
-        );
-        for (files, entries) in groups {
-            if let ([file], [entry]) = (&files[..], &entries[..]) {
-                self.add_pair(*file, *entry);
+    /// Pairs a stored mailbox with the only other file that has all its messages and more, unless the
+    /// file at its path or the mailbox at that file's path has a claim.
+    fn pair_mailboxes(&mut self, needs_birth_time: bool) {
+        let Self { evidence, matching, .. } = &*self;
+        let is_unpaired = |file: usize, entry: usize| {
+            matching.origins[file] == Origin::Own && !matching.successors.contains_key(&entry)
+        };
+        let has_claim = |file: usize, entry: usize| {
+            is_unpaired(file, entry)
+                && is_container(&evidence.entries[entry])
+                && get_overlap(evidence, file, entry) != Overlap::Disjoint
+        };
+        let pairs = evidence.message_overlaps.keys().copied().filter(|&(file, entry)| {
+            let (changed, stored) = (&evidence.files[file], &evidence.entries[entry]);
+            is_unpaired(file, entry)
+                && self.files.binary_search(&file).is_ok()
+                && self.entries.binary_search(&entry).is_ok()
+                && changed.file.content != stored.key.content
+                && !self.present_contents.contains(&changed.file.content)
+                && (!needs_birth_time || changed.file.has_birth_time(&stored.state))
+                && get_overlap(evidence, file, entry) == Overlap::Complete
+                && !changed.own_entry.is_some_and(|own| has_claim(file, own))
+                && !matching.get_occupant(entry).is_some_and(|other| has_claim(other, entry))
+        });
+        let pairs = Vec::from_iter(pairs);
+        let (mut file_counts, mut entry_counts) = (HashMap::new(), HashMap::new());
+        for &(file, entry) in &pairs {
+            *file_counts.entry(file).or_insert(0) += 1;
+            *entry_counts.entry(entry).or_insert(0) += 1;
+        }
+        for (file, entry) in pairs {
+            if (file_counts[&file], entry_counts[&entry]) == (1, 1) {
+                self.add_pair(file, entry);
             }
         }
     }
 
-    /// A new directory is the rename of a missing one if it has half of that one's files, and those
-    /// are most of its moved files.
+    /// Pairs each file with the only document that has its key.
+    fn pair_edited_files<K: Eq + Hash>(
+        &mut self,
+        get_file_key: impl Fn(&'a ChangedFile) -> Option<K>,
+        get_entry_key: impl Fn(&'a KnownEntry) -> Option<K>,
+    ) {
+        let groups = self.group_candidates((&self.files, &self.entries), get_file_key, |entry| {
+            get_entry_key(entry).filter(|_| entry.document.is_some())
+        });
+        for (files, entries) in groups {
+            if let ([file], [entry]) = (&files[..], &entries[..]) {
+                self.add_pair(*file, *entry);
+                self.matching.guesses.insert(*file);
+            }
+        }
+    }
+
+    /// Pairs new files with the missing ones that had their name and their birth time.
+    fn pair_files_by_name(&mut self) {
+        let get_key = |path: &[u64], birth_time: u64| {
+            Some((*path.last()?, Some(birth_time).filter(|&time| time != 0)?))
+        };
+        self.pair_edited_files(
+            |ChangedFile { file, own_entry }| {
+                get_key(&file.path_digest, file.state.birth_time).filter(|_| own_entry.is_none())
+            },
+            |entry| {
+                let is_movable = entry.presence == Presence::Missing && entry.is_synchronized;
+                get_key(&entry.path, entry.state.birth_time).filter(|_| is_movable)
+            },
+        );
+    }
+
+    /// Without an equal birth time, content identifies a missing file only if no other file has it.
+    fn find_guesses(&mut self) {
+        let evidence = self.evidence;
+        for (index, entry_index) in self.list_pairs() {
+            let (file, entry) = (self.get_file(index), &evidence.entries[entry_index]);
+            let is_guess = if file.content != entry.key.content {
+                // Another mailbox can have all messages of a small one, unless that was truncated.
+                let occupant =
+                    self.matching.get_occupant(entry_index).map(|own| self.get_file(own));
+                has_other_birth_time(file, entry)
+                    && !occupant.is_some_and(|own| own.has_birth_time(&entry.state))
+            } else if file.length == 0 {
+                entry.presence == Presence::Missing
+                    && file.state.modification_time != entry.state.modification_time
+            } else {
+                entry.presence == Presence::Missing && self.present_contents.contains(&file.content)
+            };
+            if is_guess && entry.document.is_some() && !file.has_birth_time(&entry.state) {
+                self.matching.guesses.insert(index);
+            }
+        }
+    }
+
+    /// A new directory is the rename of a missing one if it has half of that one's files, those are most
+    /// of its moved files, and the content of one identifies it. Copies of a template do not count.
     fn find_renames(
         &mut self,
         new_directories: &NewDirectories,
         mut is_directory_missing: impl FnMut(&[u64]) -> bool,
     ) {
-        let mut votes = BTreeMap::<_, (usize, Option<&str>, &[u64])>::new();
+        let mut votes = BTreeMap::<_, RenameVotes>::new();
         let (mut old_counts, mut new_counts) =
             (HashMap::<_, usize>::new(), HashMap::<_, usize>::new());
-        for (&entry, &file) in &self.matching.successors {
-            let (entry, file) = (&self.evidence.entries[entry], self.get_file(file));
+        let mut abstentions = HashSet::new();
+        for (file_index, entry_index) in self.list_pairs() {
+            let (entry, file) = (&self.evidence.entries[entry_index], self.get_file(file_index));
+            let is_identified = !self.matching.guesses.contains(&file_index);
+            if !is_identified && !file.has_birth_time(&entry.state) {
+                abstentions.insert(entry_index);
+                continue;
+            }
             let source = entry.document.as_ref().and_then(|document| document.source.as_deref());
             let mut old_sources = source.into_iter().flat_map(iter_source_directories);
             let mut new_sources = iter_source_directories(&file.source);
@@ -245,64 +412,149 @@ impl<'a> Matcher<'a> {
             while old_path.len() > 1 && new_path.len() > 1 && old_path.last() == new_path.last() {
                 (old_path, new_path) =
                     (&old_path[..old_path.len() - 1], &new_path[..new_path.len() - 1]);
-                let key = (new_sources.next().unwrap_or_default(), old_path);
-                let vote = votes.entry(key).or_insert((0, None, new_path));
-                (vote.0, vote.1) = (vote.0 + 1, old_sources.next().or(vote.1));
+                let vote = votes.entry((new_sources.next().unwrap_or_default(), old_path));
+                let vote = vote.or_insert(RenameVotes { new_path, ..RenameVotes::default() });
+                vote.count += 1;
+                vote.old_source = old_sources.next().or(vote.old_source);
+                vote.is_identified |= is_identified;
+                vote.is_proven |= is_identified && !has_other_birth_time(file, entry);
             }
             count_ancestors(&mut new_counts, &file.path_digest);
         }
-        for entry in self.entries.iter().map(|&index| &self.evidence.entries[index]) {
+        for &index in self.entries.iter().filter(|index| !abstentions.contains(index)) {
+            let entry = &self.evidence.entries[index];
             if entry.document.is_some() || is_file_expected(&entry.state) {
                 count_ancestors(&mut old_counts, &entry.path);
             }
         }
-        for ((new_source, old_path), (count, old_source, new_path)) in votes {
-            if count * 2 >= old_counts.get(old_path).copied().unwrap_or_default()
-                && count * 2 > new_counts[new_path]
-                && new_directories.contains_directory(new_path)
-                && is_directory_missing(old_path)
-            {
-                let (old_source, new_source) =
-                    (old_source.map(str::to_owned), new_source.to_owned());
+        votes.retain(|&(_, old_path), vote| {
+            vote.is_identified
+                && vote.new_path != old_path
+                && vote.count * 2 >= old_counts.get(old_path).copied().unwrap_or_default()
+                && vote.count * 2 > new_counts[vote.new_path]
+        });
+        // In `2 -> 3, 1 -> 2`, the directory 2 is missing for the first rename, and new for the second.
+        let paths = Vec::from_iter(votes.iter().map(|(key, vote)| (key.1, vote.new_path)));
+        let reversed = Vec::from_iter(paths.iter().map(|&(old, new)| (new, old)));
+        let old_paths = select_reachable(&paths, |path| is_directory_missing(path));
+        let new_paths =
+            select_reachable(&reversed, |path| new_directories.contains_directory(path));
+        for ((new_source, old_path), vote) in votes {
+            if old_paths.contains(old_path) && new_paths.contains(vote.new_path) {
                 self.matching.renames.push(Rename {
                     old_path: old_path.to_vec(),
-                    old_source,
-                    new_source,
-                    is_proven: true,
+                    old_source: vote.old_source.map(str::to_owned),
+                    new_source: new_source.to_owned(),
+                    is_proven: vote.is_proven,
                 });
             }
         }
     }
 
-    fn pair_files_of_renamed_directories(&mut self) {
-        let new_paths = index_renames(&self.matching.renames);
-        self.pair_edited_files(|path, _| {
-            map_path(&new_paths, path).or_else(|| Some(path.to_vec()))
+    /// A marker overrides the votes on its old and its new path.
+    fn add_marker_renames(&mut self, marker_renames: &[Rename]) {
+        let old_paths: HashSet<_> = marker_renames.iter().map(|rename| &rename.old_path).collect();
+        let new_sources: HashSet<_> =
+            marker_renames.iter().map(|rename| &rename.new_source).collect();
+        let renames = &mut self.matching.renames;
+        renames.retain(|rename| {
+            !old_paths.contains(&rename.old_path) && !new_sources.contains(&rename.new_source)
         });
+        renames.extend_from_slice(marker_renames);
+        renames.sort_by(|left, right| left.new_source.cmp(&right.new_source));
     }
 
-    /// Turns a move into a copy if the document is still needed where it is: as the earlier version
-    /// of the file that has taken its path, or because its directory is not synchronized.
-    fn keep_documents_in_place(&mut self) {
-        let Self { evidence, matching: Matching { origins, successors, .. }, .. } = self;
-        let mut stored_files = Vec::from_iter(0..origins.len());
-        for (&index, &successor) in successors.iter() {
-            let (entry, file) = (&evidence.entries[index], &evidence.files[successor].file);
-            if !entry.is_synchronized && !file.has_birth_time(&entry.state) {
-                origins[successor] = Origin::Copied(index);
+    /// Pairs the files that have the path of an entry under its renamed directory. If the rename is
+    /// proven, that is the file at the entry's path, and so no guess.
+    fn pair_files_of_renamed_directories(&mut self) {
+        let (evidence, renames) = (self.evidence, &self.matching.renames);
+        let proven = Vec::from_iter(renames.iter().filter(|rename| rename.is_proven).cloned());
+        let (new_paths, proven_paths) = (index_renames(renames), index_renames(&proven));
+        self.pair_edited_files(
+            |ChangedFile { file, own_entry }| {
+                let is_vacated =
+                    |own: usize| map_path(&new_paths, &evidence.entries[own].path).is_some();
+                own_entry.is_none_or(is_vacated).then(|| file.path_digest.clone())
+            },
+            |entry| map_path(&new_paths, &entry.path),
+        );
+        for (file, entry) in self.list_pairs() {
+            let (old_path, new_path) =
+                (&evidence.entries[entry].path, &self.get_file(file).path_digest);
+            if map_path(&new_paths, old_path).as_ref() == Some(new_path) {
+                self.matching.renamed_entries.insert(entry);
             }
-        }
-        while let Some(index) = stored_files.pop() {
-            if let Some(own_entry) = evidence.files[index].own_entry
-                && let Some(&successor) = successors.get(&own_entry)
-                && !matches!(origins[index], Origin::Moved(_))
-                && matches!(origins[successor], Origin::Moved(_))
-            {
-                origins[successor] = Origin::Copied(own_entry);
-                stored_files.push(successor);
+            if map_path(&proven_paths, old_path).as_ref() == Some(new_path) {
+                self.matching.guesses.remove(&file);
             }
         }
     }
+
+    /// Applies the decision that a given file continues no other path's document, where that is in doubt.
+    fn remove_disputed_pairs(&mut self) {
+        let evidence = self.evidence;
+        for (file, entry) in self.list_pairs() {
+            let shares_members = evidence.files[file].own_entry.is_some_and(|own| {
+                is_container(&evidence.entries[own])
+                    && !self.matching.is_moving(own)
+                    && get_overlap(evidence, file, own) != Overlap::Disjoint
+            });
+            let is_overwritten = evidence.entries[entry].presence == Presence::Overwritten;
+            let is_disputed =
+                is_container(&evidence.entries[entry]) && (shares_members || is_overwritten);
+            if self.matching.guesses.remove(&file) || is_disputed {
+                self.matching.origins[file] = Origin::Own;
+                self.matching.successors.remove(&entry);
+            }
+        }
+    }
+
+    /// Turns a move into a copy if the document is still needed where it is: as the earlier version of
+    /// a new file that has taken its path, because its directory is not synchronized, or because a guess
+    /// would replace its content without `--delete`.
+    fn keep_documents_in_place(&mut self) {
+        let evidence = self.evidence;
+        for (index, entry_index) in self.list_pairs() {
+            let (entry, file) = (&evidence.entries[entry_index], self.get_file(index));
+            let has_new_version = self.matching.get_occupant(entry_index).is_some_and(|occupant| {
+                let is_rotated = is_container(entry)
+                    && get_overlap(evidence, occupant, entry_index) == Overlap::Disjoint;
+                self.matching.origins[occupant].get_entry().is_none()
+                    && !is_rotated
+                    && !self.matching.is_renamed(entry_index)
+            });
+            let replaces_on_guess = self.matching.guesses.contains(&index)
+                && file.content != entry.key.content
+                && !self.options.delete;
+            if has_new_version
+                || replaces_on_guess
+                || !entry.is_synchronized && !file.has_birth_time(&entry.state)
+            {
+                self.matching.origins[index] = Origin::Copied(entry_index);
+            }
+        }
+    }
+}
+
+/// Whether both birth times are known, and differ.
+fn has_other_birth_time(file: &LocalFile, entry: &KnownEntry) -> bool {
+    file.state.birth_time != 0 && entry.state.birth_time != 0 && !file.has_birth_time(&entry.state)
+}
+
+/// Returns the starts of `edges` that satisfy `is_root`, and the paths that `edges` lead to from those.
+fn select_reachable<'a>(
+    edges: &[(&'a [u64], &'a [u64])],
+    mut is_root: impl FnMut(&[u64]) -> bool,
+) -> HashSet<&'a [u64]> {
+    let mut targets = HashMap::<_, Vec<_>>::new();
+    edges.iter().for_each(|&(start, end)| targets.entry(start).or_default().push(end));
+    let mut pending = Vec::from_iter(targets.keys().copied().filter(|start| is_root(start)));
+    let mut reachable = HashSet::new();
+    while let Some(path) = pending.pop() {
+        reachable.insert(path);
+        pending.extend(targets.remove(path).into_iter().flatten());
+    }
+    reachable
 }
 
 fn count_ancestors<'a>(counts: &mut HashMap<&'a [u64], usize>, path: &'a [u64]) {

@@ -6,7 +6,8 @@
 //! | Join the files with their entries, and keep the differences | `walker`, `differences` |
 //! | Get the entries that bear on those | `evidence`, `prober`, `rules`, `policies` |
 //! | Keep the files that no entry bears on in a temporary file | `unrelated_files`, `spool` |
-//! | Decide, without I/O | `matching`, `relations`, `actions`, `labels`, `plan` |
+//! | Decide, without I/O | `matching`, `overlap`, `relations`, `actions`, `labels`, `plan` |
+//! | Fail the files for which a wrong guess would do harm | `invariants`, `safety` |
 //! | Apply | `executor`, `upload_batch`, `upload_queue`, `upload`, `lost_directories`, `vanished` |
 
 mod actions;
@@ -16,6 +17,7 @@ mod entries;
 mod evidence;
 mod executor;
 mod id_prefix;
+mod invariants;
 mod labels;
 mod listing_depth;
 mod local_file;
@@ -24,6 +26,7 @@ mod marker;
 mod matching;
 mod new_directories;
 mod options;
+mod overlap;
 mod pass;
 mod plan;
 mod policies;
@@ -34,6 +37,7 @@ mod registry;
 mod relations;
 mod report;
 mod rules;
+mod safety;
 mod session;
 mod siblings;
 mod spool;

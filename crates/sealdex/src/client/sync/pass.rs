@@ -5,11 +5,11 @@ use sealdex_api::EntryOperation;
 
 use super::actions::ActionChooser;
 use super::differences::Differences;
-use super::entries::commit_records;
+use super::entries::{commit_records, stream_entries};
 use super::evidence::{Evidence, Presence};
 use super::executor::{Status, execute_plan};
 use super::labels::OtherFiles;
-use super::lost_directories::LostDirectories;
+use super::lost_directories::{Listing, LostDirectories};
 use super::matching::{Origin, match_files};
 use super::plan::Planner;
 use super::policies::{fetch_policies, iter_policy_labels};
@@ -19,7 +19,7 @@ use super::session::Session;
 use super::siblings::SiblingLabels;
 use super::unrelated_files::UnrelatedFiles;
 use super::vanished::VanishedFiles;
-use super::walker::{GivenPath, find_differences};
+use super::walker::{GivenPath, find_differences, may_be_container};
 
 /// How often a file is planned while concurrent updates change its document.
 const MAX_ATTEMPTS: usize = 5;
@@ -72,12 +72,19 @@ async fn apply_differences(
     }
     let is_missing =
         |path: &[u64]| matches!(prober.probe_path(path), PathKind::Missing | PathKind::File);
-    let matching = &match_files(evidence, options, differences, is_missing);
-    let relations = &Relations::new(evidence, matching);
-    if attempt == 1 && !session.report.is_second_listing {
-        *lost_directories =
-            LostDirectories::find(session.gateway, evidence, matching, &differences.trees).await?;
+    let matching = &mut match_files(evidence, options, differences, is_missing);
+    if attempt == 1 {
+        let listing = Listing {
+            evidence,
+            matching,
+            trees: &differences.trees,
+            expected_count: options.expected_count,
+            is_second_listing: session.report.is_second_listing,
+        };
+        lost_directories.find(listing, |path| stream_entries(session.gateway, path)).await?;
     }
+    lost_directories.keep_documents(evidence, matching);
+    let relations = &Relations::new(evidence, matching);
     session.rules.follow_renames(&matching.renames).await?;
 
     let directories = evidence.files.iter().map(|changed| &*changed.file.directory);
@@ -96,13 +103,14 @@ async fn apply_differences(
     let chooser = ActionChooser { relations, options, protected_labels };
     let planner = Planner {
         chooser,
-        new_directories: &differences.new_directories,
+        differences,
         other_files: OtherFiles {
             file_counts: &partitions.file_counts,
             requirements: &Default::default(),
         },
         lost_directories,
         is_restricted: session.registry.is_restricted,
+        may_be_container: &|file| may_be_container(&file.path),
     };
     let plan = planner.build_plan(&policies);
     let file_count = plan.files.len() + partitions.count_files();
@@ -117,12 +125,9 @@ async fn apply_differences(
     };
     differences.rejected_files.extend(select_files(&[Status::Failed]).cloned());
     differences.depends_on_vanished_files |= plan.depends_on_vanished_files;
-    let vanished = VanishedFiles::collect(
-        relations,
-        differences,
-        lost_directories,
-        &mut Prober::new(&session.registry),
-    );
+    let mut prober = Prober::new(&session.registry);
+    let is_file = |path: &[u64]| prober.probe_path(path) == PathKind::File;
+    let vanished = VanishedFiles::collect(relations, differences, lost_directories, is_file);
     let mut retried_files = Vec::from_iter(select_files(&[Status::Conflicted, Status::Incomplete]));
     for (plan, _) in
         plan.files.iter().zip(&statuses).filter(|(_, status)| **status == Status::Conflicted)

@@ -7,16 +7,19 @@ use sealdex_api::{
     digest_path,
 };
 
-use super::actions::{Action, ActionChooser, refuse_copies};
+use super::actions::{Action, ActionChooser};
+use super::differences::{Differences, is_file_expected};
 use super::evidence::{KnownEntry, Presence};
-use super::labels::{LabelChooser, NewFileRequirements, OtherFiles};
+use super::invariants::Invariant;
+use super::labels::{LabelChoice, LabelChooser, NewFileRequirements, OtherFiles};
 use super::listing_depth::update_depth;
 use super::local_file::LocalFile;
 use super::lost_directories::LostDirectories;
 use super::matching::{Origin, index_renames, map_path};
-use super::new_directories::NewDirectories;
+use super::relations::Relations;
 use super::report::Outcome;
 use super::rules::DirectoryPolicy;
+use super::safety::PlanCheck;
 
 /// Outside every drive, so that no listing reads them.
 const FORMER_VERSIONS_SOURCE: &str = "former-versions:";
@@ -35,6 +38,8 @@ pub(super) struct FilePlan<'a> {
     /// The file that takes over this one's former bytes or its ID. Its request must apply before
     /// this one, or with it.
     pub prerequisite: Option<usize>,
+    /// To be applied if `request` fails, unless that is [`Request::Fail`].
+    pub failure_record: Option<EntryOperation>,
 }
 
 pub(super) struct Plan<'a> {
@@ -48,10 +53,12 @@ pub(super) struct Plan<'a> {
 
 pub(super) struct Planner<'a, 'b> {
     pub chooser: ActionChooser<'a>,
-    pub new_directories: &'b NewDirectories,
+    pub differences: &'b Differences,
     pub other_files: OtherFiles<'b>,
     pub lost_directories: &'b LostDirectories,
     pub is_restricted: bool,
+    /// Reads the start of a file.
+    pub may_be_container: &'b dyn Fn(&LocalFile) -> bool,
 }
 
 impl<'a> Planner<'a, '_> {
@@ -64,44 +71,83 @@ impl<'a> Planner<'a, '_> {
                 Some(policy) => self.chooser.choose_action(index, policy),
                 None => Action::Fail(HIDDEN_DIRECTORY_ERROR.to_owned()),
             }));
-        refuse_copies(files, &mut actions);
+        self.chooser.refuse_copies(&mut actions);
         let empty_policy = DirectoryPolicy::default();
         let policies =
             &Vec::from_iter(policies.iter().map(|policy| policy.unwrap_or(&empty_policy)));
-        let Self { new_directories, other_files, .. } = *self;
+        let Self { differences, other_files, lost_directories, may_be_container, .. } = *self;
         let (choices, requirements) = LabelChooser {
             relations,
             options,
             protected_labels,
-            new_directories,
+            new_directories: &differences.new_directories,
             other_files,
             policies,
             actions: &actions,
         }
         .choose_labels();
-        let actions = Vec::from_iter(actions.into_iter().enumerate().map(|(index, action)| {
-            let refusal = choices[index].find_refusal(&files[index].file);
-            refusal.filter(|_| !options.allow_missing_labels).map_or(action, Action::Fail)
-        }));
+        PlanCheck {
+            relations,
+            options,
+            differences,
+            lost_directories,
+            may_be_container,
+            policies,
+            choices: &choices,
+        }
+        .check_plan(&mut actions);
         let depends_on_vanished_files = !options.allow_missing_labels
             && choices.iter().any(|choice| choice.depends_on_vanished_files());
         let (prerequisites, blocked) = self.resolve_ids(&actions);
         let mut records = self.list_copy_permissions();
         records.extend(self.list_former_versions(&actions));
-        records.extend(
-            actions
-                .iter()
-                .zip(files)
-                .filter_map(|(action, changed)| record_refusal(action, &changed.file)),
-        );
         let renamed = index_renames(&relations.matching.renames);
         let plans =
             actions.into_iter().zip(choices).enumerate().map(|(index, (action, choice))| {
+                let file = &files[index].file;
+                let mut failure_record = self.record_refusal(index, &action, &choice);
+                records.extend(failure_record.take_if(|_| action.is_failure()));
                 let request =
                     self.build_request(index, action, choice.labels, blocked[index], &renamed);
-                FilePlan { file: &files[index].file, request, prerequisite: prerequisites[index] }
+                FilePlan { file, request, prerequisite: prerequisites[index], failure_record }
             });
         Plan { files: plans.collect(), records, depends_on_vanished_files, requirements }
+    }
+
+    /// Returns the entry that keeps the evidence of `file` if it fails: as a possible version of a deleted
+    /// file, or else with the protected labels that it needs.
+    fn record_refusal(
+        &self,
+        index: usize,
+        action: &Action,
+        choice: &LabelChoice,
+    ) -> Option<EntryOperation> {
+        let ActionChooser { relations, protected_labels, .. } = self.chooser;
+        let file = &relations.evidence.files[index].file;
+        let origin = relations.matching.origins[index].get_entry();
+        let has_origin = origin
+            .is_some_and(|origin| relations.evidence.entries[origin].key.content == file.content);
+        let mut path_entries = relations.evidence.iter_path_entries(file).map(|(_, entry)| entry);
+        let recorded =
+            path_entries.find(|entry| entry.key.id_hash == 0 && entry.key.content == file.content);
+        let (status, mut label_hashes) = match action {
+            _ if self.is_restricted || !Invariant::FailureRecords.is_enforced() => return None,
+            Action::Refuse { label_hashes, .. } => (FileStatus::Present, label_hashes.clone()),
+            // The entry of its bytes stays, and is better evidence than the labels of a refused move.
+            _ if has_origin => return None,
+            // A tombstone must not be retired.
+            _ if recorded.is_some_and(KnownEntry::is_tombstone) => return None,
+            _ => (FileStatus::Retired, choice.list_recorded_hashes(protected_labels)?),
+        };
+        label_hashes.extend(recorded.iter().flat_map(|entry| &entry.label_hashes));
+        let label_hashes = Vec::from_iter(BTreeSet::from_iter(label_hashes));
+        // Without a stamp, each synchronization decides again.
+        let listing_depth = update_depth(None, &file.state, false);
+        let state = FileState { stamp: 0, listing_depth, status, is_refused: true, ..file.state };
+        let is_recorded =
+            recorded.is_some_and(|old| old.state == state && old.label_hashes == label_hashes);
+        let (path, content) = (file.path_digest.clone(), file.content);
+        (!is_recorded).then_some(EntryOperation::Skip { path, content, label_hashes, state })
     }
 
     /// Returns the ID that the document of an update should have.
@@ -192,7 +238,8 @@ impl<'a> Planner<'a, '_> {
                 let entry = PutEntry {
                     state,
                     removes: self.list_superseded_keys(file),
-                    is_sync: options.sync,
+                    // `--sync` advises `--moved-from`, so that must keep deleted members deleted too.
+                    is_sync: options.sync || options.moved_from.is_some(),
                     allows_missing_labels: options.allow_missing_labels,
                 };
                 let mut id = replaced.map_or(&file.id, |document| &document.id).clone();
@@ -236,7 +283,10 @@ impl<'a> Planner<'a, '_> {
                 let needs_upload = entry.is_some_and(|entry| entry.key.content != file.content);
                 state.is_rename_pending = is_blocked;
                 state.allows_copies |= entry.is_some_and(|entry| entry.state.allows_copies);
-                state.stamp = if needs_upload { 0 } else { state.stamp };
+                if needs_upload {
+                    // After an interruption, its directory must still be new, and so a rename.
+                    (state.stamp, state.listing_depth) = (0, update_depth(None, &state, false));
+                }
                 let (operation, outcome) =
                     build_update(document, new_id, &file.source, labels, state);
                 let record = entry.filter(|entry| entry.state != state);
@@ -261,16 +311,25 @@ impl<'a> Planner<'a, '_> {
     fn list_superseded_keys(&self, file: &LocalFile) -> Vec<EntryKey> {
         let entries =
             self.chooser.relations.evidence.iter_path_entries(file).map(|(_, entry)| entry);
+        let options = self.chooser.options;
         let superseded = entries.filter(|entry| {
+            let is_decided = match entry.is_tombstone() {
+                true => !options.sync && is_file_expected(&entry.state),
+                false => options.allow_missing_labels,
+            };
             entry.document.is_none()
-                && (entry.presence == Presence::Present || entry.state.has_moved)
+                && (entry.presence == Presence::Present
+                    || entry.state.has_moved
+                    || entry.state.is_refused && is_decided)
         });
         let equal_entries = self.chooser.relations.iter_equal_entries(file).map(|(_, entry)| entry);
         let moved = equal_entries.filter(|entry| {
-            !self.chooser.options.sync
-                && entry.is_tombstone()
-                && (entry.state.is_refused
-                    || entry.presence == Presence::Missing && file.has_birth_time(&entry.state))
+            let has_moved =
+                entry.presence == Presence::Missing && file.has_birth_time(&entry.state);
+            match entry.is_tombstone() {
+                true => !options.sync && (entry.state.is_refused || has_moved),
+                false => entry.document.is_none() && entry.state.is_refused && has_moved,
+            }
         });
         BTreeSet::from_iter(superseded.chain(moved).map(|entry| entry.key.clone()))
             .into_iter()
@@ -284,7 +343,12 @@ impl<'a> Planner<'a, '_> {
         file: &LocalFile,
         renamed_directories: &HashMap<PathDigest, PathDigest>,
     ) -> Option<EntryOperation> {
-        let is_needed = entry.has_left() && !entry.protected_labels.is_empty();
+        let Relations { evidence, matching, .. } = self.chooser.relations;
+        let index = evidence.entries_by_id[&entry.document.as_ref()?.id];
+        let is_refilled = matching
+            .get_occupant(index)
+            .is_some_and(|occupant| matching.origins[occupant].get_entry().is_some());
+        let is_needed = entry.has_left() && !is_refilled && !entry.protected_labels.is_empty();
         let path = match map_path(renamed_directories, &entry.path) {
             Some(path) if path == file.path_digest => return None,
             path => path.unwrap_or_else(|| entry.key.path.clone()),
@@ -327,15 +391,6 @@ impl<'a> Planner<'a, '_> {
         };
         tombstones.into_values().map(mark_entry).collect()
     }
-}
-
-fn record_refusal(action: &Action, file: &LocalFile) -> Option<EntryOperation> {
-    let Action::Refuse { label_hashes, .. } = action else { return None };
-    // Without a stamp, each synchronization decides again.
-    let listing_depth = update_depth(None, &file.state, false);
-    let state = FileState { stamp: 0, listing_depth, is_refused: true, ..file.state };
-    let (path, label_hashes) = (file.path_digest.clone(), label_hashes.clone());
-    Some(EntryOperation::Skip { path, content: file.content, label_hashes, state })
 }
 
 /// Keeps the labels and the bytes of `entry` on record under `path`.

@@ -1,12 +1,14 @@
 //! Finds the entries that a file may derive from, although matching has not paired them. No I/O.
 
+use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};
 
 use sealdex_api::{ContentDigest, FileStatus, PathDigest};
 
 use super::evidence::{ChangedFile, Evidence, KnownEntry, Presence};
 use super::local_file::LocalFile;
-use super::matching::{Matching, index_renames, map_path};
+use super::matching::{Matching, Origin, index_renames, map_path};
+use super::overlap::{Overlap, get_overlap};
 
 pub(super) struct Relations<'a> {
     pub evidence: &'a Evidence,
@@ -18,13 +20,23 @@ pub(super) struct Relations<'a> {
     by_birth_time: HashMap<u64, Vec<usize>>,
     /// The entries of renamed directories, by their paths under the new names.
     by_renamed_path: HashMap<PathDigest, Vec<usize>>,
+    /// The entries that a changed file at another path may continue.
+    continued_entries: OnceCell<HashSet<usize>>,
 }
 
 impl<'a> Relations<'a> {
     pub fn new(evidence: &'a Evidence, matching: &'a Matching) -> Self {
-        let (by_content, by_name, by_birth_time, by_renamed_path) = Default::default();
-        let mut relations =
-            Self { evidence, matching, by_content, by_name, by_birth_time, by_renamed_path };
+        let (by_content, by_name, by_birth_time, by_renamed_path, continued_entries) =
+            Default::default();
+        let mut relations = Self {
+            evidence,
+            matching,
+            by_content,
+            by_name,
+            by_birth_time,
+            by_renamed_path,
+            continued_entries,
+        };
         let new_paths = index_renames(&matching.renames);
         let files = evidence.files.iter().map(|changed| &changed.file);
         let births: HashSet<_> =
@@ -34,6 +46,10 @@ impl<'a> Relations<'a> {
             if let Some(path) = map_path(&new_paths, &entry.path).filter(|_| !entry.state.has_moved)
             {
                 relations.by_renamed_path.entry(path).or_default().push(index);
+            }
+            // Outside the listing, nothing shows whether a file that failed has left its path.
+            if entry.state.is_refused && !entry.is_tombstone() && !entry.is_listed {
+                continue;
             }
             let successor = matching.successors.get(&index).map(|&file| &evidence.files[file].file);
             if entry.presence == Presence::Missing && successor.is_none() && !entry.state.has_moved
@@ -76,6 +92,16 @@ impl<'a> Relations<'a> {
         changed: &ChangedFile,
         has_rule: bool,
     ) -> Vec<(&'a KnownEntry, &'static str)> {
+        let versions = self.list_former_entries(changed, has_rule).into_iter();
+        versions.map(|(index, feature)| (&self.evidence.entries[index], feature)).collect()
+    }
+
+    /// Like [`Self::list_former_versions`], with the indexes of the entries.
+    pub fn list_former_entries(
+        &self,
+        changed: &ChangedFile,
+        has_rule: bool,
+    ) -> Vec<(usize, &'static str)> {
         let ChangedFile { file, own_entry } = changed;
         let own_entry = own_entry.map(|index| &self.evidence.entries[index]);
         // Files that were created together share a birth time, so the file's own entry decides.
@@ -93,13 +119,57 @@ impl<'a> Relations<'a> {
                 || entry.is_newly_missing()
                 || entry.state.status == FileStatus::Retired && !has_rule
         });
-        let by_birth_time = by_birth_time.map(|(_, entry)| (entry, "birth time"));
+        let by_birth_time = by_birth_time.map(|(index, _)| (index, "birth time"));
         let by_path = self.iter_entries(self.by_renamed_path.get(&file.path_digest));
         by_path
-            .map(|(_, entry)| (entry, "path"))
+            .map(|(index, _)| (index, "path"))
             .chain(by_birth_time)
-            .chain(by_name.map(|(_, entry)| (entry, "file name")))
+            .chain(by_name.map(|(index, _)| (index, "file name")))
             .collect()
+    }
+
+    /// Returns the entries of other paths whose documents `file` may continue. `index` is `None` for
+    /// a file that was rejected before the plan, and so perhaps not read.
+    pub fn list_continued_entries(&self, file: &LocalFile, index: Option<usize>) -> Vec<usize> {
+        let Self { evidence, matching, .. } = self;
+        let rejected;
+        let changed = match index {
+            Some(index) => &evidence.files[index],
+            None => {
+                rejected = ChangedFile { file: file.clone(), own_entry: None };
+                &rejected
+            }
+        };
+        let versions = self.list_former_entries(changed, true).into_iter();
+        let mut entries = Vec::from_iter(versions.map(|(entry, _)| entry));
+        match index.map(|index| &matching.origins[index]) {
+            Some(Origin::Ambiguous(candidates)) => entries.extend(candidates),
+            Some(Origin::Moved(entry) | Origin::Copied(entry)) => entries.push(*entry),
+            Some(Origin::Own) => {}
+            None => entries.extend(self.iter_equal_entries(file).map(|(entry, _)| entry)),
+        }
+        if let Some(index) = index {
+            let compared = evidence.message_overlaps.range((index, 0)..=(index, usize::MAX));
+            let compared = compared.map(|(&(_, entry), _)| entry);
+            entries.extend(
+                compared.filter(|&entry| get_overlap(evidence, index, entry) == Overlap::Complete),
+            );
+        }
+        entries.retain(|&entry| evidence.entries[entry].path != file.path_digest);
+        entries
+    }
+
+    /// Whether a changed file at another path may continue the document of `entry`.
+    pub fn may_have_moved(&self, entry: usize) -> bool {
+        let list_entries = || {
+            let files = self.evidence.files.iter().enumerate();
+            files
+                .flat_map(|(index, changed)| {
+                    self.list_continued_entries(&changed.file, Some(index))
+                })
+                .collect()
+        };
+        self.continued_entries.get_or_init(list_entries).contains(&entry)
     }
 
     /// Iterates over the entries whose file `file` may be: by its bytes, its name or its birth time.

@@ -26,6 +26,7 @@ use super::relations::Relations;
 use super::rules::{DirectoryPolicy, extend_labels};
 use super::session::Session;
 use super::spool::Spool;
+use super::walker::may_be_container;
 
 /// Equal files share it, and so do the listings of one empty file through several links.
 fn compute_group_key(file: &LocalFile) -> u64 {
@@ -162,10 +163,11 @@ impl Partitions {
             let relations = &Relations::new(evidence, matching);
             let planner = Planner {
                 chooser: ActionChooser { relations, options, protected_labels: &protected_labels },
-                new_directories: &differences.new_directories,
+                differences,
                 other_files: OtherFiles { file_counts: &HashMap::new(), requirements },
                 lost_directories,
                 is_restricted: session.registry.is_restricted,
+                may_be_container: &|file| may_be_container(&file.path),
             };
             let plan = planner.build_plan(&policies);
             let statuses = execute_plan(session, &plan, true, file_count).await?;

@@ -1,7 +1,7 @@
 //! Reports or deletes the documents whose files are gone.
 
-use std::collections::HashSet;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures::StreamExt;
@@ -19,13 +19,16 @@ use super::prober::{PathKind, Prober};
 use super::registry::quote_word;
 use super::relations::Relations;
 use super::report::Outcome;
+use super::safety::DeletionCheck;
 use super::session::Session;
 
 const MAX_BATCH_DELETES: usize = 100;
+/// A probe lists whole directories, so the batches of this period share their listings.
+const MAX_PROBE_AGE: Duration = Duration::from_secs(1);
 
 pub(super) struct VanishedDocument {
-    document: EntryDocument,
-    path: PathDigest,
+    pub document: EntryDocument,
+    pub path: PathDigest,
     /// Why it is not deleted in any case.
     obstacle: Option<&'static str>,
     /// Whether an earlier listing has missed its file too. One listing misses a file that moves
@@ -33,6 +36,12 @@ pub(super) struct VanishedDocument {
     is_confirmed: bool,
     /// Its protected labels, if only an earlier release has seen its file.
     unmoved_labels: Vec<ProtectedLabel>,
+}
+
+impl VanishedDocument {
+    fn is_deletable(&self, is_dry_run: bool) -> bool {
+        self.obstacle.is_none() && (self.is_confirmed || is_dry_run)
+    }
 }
 
 #[derive(Default)]
@@ -43,36 +52,27 @@ pub(super) struct VanishedFiles {
 }
 
 impl VanishedFiles {
+    /// `is_file` asks the file system about a path.
     pub fn collect(
         relations: &Relations,
         differences: &Differences,
         lost_directories: &LostDirectories,
-        prober: &mut Prober,
+        mut is_file: impl FnMut(&[u64]) -> bool,
     ) -> Self {
-        let failed_files = differences.rejected_files.iter();
-        let candidates: HashSet<_> =
-            failed_files.flat_map(|file| relations.iter_candidates(file)).collect();
+        let check = DeletionCheck::new(relations, differences);
         let mut vanished = Self::default();
         for (index, entry) in relations.evidence.entries.iter().enumerate() {
             let is_overwritten_tombstone =
                 entry.presence == Presence::Overwritten && entry.is_tombstone();
             let is_missing = differences.missing_keys.contains(&entry.key)
                 && entry.presence == Presence::Missing
-                && prober.probe_path(&entry.path) != PathKind::File;
+                && !is_file(&entry.path);
             if !(is_missing || is_overwritten_tombstone)
                 || relations.matching.successors.contains_key(&index)
             {
                 continue;
             }
-            let obstacle = if differences.is_incomplete {
-                Some("it may have moved to a path that could not be read")
-            } else if candidates.contains(&index)
-                || differences.depends_on_vanished_files && !entry.protected_labels.is_empty()
-            {
-                Some("it may be a file that failed")
-            } else {
-                None
-            };
+            let obstacle = check.check_destruction(index);
             let may_be_unmounted =
                 entry.document.is_none() && lost_directories.find_directory(&entry.path).is_some();
             if obstacle.is_none() && is_file_expected(&entry.state) && !may_be_unmounted {
@@ -103,16 +103,19 @@ impl VanishedFiles {
         self.documents.iter().any(|vanished| vanished.obstacle.is_none() && !vanished.is_confirmed)
     }
 
+    /// Returns the documents that `--delete` applies to.
+    pub fn list_deletable(&self, is_dry_run: bool) -> Vec<&VanishedDocument> {
+        self.documents.iter().filter(|vanished| vanished.is_deletable(is_dry_run)).collect()
+    }
+
     pub async fn process_documents(
         self,
         session: &mut Session<'_>,
         lost_directories: &LostDirectories,
     ) -> Result<()> {
         let options = session.options;
-        let is_deletable = |vanished: &&VanishedDocument| {
-            vanished.obstacle.is_none() && (vanished.is_confirmed || options.dry_run)
-        };
-        let mut deletable = Vec::from_iter(self.documents.iter().filter(is_deletable));
+        let is_deletable = |vanished: &VanishedDocument| vanished.is_deletable(options.dry_run);
+        let mut deletable = self.list_deletable(options.dry_run);
         let lost_directory =
             deletable.iter().find_map(|vanished| lost_directories.find_directory(&vanished.path));
         let count_check = check_expected_count(session, deletable.len(), lost_directory);
@@ -129,8 +132,16 @@ impl VanishedFiles {
         }
         deletable.retain(|_| deletes);
         retain_finished_moves(session, &mut deletable).await?;
+        let (mut prober, mut expiry_time) = (Prober::new(&session.registry), None);
         for batch in deletable.chunks(MAX_BATCH_DELETES) {
-            delete_documents(session, batch).await?;
+            if expiry_time.take_if(|time| *time < Instant::now()).is_some() {
+                prober = Prober::new(&session.registry);
+            }
+            // The file may have returned since the listing, as with its mount.
+            let mut batch = batch.to_vec();
+            batch.retain(|vanished| prober.probe_path(&vanished.path) != PathKind::File);
+            expiry_time.get_or_insert_with(|| Instant::now() + MAX_PROBE_AGE);
+            delete_documents(session, &batch).await?;
         }
         count_check
     }
