@@ -1,6 +1,8 @@
 """Restores, exports, upgrades and key files."""
 
+import contextlib
 import os
+import pathlib
 import random
 import signal
 import subprocess
@@ -56,18 +58,39 @@ def test_backup_with_damaged_frame_length_gets_400(start_cluster):
     check_behavior(status == 400, status)
 
 
-@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def has_written_file(process, directory):
+    """Whether `process` has a nonempty file open under `directory`, with or without a name."""
+    with contextlib.suppress(OSError):
+        for link in pathlib.Path(f"/proc/{process.pid}/fd").iterdir():
+            if link.readlink().is_relative_to(directory) and link.stat().st_size > 0:
+                return True
+    return False
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
 def test_terminated_export_leaves_no_file(cluster, directory, number):
     cluster.import_documents({"id": str(i), "text": "secret " * 10_000} for i in range(400))
     (output_directory := directory / "output").mkdir()
     command = [BINARY, "export", output_directory / "all.jsonl"]
     process = cluster.spawn_child(command, env=os.environ | cluster.build_variables())
-    while process.poll() is None and not os.listdir(output_directory):
+    while process.poll() is None and not has_written_file(process, output_directory):
         pass
     process.send_signal(number)
     process.wait()
-    assert os.listdir(output_directory) in ([], ["all.jsonl"])
+    assert wait_until(lambda: os.listdir(output_directory) in ([], ["all.jsonl"]), 20)
     assert all(path.read_bytes().count(b"\n") == 400 for path in output_directory.iterdir())
+
+
+def test_export_that_is_killed_while_it_unpacks_leaves_no_file(cluster, directory):
+    cluster.import_documents({"id": str(i), "text": "secret"} for i in range(2000))
+    (output_directory := directory / "output").mkdir()
+    command = [BINARY, "export", "--query", "secret", output_directory / "matches"]
+    process = cluster.spawn_child(command, env=os.environ | cluster.build_variables())
+    while process.poll() is None and not any(output_directory.glob("*/*")):
+        pass
+    process.kill()
+    process.wait()
+    assert wait_until(lambda: os.listdir(output_directory) in ([], ["matches"]), 20)
 
 
 def test_export_under_nohup_survives_a_hangup(cluster, directory):

@@ -176,3 +176,24 @@ def test_canceled_request_is_not_retried_and_leaves_no_file(
     with start_proxy(stall_request) as url:
         asyncio.run(cancel_request(url))
     assert len(paths) == 1
+
+
+def test_waiting_uploads_keep_no_file_open(cluster: dict[str, Any], tmp_path: Path) -> None:
+    open_counts = []
+
+    def open_file(*arguments: Any) -> Any:
+        files.append(open(*arguments))  # noqa: SIM115
+        open_counts.append(sum(not file.closed for file in files))
+        return files[-1]
+
+    async def upload_files() -> None:
+        async with AsyncClient(cluster["url"], cluster["api_key"]) as client:
+            ids = [f"letter-{index}" for index in range(130)]
+            await asyncio.gather(*(client.upload_file(item, tmp_path / "a.txt") for item in ids))
+
+    files: list[Any] = []
+    (tmp_path / "a.txt").write_text("letter")
+    with mock.patch("sealdex._client.open", open_file, create=True):
+        asyncio.run(upload_files())
+    assert len(open_counts) == 130
+    assert max(open_counts) <= 64

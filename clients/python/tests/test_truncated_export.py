@@ -60,3 +60,20 @@ def test_export_is_complete_only_with_its_own_end_record(
         client.export_by_query("lease", path)
         assert run_export(url, tmp_path / "command.zip") == 0
     assert path.read_bytes() == (tmp_path / "command.zip").read_bytes() == archive
+
+
+def test_export_has_no_name_until_it_is_complete(tmp_path: Path) -> None:
+    """A process that is killed meanwhile thus leaves no plaintext."""
+    names = []
+
+    def send_reply(request: BaseHTTPRequestHandler, _: bytes) -> None:
+        names.append(os.listdir(tmp_path))
+        request.send_response(200)
+        request.end_headers()
+        request.wfile.write(build_archive({"memo.txt": b"lease"}))
+
+    with start_proxy(send_reply) as url, Client(url, "key") as client:
+        client.export_by_query("lease", tmp_path / "export.zip")
+    assert names == [[]]
+    assert os.listdir(tmp_path) == ["export.zip"]
+    assert zipfile.ZipFile(tmp_path / "export.zip").read("memo.txt") == b"lease"

@@ -67,6 +67,14 @@ pub struct EntryKey {
     pub id_hash: u64,
 }
 
+impl EntryKey {
+    /// Returns a key that follows those of all entries under the directory `path`.
+    pub fn build_subtree_end(path: &[u64]) -> Self {
+        let path = [path, &[u64::MAX]].concat();
+        Self { path, content: ContentDigest([u8::MAX; 16]), id_hash: u64::MAX }
+    }
+}
+
 /// What the client has observed. The default makes it hash the file again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]

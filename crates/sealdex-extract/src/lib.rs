@@ -67,6 +67,7 @@ pub use ocr::AcquireOcrPermit;
 use ocr::OcrQueue;
 pub use options::ExtractOptions;
 use process::{Task, WorkerInput, WorkerLauncher};
+pub use split::member_keys::{find_message_identity, is_mailbox, list_member_keys};
 pub use split::{
     ContainerMember, FamilyLink, Fingerprints, Folders, SplitInterruption, SplitSummary,
     find_original_key, inspect_file, is_container, may_be_container, split_container,

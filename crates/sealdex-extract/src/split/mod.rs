@@ -8,6 +8,7 @@ pub(super) mod event;
 mod fingerprints;
 mod keys;
 mod mailbox;
+pub(super) mod member_keys;
 pub(super) mod walk;
 mod zip_volumes;
 

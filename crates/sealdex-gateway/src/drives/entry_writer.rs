@@ -3,13 +3,14 @@
 
 use sealdex_api::{
     CommitEntriesBody, ContentDigest, EntryKey, EntryOperation, FileEntry, FileQuery, FileStatus,
-    get_source_directory, hash_labels,
+    hash_labels,
 };
-use sealdex_client::{Body, EntryAttribute, FilePut, RecordedFile, StoredFile};
+use sealdex_client::{Body, Document, EntryAttribute, FilePut, RecordedFile, StoredFile};
 use sealdex_text::normalize_keyword;
 
 use super::entry_reader::EntryReader;
 use super::evidence::Evidence;
+use super::sources::{SourceClaim, build_hidden_file_error};
 use crate::context::RequestContext;
 use crate::error::{ApiError, ErrorCode};
 
@@ -44,6 +45,8 @@ pub(crate) async fn put_files(
         let synchronized =
             synchronized.map(|(file, put)| (file.clone(), put.entry.removes.clone()));
         check_not_deleted(&reader, synchronized.collect()).await?;
+        let sources = puts.iter().filter_map(|put| SourceClaim::from_document(&put.document));
+        reader.check_sources(sources.collect()).await?;
         for (file, put) in files.into_iter().zip(&puts) {
             if !put.entry.allows_missing_labels {
                 check_hidden_labels(&reader, file, &put.document.keywords).await?;
@@ -69,6 +72,13 @@ pub(crate) async fn commit_operations(
 ) -> Result<(), ApiError> {
     let reader = EntryReader::open(context).await?;
     let is_restricted = !reader.restriction.is_empty();
+    let claims = operations.iter().filter_map(|operation| match operation {
+        EntryOperation::Move { id, source, keywords, .. } => {
+            Some(SourceClaim { id, source, keywords })
+        }
+        _ => None,
+    });
+    accept_retry(context, reader.check_sources(claims.collect()).await).await?;
     let mut keys = Vec::new();
     for operation in &operations {
         match operation {
@@ -111,6 +121,18 @@ pub(crate) async fn commit_operations(
     context.check_not_revoked()?;
     let attempt = context.get_attempt();
     Ok(reader.client.commit_entries(operations, is_ignored, attempt, &reader.restriction).await?)
+}
+
+/// Fails with 403 if the caller may not give one of `documents` its source.
+pub(crate) async fn check_document_sources(
+    context: &RequestContext,
+    documents: &[Document],
+) -> Result<(), ApiError> {
+    let claims = Vec::from_iter(documents.iter().filter_map(SourceClaim::from_document));
+    if claims.is_empty() || context.caller.restriction.is_empty() {
+        return Ok(());
+    }
+    accept_retry(context, EntryReader::open(context).await?.check_sources(claims).await).await
 }
 
 /// A check may fail because of what followed an earlier attempt, whose outcome the commit reports.
@@ -181,18 +203,10 @@ async fn check_hidden_labels(
         .shared
         .inspect_evidence(move |evidence| list_unmatched(evidence, &query, &hashes))
         .await?;
-    let mut finder = reader.create_label_finder(Vec::new());
-    if reader.resolve_files(unmatched).await?.iter().all(|next| next.document.is_some())
-        && finder.allows_file(get_source_directory(&file.source), &labels).await?
-    {
-        return Ok(());
+    match reader.resolve_files(unmatched).await?.iter().all(|next| next.document.is_some()) {
+        true => Ok(()),
+        false => Err(build_hidden_file_error(&file.id)),
     }
-    let message = format!(
-        "{:?} may belong behind a wall or under a hold, because of files that the caller may not \
-         see; a user without a restriction can add it",
-        file.id
-    );
-    Err(ApiError::new(ErrorCode::Forbidden, message))
 }
 
 /// Returns the entries with the path, the birth time or the bytes of `file` that have a protected label

@@ -7,9 +7,10 @@ mod member_evidence;
 mod protected_hashes;
 mod protection;
 mod rules;
+mod sources;
 
 pub(crate) use entry_reader::EntryReader;
-pub(crate) use entry_writer::{commit_operations, put_files};
+pub(crate) use entry_writer::{check_document_sources, commit_operations, put_files};
 pub(crate) use member_evidence::{MemberEvidence, MemberOrigin};
 pub(crate) use protection::ProtectedLabels;
 pub(crate) use rules::{normalize_directory, normalize_rule, select_rules};

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use sealdex_client::{ContentCheck, Document, Error, MemoryReservation};
+use sealdex_client::{Body, ContentCheck, Document, Error, MemoryReservation};
 
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -34,11 +34,17 @@ pub(crate) struct GuardedLines {
     lines: Vec<Line>,
     /// The IDs of the exported containers, whose members must be in other lines.
     pub container_ids: Vec<String>,
+    /// Whether any line has a `source`.
+    pub has_source: bool,
 }
 
 impl GuardedLines {
     pub fn add_line(&mut self, number: u64, document: &Document) {
         self.container_ids.extend(document.body.is_split_container().then(|| document.id.clone()));
+        self.has_source |= matches!(
+            document.body,
+            Body::File { source: Some(_), .. } | Body::Analyzed { source: Some(_), .. }
+        );
         let effect = if document.body.is_empty() { Effect::Clear } else { Effect::Store };
         self.lines.push(Line { number, id: document.id.clone(), effect });
     }

@@ -96,6 +96,8 @@ pub(crate) struct ParallelParser<T> {
     read_error: Option<ApiError>,
     /// The IDs of the exported containers in the blocks so far.
     pub container_ids: Vec<String>,
+    /// Whether any of their documents has a source.
+    pub has_source: bool,
 }
 
 struct ParseTask<T> {
@@ -118,6 +120,7 @@ impl<T: DocumentCollection> ParallelParser<T> {
             tasks: VecDeque::new(),
             read_error: None,
             container_ids: Vec::new(),
+            has_source: false,
         }
     }
 
@@ -131,6 +134,7 @@ impl<T: DocumentCollection> ParallelParser<T> {
         };
         if let Ok(Some((_, lines))) = &mut result {
             self.container_ids.append(&mut lines.container_ids);
+            self.has_source |= lines.has_source;
         }
         let Some(guard) = &mut self.guard else { return Ok(result?.map(|(parsed, _)| parsed)) };
         match result.map_err(|error| guard.mention_skipped_line(error))? {

@@ -10,6 +10,7 @@ use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use crate::containers::expander::finish_imported_containers;
 use crate::content_encoding::decode_body;
 use crate::context::RequestContext;
+use crate::drives::check_document_sources;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
 use crate::import::content_spooler::ContentSpooler;
@@ -22,6 +23,8 @@ use crate::response::respond_with_json;
 
 const CHECKED_BATCH_OPERATIONS: usize = 1000;
 const CHECKED_BATCH_BYTES: usize = 4 << 20;
+/// Each wait for the file entries times out after 20 seconds, and their writing continues.
+const MAX_ENTRY_WAITS: usize = 180;
 
 /// The number of documents, the IDs of the exported containers among them, and all containers.
 type ImportOutcome = (u64, Vec<String>, ImportedContainers);
@@ -101,7 +104,23 @@ async fn import_as_segments(
     };
     add_blocks.await.map_err(|error| error.qualify(importer.may_have_published()))?;
     let containers = importer.get_containers();
-    Ok((importer.finish().await?, parser.container_ids, containers))
+    let imported_count = importer.finish().await?;
+    // Only its entry records the deletion of a file's document, and segments are built without entries.
+    if parser.has_source {
+        wait_for_entries(context).await.map_err(|error| error.qualify(true))?;
+    }
+    Ok((imported_count, parser.container_ids, containers))
+}
+
+async fn wait_for_entries(context: &RequestContext) -> Result<(), ApiError> {
+    let client = &context.state.client;
+    for _ in 1..MAX_ENTRY_WAITS {
+        match client.load_file_entries().await {
+            Err(sealdex_client::Error::Unavailable { .. }) => {}
+            result => return Ok(result.map(drop)?),
+        }
+    }
+    Ok(client.load_file_entries().await.map(drop)?)
 }
 
 /// A bulk import replaces documents without reading them, which a restricted key must not do.
@@ -124,12 +143,14 @@ async fn import_as_checked_batches(
                 // Batches depend only on the lines, so that concurrent attempts recognize each other's.
                 if batch.len() == CHECKED_BATCH_OPERATIONS || batch_bytes >= CHECKED_BATCH_BYTES {
                     context.check_not_revoked()?;
+                    check_document_sources(context, &batch).await?;
                     importer.apply_batch(std::mem::take(&mut batch)).await?;
                     batch_bytes = 0;
                 }
             }
         }
         context.check_not_revoked()?;
+        check_document_sources(context, &batch).await?;
         Ok::<_, ApiError>(importer.finish(batch).await?)
     };
     let result =
@@ -156,6 +177,7 @@ async fn import_as_one_batch(
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
     }
+    check_document_sources(context, &documents).await?;
     // The body can arrive long after the request head was authenticated.
     context.check_not_revoked()?;
     let result = importer.finish_atomically(documents).await;

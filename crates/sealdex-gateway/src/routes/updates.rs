@@ -12,7 +12,7 @@ use serde_json::json;
 use crate::conditions::{attach_etag, read_condition};
 use crate::context::RequestContext;
 use crate::document::build_document;
-use crate::drives::put_files;
+use crate::drives::{check_document_sources, put_files};
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_DOCUMENT_JSON_BYTES;
@@ -62,7 +62,10 @@ pub(crate) async fn put_document(
             let puts = vec![FilePut { document, entry, condition }];
             Box::pin(put_files(context, puts)).await?.pop().map(|stored| stored.version)
         }
-        None => apply_put(context, document, condition).await?,
+        None => {
+            Box::pin(check_document_sources(context, std::slice::from_ref(&document))).await?;
+            apply_put(context, document, condition).await?
+        }
     };
     drop(reservation);
     if let Some(container) = &container {
