@@ -369,7 +369,7 @@ def test_fragment_that_cannot_be_opened_counts_as_lost_until_it_can(cluster, err
         replacement.symlink_to(path.name)
     replacement.replace(path)
     # A longer timeout would accept the first scrub, 30 s after the start.
-    assert wait_until(lambda: has_status(0, ["cannot open a stored file"]), 20)
+    assert wait_until(lambda: has_status(0, ["cannot open or delete a stored file"]), 20)
     assert cluster.request_json("POST", "/v1/verify")["problems"]
 
     replacement.write_bytes(content)

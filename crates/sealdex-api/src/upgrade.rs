@@ -20,6 +20,7 @@ pub struct ProcessRelease {
     pub release: Option<String>,
     /// The latest cluster version that it supports.
     pub latest_version: Option<u32>,
-    /// Whether it serves, and has caught up with the log.
+    /// Whether it serves, and has caught up with the log. No server is ready while the stored files
+    /// would not survive the loss of one.
     pub ready: bool,
 }

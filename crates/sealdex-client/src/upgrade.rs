@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sealdex_api::{ProcessRelease, UpgradeStatus};
-use sealdex_protocol::membership::{GatewayMember, Member};
+use sealdex_protocol::membership::GatewayMember;
 use sealdex_protocol::version::{Release, Version};
 use sealdex_replica::Maintenance;
 use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, run_blocking};
 use crate::peers::PeerRequest;
-use crate::status::fetch_server_status;
+use crate::status::redundancy::{ProbedServer, Redundancy, probe_servers};
 use crate::{Client, Error, Result};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,11 +38,10 @@ fn describe_process(name: String, address: &str, reply: Option<(Release, bool)>)
     }
 }
 
-async fn describe_server(cluster: &Cluster, member: &Member, index: u64) -> ProcessRelease {
-    let reply = fetch_server_status(cluster, member).await.map(|status| {
-        let is_serving = status.server == Some(member.id) && status.has_leader;
-        (status.release, is_serving && !member.is_down && status.applied_index >= index)
-    });
+fn describe_server(server: &ProbedServer, is_restart_tolerated: bool) -> ProcessRelease {
+    let ProbedServer { member, status, .. } = server;
+    let is_ready = server.is_intact() && !member.is_down && is_restart_tolerated;
+    let reply = status.as_ref().map(|status| (status.release.clone(), is_ready));
     describe_process(format!("server {}", member.id.number), &member.address.address, reply)
 }
 
@@ -88,13 +87,22 @@ impl Client {
     pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus> {
         let cluster = &self.0.cluster;
         cluster.run_barrier().await?;
-        let (version, index, membership) =
-            cluster.read_state(|state| (state.version, state.index, state.membership.clone()));
-        let servers =
-            membership.members.iter().map(|member| describe_server(cluster, member, index));
+        let (version, membership) =
+            cluster.read_state(|state| (state.version, state.membership.clone()));
         let gateways = membership.gateways.iter().filter(|gateway| !gateway.is_revoked);
         let gateways = gateways.map(|gateway| describe_gateway(cluster, gateway));
-        let (mut processes, gateways) = tokio::join!(join_all(servers), join_all(gateways));
+        let (servers, gateways) =
+            tokio::join!(probe_servers(cluster, &membership), join_all(gateways));
+        let redundancy = Redundancy::new(cluster, servers);
+        let mut processes = run_blocking(usize::MAX, move || {
+            // A server that is not intact already stops the upgrade, and is then the only one to name.
+            let is_tolerated = !redundancy.servers.iter().all(ProbedServer::is_intact)
+                || redundancy.tolerates_restart();
+            Vec::from_iter(
+                redundancy.servers.iter().map(|next| describe_server(next, is_tolerated)),
+            )
+        })
+        .await?;
         processes.extend(gateways);
         Ok(UpgradeStatus { cluster_version: version.0, processes })
     }

@@ -243,7 +243,7 @@ pub struct ServerStatus {
     pub is_writable: bool,
     /// Whether one of those two checks has timed out. It then counts as passed.
     pub is_disk_slow: bool,
-    /// Whether it knows of no stored file that it cannot open or read.
+    /// Whether it knows of no stored file that it cannot open, read or delete.
     pub can_access_files: bool,
     /// Whether it leads, or has just heard from a leader.
     pub has_leader: bool,

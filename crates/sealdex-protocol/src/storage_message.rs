@@ -109,7 +109,7 @@ pub struct NewFile {
     pub session: SessionId,
     /// The incarnation that the writer will record as the holder. Any other refuses the file.
     pub server: ServerId,
-    /// Repair must leave more free space than other writes.
+    /// Selects [`DiskReserve::Redistribution`]. Otherwise the task of `session` selects the reserve.
     pub is_repair: bool,
 }
 
@@ -123,6 +123,29 @@ impl NewFile {
     pub fn get_chunk_range(&self, chunk_index: u64) -> Range<u64> {
         let start = chunk_index * CHUNK_BYTES;
         start..start + CHUNK_BYTES.min(self.length - start)
+    }
+}
+
+/// The free space that a new file must leave on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskReserve {
+    /// For a seal, a merge or a collection, without which no deletion frees anything. The rest is the log's.
+    Compaction,
+    /// For new data, and for the repair of an object that is not durable.
+    Upload,
+    /// For a copy that no object's durability needs, so that it cannot make other writes fail.
+    Redistribution,
+}
+
+impl DiskReserve {
+    /// Returns the size on a disk of `total_bytes`.
+    pub fn count_bytes(self, total_bytes: u64) -> u64 {
+        let upload_bytes = (total_bytes / 20).min(1 << 30);
+        match self {
+            Self::Compaction => upload_bytes / 2,
+            Self::Upload => upload_bytes,
+            Self::Redistribution => upload_bytes * 4,
+        }
     }
 }
 

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::membership::Member;
+use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::StorageRequest;
-use sealdex_transport::Connections;
+use sealdex_transport::{CallError, Connections};
 
 use super::call_storage;
 
@@ -25,15 +26,33 @@ static FAILED_SERVERS: LazyLock<Mutex<HashMap<ServerAddress, Failure>>> =
 struct Failure {
     expiry: Instant,
     next_probe: Instant,
+    /// Whether the last error was a lack of space.
+    is_full: bool,
 }
 
 /// Makes writes avoid `server` until it answers a probe.
 pub fn record_write_failure(server: &ServerAddress) {
+    insert_failure(server, is_full(server));
+}
+
+/// Like [`record_write_failure`], for a write that has ended with `error`.
+pub fn record_write_error(server: &ServerAddress, error: &CallError) {
+    insert_failure(server, *error == CallError::Server(ServerError::DiskFull));
+}
+
+fn insert_failure(server: &ServerAddress, is_full: bool) {
     let now = Instant::now();
-    let failure = Failure { expiry: now + FAILURE_LIFETIME, next_probe: now + PROBE_INTERVAL };
+    let failure =
+        Failure { expiry: now + FAILURE_LIFETIME, next_probe: now + PROBE_INTERVAL, is_full };
     let mut servers = FAILED_SERVERS.lock();
     servers.retain(|_, failure| failure.expiry > now);
     servers.insert(server.clone(), failure);
+}
+
+/// Whether writes avoid `server` only because it lacks space.
+pub fn is_full(server: &ServerAddress) -> bool {
+    let servers = FAILED_SERVERS.lock();
+    servers.get(server).is_some_and(|failure| failure.is_full && failure.expiry > Instant::now())
 }
 
 /// Whether `member` is expected to accept a write. Probes a failed server in the background.
@@ -58,5 +77,6 @@ async fn probe_server(connections: Connections, server: ServerAddress) {
         servers.remove(&server);
     } else if let Some(failure) = servers.get_mut(&server) {
         failure.expiry = Instant::now() + FAILURE_LIFETIME;
+        failure.is_full = matches!(result, Err(CallError::Server(ServerError::DiskFull)));
     }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use object_check::{Fragments, read_fragments};
 pub use object_reader::read_object;
-pub use object_writer::{get_data_fragment_count, rewrite_object, write_object};
+pub use object_writer::{ObjectWrite, get_data_fragment_count, rewrite_object, write_object};
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::storage_message::{ChunkSource, FileKey, StorageRequest, StorageResponse};
 use sealdex_protocol::{ObjectId, SegmentId, ServerAddress};

@@ -40,7 +40,7 @@ use futures::stream::FuturesUnordered;
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::membership::{Member, MemberState, Membership};
-use sealdex_protocol::storage_message::{FileKey, NewFile, StorageRequest};
+use sealdex_protocol::storage_message::{DiskReserve, FileKey, NewFile, StorageRequest};
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_transport::Connections;
 use tokio::time::{Instant, timeout_at};
@@ -69,12 +69,12 @@ pub async fn write_object(
     object: ObjectId,
     data: Bytes,
 ) -> Result<ObjectLayout, StorageError> {
-    let writer = ObjectWriter { connections, membership, session, object, data, is_repair: false };
-    writer.write_durably(1).await
+    let write = ObjectWrite { session, object, data, reserve: DiskReserve::Upload };
+    write.write_durably(connections, membership, 1).await
 }
 
-/// Like [`write_object`], for repair. It fails rather than use the space that servers reserve for
-/// other writes, or fewer than `min_data_count` data fragments.
+/// Like [`write_object`], for an object that is durable already. It fails rather than use the space
+/// that servers reserve for other writes, or fewer than `min_data_count` data fragments.
 pub async fn rewrite_object(
     connections: &Connections,
     membership: &Membership,
@@ -83,8 +83,31 @@ pub async fn rewrite_object(
     data: Bytes,
     min_data_count: usize,
 ) -> Result<ObjectLayout, StorageError> {
-    let writer = ObjectWriter { connections, membership, session, object, data, is_repair: true };
-    writer.write_durably(min_data_count).await
+    let write = ObjectWrite { session, object, data, reserve: DiskReserve::Redistribution };
+    write.write_durably(connections, membership, min_data_count).await
+}
+
+/// The bytes of an object, and the session that stores them.
+pub struct ObjectWrite {
+    pub session: SessionId,
+    pub object: ObjectId,
+    pub data: Bytes,
+    /// Servers grant [`DiskReserve::Compaction`] only if the task of `session` has it.
+    pub reserve: DiskReserve,
+}
+
+impl ObjectWrite {
+    /// See [`write_object`]. Fails rather than use fewer than `min_data_count` data fragments.
+    pub async fn write_durably(
+        self,
+        connections: &Connections,
+        membership: &Membership,
+        min_data_count: usize,
+    ) -> Result<ObjectLayout, StorageError> {
+        let Self { session, object, data, reserve } = self;
+        let writer = ObjectWriter { connections, membership, session, object, data, reserve };
+        writer.write_durably(min_data_count).await
+    }
 }
 
 /// Returns the number of data fragments for an object stored on `servers`, or `None` if they are
@@ -110,7 +133,7 @@ struct ObjectWriter<'a> {
     session: SessionId,
     object: ObjectId,
     data: Bytes,
-    is_repair: bool,
+    reserve: DiskReserve,
 }
 
 impl ObjectWriter<'_> {
@@ -129,7 +152,12 @@ impl ObjectWriter<'_> {
         voters.rotate_left(first_index);
         voters.sort_by_key(|member| !member.state.is_target());
         let mut servers = voters.clone();
-        servers.retain(|member| health::is_writable(self.connections, member));
+        // Full copies for a few servers would take more space than a compaction frees.
+        let uses_full_servers = self.reserve == DiskReserve::Compaction;
+        servers.retain(|member| {
+            health::is_writable(self.connections, member)
+                || (uses_full_servers && !member.is_down && health::is_full(&member.address))
+        });
         let mut cause = Failures::default();
         loop {
             let (data_count, is_last) = match get_data_fragment_count(self.membership, &servers) {
@@ -175,7 +203,8 @@ impl ObjectWriter<'_> {
         let fragments = run_coding(layout.length, encode).await?;
         let length = erasure::get_fragment_length(layout.length, data_count);
         let key = FileKey::for_fragment(self.object, layout.generation);
-        let Self { connections, session, is_repair, .. } = *self;
+        let Self { connections, session, .. } = *self;
+        let is_repair = self.reserve == DiskReserve::Redistribution;
         let mut calls = FuturesUnordered::new();
         for (index, data) in fragments.into_iter().enumerate() {
             let Member { id, address, .. } = servers[index];
@@ -199,7 +228,7 @@ impl ObjectWriter<'_> {
                 Some((index, Ok(_))) => layout.holders[index] = Some(servers[index].id),
                 Some((index, Err(error))) => {
                     failures.record_error(&servers[index].address, &error);
-                    health::record_write_failure(&servers[index].address);
+                    health::record_write_error(&servers[index].address, &error);
                 }
             }
             if is_durable || calls.len() > minority_size {

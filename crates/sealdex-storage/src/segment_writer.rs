@@ -95,7 +95,7 @@ pub async fn write_segment(
             Ok(()) => replicas.push(member),
             Err(error) => {
                 cause.record_error(&member.address, &error);
-                health::record_write_failure(&member.address);
+                health::record_write_error(&member.address, &error);
             }
         }
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::pack::Address;
@@ -17,9 +18,7 @@ use super::marking::Mark;
 use super::packing::MAX_CONCURRENT_REWRITES;
 use super::{Indexer, get_unix_seconds};
 use crate::Result;
-use crate::cluster::{
-    POLL_INTERVAL, retry_long_operation, retry_operation, run_blocking, run_concurrently,
-};
+use crate::cluster::{POLL_INTERVAL, retry_long_operation, retry_operation, run_blocking};
 use crate::packs::{CollectionScope, plan_collection, rewrite_packs};
 use crate::settings::{decode_setting, get_setting, record_setting};
 
@@ -182,15 +181,18 @@ impl Indexer {
         .await?;
         loop {
             pending.shuffle(&mut rand::rng());
-            let sweeps = pending.into_iter().map(|(interval, interval_dead_bytes)| {
-                let mark = &mark;
-                async move {
-                    let remaining = self.sweep_interval(interval, mark, scope).await?;
-                    let share = interval_dead_bytes / remaining.len().max(1) as u64;
-                    Ok(Vec::from_iter(remaining.into_iter().map(|interval| (interval, share))))
-                }
-            });
-            pending = run_concurrently(MAX_CONCURRENT_REWRITES, sweeps.collect()).await?.concat();
+            let sweeps = Vec::from_iter(
+                pending.into_iter().map(|plan| self.sweep_interval(plan, &mark, scope)),
+            );
+            // On full disks, the rewrites that succeed make room for those that fail.
+            let results: Vec<_> =
+                stream::iter(sweeps).buffer_unordered(MAX_CONCURRENT_REWRITES).collect().await;
+            pending = Vec::new();
+            for result in results {
+                let (remaining, kept_bytes) = result?;
+                pending.extend(remaining);
+                dead_bytes += kept_bytes;
+            }
             if pending.is_empty() || deadline.is_some_and(|deadline| deadline <= Instant::now()) {
                 dead_bytes += pending.iter().map(|(_, bytes)| bytes).sum::<u64>();
                 return Ok(dead_bytes);
@@ -200,13 +202,14 @@ impl Indexer {
         }
     }
 
-    /// Tries to rewrite the packs of `interval`, and returns the intervals that are still to do.
+    /// Tries to rewrite the packs of an interval with its dead bytes. Returns the intervals that are
+    /// still to do, and the dead bytes that no longer need a rewrite.
     async fn sweep_interval(
         &self,
-        interval: Range<Address>,
+        (interval, dead_bytes): (Range<Address>, u64),
         mark: &Mark,
         scope: CollectionScope,
-    ) -> Result<Vec<Range<Address>>> {
+    ) -> Result<(Vec<(Range<Address>, u64)>, u64)> {
         let rewrite = || async {
             let is_free = self.cluster.read_state(|state| {
                 state.check_repack_claim(&interval).is_ok()
@@ -219,18 +222,21 @@ impl Indexer {
         Ok(self.cluster.read_state(|state| {
             let has_changed = !state.added.packs.has_bounds(&interval);
             match (is_done, has_changed, scope) {
-                (true, ..) => Vec::new(),
-                (false, false, _) => vec![interval.clone()],
+                (true, ..) => (Vec::new(), 0),
+                (false, false, _) => (vec![(interval.clone(), dead_bytes)], 0),
                 // Packing has copied the dead bytes into other packs.
                 (false, true, CollectionScope::Sparse) => {
                     let packs = state.added.packs.iter_overlapping(interval.clone());
                     let packs = packs.map(|pack| (pack, mark.live.measure_pack(pack)));
-                    let (plans, _) = plan_collection(packs, &mark.boundaries, scope);
-                    plans.into_iter().map(|(interval, _)| interval).collect()
+                    let (plans, kept_bytes) = plan_collection(packs, &mark.boundaries, scope);
+                    // The new packs can also have dead bytes of other intervals, which count there.
+                    (plans, kept_bytes.min(dead_bytes))
                 }
                 (false, true, CollectionScope::All) => {
                     let packs = state.added.packs.iter_overlapping(interval.clone());
-                    packs.map(|pack| pack.interval.clone()).collect()
+                    let intervals = Vec::from_iter(packs.map(|pack| pack.interval.clone()));
+                    let share = dead_bytes / intervals.len().max(1) as u64;
+                    (intervals.into_iter().map(|interval| (interval, share)).collect(), 0)
                 }
             }
         }))

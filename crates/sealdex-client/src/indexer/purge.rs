@@ -67,6 +67,13 @@ impl Indexer {
         self.get_purge_age_seconds().is_some_and(|seconds| seconds > interval.as_secs())
     }
 
+    /// Like [`Self::get_purge_age_seconds`], or longer if a deletion may have waited longer for its seal.
+    pub fn get_unpurged_seconds(&self) -> Option<u64> {
+        let unsealed_seconds =
+            Some(self.watchdog.get_unsealed_seconds()).filter(|&seconds| seconds > 0);
+        self.get_purge_age_seconds().max(unsealed_seconds)
+    }
+
     /// Returns the time since any client's last periodic purge. Before the first purge, the oldest
     /// run stands for the last one.
     pub fn get_purge_age_seconds(&self) -> Option<u64> {
@@ -94,7 +101,7 @@ impl Indexer {
         let members = membership.members.iter();
         let purges =
             members.map(|member| self.purge_server(member, request, earlier.as_ref(), deadline));
-        let outcomes: Vec<_> = join_all(purges).await.into_iter().collect::<Result<_>>()?;
+        let outcomes = join_all(purges).await;
         if outcomes.iter().any(|outcome| !matches!(outcome, PurgeOutcome::Purged)) {
             cluster.propose_command(Maintenance::RequestPurge).await??;
         }
@@ -133,7 +140,7 @@ impl Indexer {
         request: &Request,
         earlier: Option<&ClusterState>,
         deadline: Instant,
-    ) -> Result<PurgeOutcome> {
+    ) -> PurgeOutcome {
         let (cluster, number) = (&self.cluster, member.id.number);
         while cluster.get_membership().get_member_by_number(number).is_some_and(|now| !now.is_down)
         {
@@ -145,16 +152,20 @@ impl Indexer {
             );
             match call.await {
                 Ok(_) => {
-                    cluster.servers.collect_garbage_as_of(&member.address, true, earlier).await?;
-                    return Ok(PurgeOutcome::Purged);
+                    let result =
+                        cluster.servers.collect_garbage_as_of(&member.address, true, earlier).await;
+                    return result.map_or_else(
+                        |error| PurgeOutcome::Failed(error.into()),
+                        |()| PurgeOutcome::Purged,
+                    );
                 }
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
                 Err(error) => {
                     let reason = format!("server {number} did not purge its files: {error}");
-                    return Ok(PurgeOutcome::Failed(Error::Unavailable { reason }));
+                    return PurgeOutcome::Failed(Error::Unavailable { reason });
                 }
             }
         }
-        Ok(PurgeOutcome::Down)
+        PurgeOutcome::Down
     }
 }

@@ -118,6 +118,10 @@ impl Watchdog {
         self.unsealed_seconds.store(time.as_secs(), Relaxed);
     }
 
+    pub(super) fn get_unsealed_seconds(&self) -> u64 {
+        self.unsealed_seconds.load(Relaxed)
+    }
+
     pub fn list_stalled_tasks(&self) -> Vec<StalledTask> {
         let mut tasks = Vec::from_iter(self.stalled.lock().values().cloned());
         for (&(task, _), first_failure_time) in self.failures.lock().iter() {
@@ -125,7 +129,7 @@ impl Watchdog {
             let is_overdue = idle_seconds >= OVERDUE_SECONDS;
             tasks.extend(is_overdue.then_some(StalledTask { task, idle_seconds }));
         }
-        let idle_seconds = self.unsealed_seconds.load(Relaxed);
+        let idle_seconds = self.get_unsealed_seconds();
         if idle_seconds >= OVERDUE_SEAL_SECONDS && tasks.iter().all(|other| other.task != "seal") {
             tasks.push(StalledTask { task: "seal", idle_seconds });
         }

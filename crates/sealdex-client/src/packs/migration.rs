@@ -49,7 +49,7 @@ impl PackWriter {
                         Ok(source.slice(range.start as usize..range.end as usize))
                     }
                 });
-                let content = self.append_stream(chunks).await?;
+                let content = self.append_stream(cluster, chunks).await?;
                 let content = PackedContent { content_id: Some(content_id), ..content };
                 record.set_content(ContentLocation::Packed(content));
                 tokio::task::coop::consume_budget().await;

@@ -1,20 +1,23 @@
 //! Writes contents into new packs.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Bytes, BytesMut};
 use foldhash::HashMap;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
-use sealdex_protocol::pack::{Address, PackUpload};
+use sealdex_protocol::command::Upload;
+use sealdex_protocol::pack::{Address, ContentUploads, PackUpload};
 use sealdex_protocol::{ObjectId, SessionId};
+use sealdex_replica::Maintenance;
 
 use super::encoding::{FRAME_BYTES, PackedContent, encode_frame};
 use super::inline_contents::InlineContents;
-use crate::Result;
 use crate::cluster::{Cluster, ObjectWriter, run_blocking};
 use crate::record::Record;
 use crate::snapshot::HashedRecord;
+use crate::{Error, Result};
 
 /// Frames, or batches of small contents, that one writer compresses at once.
 const MAX_CONCURRENT_ENCODINGS: usize = 3;
@@ -27,7 +30,9 @@ pub(crate) struct PackWriter {
     objects: ObjectWriter,
     next_address: Address,
     /// The offsets of the addresses in each object.
-    offsets: HashMap<ObjectId, std::ops::Range<u64>>,
+    offsets: HashMap<ObjectId, Range<u64>>,
+    /// The packs of a stream that the state lists already.
+    listed_packs: Vec<PackUpload>,
 }
 
 impl PackWriter {
@@ -37,6 +42,7 @@ impl PackWriter {
             objects: ObjectWriter::new(&cluster.servers, session),
             next_address: Address { session, writer: NEXT_WRITER.fetch_add(1, Relaxed), offset: 0 },
             offsets: HashMap::default(),
+            listed_packs: Vec::new(),
         }
     }
 
@@ -54,9 +60,11 @@ impl PackWriter {
         Ok(start)
     }
 
-    /// Encodes and appends the concatenation of `chunks` in bounded memory.
+    /// Encodes and appends the concatenation of `chunks` in bounded memory. That can take hours, so it
+    /// lists each pack that is durable.
     pub async fn append_stream(
         &mut self,
+        cluster: &Cluster,
         chunks: impl Stream<Item = Result<Bytes>>,
     ) -> Result<PackedContent> {
         let mut content = PackedContent::new(self.next_address);
@@ -71,6 +79,10 @@ impl PackWriter {
             content.length += length as u64;
             content.frame_lengths.push(frame.len() as u32);
             self.append_frames(&[frame]).await?;
+            let uploads = self.objects.take_finished_uploads();
+            let packs = describe_packs(uploads, self.next_address.writer, &self.offsets);
+            list_packs(cluster, &packs).await?;
+            self.listed_packs.extend(packs);
         }
         Ok(content)
     }
@@ -107,12 +119,39 @@ impl PackWriter {
 
     /// Waits until every appended byte is durable. A command must then add the packs.
     pub async fn finish_uploads(self) -> Result<Vec<PackUpload>> {
-        let (writer, offsets) = (self.next_address.writer, self.offsets);
-        let uploads = self.objects.finish_uploads().await?.into_iter();
-        Ok(uploads
-            .map(|upload| PackUpload { offsets: offsets[&upload.object].clone(), upload, writer })
-            .collect())
+        let (mut packs, uploads) = (self.listed_packs, self.objects.finish_uploads().await?);
+        packs.extend(describe_packs(uploads, self.next_address.writer, &self.offsets));
+        Ok(packs)
     }
+
+    /// Like [`Self::finish_uploads`], for packs whose records are not committed at once. Scrubs, repair
+    /// and `verify` know only the packs that the state lists, so this adds them.
+    pub async fn finish_and_list_packs(self, cluster: &Cluster) -> Result<Vec<PackUpload>> {
+        let listed_count = self.listed_packs.len();
+        let packs = self.finish_uploads().await?;
+        list_packs(cluster, &packs[listed_count..]).await?;
+        Ok(packs)
+    }
+}
+
+fn describe_packs(
+    uploads: Vec<Upload>,
+    writer: u64,
+    offsets: &HashMap<ObjectId, Range<u64>>,
+) -> Vec<PackUpload> {
+    let describe =
+        |upload: Upload| PackUpload { offsets: offsets[&upload.object].clone(), upload, writer };
+    uploads.into_iter().map(describe).collect()
+}
+
+async fn list_packs(cluster: &Cluster, packs: &[PackUpload]) -> Result<()> {
+    if !packs.is_empty() {
+        let uploads = ContentUploads { packs: packs.to_vec(), sessions: Vec::new() };
+        // Packs that are added late change no document.
+        let result = cluster.propose_command(Maintenance::AddPacks(uploads)).await;
+        result.map_err(Error::into_unapplied)??;
+    }
+    Ok(())
 }
 
 /// Divides the concatenation of `chunks` into parts of [`FRAME_BYTES`], and a shorter last one.

@@ -427,3 +427,67 @@ async fn sparse_collection_follows_dead_contents_that_packing_has_moved() {
     assert_eq!(get_content_status(&client).await.stored_bytes, STORED_BYTES);
     assert_eq!(check_all_contents(&client).await, "kept");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dead_bytes_that_packing_has_moved_into_a_dense_pack_are_reported() {
+    let (_servers, client) = start_cluster(1).await;
+    import_files(&client, "dead").await;
+    import_files(&client, "a b c d e f g h i").await;
+    delete_documents(&client, "dead").await;
+    client.seal().await.unwrap();
+    let indexer = &client.0.indexer;
+    let mark = Arc::new(indexer.mark_contents(Address::MIN, 1000).await.unwrap());
+    let packs = get_packs(&client).await;
+    let all = packs.iter_packs().next().unwrap().interval.start
+        ..packs.iter_packs().last().unwrap().interval.end;
+    let rewrite = || crate::packs::rewrite_packs(&client.0.cluster, all.clone(), None);
+    wait_until(async || rewrite().await.unwrap()).await;
+
+    let dead_bytes = indexer.sweep_packs(mark, CollectionScope::Sparse, None).await.unwrap();
+    assert_eq!(get_content_status(&client).await.stored_bytes, 10 * STORED_BYTES);
+    assert_eq!(dead_bytes, STORED_BYTES);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn streamed_content_is_verified_before_its_put_and_collected_without_one() {
+    let (_servers, client) = start_cluster(1).await;
+    let content = stream_content(&client, "abandoned").await;
+    assert_eq!(client.verify().await.unwrap().object_count, 1);
+    drop(content);
+    wait_until(async || {
+        collect_now(&client).await;
+        get_content_status(&client).await.stored_bytes == 0
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undeletable_file_stops_no_other_deletion_and_is_a_fault() {
+    let (servers, client) = start_cluster(1).await;
+    for id in ["a", "b", "c", "d"] {
+        import_files(&client, id).await;
+    }
+    let (directory, indexer) = (servers.data_directory(0).join("files"), &client.0.indexer);
+    let mut paths = Vec::new();
+    let packs = get_packs(&client).await;
+    for entry in directory.read_dir().unwrap().map(Result::unwrap) {
+        let name = entry.file_name().into_string().unwrap();
+        let is_pack = packs.iter_packs().any(|pack| name.starts_with(&pack.object.to_string()));
+        paths.extend(is_pack.then(|| entry.path()));
+    }
+    paths.sort();
+    delete_documents(&client, "a b c d").await;
+    indexer.collect_contents(CollectionScope::All, None).await.unwrap();
+    // `unlink` fails for a directory, also as root.
+    std::fs::remove_file(&paths[0]).unwrap();
+    std::fs::create_dir(&paths[0]).unwrap();
+
+    let error = indexer.purge_servers().await.unwrap_err();
+    assert!(error.to_string().contains("server 1"), "{error}");
+    assert!(paths.len() == 4 && !paths[1..].iter().any(|path| path.exists()), "{paths:?}");
+    let get_fault = async || client.get_status().await.unwrap().servers[0].fault;
+    assert_eq!(get_fault().await, Some("cannot open or delete a stored file"));
+    std::fs::remove_dir(&paths[0]).unwrap();
+    indexer.purge_servers().await.unwrap();
+    assert_eq!(get_fault().await, None);
+}

@@ -232,3 +232,44 @@ async fn membership_change_that_may_have_applied_is_not_reported_as_refused() {
     let result = client.remove_server(client.0.cluster.log.get_leader_number().unwrap()).await;
     assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_status_approves_no_restart_until_an_emptied_server_has_its_files() {
+    let (mut servers, client) = start_with_file(3).await;
+    let is_ready = async || {
+        let status = client.get_upgrade_status().await;
+        status.is_ok_and(|status| status.processes.iter().all(|process| process.ready))
+    };
+    for index in 0..3 {
+        wait_until(is_ready).await;
+        servers.stop_server(index).await;
+        fs::remove_dir_all(servers.data_directory(index)).unwrap();
+        servers.start_server(index).await;
+        wait_until(is_ready).await;
+        let layout = get_content_layout(&client);
+        let holder_count = client.0.cluster.get_membership().count_holders(&layout, |_| true);
+        assert!(holder_count > layout.data_fragments.into(), "{layout:?}");
+    }
+    assert_file_is_readable(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn server_that_cannot_create_files_counts_as_lost() {
+    let (servers, client) = start_cluster(3).await;
+    let get_fault = async || client.get_status().await.unwrap().servers[2].fault;
+    // Permissions do not bind root, but no user can create a file below a regular one.
+    let (directory, moved) =
+        (servers.data_directory(2).join("files"), servers.data_directory(2).join("moved"));
+    fs::rename(&directory, &moved).unwrap();
+    fs::write(&directory, []).unwrap();
+    wait_until(async || {
+        let file = create_file("file", create_bytes(4 * CONTENT_BYTES).into());
+        client.put_document(file).await.unwrap();
+        get_fault().await.is_some()
+    })
+    .await;
+
+    fs::remove_file(&directory).unwrap();
+    fs::rename(&moved, &directory).unwrap();
+    wait_until(async || get_fault().await.is_none()).await;
+}

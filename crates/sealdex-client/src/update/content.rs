@@ -16,7 +16,7 @@ use crate::{Client, Error, Result};
 
 impl Client {
     /// Encrypts and uploads a stream in bounded memory, for use in a [`Body::File`](crate::Body).
-    /// The servers discard it if the [`Content`] is dropped without a put. An error of `stream`
+    /// A collection removes it if the [`Content`] is dropped without a put. An error of `stream`
     /// is [`Error::Unavailable`], because another attempt may succeed.
     pub async fn upload_content(
         &self,
@@ -42,8 +42,8 @@ impl Client {
         let session = Arc::new(self.0.cluster.open_session(Task::Upload).await?);
         let parts = futures::stream::iter([Ok(prefix.into())]).chain(chunks);
         let mut writer = PackWriter::new(&self.0.cluster, session.id);
-        let content = writer.append_stream(parts).await?.into();
-        let uploaded = Uploaded::new(writer.finish_uploads().await?, session);
+        let content = writer.append_stream(&self.0.cluster, parts).await?.into();
+        let uploaded = Uploaded::new(writer.finish_and_list_packs(&self.0.cluster).await?, session);
         Ok(ContentSource::Uploaded { uploaded, content, hash: hasher.finalize().into() }.into())
     }
 }

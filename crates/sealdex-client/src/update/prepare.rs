@@ -33,6 +33,9 @@ impl PreparedBatch {
         attempt: &Attempt,
     ) -> Result<Self> {
         check_limit("operations", operations.len(), MAX_BATCH_OPERATIONS)?;
+        if operations.iter().any(|operation| matches!(operation, Operation::Put(_))) {
+            cluster.servers.require_free_space().await?;
+        }
         let cluster = cluster.clone();
         let attempt = attempt.clone();
         run_blocking(operations.iter().map(estimate_work).sum(), move || {

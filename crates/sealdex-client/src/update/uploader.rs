@@ -86,6 +86,9 @@ impl Uploader {
 
     /// Returns the size up to which an update should now stay in the log.
     pub(super) fn get_max_inline_bytes(&self) -> usize {
+        if self.cluster.servers.is_full() {
+            return MAX_GROUP_BYTES;
+        }
         let server_count = self.cluster.log.count_scaling_servers();
         if server_count >= MIN_LARGE_CLUSTER_SERVERS && Instant::now() < *self.busy_deadline.lock()
         {

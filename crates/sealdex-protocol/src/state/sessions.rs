@@ -6,6 +6,7 @@ use super::{ClusterState, Session};
 use crate::catalog::FileId;
 use crate::command::{Rejection, Task};
 use crate::limits::{MAX_SCAN_OBJECTS, MAX_SESSIONS};
+use crate::storage_message::DiskReserve;
 use crate::{RunId, SessionId};
 
 impl ClusterState {
@@ -22,6 +23,16 @@ impl ClusterState {
     /// Whether a session with `task` is open.
     pub fn has_task(&self, task: &Task) -> bool {
         self.sessions.values().any(|session| session.task == *task)
+    }
+
+    /// Returns the space that a new file of `session` must leave.
+    pub fn get_disk_reserve(&self, session: SessionId) -> DiskReserve {
+        match self.sessions.get(&session).map(|session| &session.task) {
+            Some(Task::Seal | Task::Merge(_) | Task::Rebuild(_) | Task::Repack(_)) => {
+                DiskReserve::Compaction
+            }
+            _ => DiskReserve::Upload,
+        }
     }
 
     pub(super) fn check_session(&self, session: SessionId) -> Result<&Session, Rejection> {

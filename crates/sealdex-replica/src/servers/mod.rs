@@ -4,6 +4,7 @@ mod assignment;
 mod envelopes;
 mod extents;
 mod fanout;
+mod free_space;
 mod garbage;
 mod object_audit;
 mod objects;
@@ -14,6 +15,7 @@ mod replicas;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 pub use assignment::{Assignment, SegmentIndexes};
 pub use envelopes::Payload;
@@ -43,6 +45,7 @@ pub struct Servers {
     checked_bytes: Semaphore,
     /// Bytes of large objects that may be in transfer.
     transfer_bytes: Semaphore,
+    is_full: AtomicBool,
 }
 
 impl Servers {
@@ -54,11 +57,13 @@ impl Servers {
             suspect_objects: Mutex::default(),
             checked_bytes: Semaphore::new(MAX_OBJECT_BYTES),
             transfer_bytes: Semaphore::new(MAX_TRANSFER_BYTES),
+            is_full: AtomicBool::new(false),
         });
         context.spawn_task(servers.clone().run_garbage_collection());
         context.spawn_task(servers.clone().run_object_audits());
         context.spawn_task(servers.clone().run_removal_checks());
         context.spawn_task(servers.clone().request_reachable_replicas());
+        context.spawn_task(servers.clone().monitor_free_space());
         servers
     }
 }

@@ -24,7 +24,7 @@ use sealdex_protocol::command::{LayoutVerification, Rejection, Task};
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
-use sealdex_storage::{read_fragments, read_object, rewrite_object};
+use sealdex_storage::{read_fragments, read_object, write_object};
 use sealdex_transport::Lane;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
@@ -213,14 +213,8 @@ impl Servers {
                 };
                 tracing::warn!(%object, "too few fragments passed their check; encoding the object again");
                 let session = self.log.open_session(Task::Upload).await?;
-                let write = rewrite_object(
-                    &self.context.connections,
-                    &membership,
-                    session.id,
-                    object,
-                    bytes,
-                    1,
-                );
+                let write =
+                    write_object(&self.context.connections, &membership, session.id, object, bytes);
                 (write.await?, Some(session))
             }
         };

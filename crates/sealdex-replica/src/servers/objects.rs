@@ -10,7 +10,7 @@ use sealdex_protocol::command::{Rejection, Upload};
 use sealdex_protocol::limits::OBJECT_BYTES;
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
-use sealdex_storage::read_object;
+use sealdex_storage::{ObjectWrite, read_object};
 use sealdex_transport::Lane;
 use sealdex_transport::waits::{WaitReason, begin_wait};
 use tokio::sync::SemaphorePermit;
@@ -79,6 +79,11 @@ impl ObjectWriter {
         Ok(Extents(extents))
     }
 
+    /// Returns the objects that are known to be durable. [`Self::finish_uploads`] then omits them.
+    pub fn take_finished_uploads(&mut self) -> Vec<Upload> {
+        std::mem::take(&mut self.uploads)
+    }
+
     /// Waits until every appended byte is durable.
     pub async fn finish_uploads(mut self) -> Result<Vec<Upload>> {
         self.flush_buffer(0).await?;
@@ -114,14 +119,10 @@ async fn upload_object(
     let _wait = begin_wait(WaitReason::ObjectWrite);
     let _permit = servers.reserve_transfer(bytes.len()).await?;
     let membership = servers.log.get_membership();
-    let write = sealdex_storage::write_object(
-        &servers.context.connections,
-        &membership,
-        session,
-        object,
-        bytes.into(),
-    );
-    Ok(Upload { session, object, layout: Arc::new(write.await?) })
+    let reserve = servers.log.read_state(|state| state.get_disk_reserve(session));
+    let write = ObjectWrite { session, object, data: bytes.into(), reserve };
+    let layout = write.write_durably(&servers.context.connections, &membership, 1).await?;
+    Ok(Upload { session, object, layout: Arc::new(layout) })
 }
 
 impl Servers {

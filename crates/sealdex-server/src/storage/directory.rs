@@ -19,7 +19,7 @@ use sealdex_disk::{release_file, retain_blocks, unlink_file};
 use sealdex_protocol::SessionId;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::storage_message::{FileKey, NewFile};
+use sealdex_protocol::storage_message::{DiskReserve, FileKey, NewFile};
 use sealdex_segment::Segment;
 
 use super::cached_io::open_cached_file;
@@ -27,10 +27,7 @@ use super::locked_memory::LockedRange;
 use super::page_file::{PageFile, PagedFragment};
 use crate::log::is_media_error;
 
-/// Writes leave this much of the disk to the log, or a twentieth of a smaller disk.
-const RESERVE_BYTES: u64 = 1 << 30;
-/// Repair leaves this many times the reserve, so that it cannot make other writes fail.
-const REPAIR_RESERVE_FACTOR: u64 = 4;
+const PROBE_FILE_NAME: &str = "probe.partial";
 const PARTIAL_EXTENSION: &str = "partial";
 const PAGE_FILE_NAME: &str = "uploads.pages";
 /// Fragments that one fsync erases. Writes to the page file wait meanwhile.
@@ -80,6 +77,8 @@ pub struct Directory {
     new_keys: Mutex<Vec<FileKey>>,
     /// Its writer is locked before `naming_lock`.
     page_file: PageFile,
+    has_failed_creation: AtomicBool,
+    undeletable_keys: Mutex<BTreeSet<FileKey>>,
 }
 
 impl Directory {
@@ -116,6 +115,8 @@ impl Directory {
             entries: RwLock::new(entries),
             naming_lock: Mutex::default(),
             new_keys: Mutex::default(),
+            has_failed_creation: AtomicBool::new(false),
+            undeletable_keys: Mutex::default(),
         })
     }
 
@@ -156,15 +157,38 @@ impl Directory {
         .map_err(convert_io_error)
     }
 
-    /// Fails with `DiskFull` unless `byte_count` more bytes leave the reserve free.
-    pub fn check_space(&self, byte_count: u64, is_repair: bool) -> Result<(), ServerError> {
+    /// Fails with `DiskFull` unless `byte_count` more bytes leave `reserve` free.
+    pub fn check_space(&self, byte_count: u64, reserve: DiskReserve) -> Result<(), ServerError> {
         let (available_bytes, total_bytes) = self.read_disk_space()?;
-        let factor = if is_repair { REPAIR_RESERVE_FACTOR } else { 1 };
-        let reserve = RESERVE_BYTES.min(total_bytes / 20) * factor;
-        if available_bytes < byte_count.saturating_add(reserve) {
+        if available_bytes < byte_count.saturating_add(reserve.count_bytes(total_bytes)) {
             return Err(ServerError::DiskFull);
         }
         Ok(())
+    }
+
+    /// Like [`Self::check_space`], unless `file` has been created already.
+    pub fn admit_file(&self, file: &NewFile, reserve: DiskReserve) -> Result<(), ServerError> {
+        self.get_entry(file.key).map_or_else(|| self.check_space(file.length, reserve), |_| Ok(()))
+    }
+
+    /// Fails unless an upload can create a file. After a failed creation, it tries one.
+    pub fn check_writable(&self) -> Result<(), ServerError> {
+        self.check_space(0, DiskReserve::Upload)?;
+        if self.has_failed_creation.load(Ordering::Relaxed) {
+            let (_guard, path) = (self.naming_lock.lock(), self.path.join(PROBE_FILE_NAME));
+            File::create(&path).and_then(|_| fs::remove_file(&path)).map_err(convert_io_error)?;
+            self.has_failed_creation.store(false, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Whether the last deletion of `key` has failed.
+    pub fn is_undeletable(&self, key: FileKey) -> bool {
+        self.undeletable_keys.lock().contains(&key)
+    }
+
+    pub fn has_undeletable_files(&self) -> bool {
+        !self.undeletable_keys.lock().is_empty()
     }
 
     /// Returns the available and the total bytes of the file system.
@@ -217,7 +241,10 @@ impl Directory {
         &self,
         fragments: Vec<(NewFile, Bytes)>,
     ) -> Result<Vec<Result<bool, ServerError>>, ServerError> {
-        self.check_space(fragments.iter().map(|(_, data)| data.len() as u64).sum(), false)?;
+        self.check_space(
+            fragments.iter().map(|(_, data)| data.len() as u64).sum(),
+            DiskReserve::Upload,
+        )?;
         let (mut writer, mut allocated) = (self.page_file.lock_writer(), Vec::new());
         let guard = self.naming_lock.lock();
         let results = Vec::from_iter(fragments.into_iter().map(|(file, data)| {
@@ -251,9 +278,11 @@ impl Directory {
         if self.get_entry(file.key).is_some() {
             return Ok(None);
         }
-        self.check_space(disk_bytes, file.is_repair)?;
+        self.check_space(disk_bytes, DiskReserve::Compaction)?;
         let entry = create_entry(file.key, file.session, disk_bytes, is_partial);
-        let handle = File::create_new(self.get_path(file.key, &entry)).map_err(convert_io_error)?;
+        let handle = File::create_new(self.get_path(file.key, &entry));
+        self.has_failed_creation.store(handle.is_err(), Ordering::Relaxed);
+        let handle = handle.map_err(convert_io_error)?;
         self.record_new_entry(file.key, entry);
         Ok(Some(handle))
     }
@@ -275,7 +304,8 @@ impl Directory {
         Ok(())
     }
 
-    /// Durably deletes each of `files`, unless another session now protects it.
+    /// Durably deletes each of `files`, unless another session now protects it. A file that cannot be
+    /// deleted stops no other, and the call fails only if it has deleted none.
     pub fn delete_files(&self, mut files: Vec<(FileKey, SessionId)>) -> Result<(), ServerError> {
         let get_pages = |&(key, session): &(FileKey, SessionId)| {
             self.get_entry(key)?.pages.filter(|pages| pages.session == session)
@@ -283,6 +313,17 @@ impl Directory {
         let mut paged = Vec::from_iter(files.extract_if(.., |file| get_pages(file).is_some()));
         // Adjacent pages then share a write.
         paged.sort_by_cached_key(|file| get_pages(file).map(|pages| pages.get_first_page()));
+        let (mut is_any_deleted, mut last_error) = (false, None);
+        let mut record_result = |group: &[(FileKey, SessionId)],
+                                 result: Result<(), ServerError>| {
+            let Err(error) = result else { return is_any_deleted = true };
+            let mut undeletable_keys = self.undeletable_keys.lock();
+            if undeletable_keys.is_empty() {
+                tracing::warn!(key = %group[0].0, %error, "cannot delete a stored file");
+            }
+            undeletable_keys.extend(group.iter().map(|&(key, _)| key));
+            last_error = Some(error);
+        };
         for group in paged.chunks(MAX_ERASED_FRAGMENTS) {
             let mut writer = self.page_file.lock_writer();
             // Another gateway may have ordered the same deletions.
@@ -290,12 +331,18 @@ impl Directory {
             if fragments.is_empty() {
                 continue;
             }
-            writer.erase_fragments(&fragments).map_err(convert_io_error)?;
-            fragments.iter().for_each(|pages| self.remove_entry(pages.key));
-            writer.remove_empty_file();
+            let result = writer.erase_fragments(&fragments).map_err(convert_io_error);
+            if result.is_ok() {
+                fragments.iter().for_each(|pages| self.remove_entry(pages.key));
+                writer.remove_empty_file();
+            }
+            record_result(group, result);
         }
-        files.into_iter().try_for_each(|(key, session)| self.delete_file(key, session))?;
-        self.sync_names()
+        for file @ (key, session) in files {
+            record_result(&[file], self.delete_file(key, session));
+        }
+        self.sync_names()?;
+        last_error.filter(|_| !is_any_deleted).map_or(Ok(()), Err)
     }
 
     /// Deletes the file that has the name of `key`, unless a session other than `session` now protects it.
@@ -337,6 +384,7 @@ impl Directory {
     fn remove_entry(&self, key: FileKey) {
         let disk_bytes = self.entries.write().remove(&key).map_or(0, |entry| entry.disk_bytes);
         self.total_bytes.fetch_sub(disk_bytes, Ordering::Relaxed);
+        self.undeletable_keys.lock().remove(&key);
     }
 
     fn record_entry(&self, key: FileKey, entry: FileEntry) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::state::ClusterState;
@@ -43,7 +44,18 @@ impl Storage {
         self.run_blocking(&self.write_pool, |storage| {
             let add_session = |key| Some((key, storage.directory.get_entry(key)?.session));
             let files = keys.into_iter().filter_map(add_session);
-            Ok(files.filter(|&file| storage.is_garbage(file)).take(MAX_LISTED_FILES).collect())
+            let (mut listed, mut undeletable) = (Vec::new(), Vec::new());
+            for file in files.filter(|&file| storage.is_garbage(file)) {
+                let is_undeletable = storage.directory.is_undeletable(file.0);
+                if is_undeletable { &mut undeletable } else { &mut listed }.push(file);
+                if listed.len() == MAX_LISTED_FILES {
+                    break;
+                }
+            }
+            // Those are tried again once all others are gone, and their failure then ends the purge.
+            undeletable.shuffle(&mut rand::rng());
+            undeletable.truncate(MAX_LISTED_FILES);
+            Ok(if listed.is_empty() { undeletable } else { listed })
         })
         .await
     }

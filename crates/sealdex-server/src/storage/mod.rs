@@ -35,10 +35,12 @@
 //!
 //! | Free space | Effect |
 //! |---|---|
-//! | Under 4 GiB (a fifth of a disk smaller than 20 GiB) | The server refuses files from repair. |
-//! | Under 1 GiB (a twentieth of such a disk) | It refuses all new files with "the server's disk is full". The rest is left to the log. |
+//! | Under 4 GiB (a fifth of a disk smaller than 20 GiB) | The server refuses copies of segments, and fragments of objects that are durable already. |
+//! | Under 1 GiB (a twentieth of such a disk) | It refuses uploads and repairs with "the server's disk is full". |
+//! | Under half of that | It also refuses the files of seals, merges and collections. The rest is left to the log. |
 //!
-//! Updates continue while the full servers are a minority.
+//! Updates continue while the full servers are a minority. Beyond that, gateways refuse puts, and keep
+//! deletes and label changes in the log, so that deletions still free space.
 //!
 //! # Limits
 //!
@@ -46,7 +48,7 @@
 //!   after the servers return.
 //! - After the loss of more than a third of a large cluster, restart the lost servers with empty
 //!   disks rather than remove them. A removal must first encode every object at that high cost, and
-//!   does not finish if the result does not fit above the repair reserve.
+//!   does not finish if the result does not fit.
 //! - Gateways read about three times the size of each repaired object, which can limit the speed of
 //!   a membership change.
 //! - A read searches for up to 4 s for fragments that agree, using a random 16-bit digest of each.
@@ -103,7 +105,7 @@ use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{
-    ChunkSource, FileKey, NewFile, StorageRequest, StorageResponse, StoredHead,
+    ChunkSource, DiskReserve, FileKey, NewFile, StorageRequest, StorageResponse, StoredHead,
 };
 use sealdex_transport::runtimes::get_bulk_runtime;
 use sealdex_transport::waits::{WaitReason, begin_wait};
@@ -248,7 +250,7 @@ impl Storage {
                 self.requested_replicas.add_segments(segments)
             }
             StorageRequest::CheckSpace => {
-                self.access_files(|directory| directory.check_space(0, false)).await?;
+                self.access_files(Directory::check_writable).await?;
             }
             StorageRequest::WriteFragment { file, data } => {
                 self.check_recipient(&file)?;
@@ -319,10 +321,34 @@ impl Storage {
             }
         };
         let _wait = begin_wait(WaitReason::FileWrite);
-        self.access_files(move |directory| {
+        self.write_file(file, move |directory| {
             segment_file::write_chunk(directory, &file, chunk_index, &data)
         })
         .await
+    }
+
+    /// Runs `write` on a blocking thread, if the disk has the space that the session of `file` may use.
+    async fn write_file(
+        self: &Arc<Self>,
+        file: NewFile,
+        write: impl Fn(&Directory) -> Result<(), ServerError> + Clone + Send + 'static,
+    ) -> Result<(), ServerError> {
+        loop {
+            let (reserve, is_session_known) = self.log.read_state(|state| match file.is_repair {
+                true => (DiskReserve::Redistribution, true),
+                false => (state.get_disk_reserve(file.session), file.session.0 <= state.index),
+            });
+            let write = write.clone();
+            let admit_and_write = move |directory: &Directory| {
+                directory.admit_file(&file, reserve).and_then(|()| write(directory))
+            };
+            match self.access_files(admit_and_write).await {
+                Err(ServerError::DiskFull) if !is_session_known => {
+                    self.log.require_index(file.session.0).await?
+                }
+                result => return result,
+            }
+        }
     }
 
     fn check_recipient(&self, file: &NewFile) -> Result<(), ServerError> {

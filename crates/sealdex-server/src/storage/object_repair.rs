@@ -9,9 +9,10 @@ use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Command, RepairCommand};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::ServerError;
+use sealdex_protocol::storage_message::DiskReserve;
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_storage::repair_plan::{ObjectDefect, ObjectPlanner};
-use sealdex_storage::{StorageError, read_object, rewrite_object};
+use sealdex_storage::{ObjectWrite, StorageError, read_object};
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -175,9 +176,11 @@ impl Storage {
     ) -> Result<(), RepairError> {
         let (object, expected, connections) =
             (repair.object, repair.layout.clone(), &self.connections);
-        let min_data_count = match repair.defect {
-            ObjectDefect::NotDurable => 1,
-            ObjectDefect::Degraded => usize::from(expected.data_fragments) + 1,
+        let (reserve, min_data_count) = match repair.defect {
+            ObjectDefect::NotDurable => (DiskReserve::Upload, 1),
+            ObjectDefect::Degraded => {
+                (DiskReserve::Redistribution, usize::from(expected.data_fragments) + 1)
+            }
         };
         let read = async |layout: &ObjectLayout| {
             read_object(connections, membership, object, layout, 0..layout.length, Lane::Bulk).await
@@ -189,8 +192,8 @@ impl Storage {
                 read(&*verified.ok_or(error)?).await?
             }
         };
-        let layout = rewrite_object(connections, membership, session, object, data, min_data_count);
-        let layout = Arc::new(layout.await?);
+        let write = ObjectWrite { session, object, data, reserve };
+        let layout = Arc::new(write.write_durably(connections, membership, min_data_count).await?);
         let command = RepairCommand::SetObjectLayout { session, object, expected, layout };
         self.log.propose(Command::Repair(command)).await?;
         Ok(())

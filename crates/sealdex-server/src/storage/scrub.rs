@@ -103,9 +103,10 @@ impl Storage {
         );
     }
 
-    /// Whether the last check of each assigned file could read it, or found it damaged.
+    /// Whether the last check of each assigned file could read it, or found it damaged, and every
+    /// deletion has succeeded.
     pub fn can_access_files(&self) -> bool {
-        !self.failed_files.has_inaccessible_files()
+        !self.failed_files.has_inaccessible_files() && !self.directory.has_undeletable_files()
     }
 
     async fn recheck_inaccessible_files(self: &Arc<Self>) {

@@ -10,7 +10,9 @@ use sealdex_protocol::catalog::{Run, SegmentLayout};
 use sealdex_protocol::command::{Command, RepairCommand, Task};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::storage_message::{CHUNKS_IN_FLIGHT, ChunkSource, FileKey, NewFile};
+use sealdex_protocol::storage_message::{
+    CHUNKS_IN_FLIGHT, ChunkSource, DiskReserve, FileKey, NewFile,
+};
 use sealdex_protocol::{SegmentId, SessionId};
 use sealdex_storage::repair_plan::{ReplicaAction, plan_replica};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -114,7 +116,10 @@ impl Storage {
         let (key, server) = (FileKey::for_segment(segment), self.log.server_id());
         let reusable_session = self.prepare_local_copy(key).await?;
         if reusable_session.is_none() {
-            self.access_files(move |directory| directory.check_space(length, true)).await?;
+            self.access_files(move |directory| {
+                directory.check_space(length, DiskReserve::Redistribution)
+            })
+            .await?;
         }
         run_in_session(&self.log, |session| async move {
             if let Some(previous) = reusable_session {

@@ -64,3 +64,21 @@ async fn next_leader_finishes_a_change() {
     cluster.wait_for_voters((0..4).filter(|&index| index != leader)).await;
     cluster.check_updates().await;
 }
+
+#[tokio::test]
+async fn removal_waits_while_the_remaining_servers_lack_a_storing_majority() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.write_updates(3).await;
+    let leader = cluster.find_leader().await;
+    let (failed, removed) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.servers.stop_server(failed).await;
+    remove_member(&cluster, removed).await;
+    // The leader takes the failed server for responsive in several of its checks.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    cluster.write_updates(3).await;
+
+    add_member(&cluster, removed).await;
+    cluster.servers.start_server(failed).await;
+    cluster.wait_for_voters(0..3).await;
+    cluster.check_updates().await;
+}

@@ -176,6 +176,9 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
     for server in servers {
         if let Some(fault) = server["fault"].as_str() {
             rows.push(["Warning".to_owned(), format!("server {} {fault}", server["number"])]);
+        } else if server["nearly_full"] == true {
+            let text = "is nearly full, and refuses copies of segments and rebalanced fragments";
+            rows.push(["Warning".to_owned(), format!("server {} {text}", server["number"])]);
         }
     }
     rows.extend(format_waits("this gateway", status));

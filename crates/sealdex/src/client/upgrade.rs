@@ -50,7 +50,7 @@ pub(super) async fn run_upgrade_command(arguments: UpgradeArguments) -> Result<(
             print_status(&status, arguments.json)?;
             ensure!(
                 names.is_empty(),
-                "not ready: {}\nhint: restart no other process until it is; its log has the cause",
+                "not ready: {}\nhint: restart no other process until it is; `sealdex status` or its log has the cause",
                 names.join(", ")
             );
             return Ok(());

@@ -4,6 +4,6 @@
 
 **Cause, inferred from the code.** The end of an upload session lets packing and the collection start together. The periodic collection dropped a planned interval if packing had changed its bounds, and one interval can span all dead packs. The next collection came up to an hour later.
 
-**Fix.** It plans the interval's new packs again, with the same mark.
+**Fix.** It plans the interval's new packs again, with the same mark. Dead bytes in a new pack that needs no rewrite still count in `status`.
 
-**Test.** `sparse_collection_follows_dead_contents_that_packing_has_moved`.
+**Tests.** `sparse_collection_follows_dead_contents_that_packing_has_moved` and `dead_bytes_that_packing_has_moved_into_a_dense_pack_are_reported`.

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use rand::seq::SliceRandom;
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::Task;
-use sealdex_protocol::pack::{Address, ContentUploads};
-use sealdex_replica::Maintenance;
+use sealdex_protocol::pack::Address;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -73,8 +72,7 @@ impl UploadWindow {
         .await
     }
 
-    /// Returns a new address for each of `contents`. Servers repair only the packs that the state
-    /// lists, so this adds them at once.
+    /// Returns a new address for each of `contents`.
     async fn write_packs(&self, cluster: &Cluster, session: SessionId) -> Result<Vec<Address>> {
         let mut writer = PackWriter::new(cluster, session);
         let mut addresses = Vec::with_capacity(self.contents.len());
@@ -82,11 +80,7 @@ impl UploadWindow {
             let frames = Vec::from_iter(contents.iter_frames().cloned());
             addresses.push(writer.append_frames(&frames).await?);
         }
-        let uploads =
-            ContentUploads { packs: writer.finish_uploads().await?, sessions: Vec::new() };
-        // Packs that are added late change no document.
-        let result = cluster.propose_command(Maintenance::AddPacks(uploads)).await;
-        result.map_err(Error::into_unapplied)??;
+        writer.finish_and_list_packs(cluster).await?;
         Ok(addresses)
     }
 }

@@ -96,7 +96,7 @@ fn collect_new_evidence(replica: &Replica, replicated: &WriteCounts) -> Option<W
     write_counts.iter().any(is_new).then_some(write_counts)
 }
 
-async fn commit_entry(
+pub(super) async fn commit_entry(
     replica: &Replica,
     data: EntryData,
 ) -> Result<Vec<Result<u64, Rejection>>, ServerError> {

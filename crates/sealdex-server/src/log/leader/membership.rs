@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::{ChangeMembers, LogIdOptionExt, Precondition};
 use sealdex_protocol::ServerAddress;
@@ -11,15 +12,17 @@ use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::membership::{Member, MemberState, Membership};
 use sealdex_protocol::removal::{ObjectRanges, Removal};
 use sealdex_protocol::state::ClusterState;
+use tokio::time::{Instant, sleep};
 
-use super::group_commit::commit_command;
+use super::group_commit::{commit_command, commit_entry};
 use super::schedule::wait_for_duty;
 use super::transfer::{choose_successor, transfer_leadership};
 use crate::log::replica::Replica;
-use crate::log::types::{Configuration, NodeId, has_majority, to_node_id, to_server_id};
+use crate::log::types::{Configuration, EntryData, NodeId, has_majority, to_node_id, to_server_id};
 
 /// A learner has caught up when it lacks at most this many entries.
 const MAX_LEARNER_LAG: u64 = 256;
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Debug, PartialEq)]
 enum Step {
@@ -55,6 +58,12 @@ async fn reconcile_membership(replica: &Replica) {
     };
     match plan_step(replica.node, &meta.last_membership, &membership, is_caught_up, is_finishing) {
         Some(Step::Configure(change)) => {
+            if let ChangeMembers::ReplaceAllVoters(voters) = &change
+                && meta.last_membership.get_joint_config().len() == 1
+                && !is_majority_storing(replica, voters).await
+            {
+                return;
+            }
             // The read barrier uses the applied configuration. That is safe because this
             // precondition keeps the log at most one configuration ahead of it.
             let last_membership_log_id = *meta.last_membership.log_id();
@@ -76,6 +85,28 @@ async fn reconcile_membership(replica: &Replica) {
         }
         None => {}
     }
+}
+
+/// Whether a majority of `voters` stores an entry that is appended now.
+///
+/// A joint configuration without such a majority commits nothing, not even its reversal. A server
+/// with a hung disk, or one that has just crashed, still looks responsive and nearly caught up.
+async fn is_majority_storing(replica: &Replica, voters: &BTreeSet<NodeId>) -> bool {
+    let previous_entry = replica.store.get_last_log_id();
+    if commit_entry(replica, EntryData::default()).await.is_err() {
+        return false;
+    }
+    let deadline = Instant::now() + replica.network.call_timeout;
+    while Instant::now() < deadline {
+        let progress = replica.get_metrics().replication.unwrap_or_default();
+        if has_majority(voters, |node| {
+            progress.get(&node).is_some_and(|&last| last > previous_entry)
+        }) {
+            return true;
+        }
+        sleep(PROGRESS_POLL_INTERVAL).await;
+    }
+    false
 }
 
 /// Whether no server is leaving, or gateways have read all objects from the remaining ones.
@@ -149,7 +180,6 @@ fn plan_step(
         (is_finishing && voters.len() == target_count)
             .then_some(Step::Commit(MembershipCommand::FinishChange))
     } else if !has_majority(&target_voters, is_caught_up) {
-        // A joint configuration with these voters could commit nothing, not even its reversal.
         None
     } else if target_voters.contains(&leader) {
         Some(Step::Configure(ChangeMembers::ReplaceAllVoters(target_voters)))

@@ -72,8 +72,8 @@
 //!   a removed server that runs again as an old disk. So the only founder of a grown cluster is
 //!   beyond it. Announcements, heads and deposits still detect such a rollback if one server or
 //!   gateway that knows of it is reachable.
-//! - A witness's own disk must not be old at the same time as a server's, and a revoked gateway
-//!   must stay stopped. Each gateway needs its own bundle.
+//! - A witness's own disk must not be old at the same time as a server's. Each gateway needs its
+//!   own bundle.
 //! - When an admin accepts a loss of updates that a gateway has seen, the heads get a new
 //!   *generation*. Gateways learn it from each other and from deposits, discard their heads and
 //!   restart. Servers and gateways ignore the heads of earlier generations.

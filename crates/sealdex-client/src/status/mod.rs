@@ -1,33 +1,28 @@
 //! The cluster's status.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+pub(crate) mod redundancy;
 
-use foldhash::HashSet;
-use futures::future::join_all;
-use sealdex_protocol::catalog::ObjectLayout;
+use std::collections::BTreeSet;
+
+use sealdex_protocol::codec;
 use sealdex_protocol::command::Task;
-use sealdex_protocol::membership::{Member, MemberState};
-use sealdex_protocol::message::{Request, Response, ServerStatus};
+use sealdex_protocol::membership::MemberState;
 use sealdex_protocol::state::{ClusterState, PackTable};
+use sealdex_protocol::storage_message::DiskReserve;
 use sealdex_protocol::zone::Zone;
-use sealdex_protocol::{ObjectId, ServerId, codec};
 use sealdex_storage::rebalancing::iter_missing_holders;
 use sealdex_storage::repair_plan;
-use sealdex_transport::Lane;
 use sealdex_transport::process;
 use sealdex_transport::waits::{LongWaits, list_long_waits};
 use serde::Serialize;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use crate::cluster::Cluster;
+use self::redundancy::{ProbedServer, Redundancy, STATUS_TIMEOUT, probe_servers};
 use crate::gateway_list::{GatewaySummary, list_gateways};
 use crate::ownership::{GatewayIndexStatus, get_index_status};
 use crate::snapshot::CatalogView;
 use crate::{Client, Result, StalledTask, WaitingServer};
-
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state of a cluster. Without a leader, it is the last state that this client saw.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -74,7 +69,8 @@ pub struct ClusterStatus {
     pub pending_merges: usize,
     /// Keyword-document pairs that those merges must read.
     pub pending_merge_pairs: u64,
-    /// The time since the last periodic purge of the servers' files. `None` before any run or purge.
+    /// The time since the last periodic purge of the servers' files, or for which an update has waited for
+    /// the seal that a purge needs. `None` before any run or purge.
     pub purge_age_seconds: Option<u64>,
     /// This client's setting, an eighth of which separates two purges.
     pub purge_deadline_seconds: u64,
@@ -228,6 +224,8 @@ pub struct ServerSummary {
     pub log_intact: bool,
     /// Why it counts as lost in `tolerated_server_losses`, although it is reachable.
     pub fault: Option<&'static str>,
+    /// Whether it has so little free space that it refuses copies of segments and rebalanced fragments.
+    pub nearly_full: bool,
     /// Segments of which it has a replica.
     pub segment_count: usize,
     /// Bytes in its files.
@@ -252,19 +250,6 @@ pub struct ServerSummary {
     pub search_reply_bytes: u64,
 }
 
-/// Returns `None` if `member` does not answer.
-pub(crate) async fn fetch_server_status(
-    cluster: &Cluster,
-    member: &Member,
-) -> Option<ServerStatus> {
-    let connections = &cluster.context.connections;
-    match connections.call(&member.address, Lane::Large, &Request::GetStatus, STATUS_TIMEOUT).await
-    {
-        Ok(Response::Status(status)) => Some(status),
-        _ => None,
-    }
-}
-
 impl Client {
     /// Returns the cluster's status, also when no majority of the servers answers.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
@@ -274,7 +259,6 @@ impl Client {
             Ok(Err(error @ crate::Error::WrongMasterKey)) => return Err(error),
             result => matches!(result, Ok(Ok(()))),
         };
-        let head = cluster.log.lock_replica().get_head();
         snapshots.adopt_latest_catalog(STATUS_TIMEOUT / 2).await;
         let is_current = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await.is_ok();
         let catalog = snapshots.get_cached_catalog();
@@ -293,17 +277,12 @@ impl Client {
         let packs = cluster.read_state(|state| state.added.packs.clone());
         let contents = ContentStatus::new(&packs, self.0.indexer.count_dead_bytes());
         let membership = cluster.get_membership();
-        let members = membership.members.iter();
-        let statuses =
-            join_all(members.clone().map(async |member| {
-                fetch_server_status(cluster, member).await.unwrap_or_default()
-            }));
-        let heads = join_all(members.clone().map(|member| cluster.log.has_applied(member, head)));
+        let probes = probe_servers(cluster, &membership);
         let recovery = self.get_recovery();
         let waits = recovery.list_waiting_servers();
         let containers = timeout(STATUS_TIMEOUT / 2, self.count_unexpanded_containers());
-        let (statuses, heads, waiting_servers, container_count, outdated_document_count) =
-            tokio::join!(statuses, heads, waits, containers, async {
+        let (probes, waiting_servers, container_count, outdated_document_count) =
+            tokio::join!(probes, waits, containers, async {
                 if !may_be_outdated {
                     return Some(0);
                 }
@@ -314,6 +293,8 @@ impl Client {
                     previous_runs.map(|run| u64::from(run.descriptor.document_count)).sum();
                 Some(results.count().max(unwritten_count))
             });
+        let statuses =
+            Vec::from_iter(probes.iter().map(|probe| probe.status.clone().unwrap_or_default()));
         let gateways = list_gateways(&membership, &statuses, snapshots, &catalog);
         let gateway_index = get_index_status(snapshots, &catalog);
         let unreachable_gateway_count = gateways
@@ -321,36 +302,29 @@ impl Client {
             .filter(|gateway| gateway.active && gateway.reachable == Some(false))
             .count();
         let log_forked = cluster.log.peers.has_fork();
-        let describe =
-            |((member, status), has_head)| self.describe_server(member, status, has_head, &catalog);
-        let servers = Vec::from_iter(members.zip(statuses).zip(heads).map(describe));
+        let servers =
+            Vec::from_iter(probes.iter().map(|probe| self.describe_server(probe, &catalog)));
         let merges = self.0.indexer.plan_merges(&catalog, 0);
         let inputs = merges.iter().flat_map(|merge| &merge.inputs);
         let inputs = inputs.filter_map(|&run| catalog.get_run(run));
         let pending_merge_pairs = inputs.map(|run| run.descriptor.pair_count).sum();
-        let purge_age_seconds = self.0.indexer.get_purge_age_seconds();
+        let purge_age_seconds = self.0.indexer.get_unpurged_seconds();
         let purge_deadline_seconds = self.0.indexer.config.purge_deadline_seconds;
         let stalled_tasks = self.0.indexer.watchdog.list_stalled_tasks();
         let restarted_task_count = self.0.indexer.watchdog.count_restarts();
-        let state = cluster.read_state(ClusterState::clone);
+        let redundancy = Redundancy::new(cluster, probes);
+        let Redundancy { state, voter_sets, .. } = &redundancy;
         let unavailable_segment_count = state
             .catalog
             .iter_segment_runs()
             .filter(|run| !cluster.servers.has_usable_replica(&run.segment))
             .count();
-        let voter_sets = cluster.log.get_voter_sets();
         let voters = BTreeSet::from_iter(voter_sets.iter().flatten().map(|voter| voter.number));
-        let suspects = cluster.servers.list_suspect_objects();
         let leader = cluster.log.get_leader_number().filter(|_| has_leader);
         Ok(tokio::task::spawn_blocking(move || {
-            let (segments, objects) = repair_plan::count_pending_repairs(&state);
+            let Redundancy { state, suspects, .. } = &redundancy;
+            let (segments, objects) = repair_plan::count_pending_repairs(state);
             let objects = objects.max(suspects.len());
-            let losses = LossCounter {
-                state: &state,
-                voter_sets: &voter_sets,
-                servers: &servers,
-                suspects: &suspects,
-            };
             let membership = &state.membership;
             ClusterStatus {
                 leader,
@@ -366,10 +340,10 @@ impl Client {
                 index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
                 object_count: state.objects.count_objects(),
                 object_bytes: state.objects.count_bytes(),
-                state_bytes: codec::measure_bytes(&state) as u64,
+                state_bytes: codec::measure_bytes(state) as u64,
                 contents,
-                tolerated_server_losses: losses.count_tolerated_losses(None).unwrap_or(0),
-                tolerates_zone_loss: losses.check_zone_losses().map(|is_tolerated| {
+                tolerated_server_losses: redundancy.count_tolerated_losses(None).unwrap_or(0),
+                tolerates_zone_loss: redundancy.check_zone_losses().map(|is_tolerated| {
                     is_tolerated && gateway_index.single_zone_segment_count == 0
                 }),
                 membership_change_pending: membership.is_changing()
@@ -391,7 +365,7 @@ impl Client {
                 log_forked,
                 waiting_servers,
                 repairs: PendingRepairs { segments, objects },
-                rebalancing: PendingRebalancing::from_state(&state),
+                rebalancing: PendingRebalancing::from_state(state),
                 gateway_cpu_seconds: process::get_cpu_seconds(),
                 gateway_memory_bytes: process::get_memory_bytes(),
                 gateway_index,
@@ -402,34 +376,22 @@ impl Client {
         .await?)
     }
 
-    fn describe_server(
-        &self,
-        member: &Member,
-        status: ServerStatus,
-        has_head: bool,
-        catalog: &CatalogView,
-    ) -> ServerSummary {
+    fn describe_server(&self, probe: &ProbedServer, catalog: &CatalogView) -> ServerSummary {
+        let (member, status) = (&probe.member, probe.status.clone().unwrap_or_default());
         let segments = catalog.runs.iter().map(|run| &run.run.segment);
         let checks = self.0.cluster.context.get_failed_checks(member.id.number);
-        let reachable = status.server == Some(member.id);
-        let conditions = [
-            (status.is_log_intact, "has damaged log files"),
-            (status.is_writable, "cannot write to its disk"),
-            (!status.is_disk_slow, "has a slow disk"),
-            (status.can_access_files, "cannot open a stored file"),
-            (status.has_leader, "hears from no leader"),
-            (has_head, "lacks the latest commands"),
-        ];
-        let fault = conditions.into_iter().find(|(is_met, _)| reachable && !is_met);
         ServerSummary {
-            fault: fault.map(|(_, fault)| fault),
+            fault: probe.fault,
+            nearly_full: status.disk_space.is_some_and(|(free_bytes, total_bytes)| {
+                free_bytes < DiskReserve::Redistribution.count_bytes(total_bytes)
+            }),
             number: member.id.number,
             incarnation: member.id.incarnation,
             address: member.address.address.clone(),
             zone: member.zone.clone(),
             key_fingerprint: member.key.map(|key| key.to_string()),
             state: member.state,
-            reachable,
+            reachable: probe.is_reachable,
             quarantined: self.0.cluster.context.is_quarantined(member.id.number),
             failed_checks: checks.as_ref().map_or(0, |checks| checks.count),
             last_failed_check: checks.map(|checks| checks.last_reason),
@@ -446,67 +408,6 @@ impl Client {
             cpu_seconds: status.cpu_seconds,
             search_reply_bytes: status.search_reply_bytes,
         }
-    }
-}
-
-/// Counts only the servers and the fragments against which nothing is known.
-struct LossCounter<'a> {
-    state: &'a ClusterState,
-    voter_sets: &'a [Vec<ServerId>],
-    servers: &'a [ServerSummary],
-    /// The objects of which a server that has failed a check may hold a wrong fragment.
-    suspects: &'a BTreeSet<ObjectId>,
-}
-
-impl LossCounter<'_> {
-    /// Returns the numbers of the servers outside `lost_zone` that answer and have no fault.
-    fn list_intact_servers(&self, lost_zone: Option<&Zone>) -> HashSet<u16> {
-        let is_intact = |server: &&ServerSummary| {
-            server.reachable
-                && server.fault.is_none()
-                && (lost_zone.is_none() || server.zone.as_ref() != lost_zone)
-        };
-        self.servers.iter().filter(is_intact).map(|server| server.number).collect()
-    }
-
-    /// Returns `None` if the intact servers outside `lost_zone` already lack a majority or an object.
-    fn count_tolerated_losses(&self, lost_zone: Option<&Zone>) -> Option<usize> {
-        let membership = &self.state.membership;
-        let intact = self.list_intact_servers(lost_zone);
-        let mut trusted = intact.clone();
-        for server in self.servers.iter().filter(|server| server.failed_checks > 0) {
-            trusted.remove(&server.number);
-        }
-        let spare_voters = self.voter_sets.iter().map(|voters| {
-            let members = voters.iter().filter_map(|&id| membership.get_member(id));
-            let intact_count = members.filter(|member| intact.contains(&member.id.number)).count();
-            intact_count.checked_sub(voters.len() / 2 + 1)
-        });
-        let count_spare_holders = |layout: &ObjectLayout, holders: &HashSet<u16>| {
-            let count =
-                membership.count_holders(layout, |member| holders.contains(&member.id.number));
-            count.checked_sub(layout.data_fragments.into())
-        };
-        let objects = &self.state.objects;
-        let spare_holders =
-            objects.iter_placements().map(|(layout, _)| count_spare_holders(&layout, &intact));
-        let suspects = self.suspects.iter().filter_map(|&object| objects.get_layout(object));
-        let spare_trusted = suspects.map(|layout| count_spare_holders(&layout, &trusted));
-        spare_voters.chain(spare_holders).chain(spare_trusted).min()?
-    }
-
-    fn check_zone_losses(&self) -> Option<bool> {
-        let Self { state, servers, .. } = self;
-        let zones = BTreeSet::from_iter(servers.iter().filter_map(|server| server.zone.as_ref()));
-        let is_tolerated = |zone: &&Zone| {
-            let intact = self.list_intact_servers(Some(zone));
-            let is_intact = |&id: &ServerId| {
-                intact.contains(&id.number) && state.membership.get_member(id).is_some()
-            };
-            state.catalog.iter_segment_runs().all(|run| run.segment.replicas.iter().any(is_intact))
-                && self.count_tolerated_losses(Some(zone)).is_some()
-        };
-        (!zones.is_empty()).then(|| zones.iter().all(is_tolerated))
     }
 }
 
