@@ -1,13 +1,16 @@
 """Imports of unusual input, and imports that overlap with other requests or with faults."""
 
 import base64
+import contextlib
+import http.client
 import json
 import random
 import re
 import time
+from urllib.parse import urlsplit
 
 import pytest
-from harness import MIB, check_behavior, encode_lines, wait_until, write_file
+from harness import MIB, check_behavior, encode_lines, known_bug, wait_until, write_file
 from proxies import ServerRelays, start_http_proxy
 
 
@@ -201,6 +204,32 @@ def test_import_reports_a_container_until_it_has_all_members(cluster, is_atomic)
     assert reply.get("incomplete_containers") == [{"id": "a.mbox", "expected_member_count": 2}]
     reply = cluster.request_json("POST", path, encode_lines([container, second]))
     assert reply == {"imported": 2}
+
+
+@known_bug("early-delete-leaves-members")
+def test_delete_of_an_absent_container_during_an_import_takes_its_members(cluster):
+    _, first, _ = export_mailbox(cluster)
+    # The first request stands for the parts that the second, which stays open, has published.
+    cluster.request_json("POST", "/v1/import", encode_lines([first]))
+    connection = http.client.HTTPConnection(urlsplit(cluster.url).netloc)
+    headers = {"Authorization": f"Bearer {cluster.api_key}", "Content-Length": "100"}
+    with contextlib.closing(connection):
+        connection.request("POST", "/v1/import", b"{", headers)
+        assert wait_until(lambda: "running" in cluster.run_cli("job", "list"))
+        status = cluster.get_status_code("DELETE", "/v1/documents/a.mbox")
+        check_behavior(status == 503 or not cluster.search_ids("lease"), "the member is stored")
+
+
+def test_exported_message_file_without_its_analysis_is_refused(cluster, directory):
+    head = "From: a@a.example\nSubject: Offer\nContent-Type: multipart/mixed; boundary=b\n\n"
+    attachment = "--b\nContent-Disposition: attachment; filename=terms.txt\n\nrebate\n--b--\n"
+    write_file(directory / "offer.eml", head + "--b\n\ncover\n" + attachment)
+    cluster.run_cli("add", "offer.eml", "--expand-attachments", cwd=directory)
+    lines = map(json.loads, cluster.send_request("GET", "/v1/export").content.splitlines())
+    (line,) = (line for line in lines if line["id"] == "offer.eml")
+    cluster.run_cli("delete", "offer.eml")
+    del line["analysis"]
+    assert cluster.get_status_code("POST", "/v1/import", encode_lines([line])) == 400
 
 
 def test_import_command_fails_only_if_no_batch_has_a_member(cluster, directory):

@@ -35,7 +35,6 @@ def run_pipeline(cluster, writer_command, reader_command):
         return subprocess.run([BINARY, reader_command, "-"], stdin=writer.stdout, **options)
 
 
-@known_bug("large-container-blocks-restore")
 def test_container_over_one_gib_is_restored_with_a_large_budget(start_cluster, directory):
     cluster = start_cluster(settings={"memory_budget_bytes": 64 * GIB})
     add_large_archive(cluster, directory, GIB)
@@ -43,14 +42,12 @@ def test_container_over_one_gib_is_restored_with_a_large_budget(start_cluster, d
     check_behavior(result.returncode == 0, result.stderr)
 
 
-@known_bug("large-container-blocks-import")
 def test_export_of_container_over_the_line_limit_is_imported(cluster, directory):
     add_large_archive(cluster, directory, 1160 * MIB)
     result = run_pipeline(cluster, "export", "import")
     check_behavior(result.returncode == 0, result.stderr)
 
 
-@known_bug("long-text-file-blocks-import")
 def test_export_of_long_text_file_is_imported(start_cluster, directory):
     cluster = start_cluster(settings={"memory_budget_bytes": 512 * MIB})
     words = random.Random(1).choices([f"w{index}" for index in range(1000, 4000)], k=1_280_000)
@@ -59,7 +56,6 @@ def test_export_of_long_text_file_is_imported(start_cluster, directory):
     check_behavior(result.returncode == 0, result.stderr)
 
 
-@known_bug("large-hold-blocks-store-restore")
 def test_standby_restores_edits_that_precede_a_large_hold(start_cluster, directory):
     write_file(directory / "nas/.sealdex-store", "")
     settings = {"backup_stores": {"nas": {"directory": str(directory / "nas")}}}
@@ -82,7 +78,6 @@ def test_standby_restores_edits_that_precede_a_large_hold(start_cluster, directo
     assert len(standby.search_ids("final")) == 300
 
 
-@known_bug("restore-deletes-added-member")
 def test_restore_keeps_a_member_that_was_added_after_its_deletion(cluster):
     content = io.BytesIO()
     with zipfile.ZipFile(content, "w") as archive:

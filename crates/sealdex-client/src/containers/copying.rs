@@ -6,7 +6,9 @@
 //! | A container that was split | Replaces only that record. If the bytes differ, an empty change then decides whether they stay |
 //! | A file that was not split | Stands for its members: they get its labels, and it is split |
 //! | Another document | An import fails. A restore replaces only the container's record |
-//! | The record of a deletion | Is omitted |
+//!
+//! A restore omits a line that would only delete: the record of a deletion over a stored container or
+//! member, and a container without its bytes over one that has them.
 
 use sealdex_protocol::job::JobId;
 
@@ -24,7 +26,7 @@ impl RelatedRecords {
             let old = self.0.get(&operation.get_hash());
             if let Some(line) = &mut operation.record {
                 let record = copy_record(old, line, CopyJob { id, is_restore: false })?;
-                *line = record.expect("only a backup has the record of a deletion");
+                *line = record.expect("only a restore omits a line");
             }
         }
         Ok(())
@@ -46,6 +48,7 @@ pub(super) fn copy_record(
         Some((old, _)) if !old.admits_import_lines() => {
             return Err(Error::from_busy_container(&old.get_id()));
         }
+        Some((old, _)) if job.is_restore && is_mere_deletion(old, line) => return Ok(None),
         Some((old, old_relation)) if old.get_container_id().is_some() => {
             let record = adapt_put(Some(old), line)?;
             let relation = record.get_relation().unwrap_or_default();
@@ -58,7 +61,6 @@ pub(super) fn copy_record(
             record
         }
         Some((old, old_relation)) if old_relation.role.keeps_members() => match line_relation {
-            Some(relation) if relation.role.is_deleted() => return Ok(None),
             Some(relation) if relation.role.keeps_members() && has_member_lines => {
                 copy_container((old, old_relation), (line, relation))
             }
@@ -92,6 +94,16 @@ pub(super) fn copy_record(
         pending.set_owner(ChangeOwner { job, has_member_lines, is_released: false });
     }
     Ok(Some(record.replace_relation(Some(relation))))
+}
+
+fn is_mere_deletion(old: &Record, line: &Record) -> bool {
+    let (old_role, role) = (old.get_role(), line.get_role());
+    let has_bytes = old_role.keeps_members() && old_role.get_deleted_content_hash().is_none();
+    role.is_deleted() && (old_role.keeps_members() || matches!(old_role, Role::Member { .. }))
+        || has_bytes
+            && role
+                .get_deleted_content_hash()
+                .is_some_and(|hash| Some(hash) == old.get_content_hash())
 }
 
 /// Returns `line`, whose members are other lines, with what it keeps of the container `old`.

@@ -97,7 +97,9 @@ impl Client {
                 let old = replaced.get(&new.hash);
                 let Some(record) = copy_record(old, &new.record, job)? else {
                     let id = new.record.get_id();
-                    let warning = format!("the backup records the deletion of {id:?}, which stays");
+                    let warning = format!(
+                        "{id:?} stays as it is, although the backup records a deletion of or in it"
+                    );
                     part.skipped.push((new.hash, warning));
                     continue;
                 };

@@ -15,11 +15,11 @@ use super::MAX_CONCURRENT_READS;
 use super::{CoverageCache, Hold, HoldTable, encode_holds};
 use crate::record::Record;
 use crate::settings::{decode_setting, get_setting};
-use crate::{Attempt, Client, Result, Setting, Tombstone};
+use crate::{Attempt, Client, Error, Result, Setting, Tombstone};
 
 /// Keeps the exemptions for a rerun, until a restore has published its documents. No backup has it.
 const EXEMPTIONS_SETTING: &str = "hold-exemptions";
-/// A rerun cannot replace the versions beyond this count.
+/// A rerun, or a part of a restore from a store, cannot replace the versions beyond this count.
 const MAX_STORED_VERSIONS: usize = 50_000;
 
 /// The versions that each of some holds covered just before a restore placed them.
@@ -36,6 +36,12 @@ impl HoldExemption {
     }
 }
 
+/// Results of [`StoredDocument::compute_body_hash`](crate::StoredDocument::compute_body_hash).
+pub(super) type BodyHashes = std::collections::HashSet<[u8; 16]>;
+
+/// The hash of each exempt version, with that of its body.
+type VersionBodies = Vec<(Tombstone, [u8; 16])>;
+
 fn hash_version(record: &Record) -> Tombstone {
     Tombstone::new("version", &(record.get_id(), record.hash_content()))
 }
@@ -49,22 +55,47 @@ impl HoldTable {
 impl Client {
     /// Stores and returns the exemptions of the sealed versions from those of `holds` that cover
     /// them. They are valid only if those holds are placed after this call.
-    pub(super) async fn create_exemptions(
+    /// If not all can be stored, `select_changed` returns those of their bodies that the backup lacks.
+    pub(super) async fn create_exemptions<
+        E: From<Error>,
+        F: Future<Output = Result<BodyHashes, E>>,
+    >(
         &self,
         holds: &[Hold],
+        select_changed: &impl Fn(BodyHashes) -> F,
         step: &Attempt,
-    ) -> Result<Vec<HoldExemption>> {
-        let exemptions = self.0.snapshots.retry_read(|| self.list_covered_versions(holds)).await?;
+    ) -> Result<Vec<HoldExemption>, E> {
+        let (exemptions, bodies) =
+            self.0.snapshots.retry_read(|| self.list_covered_versions(holds)).await?;
+        let mut changed_versions = BTreeSet::new();
+        if bodies.len() + self.count_stored_versions()? > MAX_STORED_VERSIONS {
+            let changed = select_changed(bodies.iter().map(|&(_, body)| body).collect()).await?;
+            let bodies = bodies.into_iter().filter(|(_, body)| changed.contains(body));
+            changed_versions.extend(bodies.map(|(version, _)| version));
+        }
         let hold_ids = BTreeSet::from_iter(holds.iter().map(Hold::get_tombstone));
         let add_exemptions = |stored: &mut Vec<HoldExemption>| {
             stored.iter_mut().for_each(|other| other.hold_ids.retain(|id| !hold_ids.contains(id)));
             stored.retain(|other| !other.hold_ids.is_empty());
-            let mut stored_count: usize = stored.iter().map(|other| other.versions.len()).sum();
-            for HoldExemption { hold_ids, versions } in &exemptions {
-                let versions = versions.iter().take(MAX_STORED_VERSIONS - stored_count).copied();
-                let versions = BTreeSet::from_iter(versions);
-                stored_count += versions.len();
-                stored.push(HoldExemption { hold_ids: hold_ids.clone(), versions });
+            let stored_count: usize = stored.iter().map(|other| other.versions.len()).sum();
+            let iter_versions = |is_changed| {
+                let changed_versions = &changed_versions;
+                exemptions.iter().enumerate().flat_map(move |(index, exemption)| {
+                    let versions = exemption.versions.iter().map(move |version| (index, version));
+                    versions.filter(move |(_, version)| {
+                        changed_versions.contains(version) == is_changed
+                    })
+                })
+            };
+            let first_index = stored.len();
+            stored.extend(exemptions.iter().map(|exemption| HoldExemption {
+                hold_ids: exemption.hold_ids.clone(),
+                versions: BTreeSet::new(),
+            }));
+            let versions = iter_versions(true).chain(iter_versions(false));
+            for (index, &version) in versions.take(MAX_STORED_VERSIONS.saturating_sub(stored_count))
+            {
+                stored[first_index + index].versions.insert(version);
             }
         };
         self.modify_exemptions(step, add_exemptions).await?;
@@ -89,6 +120,10 @@ impl Client {
             stored.iter_mut().for_each(|other| other.hold_ids.retain(|id| !hold_ids.contains(id)));
         };
         self.modify_exemptions(step, remove_holds).await
+    }
+
+    fn count_stored_versions(&self) -> Result<usize> {
+        Ok(self.read_exemptions()?.1.iter().map(|stored| stored.versions.len()).sum())
     }
 
     fn read_exemptions(&self) -> Result<(u64, Vec<HoldExemption>)> {
@@ -117,7 +152,11 @@ impl Client {
     }
 
     /// Groups the versions by the subset of `holds` that covers them.
-    async fn list_covered_versions(&self, holds: &[Hold]) -> Result<Vec<HoldExemption>> {
+    async fn list_covered_versions(
+        &self,
+        holds: &[Hold],
+    ) -> Result<(Vec<HoldExemption>, VersionBodies)> {
+        let mut bodies = VersionBodies::new();
         let queries = holds.iter().map(|hold| {
             Ok((hold.get_tombstone(), HoldTable::from_holds(std::slice::from_ref(hold), 0)?))
         });
@@ -140,12 +179,12 @@ impl Client {
                 let hold_ids = Vec::from_iter(covering.map(|&(id, _)| id));
                 if !hold_ids.is_empty() {
                     groups.entry(hold_ids).or_default().insert(hash_version(&record));
+                    bodies.push((hash_version(&record), record.compute_body_hash()));
                 }
             }
         }
-        Ok(groups
-            .into_iter()
-            .map(|(hold_ids, versions)| HoldExemption { hold_ids, versions })
-            .collect())
+        let exemptions =
+            groups.into_iter().map(|(hold_ids, versions)| HoldExemption { hold_ids, versions });
+        Ok((exemptions.collect(), bodies))
     }
 }

@@ -2,8 +2,9 @@
 
 use sealdex_text::query::Query;
 
+use super::exemptions::BodyHashes;
 use super::{Hold, HoldExemption, RESTORED_SUFFIX, replace_holds};
-use crate::{Attempt, Client, Result, Tombstone};
+use crate::{Attempt, Client, Error, Result, Tombstone};
 
 /// What [`Client::restore_holds`] did.
 #[derive(Default)]
@@ -20,7 +21,13 @@ pub struct RestoredHolds {
 
 impl Client {
     /// Places those `holds` of a backup that this cluster neither has nor has released.
-    pub async fn restore_holds(&self, holds: &[Hold], step: &Attempt) -> Result<RestoredHolds> {
+    /// `select_changed` removes from some body hashes those that the backup is known to have.
+    pub async fn restore_holds<E: From<Error>, F: Future<Output = Result<BodyHashes, E>>>(
+        &self,
+        holds: &[Hold],
+        select_changed: impl Fn(BodyHashes) -> F,
+        step: &Attempt,
+    ) -> Result<RestoredHolds, E> {
         step.synchronize().await?;
         loop {
             let table = self.0.holds.load_table(&self.0.cluster)?;
@@ -57,7 +64,7 @@ impl Client {
             }
             let added = &merged[table.holds.len()..];
             if !added.is_empty() {
-                restored.exemptions = self.create_exemptions(added, step).await?;
+                restored.exemptions = self.create_exemptions(added, &select_changed, step).await?;
                 if !replace_holds(&table, &merged, step, &[]).await? {
                     continue;
                 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use sealdex_client::{
     Body, BodyKind, Content, Document, EncodedDocuments, Importer, MemoryAccount, MemoryReservation,
 };
+use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use sealdex_text::ExtractedText;
 use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
@@ -152,11 +153,12 @@ impl DocumentImporter {
         Ok(Body::File { name, media_type, words, content, source, extracted })
     }
 
-    /// Streams a content that would take much of the user's memory, as its upload did.
+    /// Streams a content that would take much of the user's memory, or that only a container may have,
+    /// as its upload did.
     async fn take_file_content(&mut self) -> Result<Content, ApiError> {
         let length = self.content.stream_position().map_err(ApiError::from_spool_error)? as usize;
         let max_bytes = MAX_CONTENT_UPLOAD_MEMORY_BYTES.max(self.account.get_max_bytes() / 2);
-        if length * MEMORY_PER_FILE_BYTE <= max_bytes {
+        if length * MEMORY_PER_FILE_BYTE <= max_bytes && length as u64 <= MAX_CONTENT_BYTES {
             return Ok(Bytes::from(self.load_content(MEMORY_PER_FILE_BYTE).await?).into());
         }
         let spool = self.take_content(MAX_CONTENT_UPLOAD_MEMORY_BYTES).await?;

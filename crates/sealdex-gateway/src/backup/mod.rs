@@ -6,6 +6,7 @@ pub(crate) mod drives;
 pub(crate) mod format;
 pub(crate) mod index;
 pub(crate) mod lineage;
+pub(crate) mod manifests;
 pub(crate) mod output;
 pub(crate) mod quarantine;
 pub(crate) mod relabeled;

@@ -9,7 +9,8 @@
 //! - Walls, holds, rules and people are installed before the first document, and API keys, groups
 //!   and the sign-on provider after the last. A hold that the restore installs does not keep it
 //!   from replacing the versions that the cluster had before that hold, nor a rerun after its
-//!   failure, for up to 50,000 of them. A version that is written under the hold is never replaced:
+//!   failure. A rerun or a restore from a store replaces up to 50,000 of them, and if the backup is
+//!   a file, its rerun also counts the unchanged ones. A version that is written under the hold is never replaced:
 //!   the restore gets 409.
 //! - A held file whose content is unchanged keeps its newer index terms, if the hold needs them and
 //!   the backup is of an earlier release.
@@ -46,6 +47,7 @@ use sealdex_text::query::Grammar;
 use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore, RestoreOutcome, StoredWall};
 use crate::backup::drives::SpooledDrives;
 use crate::backup::format::{Entry, build_error};
+use crate::backup::manifests::BackupManifests;
 use crate::context::GatewayState;
 use crate::error::ApiError;
 
@@ -62,6 +64,8 @@ pub(crate) struct RestoredSettings {
     directory_entries: Vec<DirectoryEntry>,
     drives: SpooledDrives,
     has_pending_protections: bool,
+    /// Set for a backup in a store.
+    pub manifests: Option<BackupManifests>,
     /// See [`sealdex_client::RestoredHolds::exemptions`].
     pub hold_exemptions: Vec<HoldExemption>,
     /// Whether anything may have been stored.
@@ -83,6 +87,7 @@ impl RestoredSettings {
             directory_entries: Vec::new(),
             has_pending_protections: false,
             hold_exemptions: Vec::new(),
+            manifests: None,
             has_changes: false,
             added_key_names: Vec::new(),
             warnings: Vec::new(),
@@ -209,7 +214,14 @@ impl RestoredSettings {
     }
 
     async fn install_holds(&mut self, holds: &[Hold]) -> Result<(), ApiError> {
-        let restored = self.state.client.restore_holds(holds, &self.step).await?;
+        let manifests = &self.manifests;
+        let select_changed = |mut bodies| async move {
+            if let Some(manifests) = manifests {
+                manifests.remove_bodies(&mut bodies).await?;
+            }
+            Ok::<_, ApiError>(bodies)
+        };
+        let restored = self.state.client.restore_holds(holds, select_changed, &self.step).await?;
         self.hold_exemptions = restored.exemptions;
         self.warnings.extend(restored.skipped_names.iter().map(|name| {
             format!("the hold {name:?} was not restored, because an admin has released it")

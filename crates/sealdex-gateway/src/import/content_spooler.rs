@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use memchr::memmem::Finder;
+use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use tempfile::NamedTempFile;
 
 use crate::containers::members::check_spooled_length;
@@ -55,6 +56,8 @@ impl ContentSpooler {
     /// Spools the values of more than `max_inline_bytes` in `directory`.
     pub fn new(directory: PathBuf, max_inline_bytes: usize) -> Self {
         let state = State::Searching(Vec::new());
+        // Only a streamed content may be larger, as a container.
+        let max_inline_bytes = max_inline_bytes.min(MAX_CONTENT_BYTES as usize);
         Self { directory, max_inline_bytes, state, contents: SpooledContents::new() }
     }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::backup::documents::DocumentImporter;
 use crate::backup::format::{Entry, RESTORE_KEY_ERROR, VersionHash, build_error};
 use crate::backup::index::{BackupIndex, PartId};
+use crate::backup::manifests::BackupManifests;
 use crate::backup::quarantine::Quarantine;
 use crate::backup::restored_settings::RestoredSettings;
 use crate::backup::stored_files::StoreAccess;
@@ -48,8 +49,8 @@ type NeededVersions = HashMap<VersionHash, Option<Vec<String>>>;
 struct RestoreTask<'a> {
     state: &'a Arc<GatewayState>,
     worker: &'a JobWorker,
-    access: StoreAccess,
-    index: BackupIndex,
+    access: Arc<StoreAccess>,
+    index: Arc<BackupIndex>,
     key: MasterKey,
     quarantine: Quarantine,
 }
@@ -91,6 +92,7 @@ pub(super) async fn run_task(
         )));
     }
     let quarantine = Quarantine::new(state.clone(), request.trust_labels)?;
+    let (access, index) = (Arc::new(access), Arc::new(index));
     let mut task = RestoreTask { state, worker, access, index, key, quarantine };
     match worker.task {
         JobTask::Plan => task.plan_restore().await,
@@ -124,6 +126,8 @@ impl RestoreTask<'_> {
         let mut reader = self.access.open_file(&newest.directory, &newest.settings, keys).await?;
         let mut settings =
             RestoredSettings::new(self.state.clone(), self.worker.begin_single_steps());
+        let (access, index, key) = (self.access.clone(), self.index.clone(), self.key.clone());
+        settings.manifests = Some(BackupManifests { access, index, key });
         while let Some(entries) = reader.read_entries().await? {
             for entry in entries {
                 self.quarantine.observe_entry(&entry, &settings.step)?;

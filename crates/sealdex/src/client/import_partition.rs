@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::gateway::GatewayClient;
-use super::import_batch::{BLOCK_BYTES, Block, BlockReader, LineBatch};
+use super::import_batch::{BLOCK_BYTES, Block, BlockReader, LineBatch, parse_leading_id};
 
 /// The blocks that are divided and compressed at once.
 const MAX_CONCURRENT_BLOCKS: usize = 16;
@@ -43,6 +43,8 @@ pub(super) struct PartitionedBlock {
     pub byte_count: u64,
     /// The number of the line after the block.
     pub end_line: u64,
+    /// See [`Block::is_continued`].
+    pub is_continued: bool,
 }
 
 /// One batch of a file, which every attempt for a partition reads again.
@@ -113,15 +115,16 @@ impl Partitioner {
             ensure!(buckets.len() == line_count, "the input changed during the import");
         }
         let byte_count = block.bytes.len() as u64;
-        let end_line = block.first_line + line_count as u64;
+        let is_continued = block.is_continued;
+        let end_line = block.first_line + line_count as u64 - u64::from(is_continued);
         self.progress.inc(byte_count * partitions.len() as u64 / self.partition_count as u64);
         let encode_part = move |partition| self.encode_part(&block, buckets.get(), partition);
         let parts = spawn_blocking(|| partitions.map(encode_part).collect::<Result<_>>()).await??;
-        Ok(PartitionedBlock { parts, byte_count, end_line })
+        Ok(PartitionedBlock { parts, byte_count, end_line, is_continued })
     }
 
     /// Each line of another partition becomes an empty one, so that a gateway's line numbers are
-    /// those of the batch.
+    /// those of the batch. Each fragment becomes a space, so that the request does not look idle.
     fn encode_part(
         &self,
         block: &Block,
@@ -130,10 +133,11 @@ impl Partitioner {
     ) -> Result<Bytes> {
         let mut part =
             Vec::with_capacity(block.bytes.len().min(2 * block.bytes.len() / self.partition_count));
+        let blank = if block.is_continued { b" " } else { b"\n" };
         for (index, line) in block.iter_lines().enumerate() {
             let bucket = buckets.map_or(0, |buckets| buckets[index]);
             let is_selected = choose_partition(bucket, self.partition_count) == partition;
-            part.extend_from_slice(if is_selected { line } else { b"\n" });
+            part.extend_from_slice(if is_selected { line } else { blank });
         }
         if self.is_compressed {
             part = zstd::bulk::compress(&part, COMPRESSION_LEVEL)?;
@@ -145,7 +149,8 @@ impl Partitioner {
     async fn fetch_buckets(&self, block: &Block) -> Result<Vec<u8>> {
         // A line without a valid ID goes to any gateway, which names its defect.
         let ids =
-            block.iter_lines().map(|line| parse_id(line).filter(|id| id.len() <= MAX_ID_BYTES));
+            block.iter_lines().map(|line| block.fragment_id.clone().or_else(|| parse_id(line)));
+        let ids = ids.map(|id| id.filter(|id| id.len() <= MAX_ID_BYTES));
         let body = BucketsBody { ids: ids.map(Option::unwrap_or_default).collect() };
         let BucketsResponse { buckets } =
             self.gateway.send_json(Method::POST, "/v1/import/buckets", &body).await?;
@@ -164,13 +169,10 @@ fn parse_id(line: &[u8]) -> Option<String> {
     struct Document {
         id: String,
     }
-    // Concatenated files can have a byte order mark on any line.
-    let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii();
-    match line.strip_prefix(br#"{"id":"#) {
-        // The ID usually comes first, and then the rest of the line need not be parsed.
-        Some(value) => String::deserialize(&mut serde_json::Deserializer::from_slice(value)).ok(),
-        None => serde_json::from_slice(line).ok().map(|document: Document| document.id),
-    }
+    parse_leading_id(line).or_else(|| {
+        let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
+        serde_json::from_slice(line).ok().map(|document: Document| document.id)
+    })
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use tokio::sync::{mpsc, watch};
@@ -16,6 +16,8 @@ use super::spool_file::{PartLocation, SpoolFile};
 
 /// Later parts go to a temporary file.
 const MAX_MEMORY_BYTES: usize = if cfg!(test) { 100 } else { 256 << 20 };
+/// Without a temporary file, the memory may grow to this while a line has not ended.
+const MAX_UNSPOOLED_BYTES: u64 = 2 << 30;
 /// A batch ends when its input stalls for this long, well before a gateway's timeout.
 const INPUT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -50,9 +52,9 @@ impl SpooledBatch {
     ) -> Result<()> {
         let file = SpoolFile::create().ok().map(Arc::new);
         let mut input_bytes = 0;
-        let mut stored_bytes = 0;
+        let (mut stored_bytes, mut unspooled_bytes) = (0, 0);
         loop {
-            let PartitionedBlock { parts: encoded, byte_count, end_line } = block;
+            let PartitionedBlock { parts: encoded, byte_count, end_line, is_continued } = block;
             input_bytes += byte_count;
             stored_bytes += encoded.iter().map(Bytes::len).sum::<usize>();
             let mut parts = Vec::from_iter(encoded.iter().cloned().map(Part::Memory));
@@ -69,10 +71,21 @@ impl SpooledBatch {
                 };
                 match spawn_blocking(write_parts).await? {
                     Some(written) => parts = written,
-                    None => self.end_early.cancel(),
+                    None => {
+                        unspooled_bytes += byte_count;
+                        ensure!(
+                            !is_continued || unspooled_bytes <= MAX_UNSPOOLED_BYTES,
+                            "cannot spool line {end_line} to TMPDIR; import it from a file"
+                        );
+                        self.end_early.cancel();
+                    }
                 }
             }
             self.state.send_modify(|state| state.blocks.push(parts));
+            if is_continued {
+                block = successors.try_next().await?.context("the input ended within a line")?;
+                continue;
+            }
             let next = timeout(INPUT_IDLE_TIMEOUT, successors.try_next());
             if input_bytes < max_bytes
                 && let Some(Ok(next)) = self.end_early.run_until_cancelled(next).await
@@ -124,7 +137,7 @@ mod tests {
             |line: u64, partition: usize| Bytes::from(format!("{line} {partition}\n"));
         let create_block = |line| {
             let parts = vec![format_part(line, 0), format_part(line, 1)];
-            PartitionedBlock { parts, byte_count: 1, end_line: line + 1 }
+            PartitionedBlock { parts, byte_count: 1, end_line: line + 1, is_continued: false }
         };
         let mut successors = futures::stream::iter((2..).map(create_block).map(Ok));
         let batch = SpooledBatch::default();

@@ -17,4 +17,6 @@ The restore kept that deletion and omitted the mailbox, but stored all its 150 m
 **Fix.** A member that an import stores late follows its container (`containers/late_members.rs`). An unconditional write of the container's ID counts as one of each member, so the job omits those.
 Before it omits the container's line, it deletes the members that are stored. A publication with a container plans again once it has excluded other updates, because the tail would otherwise hide only the container.
 
-**Test.** `delete_of_a_container_that_an_import_has_yet_to_store_includes_its_members`, for bulk imports, which restores use, and for batches. No test forces the delete between a plan and its publication.
+**Test.** `delete_of_a_container_that_an_import_has_yet_to_store_includes_its_members`, for bulk imports, which restores use, and for batches.
+`label_or_delete_of_a_container_just_before_a_publication_reaches_its_members` forces the delete between a plan and its publication.
+[The members outlast the reply](../../open/early-delete-leaves-members.md) until the job reaches that line.

@@ -15,3 +15,5 @@ The second restore does not repair what the members have inherited.
 Installing the keys' denied words before the documents was not tried: keys have no state in which they deny but do not authenticate.
 
 **Test.** `expansion_waits_for_the_keys_of_an_interrupted_restore`. The tester's script exposed 5 of 5 members before the fix and none after it, in one run.
+
+That wait and its test were [replaced](pending-changes-wait-for-other-jobs.md) by a record of the denied words.

@@ -13,6 +13,7 @@ A restore replaced that one with the first, which had neither the label nor the 
 The first version read only the replaced records. That would have shown servers which records of a run are deleted. The second read them from one catalog, and failed when merges
 removed a run meanwhile, so a failed read now continues with the new runs.
 
-**What remains.** Two documents without content are not told apart, so the earlier one's labels return.
+A document without content is quarantined if it has a label that its stored version lacks, because labels are all that it discloses
+(`restore_quarantines_a_document_without_content_whose_id_was_used_again`).
 
 **Test.** `test_restore_quarantines_a_deleted_document_whose_id_was_used_again` in `tests/known_bugs/test_backups.py`.

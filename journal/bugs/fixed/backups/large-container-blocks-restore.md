@@ -1,6 +1,6 @@
 # A container over 1 GiB makes a backup unrestorable on a gateway with much memory
 
-A model tester found this. **Open.**
+A model tester found this.
 
 **Symptom.** The backup succeeds. The restore fails with "content has size 1101007183, above the limit of 1073741824",
 names no document, and stored 0 of 23. A restore from a store retries that part until its job expires. It needs a
@@ -11,7 +11,6 @@ With a budget of 8 GB the same backup restores.
 memory of the user. `describe_body` in `sealdex-client/src/record/encode.rs` refuses a content in memory over
 `MAX_CONTENT_BYTES`, which a streamed container may exceed.
 
-**Proposed fix.** Stream every file over a fixed size. Check the threshold of the import, 1/32 of the same share, too.
+**Fix.** A restore and an import stream every file over `MAX_CONTENT_BYTES`, whatever their memory.
 
-`test_container_over_one_gib_is_restored_with_a_large_budget` in `tests/known_bugs/test_restore_limits.py` is marked as
-expected to fail.
+**Test.** `test_container_over_one_gib_is_restored_with_a_large_budget` in `tests/known_bugs/test_restore_limits.py`.
