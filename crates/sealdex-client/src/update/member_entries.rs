@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashMap;
 use sealdex_api::{
     CONTAINER_LABELS_ID, CUSTODIAN_FIELD, ContentDigest, EntryKey, FileState, FileStatus,
-    PathDigest, hash_labels, hash_text,
+    PathDigest, hash_label, hash_labels, hash_text,
 };
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use sealdex_text::UNVERIFIED_PREFIX;
@@ -47,7 +47,7 @@ pub(super) fn iter_changed_members<'a>(
     changes.filter(move |&change| match change {
         (old, None) => old.is_some() && !follow_container,
         (_, Some(new)) if !has_member_entries(new) => false,
-        (None, Some(new)) => !new.list_labels().is_empty(),
+        (None, Some(_)) => true,
         (Some(old), Some(new)) => {
             new.list_labels() != old.list_labels()
                 || new.get_content_hash() != old.get_content_hash()
@@ -83,8 +83,8 @@ pub(super) fn describe_container(container: &Record) -> (String, BTreeSet<String
 /// Such an entry never has a document. It is `Present` once a member was deleted, as that of a
 /// deleted file is, and otherwise `Retired`, so that only its labels count. Equal members share
 /// their entries. That with the `id_hash` [`CONTAINER_LABELS_ID`] has the labels from containers.
-/// The others have those that requests have given to a member itself, and that with 0 also has all
-/// labels of a deleted one.
+/// The others have those that requests have given to a member itself, and that with 0 also has the
+/// ID and all labels of each deleted one.
 pub(crate) struct MemberEntryWriter<'a> {
     view: &'a RowView,
     /// Whether own labels may use other entries than 0, which cluster version 10 misreads.
@@ -107,9 +107,16 @@ impl<'a> MemberEntryWriter<'a> {
     ) {
         match change {
             (None, None) => {}
-            (Some(old), None) => self.add_labels(old, 0, &hash_own(old, |_| true), true),
+            (Some(old), None) => {
+                let mut hashes = hash_own(old, |_| true);
+                hashes.insert(hash_deleted_id(old));
+                self.add_labels(old, 0, &hashes, true);
+            }
             (None, Some(new)) if !follow_container => self.add_copied_member(new, containers),
             (old, Some(new)) => {
+                if old.is_none() {
+                    self.end_deletion(new);
+                }
                 let old_hashes = old.map(|old| hash_own(old, |_| true)).unwrap_or_default();
                 let new_hashes = hash_own(new, |_| true);
                 let id_hash =
@@ -126,6 +133,7 @@ impl<'a> MemberEntryWriter<'a> {
 
     /// Records the labels of `member` that no entry has, as after an import or a restore.
     pub fn add_copied_member(&mut self, member: &Record, containers: &ContainerLabels) {
+        self.end_deletion(member);
         let container = member.get_container_id().and_then(|id| containers.get(id));
         let is_own = |label: &str| match container {
             _ if label.starts_with(FOLDER_PREFIX) => false,
@@ -195,6 +203,18 @@ impl<'a> MemberEntryWriter<'a> {
         }
     }
 
+    /// Makes copies of `member` no longer count as deleted, if it is itself one that was deleted.
+    fn end_deletion(&mut self, member: &Record) {
+        let id_hash = hash_deleted_id(member);
+        let entries = self.load_entries(member).map(|(_, entries)| entries);
+        for (entry, is_changed) in entries.into_iter().flatten() {
+            if let Ok(index) = entry.label_hashes.binary_search(&id_hash) {
+                entry.label_hashes.remove(index);
+                (entry.state.status, *is_changed) = (FileStatus::Retired, true);
+            }
+        }
+    }
+
     fn remove_labels(&mut self, member: &Record, hashes: &BTreeSet<u64>) {
         let entries = self.load_entries(member).map(|(_, entries)| entries);
         for (entry, is_changed) in entries.into_iter().flatten() {
@@ -202,6 +222,11 @@ impl<'a> MemberEntryWriter<'a> {
             entry.label_hashes.retain(|hash| !hashes.contains(hash));
         }
     }
+}
+
+/// Returns what stands for the ID of a deleted `member` among label hashes. No label has a capital.
+fn hash_deleted_id(member: &Record) -> u64 {
+    hash_label(&format!("DELETED:{}", member.get_id()))
 }
 
 /// Hashes the selected labels of `member`, except the unverified ones: a copy would inherit the

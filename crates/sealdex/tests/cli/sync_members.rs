@@ -91,6 +91,19 @@ fn messages_of_a_mailbox_stay_deleted_only_if_a_user_has_deleted_it() {
 }
 
 #[test]
+fn messages_that_have_returned_no_longer_count_as_deleted() {
+    for recovery in ["restore full.backup", "add d/inbox.mbox"] {
+        let cluster = Cluster::start(1);
+        cluster.write_file("d/inbox.mbox", build_mailbox(&["advice", "invoice"], "O"));
+        run_commands(&cluster, &["add d --public", "backup full.backup", "delete d/inbox.mbox"]);
+        run_commands(&cluster, &[recovery, "add d --sync"]);
+        cluster.write_file("d/archive.mbox", build_mailbox(&["advice", "agenda", "memo"], "O"));
+        run_commands(&cluster, &["add d --sync"]);
+        assert_eq!(cluster.search_ids("advice").len(), 2, "{recovery}");
+    }
+}
+
+#[test]
 fn files_keep_their_deletion_and_their_walled_label_when_they_are_zipped_or_unzipped() {
     for is_zipped_first in [false, true] {
         let cluster = Cluster::start(1);
