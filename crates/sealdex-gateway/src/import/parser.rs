@@ -7,6 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use sealdex_api::{DocumentLine, FileField};
 use sealdex_client::{Body, Document, EncodedDocuments, MemoryReservation};
+use sealdex_extract::{HEAD_BYTES, may_be_container};
 use sealdex_text::ExtractedText;
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -26,6 +27,8 @@ use crate::request::{estimate_json_memory, parse_json_object};
 use crate::reservation::resize_reservation;
 
 pub(crate) const BLOCK_BYTES: usize = 1 << 20;
+/// An analysis has at least one byte for each word.
+const MAX_TEXT_PER_ANALYSIS_BYTE: usize = 5;
 const MAX_PARALLEL_BLOCKS: usize = 16;
 
 /// The documents of one block.
@@ -70,7 +73,8 @@ impl DocumentCollection for SizedDocuments {
     }
 }
 
-/// A file's content and an analysis are not tokenized, so they need less memory than other JSON.
+/// A file's content, an analysis and the extracted text that it stands for are not tokenized, so they
+/// need less memory than other JSON.
 fn estimate_line_memory(line: &[u8]) -> usize {
     let measure_value = |name: &[u8]| {
         let start = memchr::memmem::find(line, name)?;
@@ -78,9 +82,11 @@ fn estimate_line_memory(line: &[u8]) -> usize {
         let opening = quotes.next()?;
         Some(quotes.next()? - opening)
     };
-    let names = [&br#""content_base64""#[..], br#""analysis":"#];
-    let base64_bytes: usize = names.into_iter().filter_map(measure_value).sum();
-    estimate_json_memory(line) - base64_bytes * (MEMORY_PER_TEXT_BYTE - MEMORY_PER_FILE_BYTE)
+    let content_bytes = measure_value(br#""content_base64""#);
+    let analysis_bytes = measure_value(br#""analysis":"#).unwrap_or(0);
+    let text_bytes = content_bytes.map_or(0, |_| MAX_TEXT_PER_ANALYSIS_BYTE * analysis_bytes);
+    let copied_bytes = line.len().min(content_bytes.unwrap_or(0) + analysis_bytes + text_bytes);
+    estimate_json_memory(line) - copied_bytes * (MEMORY_PER_TEXT_BYTE - MEMORY_PER_FILE_BYTE)
 }
 
 type ParsedBlock<T> = (T, MemoryReservation);
@@ -197,6 +203,7 @@ fn parse_block<T: DocumentCollection>(
         if deferred.is_empty()
             && spooled.is_none()
             && !matches!(document.body, Body::File { extracted: None, .. })
+            && !may_be_detached_container(&document.body, false)
         {
             documents
                 .add_document(document, line.len())
@@ -221,13 +228,19 @@ async fn add_deferred_lines<T: DocumentCollection>(
 ) -> Result<ParsedBlock<T>, ApiError> {
     for DeferredLine { mut document, line_number, line_bytes, spooled } in deferred {
         let max_bytes = user.get_memory_account().get_max_bytes();
+        if may_be_detached_container(&document.body, spooled.is_some()) {
+            let check = check_single_file(state, user, &document.body, spooled.as_ref());
+            check.await.map_err(|error| locate_error(error, line_number))?;
+        }
         if let Some(spooled) = &spooled
             && let Body::File { content, .. } | Body::Analyzed { content, .. } = &mut document.body
         {
             let upload_bytes = MAX_CONTENT_UPLOAD_MEMORY_BYTES
                 .min(MEMORY_PER_FILE_BYTE * spooled.length)
                 .min(max_bytes / 2);
-            resize_reservation(&mut reservation, memory_bytes + upload_bytes).await?;
+            // Half of a line's memory is for its parsing, which has ended, and for its encoding.
+            let total_bytes = memory_bytes.max(memory_bytes / 2 + upload_bytes);
+            resize_reservation(&mut reservation, total_bytes).await?;
             let file =
                 tokio::fs::File::open(&spooled.file).await.map_err(ApiError::from_spool_error)?;
             let stream = ReaderStream::with_capacity(file, BLOCK_BYTES);
@@ -264,6 +277,31 @@ async fn add_deferred_lines<T: DocumentCollection>(
             .map_err(|error| locate_error(error, line_number))?;
     }
     Ok((documents, reservation))
+}
+
+/// Fails if the file `body`, whose bytes may be `spooled`, is a container.
+async fn check_single_file(
+    state: &GatewayState,
+    user: &UserShare,
+    body: &Body,
+    spooled: Option<&SpooledContent>,
+) -> Result<(), ApiError> {
+    let Body::File { name, content, .. } = body else { return Ok(()) };
+    let spool;
+    let path = match spooled {
+        Some(spooled) => spooled.file.path(),
+        None => {
+            spool = spool_bytes(state, content.get_bytes().unwrap_or_default()).await?;
+            spool.path()
+        }
+    };
+    match detect_container(state, user, (path, name), true).await? {
+        None => Ok(()),
+        Some(_) => Err(ApiError::invalid_input(
+            "the line is that of an exported container, and only its unedited `analysis` ties it to \
+             its members; restore that field, or omit the line",
+        )),
+    }
 }
 
 fn locate_error(error: impl Into<ApiError>, line_number: u64) -> ApiError {
@@ -304,22 +342,19 @@ fn parse_document(
     if let Some(analysis) = analysis {
         document.body = apply_analysis(document.body, &analysis)?;
     }
-    if is_container_without_analysis(&document.body) {
-        return Err(ApiError::invalid_input(
-            "the line is that of an exported container, and only its unedited `analysis` ties it to \
-             its members; restore that field, or omit the line",
-        ));
-    }
     Ok((document, spooled))
 }
 
-/// As an ordinary file without words, it would give the bytes of its members to every reader.
-fn is_container_without_analysis(body: &Body) -> bool {
-    let Body::File { media_type, words, extracted: Some(extracted), .. } = body else {
+/// Whether `body` may be an exported container without its analysis. As an ordinary file without
+/// words, it would give the bytes of its members to every reader.
+fn may_be_detached_container(body: &Body, is_spooled: bool) -> bool {
+    let Body::File { name, words, content, extracted: Some(extracted), .. } = body else {
         return false;
     };
-    ["application/zip", "application/gzip", "application/mbox"].contains(&media_type.as_str())
-        && words.is_empty()
+    let has_container_head =
+        |bytes: Bytes| may_be_container(&bytes[..bytes.len().min(HEAD_BYTES)], name, true);
+    words.is_empty()
         && extracted.warning.is_none()
         && !extracted.text.contains(char::is_alphanumeric)
+        && (is_spooled || content.get_bytes().is_some_and(has_container_head))
 }
