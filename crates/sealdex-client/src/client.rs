@@ -13,7 +13,7 @@ use tokio_util::sync::DropGuard;
 use crate::arrival::{Arrival, ArrivalClock, SAMPLE_INTERVAL};
 use crate::attempt::Attempt;
 use crate::cluster::{Cluster, HeadFile, HeadTransport, read_member_file};
-use crate::containers::{MarkCache, ReadMarks};
+use crate::containers::{ChangeQueues, GuardCounter, MarkCache, ReadMarks};
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
@@ -52,6 +52,8 @@ pub(crate) struct Components {
     pub holds: HoldCache,
     pub wall_labels: parking_lot::Mutex<WallLabels>,
     pub marks: Arc<MarkCache>,
+    pub change_queues: ChangeQueues,
+    pub guard_counter: GuardCounter,
     pub contended_documents: ContendedDocuments,
     pub tail_reserve: TailReserve,
     pub indexer: Arc<Indexer>,
@@ -144,6 +146,8 @@ impl Client {
             holds: HoldCache::default(),
             wall_labels: Default::default(),
             marks: Arc::default(),
+            change_queues: ChangeQueues::default(),
+            guard_counter: GuardCounter::default(),
             contended_documents: ContendedDocuments::default(),
             tail_reserve: TailReserve::default(),
             uploader: Uploader::start(cluster.clone()),
@@ -155,6 +159,7 @@ impl Client {
             _shutdown: shutdown,
         }));
         client.start_relocation();
+        client.start_withholding_pass();
         client.register_release_handler();
         Ok(client)
     }

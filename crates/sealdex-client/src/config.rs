@@ -1,5 +1,7 @@
 //! The configuration of a client.
 
+use std::num::NonZeroUsize;
+
 use sealdex_protocol::{ClusterId, ServerAddress};
 use sealdex_scheme::keys::MasterKey;
 use sealdex_scheme::segment::BuildOptions;
@@ -55,6 +57,9 @@ pub struct IndexerConfig {
     /// another number. Under load, a small one refuses many updates.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deduplication_window: Option<u64>,
+    /// For tests: a container's change commits at most this many members at once.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_batch_members: Option<NonZeroUsize>,
 }
 
 impl Default for IndexerConfig {
@@ -70,6 +75,7 @@ impl Default for IndexerConfig {
             rebalancing_bytes_per_second: 100_000_000,
             partition_threshold_bytes: None,
             deduplication_window: None,
+            max_batch_members: None,
         }
     }
 }

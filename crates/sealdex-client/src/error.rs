@@ -13,8 +13,8 @@ const UNCERTAIN_HOLD_CAUSE: &str = ". Its content is not fully indexed, so it ma
 /// The result of a client operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why an operation failed. An update may have applied only after [`Error::OutcomeUnknown`] or
-/// [`Error::Internal`].
+/// Why an operation failed. An update may have applied only after [`Error::OutcomeUnknown`],
+/// [`Error::IncompleteChange`] or [`Error::Internal`].
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The input is not valid.
@@ -59,12 +59,17 @@ pub enum Error {
         member.as_ref().map_or(String::new(), |(id, hold)| format!(" (document {id:?}, hold {hold:?})"))
     )]
     HeldMember { id: String, member: Option<(String, String)> },
+    /// The change of the container `id` has applied, except to the members that a later hold covers.
+    #[error(
+        "the container {id:?} was changed, but not all of its members, because a hold on them was placed during the change; repeat the request once that hold is released"
+    )]
+    IncompleteChange { id: String },
     /// The operation needs every member of the container `id`, and the caller may not access one.
     #[error("the container {id:?} has content outside the keywords that the caller may access")]
     HiddenMembers { id: String },
-    /// The bytes of the container `id` were deleted with one of its members.
+    /// The bytes of the container `id` have a deleted member.
     #[error(
-        "the bytes of the container {id:?} were deleted with one of its members; get the remaining members"
+        "the bytes of the container {id:?} were deleted with one of its members, or are kept only for a hold or an unreadable member; get the remaining members"
     )]
     ContentDeleted { id: String },
     /// A delete by query found another number of matches than its caller expected.

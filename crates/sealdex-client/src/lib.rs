@@ -121,6 +121,7 @@ pub use search::{
     MatchedVersion, SearchRequest, SearchResults, SortOrder, TraceMessage,
 };
 pub use settings::{Setting, SettingsSnapshot};
+pub use snapshot::CapturedSnapshot;
 pub use status::{
     ClusterStatus, ContentStatus, PendingRebalancing, PendingRepairs, ServerSummary, WaitSummary,
 };

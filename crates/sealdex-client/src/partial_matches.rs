@@ -18,7 +18,6 @@ impl Client {
         query: &Query,
         restriction: Restriction,
     ) -> Result<Vec<String>> {
-        self.check_expanded(query, &restriction).await?;
         // All members share the labels, which reindexing does not change.
         if !query.has_leaf(Query::depends_on_analysis) {
             return Ok(Vec::new());

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::{SessionGuard, retry_operation, run_blocking};
 use crate::drives::EntrySource;
 use crate::record::Record;
-use crate::snapshot::RunView;
-use crate::{Client, Result, SettingsSnapshot, StoredDocument};
+use crate::snapshot::{CapturedSnapshot, RunView};
+use crate::{Client, Restriction, Result, SettingsSnapshot, StoredDocument};
 
 /// Each part of a run reads all its records, so it has at least this many times their bytes in contents.
 const MIN_CONTENT_TO_RECORD_RATIO: u64 = 2;
@@ -86,6 +86,25 @@ impl Client {
         &self,
     ) -> Result<(SettingsSnapshot, EntrySource, BoxStream<'static, Result<StoredDocument>>)> {
         let Scan { settings, entries, parts, session } = self.plan_scan(u64::MAX).await?;
+        Ok((settings, entries, self.stream_parts(parts, session)))
+    }
+
+    /// Like [`Client::scan_documents`], for a reader that cannot finish a pending change. Fails if
+    /// `restriction` allows a part of a container that the snapshot has half changed.
+    pub async fn open_export(
+        &self,
+        restriction: &Restriction,
+    ) -> Result<BoxStream<'static, Result<StoredDocument>>> {
+        let (scan, snapshot) = self.plan_captured_scan(u64::MAX).await?;
+        self.check_idle_containers(restriction, &snapshot).await?;
+        Ok(self.stream_parts(scan.parts, scan.session))
+    }
+
+    fn stream_parts(
+        &self,
+        parts: Vec<ScanPart>,
+        session: Arc<SessionGuard>,
+    ) -> BoxStream<'static, Result<StoredDocument>> {
         let client = self.clone();
         let read_part = move |part| {
             let (client, session) = (client.clone(), session.clone());
@@ -96,11 +115,15 @@ impl Client {
                 }))
             }
         };
-        Ok((settings, entries, stream::iter(parts).then(read_part).try_flatten().boxed()))
+        stream::iter(parts).then(read_part).try_flatten().boxed()
     }
 
     /// Opens a scan, and divides each run into parts of about `part_bytes` of contents.
     pub async fn plan_scan(&self, part_bytes: u64) -> Result<Scan> {
+        Ok(self.plan_captured_scan(part_bytes).await?.0)
+    }
+
+    async fn plan_captured_scan(&self, part_bytes: u64) -> Result<(Scan, Arc<CapturedSnapshot>)> {
         let client = self.clone();
         let open_scan = async move {
             let cluster = client.0.cluster.clone();
@@ -121,7 +144,8 @@ impl Client {
             let versions = snapshot.tail.versions.0.values();
             let tail =
                 PartSource::Tail(versions.filter_map(|(_, record)| record.clone()).collect());
-            let (catalog, hidden) = (snapshot.catalog.clone(), snapshot.hidden.clone());
+            let captured = Arc::new(CapturedSnapshot::new(&snapshot));
+            let (catalog, hidden) = (&captured.catalog, &captured.hidden);
             let entries = EntrySource::capture(&cluster, &snapshot);
             drop(snapshot);
             cluster.log.fix_scan(&session).await?;
@@ -140,7 +164,7 @@ impl Client {
                     ScanPart(PartSource::Run { run, hidden_blocks, slice_index, slice_count })
                 }));
             }
-            Ok(Scan { settings, entries, parts, session })
+            Ok((Scan { settings, entries, parts, session }, captured))
         };
         self.0.cluster.run_in_foreground(open_scan).await
     }

@@ -106,6 +106,7 @@
 pub mod campaign;
 pub mod checker;
 pub mod cluster;
+pub mod containers;
 pub mod faults;
 pub mod gateway_client;
 pub mod heavy;

@@ -10,6 +10,7 @@ use anyhow::{Result, bail};
 use clap::{Args, Parser};
 use sealdex_faults::campaign::{CampaignOptions, run_campaign, run_heavy_campaign};
 use sealdex_faults::cluster::{ClusterOptions, Setting};
+use sealdex_faults::containers::{ContainerOptions, run_container_test};
 use sealdex_faults::gateway_client::GatewayClient;
 use sealdex_faults::heavy::HeavyOptions;
 use sealdex_faults::history::{read_history, write_history};
@@ -28,6 +29,14 @@ enum Command {
         arguments: RunArguments,
         #[command(flatten)]
         heavy: HeavyOptions,
+    },
+    /// Start a cluster on loopback, and compare overlapping changes of containers with a model
+    Containers {
+        /// The sealdex executable [default: the one beside this program]
+        #[arg(long)]
+        binary: Option<PathBuf>,
+        #[command(flatten)]
+        options: ContainerOptions,
     },
     /// Run clients and the checker against running gateways; inject no faults
     Clients(ClientsArguments),
@@ -112,10 +121,14 @@ async fn run_local_campaign(
             None => run_campaign(options, &campaign).await,
         }
     };
+    run_until_signal(run).await
+}
+
+/// Dropping `run` kills its processes and unmounts their disks.
+async fn run_until_signal<T>(run: impl Future<Output = Result<T>>) -> Result<T> {
     let mut terminations = signal(SignalKind::terminate())?;
-    // Dropping the campaign kills its processes and unmounts their disks.
     tokio::select! {
-        report = run => report,
+        result = run => result,
         _ = tokio::signal::ctrl_c() => bail!("interrupted"),
         _ = terminations.recv() => bail!("terminated"),
     }
@@ -141,6 +154,15 @@ async fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
         Command::Run(arguments) => run_local_campaign(arguments, None).await?,
         Command::Heavy { arguments, heavy } => run_local_campaign(arguments, Some(heavy)).await?,
+        Command::Containers { binary, options } => {
+            let binary = binary.unwrap_or(std::env::current_exe()?.with_file_name("sealdex"));
+            let test = run_container_test(ClusterOptions::new(binary, 3), &options);
+            run_until_signal(test)
+                .await?
+                .iter()
+                .for_each(|(event, count)| println!("{count:>8} {event}"));
+            return Ok(ExitCode::SUCCESS);
+        }
         Command::Clients(arguments) => run_clients(arguments).await?,
         Command::Check { history_file } => Report::new(&read_history(&history_file)?, Ok(())),
     };

@@ -126,7 +126,9 @@ impl From<sealdex_client::Error> for ApiError {
             Error::StaleRequest { .. } => ErrorCode::StaleLogIndex,
             Error::NotFound { .. } | Error::ContentDeleted { .. } => ErrorCode::NotFound,
             Error::PreconditionFailed { .. } => ErrorCode::PreconditionFailed,
-            Error::OnHold { .. } | Error::HeldMember { .. } => ErrorCode::OnHold,
+            Error::OnHold { .. } | Error::HeldMember { .. } | Error::IncompleteChange { .. } => {
+                ErrorCode::OnHold
+            }
             Error::CountMismatch { .. } => ErrorCode::CountMismatch,
             Error::Overloaded { .. } => ErrorCode::Overloaded,
             Error::Unavailable { .. } | Error::Superseded => ErrorCode::Unavailable,

@@ -62,8 +62,7 @@ cluster, so an upload now splits the file once more, without extraction, and is 
 A container that a hold covers itself, by its labels, at first kept its bytes like any held document. A model tester showed that this is the usual
 hold of a custodian, whose new mail then never arrived. It may now be replaced by a file that starts with its stored bytes, which loses none of them.
 
-A member's label change does not write its container. So if a label puts a member on hold while a sibling's deletion is between its check and its
-commit, the container's bytes are still deleted. The held member is not: every batch checks the holds on the records that it replaces.
+A member's label change at first did not conflict with a change of its container. [That has changed](pending-changes.md).
 
 ## Moves
 

@@ -12,7 +12,7 @@
 
 A part stays in the message if its bytes alone would be read differently, as with a declared character set or a damaged encoding.
 
-`include_family` reads twice, so it is no snapshot. A change of labels with it is refused if the change can end a match, because a retry would then miss the rest of that family.
+`include_family` searches several times, in one pinned snapshot. A change of labels with it is refused if the change can end a match, because a retry would then miss the rest of that family.
 
 **Known gap.** The rules for copies do not recognize an expanded message of a ZIP file as equal to a later copy that is not expanded, since their bytes differ.
 

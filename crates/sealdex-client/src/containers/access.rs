@@ -13,8 +13,7 @@
 //!
 //! Only a caller who may access every member can change a container, or delete a member while the
 //! bytes exist. A deleted member stays deleted until its container is: while a replacement still
-//! has it, the new bytes are not kept either, unless they are the only copy of an unreadable
-//! member, or on hold. Its ID, and digests of its bytes and labels, remain in the cluster and in
+//! has it, nobody gets the [new bytes](super::content). Its ID, and digests of its bytes and labels, remain in the cluster and in
 //! backups. `sealdex export` has the members and the container but no deletions, and omits the
 //! container for a caller who may not get its bytes. An import stores only the members whose lines
 //! it has, and reports each container that lacks some: to get those, upload the file.
@@ -23,9 +22,8 @@ use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use sealdex_transport::Lane;
 
-use super::queries::{build_member_query, select_any, select_unexpanded_containers};
+use super::queries::{build_member_query, select_any};
 use crate::cluster::run_concurrently;
-use crate::holds::HoldTable;
 use crate::read::TailLookup;
 use crate::record::Record;
 use crate::record::relation::{
@@ -83,7 +81,7 @@ impl StoredDocument {
 pub enum ContentAccess {
     /// Always the case unless the document is a container.
     Allowed,
-    /// The bytes were deleted with a member.
+    /// The bytes have a deleted member, so they are deleted or withheld.
     Deleted,
     /// The caller may not read every member.
     Hidden,
@@ -111,8 +109,14 @@ impl Client {
         restriction: &Restriction,
     ) -> Result<ContentAccess> {
         let (id, relation) = (&document.id, document.record.get_relation().unwrap_or_default());
-        if relation.role.get_deleted_content_hash().is_some() {
+        if relation.role.get_deleted_content_hash().is_some()
+            || document.record.is_content_withheld()
+        {
             return Ok(ContentAccess::Deleted);
+        } else if let Some(pending) = &relation.pending
+            && self.may_lose_bytes(id, pending, None).await?
+        {
+            return Ok(ContentAccess::Undecided);
         } else if restriction.is_empty() || !relation.role.keeps_members() {
             return Ok(ContentAccess::Allowed);
         }
@@ -152,21 +156,6 @@ impl Client {
         }
     }
 
-    /// Fails if a member that is not stored yet may match `query`, whatever its container matches.
-    pub async fn check_expanded(&self, query: &Query, restriction: &Restriction) -> Result<()> {
-        self.synchronize().await?;
-        if !self.may_have_unfinished_containers(true).await? {
-            return Ok(());
-        }
-        let labels = query.remove_leaves(Query::depends_on_analysis);
-        let request = SearchRequest {
-            limit: Some(1),
-            ..build_request(Query::all([select_unexpanded_containers(), labels]), restriction)
-        };
-        let ids = self.search(request).await?.collect_ids().await?;
-        ids.first().map_or(Ok(()), |id| Err(Error::from_busy_container(id)))
-    }
-
     /// Returns the query for the files that match `files`, and for the members of those.
     pub async fn include_members(&self, files: Query) -> Result<Query> {
         let containers = Query::all([files.clone(), select_any(&[IS_CONTAINER, IS_UNEXPANDED])]);
@@ -191,37 +180,6 @@ impl Client {
             true => Ok(member_count),
             false => Err(Error::HiddenMembers { id: id.to_owned() }),
         }
-    }
-
-    /// Fails if `holds` or the protected labels of `restriction` forbid replacing a member of `id`
-    /// with the result of `replace`. An error names only the container.
-    pub(super) async fn check_member_replacements(
-        &self,
-        id: &str,
-        (restriction, holds): (&Restriction, &HoldTable),
-        replace: impl Fn(&Record) -> Result<Option<Record>>,
-    ) -> Result<()> {
-        let candidates = match restriction.protects_compound_queries() {
-            true => Query::from_constant(true),
-            false if holds.is_empty() => return Ok(()),
-            false => holds.select_candidates(),
-        };
-        let query = Query::all([build_member_query(id), candidates]);
-        let protection = restriction.keep_only_protected_labels();
-        for ids in self.list_matching_ids(query).await?.chunks(MAX_CONCURRENT_READS) {
-            for StoredDocument { record, .. } in self.get_documents(ids).await? {
-                let new = replace(&record)?;
-                match protection.check_operation(Some(&record), new.as_ref(), Some(holds)) {
-                    Err(Error::OnHold { id: member_id, hold, .. }) => {
-                        let member = hold.filter(|_| restriction.is_empty());
-                        let member = member.map(|hold| (member_id, hold));
-                        return Err(Error::HeldMember { id: id.to_owned(), member });
-                    }
-                    result => result?,
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Returns the matches of a `query` that no reindexing affects.

@@ -5,11 +5,9 @@
 //! in between, a retry or, after 5 s and half a minute for each GiB of a new file, any gateway
 //! finishes the change.
 //!
-//! While a container lacks members, these get 503:
-//!
-//! - a deletion or an export by query, unless the query's labels rule the container out;
-//! - a deletion of one of its members;
-//! - a request for the bytes of a new container by a caller with a wall or a rule.
+//! Meanwhile other requests for the container wait or get 503: see [`exclusion`](super::exclusion) and
+//! [`query_gate`](super::query_gate). So does one for its bytes, unless the caller has no wall or
+//! rule and the bytes can have no deleted member.
 //!
 //! An import or a restore stores a container and its members in any order. While its job is open,
 //! 503 with the job's ID is the reply to a change or a deletion of a container that lacks members,
@@ -27,7 +25,7 @@ use super::queries::{
     select_stored_containers, select_unexpanded_containers, select_unfinished_containers,
 };
 use crate::record::relation::{HAS_PENDING_CHANGE, IS_DELETED};
-use crate::snapshot::{CatalogView, Snapshot};
+use crate::snapshot::{CapturedSnapshot, CatalogView, Snapshot};
 use crate::{Client, Restriction, Result, SearchRequest};
 
 impl Client {
@@ -75,7 +73,8 @@ impl Client {
     }
 
     pub(crate) async fn count_unexpanded_containers(&self) -> Result<u64> {
-        if !self.may_have_unfinished_containers(true).await? {
+        if !self.may_have_unfinished_containers(&self.capture_cached_snapshot().await?, true).await
+        {
             return Ok(0);
         }
         let request = build_request(select_unexpanded_containers(), &Restriction::default());
@@ -94,32 +93,36 @@ impl Client {
     }
 
     async fn list_unfinished_ids(&self, query: Query) -> Result<Vec<String>> {
-        match self.may_have_unfinished_containers(false).await? {
+        match self
+            .may_have_unfinished_containers(&self.capture_cached_snapshot().await?, false)
+            .await
+        {
             true => self.list_matching_ids(query).await,
             false => Ok(Vec::new()),
         }
     }
 
-    /// Tests the replica without a search, which servers could see. A run that waits for its
+    async fn capture_cached_snapshot(&self) -> Result<CapturedSnapshot> {
+        Ok(CapturedSnapshot::new(&*self.0.snapshots.lock_snapshot().await?))
+    }
+
+    /// Tests `snapshot` without a search, which servers could see. A run that waits for its
     /// upgrade, and that no search can read yet, counts only if `includes_outdated_runs`.
     pub(super) async fn may_have_unfinished_containers(
         &self,
+        snapshot: &CapturedSnapshot,
         includes_outdated_runs: bool,
-    ) -> Result<bool> {
-        let snapshot = self.0.snapshots.lock_snapshot().await?;
+    ) -> bool {
         let mut is_found = false;
         snapshot.tail.visit_matches(&select_unfinished_containers(), |_, _| is_found = true);
-        let (catalog, hidden) = (snapshot.catalog.clone(), snapshot.hidden.clone());
-        drop(snapshot);
-
-        let marks = self.load_marks(&catalog).await;
-        let mut runs = catalog.runs.iter().zip(hidden.iter());
-        Ok(is_found
+        let marks = self.load_marks(&snapshot.catalog).await;
+        let mut runs = snapshot.catalog.runs.iter().zip(snapshot.hidden.iter());
+        is_found
             || runs.any(|(run, hidden)| match marks.get_run_marks(run) {
                 Some(marks) => {
                     marks.unfinished.iter().any(|&ordinal| !hidden.contains(ordinal as usize))
                 }
                 None => includes_outdated_runs || !run.is_outdated(),
-            }))
+            })
     }
 }

@@ -1,31 +1,30 @@
 //! Applies the pending change of a container to the members that exist, in batches.
 //!
-//! Any number of clients may do so at once, because each batch is idempotent. A member on hold is
-//! left as it is: the request has checked the holds, so this one was placed later.
+//! Any number of clients may do so at once, because each batch is idempotent. Each batch checks its
+//! writes against the holds of its commit, and leaves a held member as it is. The request has checked
+//! the holds too, so that one was placed later. A move cannot stop halfway, so such a hold waits for it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use sealdex_protocol::codec;
-use sealdex_protocol::limits::{
-    CONTENTION_TIMEOUT, MAX_MATCH_BATCH_BYTES, MAX_MATCH_BATCH_DOCUMENTS,
-};
+use sealdex_protocol::limits::CONTENTION_TIMEOUT;
 use sealdex_scheme::keys::DocumentHash;
 use tokio::time::{Instant, sleep};
 
-use super::queries::{build_member_query, select_members};
 use super::refusals::is_refusal;
 use crate::cluster::POLL_INTERVAL;
 use crate::document::validate_id;
 use crate::holds::HoldTable;
-use crate::record::Record;
-use crate::record::relation::{
-    HAS_PENDING_CHANGE, IS_DELETED, IS_MEMBER, IS_UNREAD, PendingChange, Relation, Role,
-};
+use crate::record::relation::{HAS_PENDING_CHANGE, PendingChange, Relation, Role};
+use crate::record::{HoldId, Record};
 use crate::snapshot::LoggedOperation;
-use crate::update::{Dependency, LabelChange, Records, UpdateRequest, Uploaded};
+use crate::update::{Dependency, Records, UpdateRequest, Uploaded};
 use crate::{Attempt, Client, Error, Restriction, Result, StoredDocument};
+
+const MAX_CONTAINERS_PER_READ: usize = 16;
 
 /// The new record of each of some documents, or `None` to delete it.
 pub(super) type Writes = Vec<(DocumentHash, Option<Record>)>;
@@ -36,6 +35,8 @@ pub(super) struct ContainerChange {
     pub id: String,
     pub record: Record,
     pub pending: PendingChange,
+    /// Whether a hold has kept a batch from deleting a member, or from changing its labels or bytes.
+    pub has_skipped_member: Arc<AtomicBool>,
 }
 
 impl Client {
@@ -51,7 +52,7 @@ impl Client {
             digest: attempt.hash_request(&codec::encode(&("", "release", id))),
             restriction: &Restriction::default(),
             streamed: &[],
-            dependency: Dependency::Analysis,
+            dependency: Dependency::Records,
             cache: &Default::default(),
         };
         let id = id.to_owned();
@@ -59,10 +60,7 @@ impl Client {
             let record = records.get(&hash).filter(|record| !record.get_role().is_deleted());
             let record = record.ok_or_else(|| Error::NotFound { id: id.clone() })?;
             let mut relation = record.get_relation().unwrap_or_default();
-            if relation.pending.as_ref().is_some_and(PendingChange::is_move)
-                || relation.role == Role::Unexpanded
-                || record.awaits_expansion()
-            {
+            if relation.role == Role::Unexpanded || record.awaits_expansion() {
                 return Err(Error::from_busy_container(&id));
             } else if !relation.role.keeps_members() {
                 return Err(Error::from_input("id", format!("{id:?} is not that of a container")));
@@ -70,16 +68,14 @@ impl Client {
             if relation.inherited_walls.is_empty() && record.list_kept_holds().is_empty() {
                 return Ok((Vec::new(), ()));
             }
-            let earlier = relation.pending.unwrap_or_default();
-            let change = PendingChange { id: rand::random(), releases_inherited: true, ..earlier };
-            relation.pending = Some(change);
+            relation.pending =
+                Some(PendingChange { releases_inherited: true, ..PendingChange::generate() });
             Ok((
                 vec![LoggedOperation::new(hash, Some(record.replace_relation(Some(relation))))],
                 (),
             ))
         };
-        self.modify_records(update, decide).await?;
-        self.apply_pending_changes(&[hash]).await
+        self.modify_records(update, decide).await.map(drop)
     }
 
     /// Applies the pending changes of those of `hashes` that are containers, up to their splits.
@@ -93,27 +89,56 @@ impl Client {
                 return Ok(());
             }
             for record in self.read_marked_records(hashes, &[HAS_PENDING_CHANGE]).await? {
-                let pending = record.get_relation().and_then(|relation| relation.pending);
-                if pending.is_none_or(|pending| self.find_owning_job(&pending).is_none()) {
-                    self.apply_pending_change(&record.get_id()).await?;
-                }
+                self.resume_change(&record.get_id(), |change| self.is_ready(change)).await?;
             }
             Ok(())
         };
         apply_changes.map(|result| result.map_err(Error::qualify_after_change)).boxed()
     }
 
+    /// Applies the pending changes of the containers that `is_selected`, up to their splits.
+    pub async fn finish_container_changes(
+        &self,
+        is_selected: impl Fn(&StoredDocument) -> bool,
+    ) -> Result<()> {
+        for ids in self.list_changing_containers().await?.chunks(MAX_CONTAINERS_PER_READ) {
+            for container in self.get_documents(ids).await?.into_iter().filter(&is_selected) {
+                self.resume_change(&container.id, |change| self.is_ready(change)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `change` waits neither for a job nor for the request that has locked its container.
+    fn is_ready(&self, change: &PendingChange) -> bool {
+        !change.is_lock() && self.find_owning_job(change).is_none()
+    }
+
     /// Applies the pending change of `id`, and returns what remains if that is a split.
     pub(super) async fn apply_pending_change(&self, id: &str) -> Result<Option<ContainerChange>> {
-        while let Some(change) = self.load_change(id).await? {
+        self.resume_change(id, |_| true).await
+    }
+
+    /// Like [`Self::apply_pending_change`], if the current step `is_selected`. Later ones must be ready.
+    pub(super) async fn resume_change(
+        &self,
+        id: &str,
+        is_selected: impl Fn(&PendingChange) -> bool,
+    ) -> Result<Option<ContainerChange>> {
+        let queue = self.0.change_queues.get_queue(id);
+        let _turn = queue.lock().await;
+        let mut next = self.load_change(id).await?.filter(|change| is_selected(&change.pending));
+        while let Some(change) = next {
             let result = if change.pending.awaits_job() {
                 change.release_from_job(None).await
             } else if change.pending.deletes_members {
                 change.delete_all_members().await
             } else if change.pending.is_move() {
                 change.advance_moves().await
-            } else if change.pending.modifies_members() || change.pending.stored_count.is_none() {
+            } else if change.pending.modifies_members() {
                 change.modify_all_members().await
+            } else if change.pending.stored_count.is_none() {
+                change.end_empty_change().await
             } else {
                 return Ok(Some(change));
             };
@@ -121,6 +146,7 @@ impl Client {
                 Ok(()) | Err(Error::Superseded) => {}
                 Err(error) => return Err(error),
             }
+            next = self.load_change(id).await?.filter(|change| self.is_ready(&change.pending));
         }
         Ok(None)
     }
@@ -131,7 +157,8 @@ impl Client {
         let record = self.read_marked_records(&[hash], &[HAS_PENDING_CHANGE]).await?.pop();
         Ok(record.and_then(|record| {
             let pending = record.get_relation()?.pending?;
-            Some(ContainerChange { client: self.clone(), id: id.to_owned(), record, pending })
+            let (client, id, has_skipped_member) = (self.clone(), id.to_owned(), Arc::default());
+            Some(ContainerChange { client, id, record, pending, has_skipped_member })
         }))
     }
 
@@ -200,6 +227,8 @@ impl ContainerChange {
         &self,
         clear_step: impl Fn(&mut PendingChange) + Send + Sync + 'static,
     ) -> Result<()> {
+        // With this record, a repeat of the deletion finds the members that a hold has kept.
+        let has_members = self.has_skipped_member.load(Relaxed);
         self.commit_container(move |record, mut relation| {
             let mut pending = PendingChange { id: rand::random(), ..relation.pending.take()? };
             let had_release = pending.releases_inherited;
@@ -207,7 +236,7 @@ impl ContainerChange {
             let is_released = had_release && !pending.releases_inherited;
             relation.pending = Some(pending).filter(|pending| !pending.is_empty());
             match (relation.role, &relation.pending) {
-                (Role::DeletedContainer, None) => None,
+                (Role::DeletedContainer, None) if !has_members => None,
                 (Role::Single, None) if !record.replace_relation(None).awaits_expansion() => {
                     Some(record.replace_relation(None))
                 }
@@ -222,7 +251,8 @@ impl ContainerChange {
         .await
     }
 
-    async fn commit_batch(
+    /// Commits the writes of `decide_members` that the holds allow, and the container.
+    pub async fn commit_batch(
         &self,
         mut hashes: Vec<DocumentHash>,
         streamed: &[Uploaded],
@@ -231,7 +261,20 @@ impl ContainerChange {
     ) -> Result<()> {
         let container_hash = self.client.0.cluster.keys.hash_document_id(self.id.as_bytes());
         hashes.push(container_hash);
-        let change_id = self.pending.id;
+        let (change_id, is_move) = (self.pending.id, self.pending.moved_to.is_some());
+        let (released_holds, has_skipped) =
+            (self.list_released_holds(), self.has_skipped_member.clone());
+        let is_allowed = move |old: &Record, new: Option<&Record>, holds: &HoldTable| {
+            let released = released_holds.as_ref().map(|ids| old.release_protection(ids));
+            let is_allowed = is_move
+                || holds.check_replacement(released.as_ref().unwrap_or(old), new).is_ok()
+                || is_refusal(old);
+            // A split may also offer another name or analysis for the same bytes, which no request needs.
+            let is_required =
+                new.is_none_or(|new| new.get_content_hash() != old.get_content_hash());
+            has_skipped.fetch_or(!is_allowed && is_required, Relaxed);
+            is_allowed
+        };
         let decide = move |records: &Records, holds: &HoldTable| {
             let container = records.get(&container_hash).ok_or(Error::Superseded)?;
             let mut relation = container.get_relation().unwrap_or_default();
@@ -239,7 +282,9 @@ impl ContainerChange {
             pending.ok_or(Error::Superseded)?.batch_count += 1;
             let mut writes = decide_members(records, holds)?;
             writes.retain(|(hash, new)| {
-                new.as_ref().map(|new| &new.0) != records.get(hash).map(|old| &old.0)
+                let (old, new) = (records.get(hash), new.as_ref());
+                new.map(|new| &new.0) != old.map(|old| &old.0)
+                    && old.is_none_or(|old| is_allowed(old, new, holds))
             });
             writes.push((container_hash, replace_container(container, relation)));
             Ok(writes.into_iter().map(|(hash, new)| LoggedOperation::new(hash, new)).collect())
@@ -247,113 +292,8 @@ impl ContainerChange {
         self.client.commit_derived_records(&hashes, streamed, decide).await
     }
 
-    /// Divides the documents `ids` into batches of bounded size.
-    pub async fn plan_batches<'a>(&self, ids: &'a [String]) -> Result<Vec<&'a [String]>> {
-        let mut batches = Vec::new();
-        for ids in ids.chunks(MAX_MATCH_BATCH_DOCUMENTS) {
-            let (mut start, mut batch_bytes) = (0, 0);
-            for (index, record_bytes) in
-                self.client.list_record_sizes(ids).await?.iter().enumerate()
-            {
-                batch_bytes += *record_bytes as usize;
-                if batch_bytes >= MAX_MATCH_BATCH_BYTES || index + 1 == ids.len() {
-                    batches.push(&ids[start..=index]);
-                    (start, batch_bytes) = (index + 1, 0);
-                }
-            }
-        }
-        Ok(batches)
-    }
-
-    /// Replaces each of the members `ids` with the result of `replace`.
-    async fn replace_members(
-        &self,
-        ids: &[String],
-        replace: impl Fn(&Record, &HoldTable) -> Result<Option<Record>> + Clone + Send + Sync + 'static,
-    ) -> Result<()> {
-        let keys = &self.client.0.cluster.keys;
-        for batch in self.plan_batches(ids).await? {
-            let hashes =
-                Vec::from_iter(batch.iter().map(|id| keys.hash_document_id(id.as_bytes())));
-            let (id, replace) = (self.id.clone(), replace.clone());
-            let decide = move |records: &Records, holds: &HoldTable| {
-                let members = records.iter().filter(|(_, old)| old.get_container_id() == Some(&id));
-                members.map(|(&hash, old)| Ok((hash, replace(old, holds)?))).collect()
-            };
-            self.commit_members(hashes, &[], decide, |_| {}).await?;
-        }
-        Ok(())
-    }
-
-    /// The split of an imported file deletes nothing, as no other line does.
-    pub async fn delete_members(&self, ids: &[String]) -> Result<()> {
-        if self.pending.get_owner().is_some() && !self.pending.deletes_members {
-            return Ok(());
-        }
-        let keep_if_held = |old: &Record, holds: &HoldTable| {
-            Ok((holds.check_replacement(old, None).is_err() && !is_refusal(old))
-                .then(|| old.clone()))
-        };
-        self.replace_members(ids, keep_if_held).await
-    }
-
-    pub async fn delete_all_members(&self) -> Result<()> {
-        let query = select_members(&self.id, &[IS_MEMBER, IS_DELETED]);
-        self.delete_members(&self.client.list_matching_ids(query).await?).await?;
-        self.end_step(|pending| {
-            (pending.deletes_members, pending.is_user_deletion) = (false, false)
-        })
-        .await
-    }
-
-    /// Ends the split of `document`, whose file has `deleted_count` members that stay deleted.
-    pub async fn finish_split(&self, document: &StoredDocument, deleted_count: u64) -> Result<()> {
-        let unrestricted = Restriction::default();
-        let member_count = self.client.count_allowed_members(&self.id, &unrestricted).await?;
-        // Bytes with a deleted member stay only as the sole copy of held or unread ones. With this
-        // count, no restricted caller gets them.
-        let list_unread = || self.client.list_matching_ids(select_members(&self.id, &[IS_UNREAD]));
-        let keeps_bytes = deleted_count == 0
-            || self.client.is_held(document)?
-            || !list_unread().await?.is_empty();
-        let member_count = member_count + deleted_count;
-        let replace_container = move |record: &Record, relation| {
-            let deleted_content_hash =
-                (!keeps_bytes).then(|| record.get_content_hash().unwrap_or_default());
-            let role = Role::Container { member_count, deleted_content_hash };
-            Some(record.replace_relation(Some(Relation { role, pending: None, ..relation })))
-        };
-        self.commit_container(replace_container).await
-    }
-
-    /// Changes the labels of all members, and releases them from their inherited protection.
-    async fn modify_all_members(&self) -> Result<()> {
-        let change = LabelChange::from_pending(&self.pending);
-        let released_holds = self.pending.releases_inherited.then(|| self.record.list_kept_holds());
-        let modify = move |old: &Record, holds: &HoldTable| {
-            let old =
-                released_holds.as_ref().map_or(old.clone(), |ids| old.release_protection(ids));
-            let Some(change) = change.as_ref().filter(|_| !old.get_role().is_deleted()) else {
-                return Ok(Some(old));
-            };
-            // A wall must not depend on a removal that a hold forbids.
-            for change in [change, &change.omit_removals()] {
-                let new = change.apply_to_record(&old)?;
-                if new.is_none() || holds.check_replacement(&old, new.as_ref()).is_ok() {
-                    return Ok(new.or(Some(old)));
-                }
-            }
-            Ok(Some(old))
-        };
-        let ids = self.client.list_matching_ids(build_member_query(&self.id)).await?;
-        self.replace_members(&ids, modify).await?;
-        let clear_step = |pending: &mut PendingChange| {
-            *pending = PendingChange {
-                stored_count: pending.stored_count,
-                split_options: pending.split_options,
-                ..PendingChange::generate()
-            };
-        };
-        self.end_step(clear_step).await
+    /// Returns the holds that the members leave, if this change releases them.
+    pub fn list_released_holds(&self) -> Option<Vec<HoldId>> {
+        self.pending.releases_inherited.then(|| self.record.list_kept_holds())
     }
 }

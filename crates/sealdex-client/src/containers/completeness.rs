@@ -3,11 +3,10 @@
 use sealdex_api::IncompleteContainer;
 use sealdex_protocol::job::JobId;
 
-use super::access::build_request;
 use super::ownership::build_reserved_error;
 use super::queries::select_members;
-use crate::record::relation::{IS_DELETED, Relation, Role};
-use crate::{Body, Client, Error, Restriction, Result, SearchRequest, StoredDocument};
+use crate::record::relation::{IS_DELETED, IS_MEMBER, Relation, Role};
+use crate::{Body, Client, Error, Restriction, Result, StoredDocument};
 
 const MAX_CONCURRENT_CHECKS: usize = 16;
 
@@ -49,11 +48,17 @@ impl Client {
         if job.is_none()
             && let Some(import) = self.find_other_import(own_job)
         {
-            let is_incomplete = match self.get_documents(&[id]).await?.pop() {
-                Some(container) => {
-                    self.check_member_count(&container, &Restriction::default()).await?.is_some()
+            let container = self.get_documents(&[id]).await?.pop();
+            let is_incomplete = match container.map(|stored| stored.record.get_role()) {
+                // Earlier releases have reset the count when they deleted the bytes.
+                None | Some(Role::Container { member_count: 0, deleted_content_hash: Some(_) }) => {
+                    true
                 }
-                None => true,
+                Some(Role::Container { member_count, .. }) => {
+                    self.count_matches(select_members(id, &[IS_MEMBER, IS_DELETED]), None).await?
+                        < member_count
+                }
+                Some(_) => false,
             };
             job = is_incomplete.then_some(import);
         }
@@ -81,8 +86,7 @@ impl Client {
         if stored_count >= member_count || !restriction.allows_document(container)? {
             return Ok(None);
         }
-        let deleted = build_request(select_members(&id, &[IS_DELETED]), &Restriction::default());
-        let deleted_count = self.search(SearchRequest { limit: Some(0), ..deleted }).await?.count();
+        let deleted_count = self.count_matches(select_members(&id, &[IS_DELETED]), None).await?;
         let expected_member_count = member_count.saturating_sub(deleted_count);
         Ok((stored_count < expected_member_count)
             .then_some(IncompleteContainer { id, expected_member_count }))

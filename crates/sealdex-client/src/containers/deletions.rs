@@ -87,7 +87,7 @@ impl Client {
             let related = RelatedRecords::extract(&mut records);
             self.complete_container_operations(
                 &mut operations,
-                &related,
+                (&related, &Default::default()),
                 (true, None),
                 (restriction, &holds),
             )

@@ -14,13 +14,14 @@ pub fn build_relative_query(id: &str) -> Query {
 }
 
 impl Client {
-    /// Makes `request` also match each document that is now in the family of a match, if its
-    /// restriction allows both. `reserve_memory` gets the bytes that this holds, as they grow.
+    /// Makes `request` also match each document in the family of a match, if its restriction allows
+    /// both, and pins its snapshot. `reserve_memory` gets the bytes that this holds, as they grow.
     pub async fn include_families<E: From<crate::Error>>(
         &self,
         request: &mut SearchRequest,
         mut reserve_memory: impl FnMut(usize) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.pin_snapshot(request).await?;
         let query = request.take_query()?;
         let template = SearchRequest {
             limit: None,

@@ -4,16 +4,17 @@
 //! whose members it awaits. No request can change either until they have arrived.
 
 use foldhash::{HashMap, HashSet};
+use sealdex_text::query::Query;
 
 use super::change::ContainerChange;
-use super::queries::{list_member_ids, select_members};
+use super::queries::{build_member_query, list_member_ids, select_members};
 use super::replacement::RelatedRecords;
 use crate::holds::HoldTable;
 use crate::record::Record;
-use crate::record::relation::{IS_DELETED, IS_MEMBER, MEMBER_SEPARATOR};
+use crate::record::relation::{IS_DELETED, IS_MEMBER, MEMBER_SEPARATOR, PendingChange};
 use crate::snapshot::LoggedOperation;
 use crate::update::Records;
-use crate::{BodyKind, Error, Result};
+use crate::{BodyKind, Client, Error, Result};
 
 impl RelatedRecords {
     /// Records in `operations` what happens to the members at each ID that a container leaves or takes.
@@ -42,6 +43,25 @@ impl RelatedRecords {
             pending.deletes_members = pending.moved_to.is_none()
                 && (pending.deletes_members || pending.moved_from.is_some());
             *new = new.replace_relation(Some(relation));
+        }
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Finishes the moves of members that a hold may cover. A new hold cannot stop a move, so it takes
+    /// effect after those.
+    pub(crate) async fn finish_held_moves(&self) -> Result<()> {
+        self.synchronize().await?;
+        let holds = self.0.holds.load_table(&self.0.cluster)?;
+        for id in self.list_changing_containers().await? {
+            let is_moved = |change: &PendingChange| change.moved_to.is_some();
+            let candidates = Query::all([build_member_query(&id), holds.select_candidates()]);
+            if self.load_change(&id).await?.is_some_and(|change| is_moved(&change.pending))
+                && self.count_matches(candidates, None).await? > 0
+            {
+                self.resume_change(&id, is_moved).await?;
+            }
         }
         Ok(())
     }
@@ -81,11 +101,20 @@ impl ContainerChange {
             };
         let query = select_members(&self.id, &[IS_MEMBER, IS_DELETED]);
         let hash_id = |id: &str| self.client.0.cluster.keys.hash_document_id(id.as_bytes());
-        for batch in self.plan_batches(&self.client.list_matching_ids(query).await?).await? {
+        // The name is also in the record's words and tokens.
+        let added_bytes = target_id.len() + 4 * target_name.as_ref().map_or(0, String::len);
+        let ids = self.client.list_matching_ids(query).await?;
+        for batch in self.client.plan_member_batches(&ids, added_bytes).await? {
+            let _reservation = self.client.reserve_batch_memory(&batch).await?;
             let (mut moves, mut hashes) = (Vec::new(), Vec::new());
-            for id in batch {
+            for id in batch.ids {
                 let key = &id[self.id.len() + MEMBER_SEPARATOR.len()..];
-                let new_ids = list_member_ids(&target_id, key).map(|id| (hash_id(&id), id));
+                // No document can be in the way of the last one, so that the move always ends.
+                let random_id =
+                    format!("{target_id}{MEMBER_SEPARATOR}{:032x}", rand::random::<u128>());
+                let new_ids = list_member_ids(&target_id, key)
+                    .chain([random_id])
+                    .map(|id| (hash_id(&id), id));
                 let new_ids = Vec::from_iter(new_ids);
                 hashes.extend(new_ids.iter().map(|&(hash, _)| hash).chain([hash_id(id)]));
                 moves.push((hash_id(id), new_ids));
@@ -98,10 +127,7 @@ impl ContainerChange {
                     let is_member = |old: &&Record| old.get_container_id() == Some(&origin_id);
                     let Some(old) = records.get(hash).filter(is_member) else { continue };
                     let free = new_ids.iter().find(|(hash, _)| !records.contains_key(hash));
-                    let (new_hash, new_id) = free.ok_or_else(|| {
-                        let reason = format!("for {:?} belongs to another document", old.get_id());
-                        Error::from_input("the new ID", reason)
-                    })?;
+                    let (new_hash, new_id) = free.ok_or(Error::Superseded)?;
                     writes.push((*hash, None));
                     let new = old.move_member(new_id, &target_id, target_name.as_deref())?;
                     writes.push((*new_hash, Some(new)));

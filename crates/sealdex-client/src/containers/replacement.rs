@@ -24,17 +24,12 @@ impl RelatedRecords {
         Self(related)
     }
 
-    /// Applies [`adapt_put`] to each put, and fails if one of the documents takes part in a move.
+    /// Applies [`adapt_put`] to each put.
     pub fn adapt_puts(&self, operations: &mut [LoggedOperation]) -> Result<()> {
         for operation in operations {
-            let old = self.0.get(&operation.get_hash());
-            let pending = old.and_then(|old| old.get_relation()?.pending);
-            let is_moved = operation.record.as_ref().is_some_and(is_moving);
-            if let Some((old, pending)) = old.zip(pending)
-                && (pending.is_move() || is_moved)
-            {
-                return Err(Error::from_busy_container(&old.get_id()));
-            } else if let Some(new) = &mut operation.record {
+            // The put of such an ID waits until its members are gone, and is then decided again.
+            let old = self.0.get(&operation.get_hash()).filter(|old| !old.removes_all_members());
+            if let Some(new) = &mut operation.record {
                 *new = adapt_put(old, new)?;
             }
         }
@@ -118,8 +113,6 @@ pub(super) fn adapt_put(old: Option<&Record>, new: &Record) -> Result<Record> {
     }
     if is_moving(new) {
         return Ok(new.clone());
-    } else if is_moving(old) {
-        return Err(Error::from_busy_container(&old.get_id()));
     }
     let new_relation = new.get_relation();
     let is_same_content = old.get_content_hash() == new.get_content_hash();

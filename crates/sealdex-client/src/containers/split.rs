@@ -245,7 +245,9 @@ impl ContainerSplit {
             batch
                 .records
                 .insert(client.0.cluster.keys.hash_document_id(record.get_header().id), record);
-            if batch.byte_count >= max_bytes {
+            if batch.byte_count >= max_bytes
+                || batch.records.len() >= client.get_max_batch_members()
+            {
                 self.commit_members(std::mem::take(&mut batch), seen_count).await?;
             }
         }
@@ -385,7 +387,7 @@ impl ContainerSplit {
         let MemberBatch { records, streamed, .. } = batch;
         let (hashes, id) = (Vec::from_iter(records.keys().copied()), self.change.id.clone());
         let template = self.template.clone();
-        let decide = move |stored: &Records, holds: &HoldTable| {
+        let decide = move |stored: &Records, _: &HoldTable| {
             let replace_member = |new: &Record, old: Option<&Record>| {
                 let Some(old) = old else { return Ok(new.clone()) };
                 let content_hash = new.get_content_hash().unwrap_or_default();
@@ -396,9 +398,7 @@ impl ContainerSplit {
                 if new.get_content_hash() != old.get_content_hash() {
                     labels.extend(new.subtract_labels(&template));
                 }
-                let new = new.replace_labels(&labels)?.inherit_protection(old);
-                let is_allowed = holds.check_replacement(old, Some(&new)).is_ok();
-                Ok(if is_allowed { new } else { old.clone() })
+                Ok(new.replace_labels(&labels)?.inherit_protection(old))
             };
             let writes = records
                 .iter()

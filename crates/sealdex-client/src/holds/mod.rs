@@ -43,6 +43,17 @@ impl Hold {
     }
 }
 
+impl HoldTable {
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    /// Whether one of the queries that [`Self::check_replacement`] evaluates has such a leaf.
+    pub fn has_leaf(&self, predicate: impl Fn(&Query) -> bool + Copy) -> bool {
+        self.union.has_leaf(predicate)
+    }
+}
+
 impl Client {
     /// Returns the holds, oldest first.
     pub async fn list_holds(&self) -> Result<Vec<Hold>> {
@@ -87,6 +98,12 @@ impl Client {
 
     /// Places `hold` unless its name is taken, and returns the hold that has the name.
     pub async fn add_hold(&self, hold: Hold, attempt: &Attempt) -> Result<Hold> {
+        let hold = self.store_hold(hold, attempt).await?;
+        Box::pin(self.finish_held_moves()).await.map_err(Error::qualify_after_change)?;
+        Ok(hold)
+    }
+
+    async fn store_hold(&self, hold: Hold, attempt: &Attempt) -> Result<Hold> {
         check_limit("name", hold.name.len(), MAX_HOLD_NAME_BYTES)?;
         if !hold.name.starts_with(char::is_alphanumeric) || hold.name.contains(char::is_control) {
             let reason = "must start with a letter or a digit and have no control characters";

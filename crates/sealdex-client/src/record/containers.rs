@@ -73,6 +73,8 @@ impl Record {
         let upgraded = self.upgrade();
         let mut parts = Parts::decode(&upgraded);
         let role = relation.as_ref().map(|relation| relation.role).unwrap_or_default();
+        let has_bytes = matches!(role, Role::Container { deleted_content_hash: None, .. });
+        let is_withheld = parts.details.version_11.is_content_withheld && has_bytes;
         if let Role::Container { .. } = role {
             let Details { labels, content_hash, source, kept, .. } = parts.details;
             parts.details = Details {
@@ -89,10 +91,31 @@ impl Record {
             // The content has to be indexed.
             parts.details.analyzer_version = 0;
         }
-        parts.details.relation = relation;
+        (parts.details.relation, parts.details.version_11.is_content_withheld) =
+            (relation, is_withheld);
         if role.get_deleted_content_hash().is_some() {
             parts.contents = Contents { body: ContentLocation::Inline(Bytes::new()), text: None };
         }
+        parts.encode()
+    }
+
+    /// Returns this container without its bytes.
+    pub fn delete_container_content(&self) -> Self {
+        let mut relation = self.get_relation().unwrap_or_default();
+        if let Role::Container { deleted_content_hash, .. } = &mut relation.role {
+            deleted_content_hash.get_or_insert(self.get_content_hash().unwrap_or_default());
+        }
+        self.replace_relation(Some(relation))
+    }
+
+    /// See [`Version11Details::is_content_withheld`](super::layout::Version11Details).
+    pub fn is_content_withheld(&self) -> bool {
+        self.get_details().is_some_and(|details| details.version_11.is_content_withheld)
+    }
+
+    pub fn set_content_withheld(&self, is_withheld: bool) -> Self {
+        let mut parts = Parts::decode(self);
+        parts.details.version_11.is_content_withheld = is_withheld;
         parts.encode()
     }
 
@@ -102,9 +125,7 @@ impl Record {
         let Some(mut relation) = self.get_relation().filter(|_| id != old_id) else {
             return Ok(self);
         };
-        if relation.pending.is_some() {
-            return Err(Error::from_busy_container(&old_id));
-        } else if let Some(container_id) = old.get_container_id() {
+        if let Some(container_id) = old.get_container_id() {
             return Err(Error::from_input("id", format!("is a member of {container_id:?}")));
         } else if !relation.role.keeps_members() {
             return Ok(self);
@@ -117,6 +138,14 @@ impl Record {
             ..PendingChange::generate()
         });
         Ok(self.replace_relation(Some(relation)))
+    }
+
+    /// Like [`Self::replace_labels`] for distinct `labels` that a cluster has stored, without any limit.
+    pub fn replace_stored_labels(&self, labels: Vec<&str>) -> Self {
+        let upgraded = self.upgrade();
+        let mut parts = Parts::decode(&upgraded);
+        parts.details.labels = labels;
+        parts.encode()
     }
 
     /// Returns the labels that `other` lacks.

@@ -99,6 +99,9 @@ pub(crate) struct Details<'a> {
 pub(crate) struct Version11Details {
     /// See [`ExtractedText::copy_keys`](sealdex_text::ExtractedText::copy_keys).
     pub copy_keys: Vec<DuplicateKey>,
+    /// Whether the bytes of this container have a deleted member, so that only backups have them.
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub is_content_withheld: bool,
 }
 
 impl Version11Details {

@@ -101,7 +101,7 @@ pub(crate) enum Role {
         /// Set once the bytes are deleted, to their SHA-256.
         deleted_content_hash: Option<[u8; 32]>,
     },
-    /// Exists only until its members are deleted.
+    /// Exists only until its members are deleted, which a hold can delay.
     DeletedContainer,
     Member {
         /// The length of what its ID adds to the container's, so that an import may prefix both.
@@ -164,6 +164,21 @@ impl PendingChange {
 
     pub fn is_move(&self) -> bool {
         self.moved_to.is_some() || self.moved_from.is_some()
+    }
+
+    /// Whether the change only excludes other writes, while a request checks the members.
+    pub fn is_lock(&self) -> bool {
+        self.is_empty() && self.split_options == SplitOptions::default()
+    }
+
+    /// Whether its end decides if the container keeps its bytes, as that of a split or an import does.
+    pub fn decides_content(&self) -> bool {
+        self.stored_count.is_some() || self.is_empty() && !self.is_lock()
+    }
+
+    /// Whether it has a step besides a split.
+    pub fn changes_stored_members(&self) -> bool {
+        self.deletes_members || self.is_move() || self.modifies_members()
     }
 
     /// Whether the members that exist have to be rewritten.

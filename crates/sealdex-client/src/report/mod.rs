@@ -45,7 +45,6 @@ impl Client {
         mut reserve_memory: impl FnMut(usize) -> Result<(), E>,
     ) -> Result<TermReport, E> {
         let query = scope.take_query()?;
-        self.check_expanded(&query, &scope.restriction).await?;
         if deduplicates {
             self.check_duplicate_keys().await?;
         }
@@ -71,7 +70,10 @@ impl Client {
                 .chain(families)
                 .chain(group_searches)
                 .chain(terms.iter().cloned().map(narrow));
-            let (log_index, sets) = self.search_one_snapshot(searches.collect()).await?;
+            let (snapshot, sets) = self.search_one_snapshot(searches.collect()).await?;
+            let (log_index, snapshot) = (snapshot.index, Some(snapshot));
+            self.check_idle_matches(&mut SearchRequest { snapshot, ..search(query.clone()) })
+                .await?;
             let mut sets = std::pin::pin!(sets);
             let mut read_set = async || sets.next().await.expect("each search has a result");
 

@@ -14,7 +14,6 @@ use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use super::cursor::SortOrder;
 use super::execute::{Executor, RunMap, RunReplies};
 use super::matches::RunMatches;
 use super::plan::{PlannedSearch, SearchPlan};
@@ -25,7 +24,9 @@ use super::text::{count_matches, search_text, select_step};
 use super::trace::{TraceMessage, append_later_rounds};
 use crate::Result;
 use crate::formula::{Condition, convert_query, retain_possible};
-use crate::snapshot::{CatalogView, HashedRecord, RunView, Snapshots, TailTexts, UpdatedDates};
+use crate::snapshot::{
+    CapturedSnapshot, CatalogView, HashedRecord, RunView, Snapshots, TailTexts, UpdatedDates,
+};
 
 /// What all searches of a client share.
 pub(crate) struct SearchContext {
@@ -376,28 +377,39 @@ impl SearchContext {
         &self,
         searches: Vec<(&PreparedSearch, Scope)>,
     ) -> Result<Vec<SnapshotView>> {
-        let snapshot = self.snapshots.lock_snapshot().await?;
-        let views = searches.into_iter().map(|(search, scope)| match &search.pinned {
-            Some(pinned) => SnapshotView {
+        if let [(search @ PreparedSearch { pinned: Some(pinned), .. }, scope)] = searches[..] {
+            let CapturedSnapshot { catalog, tail, .. } = &**pinned;
+            return Ok(vec![SnapshotView {
                 index: pinned.index,
                 operation_count: pinned.operation_count,
-                tail_dates: pinned.tail_dates.clone(),
-                tail_texts: pinned.tail_texts.clone(),
-                catalog: pinned.catalog.clone(),
+                tail_dates: (pinned.tail_dates.as_ref().filter(|_| search.needs_tail_dates()))
+                    .map(|dates| Box::new((catalog.clone(), dates.clone()))),
+                tail_texts: search.ranked.as_ref().map(|_| pinned.tail_texts.clone()),
+                catalog: catalog.clone(),
                 hidden: pinned.hidden.clone(),
-                tail: pinned.tail.clone(),
-            },
-            None => SnapshotView {
-                index: snapshot.index,
-                operation_count: snapshot.operation_count,
-                tail_dates: search.page.filter(|page| page.order == SortOrder::Date).map(|_| {
-                    Box::new((snapshot.catalog.clone(), snapshot.tail.list_updated_dates()))
-                }),
-                tail_texts: search.ranked.as_ref().map(|_| snapshot.tail.texts.clone()),
-                catalog: snapshot.catalog.clone(),
-                hidden: snapshot.hidden.clone(),
-                tail: find_tail_candidates(&snapshot, search, scope),
-            },
+                tail: find_tail_candidates(
+                    |query, visit| tail.visit_matches(query, visit),
+                    search,
+                    scope,
+                ),
+            }]);
+        }
+        let snapshot = self.snapshots.lock_snapshot().await?;
+        let tail = &snapshot.tail;
+        let views = searches.into_iter().map(|(search, scope)| SnapshotView {
+            index: snapshot.index,
+            operation_count: snapshot.operation_count,
+            tail_dates: search
+                .needs_tail_dates()
+                .then(|| Box::new((snapshot.catalog.clone(), tail.list_updated_dates()))),
+            tail_texts: search.ranked.as_ref().map(|_| tail.texts.clone()),
+            catalog: snapshot.catalog.clone(),
+            hidden: snapshot.hidden.clone(),
+            tail: find_tail_candidates(
+                |query, visit| tail.visit_matches(query, visit),
+                search,
+                scope,
+            ),
         });
         Ok(views.collect())
     }

@@ -108,7 +108,7 @@ impl Client {
             PreparedSearch { keeps_matches: true, ..PreparedSearch::new(&keys, unpaged)? };
         let mut searches = [unpaged, PreparedSearch::new(&keys, request.clone())?];
         self.pin_searches(&mut searches).await?;
-        let [unpaged, PreparedSearch { mut pinned, .. }] = searches;
+        let [unpaged, PreparedSearch { pinned, .. }] = searches;
         let matches = searcher.run_search(&Arc::new(unpaged)).await?.matches;
         let matches = matches.expect("`keeps_matches` is set");
         reserve_memory(MEMORY_PER_MATCH * matches.count_candidates())?;
@@ -125,9 +125,6 @@ impl Client {
                 Vec::from_iter(duplicates.iter_omitted_ids().map(Term::from).sorted_unstable());
             // The condition is there without any ID too, so that the plan does not show whether it has one.
             let omitted = Query::Ids(ids.into());
-            pinned
-                .iter_mut()
-                .for_each(|pinned| pinned.tail.retain(|next| !next.record.matches(&omitted)));
             let request = SearchRequest { query: Some(Query::all([query, !omitted])), ..request };
             let search = PreparedSearch::new(&keys, request)?;
             Ok::<_, Error>((PreparedSearch { pinned, is_batchable: false, ..search }, duplicates))

@@ -4,18 +4,16 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt};
+use sealdex_protocol::command::Task;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::DuplicateKey;
 
 use super::collector::Facets;
-use super::cursor::SortOrder;
 use super::matches::{Candidate, Matches};
 use super::outdated::wait_for_migration;
-use super::request::{PinnedSnapshot, PreparedSearch, SearchRequest};
-use super::scope::Scope;
-use super::tail::find_tail_candidates;
-use crate::cluster::{retry_operation, run_blocking};
-use crate::snapshot::MigrationState;
+use super::request::{PreparedSearch, SearchRequest};
+use crate::cluster::{SessionGuard, retry_operation, run_blocking};
+use crate::snapshot::{CapturedSnapshot, MigrationState};
 use crate::{Client, Result};
 
 const MAX_CONCURRENT_SEARCHES: usize = 4;
@@ -78,12 +76,12 @@ impl Match<'_> {
 }
 
 impl Client {
-    /// Returns the log index of a current snapshot, and the matches in it of each of `requests`, in
+    /// Returns a current snapshot, and the matches in it of each of `requests`, in
     /// their order. The searches run as the stream is read.
     pub(crate) async fn search_one_snapshot(
         &self,
         requests: Vec<SearchRequest>,
-    ) -> Result<(u64, impl Stream<Item = Result<MatchSet>> + use<>)> {
+    ) -> Result<(Arc<CapturedSnapshot>, impl Stream<Item = Result<MatchSet>> + use<>)> {
         let keys = self.0.cluster.keys.clone();
         let prepare = move || {
             Result::<Vec<_>>::from_iter(
@@ -92,7 +90,8 @@ impl Client {
         };
         let mut searches = run_blocking(usize::MAX, prepare).await??;
         searches.iter_mut().for_each(|search| (search.page, search.keeps_matches) = (None, true));
-        let (index, tail_hashes) = self.pin_searches(&mut searches).await?;
+        let snapshot = self.pin_searches(&mut searches).await?;
+        let tail_hashes = snapshot.tail.records.list_hashes();
         let (searcher, tail_hashes) = (self.0.searcher.clone(), Arc::<[_]>::from(tail_hashes));
         let sets = futures::stream::iter(searches).map(move |search| {
             let (searcher, tail_hashes) = (searcher.clone(), tail_hashes.clone());
@@ -107,47 +106,72 @@ impl Client {
                 })
             }))
         });
-        Ok((index, sets.buffered(MAX_CONCURRENT_SEARCHES).map(|result| result?)))
+        Ok((snapshot, sets.buffered(MAX_CONCURRENT_SEARCHES).map(|result| result?)))
     }
 
-    /// Gives all `searches` one current snapshot. Returns its log index, and the ascending hashes of its tail.
+    /// Makes `request`, and the requests that are cloned from it, search one current snapshot. They
+    /// must run soon, because servers delete the segments of replaced runs.
+    pub async fn pin_snapshot(&self, request: &mut SearchRequest) -> Result<()> {
+        self.pin_with_session(request, None).await
+    }
+
+    /// Like [`Self::pin_snapshot`], and makes the servers keep the records and contents of the
+    /// snapshot, for [`Self::search_versions`].
+    pub async fn pin_versions(&self, request: &mut SearchRequest) -> Result<()> {
+        let cluster = &self.0.cluster;
+        let session = Arc::new(cluster.open_session(Task::Scan).await?);
+        self.pin_with_session(request, Some(session.clone())).await?;
+        Ok(cluster.log.fix_scan(&session).await?)
+    }
+
+    async fn pin_with_session(
+        &self,
+        request: &mut SearchRequest,
+        session: Option<Arc<SessionGuard>>,
+    ) -> Result<()> {
+        if request.snapshot.is_none() || session.is_some() {
+            request.snapshot = None;
+            let search = PreparedSearch::new(&self.0.cluster.keys, request.clone())?;
+            let snapshot = self.capture_snapshot(&[search]).await?;
+            request.snapshot = Some(Arc::new(CapturedSnapshot { session, ..snapshot }));
+        }
+        Ok(())
+    }
+
+    /// Gives all `searches` the snapshot of the first, or else a current one, and returns it.
     pub(super) async fn pin_searches(
         &self,
         searches: &mut [PreparedSearch],
-    ) -> Result<(u64, Vec<DocumentHash>)> {
+    ) -> Result<Arc<CapturedSnapshot>> {
+        let snapshot = match searches.first().and_then(|first| first.pinned.clone()) {
+            Some(snapshot) => snapshot,
+            None => Arc::new(self.capture_snapshot(searches).await?),
+        };
+        for search in searches {
+            (search.pinned, search.is_batchable) = (Some(snapshot.clone()), false);
+        }
+        Ok(snapshot)
+    }
+
+    /// Returns a current snapshot whose documents are indexed for each of `searches`.
+    async fn capture_snapshot(&self, searches: &[PreparedSearch]) -> Result<CapturedSnapshot> {
         let (cluster, snapshots) = (&self.0.cluster, &self.0.snapshots);
-        let snapshot = loop {
+        loop {
             let epoch = snapshots.get_migration_epoch();
             for search in searches.iter().filter(|_| epoch.get_state() != MigrationState::COMPLETE)
             {
                 Box::pin(wait_for_migration(self, search)).await?;
             }
             retry_operation(|| cluster.run_barrier()).await?;
-            // Servers soon delete the segments of replaced runs.
+            // Servers soon delete the segments of replaced runs, and a scan does not keep the objects
+            // of runs that were replaced before it.
             snapshots.require_latest_catalog();
             let snapshot = snapshots.retry_read(|| snapshots.lock_snapshot()).await?;
             if snapshots.get_migration_epoch() == epoch {
-                break snapshot;
+                let needs_dates = searches.iter().any(PreparedSearch::needs_tail_dates);
+                let tail_dates = needs_dates.then(|| snapshot.tail.list_updated_dates());
+                return Ok(CapturedSnapshot { tail_dates, ..CapturedSnapshot::new(&snapshot) });
             }
-        };
-        for search in searches {
-            search.pinned = Some(Box::new(PinnedSnapshot {
-                index: snapshot.index,
-                operation_count: snapshot.operation_count,
-                catalog: snapshot.catalog.clone(),
-                hidden: snapshot.hidden.clone(),
-                tail: find_tail_candidates(&snapshot, search, Scope::ALL),
-                tail_dates: search.page.filter(|page| page.order == SortOrder::Date).map(|_| {
-                    Box::new((snapshot.catalog.clone(), snapshot.tail.list_updated_dates()))
-                }),
-                tail_texts: search.ranked.as_ref().map(|_| snapshot.tail.texts.clone()),
-            }));
-            search.is_batchable = false;
         }
-        let (index, mut tail_hashes) =
-            (snapshot.index, Vec::from_iter(snapshot.tail.versions.0.keys().copied()));
-        drop(snapshot);
-        tail_hashes.sort_unstable();
-        Ok((index, tail_hashes))
     }
 }

@@ -3,7 +3,6 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use fixedbitset::FixedBitSet;
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::query::{Query, Stemming};
@@ -17,7 +16,7 @@ use crate::Restriction;
 use crate::containers::selects_hidden_documents;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
-use crate::snapshot::{CatalogView, HashedRecord, TailTexts, UpdatedDates};
+use crate::snapshot::{CapturedSnapshot, CatalogView};
 
 /// A query with more terms does not join a batch.
 const MAX_BATCHED_TERMS: usize = 64;
@@ -65,6 +64,8 @@ pub struct SearchRequest {
     pub trace: bool,
     /// Bounds the expensive searches of one user.
     pub caller_limit: Option<Arc<LargeSearchLimit>>,
+    /// The snapshot to search instead of the current one. See [`Client::pin_snapshot`](crate::Client::pin_snapshot).
+    pub snapshot: Option<Arc<CapturedSnapshot>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,9 +93,9 @@ pub(super) struct PreparedSearch {
     pub is_traced: bool,
     /// Whether the results of a search without a page have the matches instead of their IDs.
     pub keeps_matches: bool,
-    /// Only for a search of all shards that joins no batch.
+    /// Only for a search that joins no batch.
     #[serde(skip)]
-    pub pinned: Option<Box<PinnedSnapshot>>,
+    pub pinned: Option<Arc<CapturedSnapshot>>,
     pub keeps_hits: bool,
     #[serde(skip)]
     pub caller_limit: Option<Arc<LargeSearchLimit>>,
@@ -107,20 +108,6 @@ pub(super) struct Page {
     /// The last match of the previous page.
     pub after: Option<Position>,
     pub skip_count: bool,
-}
-
-/// The snapshot that a search uses instead of the current one.
-pub(super) struct PinnedSnapshot {
-    pub index: u64,
-    pub operation_count: u64,
-    pub catalog: Arc<CatalogView>,
-    pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
-    /// The candidates of the search.
-    pub tail: Vec<HashedRecord>,
-    /// Only for a page in date order.
-    pub tail_dates: Option<Box<(Arc<CatalogView>, UpdatedDates)>>,
-    /// Only for a page in order of relevance.
-    pub tail_texts: Option<TailTexts>,
 }
 
 impl SearchRequest {
@@ -200,14 +187,21 @@ impl PreparedSearch {
             field_order,
             allows_outdated: request.allow_outdated,
             requires_current_runs: request.requires_current_runs,
-            is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS && !request.trace,
+            is_batchable: query.count_leaves() <= MAX_BATCHED_TERMS
+                && !request.trace
+                && request.snapshot.is_none(),
             is_traced: request.trace,
             keeps_matches: false,
-            pinned: None,
+            pinned: request.snapshot,
             keeps_hits: request.keeps_hits,
             caller_limit: request.caller_limit,
             query,
         })
+    }
+
+    /// Whether the search is for a page in date order.
+    pub fn needs_tail_dates(&self) -> bool {
+        self.page.is_some_and(|page| page.order == SortOrder::Date)
     }
 
     /// Refuses the search if it needs facet indexes and a run of `catalog` has none. Every run counts,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::{ExtraSteps, Query, StepBudget};
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::sync::oneshot;
@@ -10,18 +11,19 @@ use tokio::sync::oneshot;
 use super::request::PreparedSearch;
 use super::scope::Scope;
 use crate::record::Record;
-use crate::snapshot::{HashedRecord, Snapshot, get_hash_prefix};
+use crate::snapshot::{HashedRecord, get_hash_prefix};
 use crate::{Error, Result};
 
-/// Runs under the snapshot's lock, so it leaves phrases and prefixes to [`check_tail_candidates`].
+/// May run under the snapshot's lock, so it leaves phrases and prefixes to [`check_tail_candidates`].
+/// `visit_matches` searches the tail.
 pub(super) fn find_tail_candidates(
-    snapshot: &Snapshot,
+    visit_matches: impl FnOnce(&Query, &mut dyn FnMut(DocumentHash, &Record)),
     search: &PreparedSearch,
     scope: Scope,
 ) -> Vec<HashedRecord> {
     let relaxed = needs_tail_checks(search).then(|| search.query.remove_leaves(reads_text));
     let mut matches = Vec::new();
-    snapshot.tail.visit_matches(relaxed.as_ref().unwrap_or(&search.query), |hash, record| {
+    visit_matches(relaxed.as_ref().unwrap_or(&search.query), &mut |hash, record| {
         if scope.ends_after_prefix(get_hash_prefix(hash)) {
             matches.push(HashedRecord { hash, record: record.clone() });
         }

@@ -1,8 +1,5 @@
 //! Reads the versions that a search has matched, whatever replaces them afterwards.
 
-use std::sync::Arc;
-
-use sealdex_protocol::command::Task;
 use sealdex_transport::Lane;
 
 use super::matched_version::MatchedVersion;
@@ -12,33 +9,28 @@ use crate::cluster::retry_operation;
 use crate::{Client, Result, StoredDocument};
 
 impl Client {
-    /// Like [`Self::search`] without a page, but the matches can be read as of its snapshot, at any later time.
+    /// Like [`Self::search`] without a page, but the matches can be read as of its snapshot. After
+    /// [`Self::pin_versions`], which this calls if `request` has no snapshot, that works at any later time.
     pub async fn search_versions(
         &self,
-        request: SearchRequest,
+        mut request: SearchRequest,
     ) -> Result<impl Iterator<Item = MatchedVersion> + Send + use<>> {
-        let cluster = &self.0.cluster;
+        if request.snapshot.is_none() {
+            self.pin_versions(&mut request).await?;
+        }
+        let session = request.snapshot.as_ref().and_then(|snapshot| snapshot.session.clone());
         let search = PreparedSearch {
             page: None,
             keeps_matches: true,
-            ..PreparedSearch::new(&cluster.keys, request)?
+            ..PreparedSearch::new(&self.0.cluster.keys, request)?
         };
-        let session = Arc::new(cluster.open_session(Task::Scan).await?);
-        retry_operation(|| cluster.run_barrier()).await?;
-        // The session does not keep the objects of runs that were replaced before it.
-        self.0.snapshots.require_latest_catalog();
         let results = self.run_prepared_search(search).await?;
-        cluster.log.fix_scan(&session).await?;
         let matches = results.matches.expect("`keeps_matches` is set");
         let mut start = Candidate::default();
         Ok(std::iter::from_fn(move || {
             let candidate = matches.list_candidates(start, 1).pop()?;
             start = Candidate { ordinal: candidate.ordinal + 1, ..candidate };
-            Some(MatchedVersion {
-                matches: matches.clone(),
-                candidate,
-                session: Some(session.clone()),
-            })
+            Some(MatchedVersion { matches: matches.clone(), candidate, session: session.clone() })
         }))
     }
 

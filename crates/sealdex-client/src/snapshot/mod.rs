@@ -2,6 +2,7 @@
 
 mod active_analyzer;
 mod advance;
+mod captured;
 mod catalog;
 mod content_table;
 mod date_stamps;
@@ -38,6 +39,7 @@ use std::time::{Duration, Instant};
 pub(crate) use active_analyzer::{ACTIVE_ANALYZER_SETTING, get_active_analyzer};
 pub(crate) use advance::Snapshot;
 use advance::can_keep_catalog;
+pub use captured::CapturedSnapshot;
 pub(crate) use catalog::CatalogView;
 pub(crate) use content_table::encode_content_table;
 pub(crate) use date_stamps::{DateStamp, UpdatedDates};

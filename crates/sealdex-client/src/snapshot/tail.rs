@@ -1,10 +1,12 @@
 //! The updates that are not sealed yet, and the search among their documents.
 
+use foldhash::HashSet;
 use foldhash::fast::RandomState;
 use parking_lot::Mutex;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::date_stamps::UpdatedDates;
 use super::rows::TailRows;
@@ -27,10 +29,35 @@ pub(crate) struct Tail {
     pub rows: TailRows,
     pub texts: TailTexts,
     /// Together they hold every put of `updates`, in order. None is empty.
-    indexes: Vec<TailIndex>,
+    indexes: Vec<Arc<TailIndex>>,
     hasher: RandomState,
     /// For each earlier analyzer version, the index of the last of `updates` that puts a document of it.
     pub(super) last_outdated_indexes: BTreeMap<u8, u64>,
+}
+
+/// The documents of a [`Tail`] at one index.
+pub(crate) struct CapturedTail {
+    pub records: TailRecords,
+    indexes: Vec<Arc<TailIndex>>,
+    hasher: RandomState,
+}
+
+impl CapturedTail {
+    /// See [`Tail::visit_matches`].
+    pub fn visit_matches(&self, query: &Query, mut on_match: impl FnMut(DocumentHash, &Record)) {
+        // Two updates can put the same allocation.
+        let mut visited = HashSet::default();
+        for index in &self.indexes {
+            index.find_matches(&self.hasher, query, |put| {
+                let latest = self.records.get_version(put.hash).flatten();
+                if latest.is_some_and(|record| record.0.as_ptr().addr() == put.logged_address)
+                    && visited.insert(put.hash)
+                {
+                    on_match(put.hash, &put.record);
+                }
+            });
+        }
+    }
 }
 
 impl Tail {
@@ -66,10 +93,11 @@ impl Tail {
             previous.weight <= MERGE_RATIO * weight && previous.weight + weight <= MAX_INDEX_WEIGHT
         }) {
             weight += previous.weight;
-            puts.splice(..0, previous.puts);
+            let previous = Arc::try_unwrap(previous);
+            puts.splice(..0, previous.map_or_else(|shared| shared.puts.clone(), |own| own.puts));
         }
         if !puts.is_empty() {
-            self.indexes.push(TailIndex::build(&self.hasher, puts));
+            self.indexes.push(TailIndex::build(&self.hasher, puts).into());
         }
     }
 
@@ -84,12 +112,12 @@ impl Tail {
         self.versions.0.retain(|_, (log_index, _)| *log_index > sealed_index);
         let is_sealed = |put: &Put| put.log_index <= sealed_index;
         let removed_count = self.indexes.partition_point(|index| is_sealed(&index.puts[0]));
-        let mut removed = Vec::from_iter(self.indexes.drain(..removed_count));
-        if let Some(TailIndex { puts, .. }) = removed.last_mut()
-            && let kept = puts.split_off(puts.partition_point(is_sealed))
+        let removed = Vec::from_iter(self.indexes.drain(..removed_count));
+        if let Some(TailIndex { puts, .. }) = removed.last().map(Arc::as_ref)
+            && let kept = puts[puts.partition_point(is_sealed)..].to_vec()
             && !kept.is_empty()
         {
-            self.indexes.insert(0, TailIndex::build(&self.hasher, kept));
+            self.indexes.insert(0, TailIndex::build(&self.hasher, kept).into());
         }
         tokio::task::spawn_blocking(move || drop((sealed_updates, removed, texts, records)));
     }
@@ -99,6 +127,11 @@ impl Tail {
         let mut records = self.records.lock();
         records.catch_up(&self.updates);
         records.clone()
+    }
+
+    pub(super) fn capture_indexes(&self) -> CapturedTail {
+        let (indexes, hasher) = (self.indexes.clone(), self.hasher.clone());
+        CapturedTail { records: self.capture_records(), indexes, hasher }
     }
 
     /// Calls `on_match` with the hash and the upgraded record of each document that matches `query`.

@@ -16,6 +16,7 @@ use crate::record::Record;
 pub(super) const MAX_INDEX_WEIGHT: usize = u16::MAX as usize;
 
 /// A version of a document, which a later update may have superseded.
+#[derive(Clone)]
 pub(super) struct Put {
     pub log_index: u64,
     pub hash: DocumentHash,

@@ -11,7 +11,7 @@ use super::*;
 use crate::document::hash_content;
 
 /// Stores the container `id` without its members.
-async fn put_container(client: &Client, id: &str, content: impl Into<Bytes>) {
+pub(super) async fn put_container(client: &Client, id: &str, content: impl Into<Bytes>) {
     let mut body = Body::from_extracted_file(id.into(), content.into(), ExtractedText::default());
     let Body::File { source, .. } = &mut body else { unreachable!() };
     *source = Some(format!("host:/{id}"));
@@ -19,12 +19,16 @@ async fn put_container(client: &Client, id: &str, content: impl Into<Bytes>) {
     client.put_document(Document { body, ..create_document(id, "all") }).await.unwrap();
 }
 
-async fn open_split(client: &Client, id: &str) -> ContainerSplit {
+pub(super) async fn open_split(client: &Client, id: &str) -> ContainerSplit {
     client.open_split(id, Vec::new()).await.unwrap().unwrap()
 }
 
 /// Stores a member for each of `keys`, with the words `word` and its key. Returns how many it read.
-async fn store_members(split: &mut ContainerSplit, keys: &[String], word: &str) -> Result<usize> {
+pub(super) async fn store_members(
+    split: &mut ContainerSplit,
+    keys: &[String],
+    word: &str,
+) -> Result<usize> {
     let read_count = &AtomicUsize::new(0);
     let members = keys.iter().map(|key| {
         let text = format!("{word} {key}");
@@ -56,7 +60,7 @@ async fn store_members(split: &mut ContainerSplit, keys: &[String], word: &str) 
     Ok(read_count.load(Relaxed))
 }
 
-async fn add_container(client: &Client, id: &str, keys: &str, word: &str) {
+pub(super) async fn add_container(client: &Client, id: &str, keys: &str, word: &str) {
     put_container(client, id, word.to_owned()).await;
     let mut split = open_split(client, id).await;
     store_members(&mut split, &split_words(keys), word).await.unwrap();
@@ -92,22 +96,21 @@ async fn move_files(client: &Client, moves: &[(&str, &str)]) -> Result<()> {
 }
 
 #[tokio::test]
-async fn split_resumes_after_its_last_batch_with_the_labels_of_that_time() {
+async fn split_resumes_after_its_last_batch() {
     let (servers, client) = start_cluster(1).await;
     let keys = Vec::from_iter((0..2500).map(|index| format!("key{index}")));
     put_container(&client, "box", "first").await;
     let mut interrupted = open_split(&client, "box").await;
     store_members(&mut interrupted, &keys[..2100], "first").await.unwrap();
     client.compact().await.unwrap();
-    change_labels(&client, "box", "walled", "").await;
-    assert_eq!(search_ids(&client, "walled").await.len(), 2100);
-    let result = store_members(&mut interrupted, &keys[2100..], "first").await;
-    assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
 
     // Another word would make the members that the progress covers look changed.
     let mut split = open_split(&connect_client(&servers).await, "box").await;
     assert_eq!(store_members(&mut split, &keys, "second").await.unwrap(), 400);
     split.finish(true).await.unwrap();
+    let result = store_members(&mut interrupted, &keys[2100..], "first").await;
+    assert!(matches!(result, Err(Error::Superseded)), "{result:?}");
+    change_labels(&client, "box", "walled", "").await;
     assert_eq!(search_ids(&client, "walled all").await.len(), 2500);
     client.delete_document("box").await.unwrap();
     assert_eq!(client.get_status().await.unwrap().document_count, Some(0));

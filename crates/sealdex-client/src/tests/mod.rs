@@ -40,6 +40,7 @@ mod packs;
 mod partitions;
 mod paused_import;
 mod peers;
+mod pending_changes;
 mod preconditions;
 mod purge_delays;
 mod purges;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::conditional::check_operations;
-use super::labels::LabelChange;
+use super::labels::{LabelChange, LabelTerms};
 use super::request::{Dependency, RecordCache, Records, UpdateRequest};
 use crate::cluster::{POLL_INTERVAL, run_blocking};
 use crate::containers::MemberDeletions;
@@ -203,6 +203,10 @@ impl QueryUpdate {
 
     /// `ids` must be in the order of their hashes.
     async fn plan_batches(&self, ids: Vec<String>) -> Result<Vec<Vec<DocumentHash>>> {
+        let added_bytes = match &self.selection.change {
+            MatchChange::Relabel(change) => LabelTerms::new(change)?.added_bytes,
+            MatchChange::Delete { .. } => 0,
+        };
         let mut batches = Vec::new();
         for ids in ids.chunks(MAX_MATCH_BATCH_DOCUMENTS) {
             let mut batch = Vec::new();
@@ -215,7 +219,7 @@ impl QueryUpdate {
                     batch_bytes = 0;
                 }
                 batch.push(hash);
-                batch_bytes += record_bytes;
+                batch_bytes += record_bytes + added_bytes;
             }
             batches.push(batch);
         }

@@ -20,11 +20,17 @@ use super::commit::{Commit, ReadVersions};
 use super::request::{Dependency, Records, UpdateRequest};
 use super::versions::Versions;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
-use crate::containers::{RelatedRecords, set_container_preconditions};
+use crate::containers::{ContainerRequest, RelatedRecords, set_container_preconditions};
 use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::snapshot::{LoggedOperation, Precondition, Resolution, Snapshot};
 use crate::{Attempt, Client, Error, Restriction, Result};
+
+/// An update locks the containers that it checks after this many failed rounds, or after one this slow.
+const MAX_UNLOCKED_ROUNDS: u32 = 3;
+const MAX_UNLOCKED_ROUND_DURATION: Duration = Duration::from_millis(250);
+/// A divisible step that checks more containers is divided instead.
+const MAX_LOCKED_STEP_CONTAINERS: usize = 16;
 
 /// The result of one round.
 struct Round<T> {
@@ -32,6 +38,14 @@ struct Round<T> {
     guarded_index: Option<u64>,
     /// `None` if another attempt logged the round.
     output: Option<T>,
+}
+
+enum RoundOutcome<T> {
+    Ended(Round<T>),
+    /// The container with this ID has a pending change.
+    Busy(String),
+    /// A seal has outdated the read while the round checked the members of containers.
+    Outdated,
 }
 
 impl Client {
@@ -55,12 +69,16 @@ impl Client {
         let limit = UPDATE_TIMEOUT + Duration::from_secs(size_seconds as u64);
         let (hashes, is_analysis) =
             (update.hashes, matches!(update.dependency, Dependency::Analysis));
-        let output =
-            timeout(limit, self.repeat_rounds(update, decide)).await.unwrap_or_else(|_| {
-                Err(Error::OutcomeUnknown { reason: format!("it did not finish within {limit:?}") })
-            })?;
+        let (containers, is_step) = (ContainerRequest::default(), update.attempt.is_step());
+        let result = timeout(limit, self.repeat_rounds(update, &containers, decide)).await;
+        containers.release_lock(self).await;
+        let output = result.unwrap_or_else(|_| {
+            Err(Error::OutcomeUnknown { reason: format!("it did not finish within {limit:?}") })
+        })?;
         if !is_analysis {
             self.apply_pending_changes(hashes).await?;
+            let completion = self.check_changes_complete(&containers, output.is_none() && !is_step);
+            completion.await.map_err(Error::qualify_after_change)?;
         }
         Ok(output)
     }
@@ -68,24 +86,51 @@ impl Client {
     async fn repeat_rounds<T: Send + 'static>(
         &self,
         update: UpdateRequest<'_>,
+        containers: &ContainerRequest,
         decide: impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static,
     ) -> Result<Option<T>> {
         let decide = Arc::new(decide);
         let start_time = Instant::now();
         let mut round = update.attempt.clone();
-        let mut turn = None;
+        let (mut turn, mut failure_count) = (None, 0);
         loop {
-            let has_conflict = AtomicBool::new(false);
-            let run_round =
-                || Box::pin(self.run_round(&update, &round, decide.clone(), &has_conflict));
+            let (has_conflict, round_time) = (AtomicBool::new(false), Instant::now());
+            let run_round = || {
+                Box::pin(self.run_round(
+                    &update,
+                    (&round, containers),
+                    decide.clone(),
+                    &has_conflict,
+                ))
+            };
             let get_min_read_index = || self.0.cluster.read_state(|state| state.min_read_index);
             let min_read_index = get_min_read_index();
             let result = match round.is_optimistic() {
                 true => Ok(run_round().await?),
                 false => retry_operation(|| self.run_between_imports(start_time, run_round)).await,
             };
-            let Round { guarded_index, output } = match result {
-                Ok(round) => round,
+            let ended = match result {
+                Ok(RoundOutcome::Ended(round)) => Some(round),
+                Ok(RoundOutcome::Outdated) => None,
+                Ok(RoundOutcome::Busy(_)) if round.is_optimistic() => {
+                    return Err(Rejection::Conflict.into());
+                }
+                // The pending change may be that of an earlier attempt.
+                Ok(RoundOutcome::Busy(_))
+                    if !round.is_step()
+                        && let Some(index) = round.find_applied_index(update.digest).await? =>
+                {
+                    Some(Round { guarded_index: Some(index), output: None })
+                }
+                Ok(RoundOutcome::Busy(id)) if start_time.elapsed() > CONTENTION_TIMEOUT => {
+                    return Err(Error::from_busy_container(&id));
+                }
+                Ok(RoundOutcome::Busy(id)) => {
+                    turn = None;
+                    containers.release_lock(self).await;
+                    Box::pin(self.wait_for_container(&id)).await?;
+                    continue;
+                }
                 // A seal has outdated the read of a round that was too slow to be retried.
                 Err(_)
                     if has_conflict.load(Relaxed)
@@ -101,14 +146,20 @@ impl Client {
                 Err(error) if round.is_step() => return Err(error),
                 Err(error) => {
                     let index = round.find_applied_index(update.digest).await?.ok_or(error)?;
-                    Round { guarded_index: Some(index), output: None }
+                    Some(Round { guarded_index: Some(index), output: None })
                 }
             };
-            match guarded_index {
-                Some(index) if self.is_update_refused(index).await? => {}
-                _ => return Ok(output),
+            let is_refused = ended.is_some();
+            if let Some(Round { guarded_index, output }) = ended {
+                match guarded_index {
+                    Some(index) if self.is_update_refused(index).await? => {}
+                    _ => return Ok(output),
+                }
             }
-            if round.is_divisible_step() && update.hashes.len() > 1 {
+            if round.is_divisible_step()
+                && update.hashes.len() > 1
+                && (is_refused || containers.list_checked_ids().len() > MAX_LOCKED_STEP_CONTAINERS)
+            {
                 return Ok(None);
             } else if round.is_optimistic() {
                 return Err(Rejection::Conflict.into());
@@ -117,7 +168,17 @@ impl Client {
                     reason: "other updates keep changing the documents".into(),
                 });
             }
-            if let (&[hash], None) = (update.hashes, &turn) {
+            failure_count += 1;
+            if failure_count >= MAX_UNLOCKED_ROUNDS
+                || round_time.elapsed() > MAX_UNLOCKED_ROUND_DURATION
+            {
+                Box::pin(containers.lock_checked_containers(self))
+                    .await
+                    .map_err(Error::into_unapplied)?;
+            }
+            if !is_refused {
+                continue;
+            } else if let (&[hash], None) = (update.hashes, &turn) {
                 turn = Some(self.0.contended_documents.lock_document(hash).await);
             } else if rand::random() {
                 // Only an immediate round can overtake a writer that never pauses. A backoff thins
@@ -162,10 +223,12 @@ impl Client {
     async fn run_round<T: Send + 'static>(
         &self,
         update: &UpdateRequest<'_>,
-        round: &Attempt,
+        (round, containers): (&Attempt, &ContainerRequest),
         decide: Arc<impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static>,
         has_conflict: &AtomicBool,
-    ) -> Result<Round<T>> {
+    ) -> Result<RoundOutcome<T>> {
+        let end_round =
+            |guarded_index, output| Ok(RoundOutcome::Ended(Round { guarded_index, output }));
         has_conflict.store(false, Relaxed);
         let &UpdateRequest { digest, streamed, dependency, .. } = update;
         let commit = |operations, holds: Arc<HoldTable>, read, is_input| async move {
@@ -193,7 +256,7 @@ impl Client {
             operations
                 .extend(self.derive_rows(dependency, &Records::default(), &operations).await?);
             commit(operations, holds, None, true).await?;
-            return Ok(Round { guarded_index: None, output: Some(output) });
+            return end_round(None, Some(output));
         }
         if !round.is_optimistic() {
             round.synchronize().await?;
@@ -208,6 +271,7 @@ impl Client {
         };
         let Versions { index, mut records, mut resolution, holds } =
             self.0.snapshots.retry_read(read_versions).await?;
+        containers.begin_round(&mut records, &holds);
         let byte_count: usize = records.values().map(|record| record.0.len()).sum();
         let addresses = records.values().flat_map(Record::iter_addresses);
         let addresses = addresses.map(|range| range.start).collect();
@@ -244,14 +308,28 @@ impl Client {
                 }
             })
             .await??;
-        let rows = self.derive_rows(dependency, &records, &operations).await?;
         let rules = (update.restriction, &*holds);
+        // Without an operation on documents, a writer of rows only reads them.
+        if let Some(related) = &related
+            && !(operations.is_empty() && matches!(dependency, Dependency::Rows(_)))
+            && let Some(id) = self
+                .find_busy_container(
+                    (&operations, related),
+                    rules,
+                    import_job.is_some(),
+                    containers,
+                )
+                .await?
+        {
+            return Ok(RoundOutcome::Busy(id));
+        }
+        let rows = self.derive_rows(dependency, &records, &operations).await?;
         // Only a synchronization writes the entries of its deletes itself.
         let is_user_deletion = !matches!(dependency, Dependency::Rows(_));
         if let Some(related) = &related
             && Box::pin(self.complete_container_operations(
                 &mut operations,
-                related,
+                (related, containers),
                 (is_user_deletion, round.get_job_id()),
                 rules,
             ))
@@ -260,6 +338,10 @@ impl Client {
             resolution = Resolution::default();
         }
         set_container_preconditions(&mut operations, related.as_ref());
+        if let Some(related) = related.as_ref().filter(|_| !operations.is_empty()) {
+            let guards = self.list_container_guards(&operations, related, containers);
+            operations.extend(guards);
+        }
         // A later write of one of its rows also supersedes a delayed update.
         let row_hashes = rows.iter().map(LoggedOperation::get_hash);
         let hashes = &Vec::from_iter(update.hashes.iter().copied().chain(row_hashes));
@@ -267,22 +349,31 @@ impl Client {
         operations.extend(rows);
         if operations.is_empty() {
             self.record_completion(round, digest).await?;
-            return Ok(Round { guarded_index: None, output: Some(output) });
+            return end_round(None, Some(output));
         }
         if self.adopt_repeat(update, round).await? {
             if round.has_key() {
                 self.record_completion(round, digest).await?;
             }
-            return Ok(Round { guarded_index: None, output: Some(output) });
+            return end_round(None, Some(output));
         }
         self.check_stalled_update(update, round).await?;
         let read = ReadVersions { index, resolution, addresses };
-        let guarded_index = commit(operations, holds, Some(read), is_input).await?;
+        let guarded_index = match commit(operations, holds, Some(read), is_input).await {
+            Err(_)
+                if has_conflict.load(Relaxed)
+                    && self.0.cluster.read_state(|state| state.min_read_index > index)
+                    && !containers.list_checked_ids().is_empty() =>
+            {
+                return Ok(RoundOutcome::Outdated);
+            }
+            result => result?,
+        };
         // With a key, that may be the index of another attempt's command.
         let is_output_valid = round.is_step()
             || !round.has_key()
             || self.has_read_index(guarded_index, index).await?;
-        Ok(Round { guarded_index: Some(guarded_index), output: is_output_valid.then_some(output) })
+        end_round(Some(guarded_index), is_output_valid.then_some(output))
     }
 
     /// Whether the update at `index` is known to derive from the versions at `read_index`.

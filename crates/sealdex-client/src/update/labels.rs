@@ -1,10 +1,13 @@
 //! Adds labels to a record, and removes others.
 
+use foldhash::HashSet;
+use itertools::Itertools;
 use sealdex_text::list_deniable_labels;
 use sealdex_text::query::Query;
+use sealdex_text::term::HAS_VARIANT_DATE;
 use serde::Serialize;
 
-use crate::document::validate_keyword;
+use crate::document::{Body, Document, validate_keyword};
 use crate::error::{Error, Result};
 use crate::record::Record;
 use crate::record::relation::PendingChange;
@@ -15,6 +18,46 @@ pub struct LabelChange {
     added: Vec<String>,
     /// Ascending.
     pub(super) removed: Vec<String>,
+}
+
+/// The index terms that a [`LabelChange`] can add to a record or remove from it.
+pub(crate) struct LabelTerms {
+    terms: HashSet<Vec<u8>>,
+    has_date: bool,
+    /// An upper bound of the bytes that the change adds to a record.
+    pub added_bytes: usize,
+}
+
+impl LabelTerms {
+    /// Takes the terms from the encoding of the labels, so that it misses no derived one.
+    pub fn new(change: &LabelChange) -> Result<Self> {
+        let encode = |labels: &[String]| {
+            let (id, body) = ("labels".into(), Body::Text(String::new()));
+            Record::encode_restored(&Document { id, keywords: labels.to_vec(), body })
+        };
+        let (added, removed, empty) =
+            (encode(&change.added)?, encode(&change.removed)?, encode(&[])?);
+        let labeled = [&added, &removed];
+        let terms = labeled.iter().flat_map(|record| record.get_header().iter_keywords());
+        let mut terms = HashSet::from_iter(terms.map(<[u8]>::to_vec));
+        empty.get_header().iter_keywords().for_each(|marker| _ = terms.remove(marker));
+        Ok(Self {
+            terms,
+            has_date: labeled.iter().any(|record| record.get_date().is_some()),
+            added_bytes: added.0.len() - empty.0.len(),
+        })
+    }
+
+    /// Whether the change can alter the value of `leaf` for some record.
+    pub fn may_affect_leaf(&self, leaf: &Query) -> bool {
+        match leaf {
+            // A `date:` label also replaces the dates of the file, and their markers.
+            _ if self.has_date => true,
+            Query::Term(term) => self.terms.contains(term.as_bytes()),
+            Query::Exists(test) => test.is_some(),
+            _ => leaf.tests_date() && self.terms.contains(HAS_VARIANT_DATE.as_bytes()),
+        }
+    }
 }
 
 impl LabelChange {
@@ -72,6 +115,10 @@ impl LabelChange {
         Self::new(&pending.added_labels, &pending.removed_labels).ok()
     }
 
+    pub(crate) fn count_added_labels(&self) -> usize {
+        self.added.len()
+    }
+
     pub(crate) fn omit_removals(&self) -> Self {
         Self { added: self.added.clone(), removed: Vec::new() }
     }
@@ -96,6 +143,15 @@ impl LabelChange {
         labels.extend_from_slice(&self.added);
         let changed = record.replace_labels(&labels)?;
         Ok((changed.list_labels() != record.list_labels()).then_some(changed))
+    }
+
+    /// Like [`Self::apply_to_record`] for a change that is already committed, which no limit may stop.
+    pub(crate) fn apply_to_member(&self, record: &Record) -> Option<Record> {
+        self.apply_to_record(record).unwrap_or_else(|_| {
+            let kept = record.list_labels().into_iter().filter(|label| !self.removes_label(label));
+            let labels = kept.chain(self.added.iter().map(String::as_str)).unique().collect_vec();
+            (labels != record.list_labels()).then(|| record.replace_stored_labels(labels))
+        })
     }
 
     fn removes_label(&self, label: &str) -> bool {

@@ -20,6 +20,7 @@ pub use by_query::{MatchChange, QueryUpdate};
 pub use condition::{Condition, VersionSet};
 pub(crate) use contention::ContendedDocuments;
 pub use labels::LabelChange;
+pub(crate) use labels::LabelTerms;
 pub(crate) use member_entries::{ContainerLabels, MemberEntryWriter, has_member_entries};
 pub(crate) use prepare::{PreparedBatch, hash_document};
 pub(crate) use request::{Dependency, RecordCache, Records, RowWriter, UpdateRequest};
@@ -88,6 +89,7 @@ impl Client {
             // Fails if the idempotency key was used for other operations.
             return attempt.find_applied_index(attempt.hash_request(&[])).await.map(drop);
         }
+        self.check_absent_members(&operations, attempt).await?;
         let batch = PreparedBatch::encode(&self.0.cluster, operations, attempt).await?;
         self.commit_batch(batch, restriction, None).await
     }
@@ -101,6 +103,7 @@ impl Client {
         attempt: &Attempt,
         restriction: &Restriction,
     ) -> Result<Option<String>> {
+        self.check_absent_members(std::slice::from_ref(&operation), attempt).await?;
         let id = operation.get_id().to_owned();
         let batch = PreparedBatch::encode(&self.0.cluster, vec![operation], attempt).await?;
         let version = batch.operations[0].record.as_ref().map(Record::compute_version);

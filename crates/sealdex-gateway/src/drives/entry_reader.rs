@@ -71,6 +71,14 @@ impl EntryReader {
         body: ListEntriesBody,
     ) -> Result<ListEntriesResponse, ApiError> {
         let ListEntriesBody { prefix, mut after, limit } = body;
+        // An entry has the labels and the path of its container, which the members may still lack.
+        let is_listed = |container: &StoredDocument| {
+            container
+                .source
+                .as_deref()
+                .is_some_and(|source| digest_path(source).starts_with(&prefix))
+        };
+        Box::pin(self.client.finish_container_changes(is_listed)).await?;
         let (is_restricted, mut entries) = (!self.restriction.is_empty(), Vec::new());
         loop {
             let (prefix, count) = (prefix.clone(), limit - entries.len());

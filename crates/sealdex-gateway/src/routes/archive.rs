@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rawzip::time::UtcDateTime;
 use rawzip::{CompressionMethod, ZipArchiveWriter};
 use sealdex_api::{ExportByQueryBody, LOAD_FILE_NAME, MANIFEST_FILE_NAME};
-use sealdex_client::{BodyKind, DocumentRole, Error, MatchedVersion, StoredDocument};
+use sealdex_client::{BodyKind, MatchedVersion, StoredDocument};
 use sealdex_text::DocumentDate;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,7 +31,7 @@ use crate::readable_text::{TextPurpose, estimate_read_memory, read_readable_text
 use crate::request::read_json;
 use crate::reservation::resize_reservation;
 use crate::response::{BodyWriter, respond_with_body, stream_body};
-use crate::search::matches::prepare_search;
+use crate::search::matches::{prepare_search, select_idle_matches};
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// A document's row in the manifest and its entry in the archive's directory.
@@ -118,9 +118,9 @@ async fn list_versions(
     context: &mut RequestContext,
     body: &ExportByQueryBody,
 ) -> Result<Vec<(String, MatchedVersion)>, ApiError> {
-    let search = prepare_search(context, &body.query, body.include_family).await?;
-    let query = search.query.as_ref().expect("a search without keywords has a query");
-    context.state.client.check_expanded(query, &search.restriction).await?;
+    let mut search = prepare_search(context, &body.query).await?;
+    context.state.client.pin_versions(&mut search).await?;
+    select_idle_matches(context, &mut search, body.include_family).await?;
     let (mut versions, mut memory_bytes) =
         (Vec::new(), MEMORY_PER_QUERY_REQUEST.max(context.get_permit().get_reserved_bytes()));
     let memory_factor = if body.concordance.is_some() { PRODUCTION_MEMORY_FACTOR } else { 1 };
@@ -198,9 +198,6 @@ pub(crate) async fn export_by_query(
         AbortOnDropHandle::new(tokio::spawn(async move {
             let (state, caller) = &*selection;
             let document = state.client.read_version(&version).await?;
-            if document.get_role() == DocumentRole::Unexpanded {
-                return Err(Error::from_busy_container(&id).into());
-            }
             let restriction = &caller.restriction;
             // A label that hides the document also hides its earlier version.
             let current = match restriction.is_empty() {

@@ -32,7 +32,7 @@ pub(crate) async fn update_by_query(
     let selection = (&*body.query, body.include_family);
     // A retry finds the families again, from the documents that match by then.
     if body.include_family
-        && let Some(query) = prepare_search(context, &body.query, false).await?.query
+        && let Some(query) = prepare_search(context, &body.query).await?.query
         && change.may_end_match(&query)
     {
         return Err(ApiError::invalid_input(

@@ -5,7 +5,7 @@ use std::io::Write;
 use axum::extract::Request;
 use base64::prelude::BASE64_STANDARD;
 use base64::write::EncoderWriter;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use sealdex_api::DocumentLine;
 use sealdex_client::{BodyKind, Client, ContentAccess, DocumentRole, StoredDocument};
 
@@ -13,7 +13,7 @@ use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
 use crate::export::analysis::encode_analysis;
-use crate::export::scan::{ContentStream, DocumentScan, start_content_read};
+use crate::export::scan::{ContentStream, DocumentScan, ScanMemory, start_content_read};
 use crate::request::read_boolean_parameter;
 use crate::response::{BodyWriter, append_json, respond_with_body, stream_body};
 
@@ -37,8 +37,11 @@ pub(crate) async fn export_documents(
     let start_read = move |client: &Client, document: &StoredDocument| {
         is_allowed(document).then(|| start_content_read(client, document))
     };
-    let (mut scan, _) =
-        DocumentScan::start(client.clone(), start_read, context.get_permit()).await?;
+    let memory = ScanMemory::estimate(&client, context.get_permit().get_memory_account());
+    context.get_permit().reserve_memory(memory.byte_count)?;
+    let documents = client.open_export(&restriction).await?;
+    let documents = documents.map_ok(StoredDocument::remove_withheld_content).boxed();
+    let mut scan = DocumentScan::from_stream(client.clone(), documents, start_read, memory);
     let produce = async move |mut writer: BodyWriter| {
         while let Some((document, content)) = scan.next_document().await? {
             if let Some(content) = content {
@@ -159,7 +162,6 @@ fn append_base64(output: &mut Vec<u8>, bytes: &[u8]) {
 mod tests {
     use base64::Engine;
     use bytes::Bytes;
-    use futures::StreamExt;
     use http_body_util::BodyExt;
 
     use super::*;

@@ -34,7 +34,7 @@ pub(crate) async fn save_search(
     let name = read_name(context, &mut request).await?;
     let body: SaveSearchBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&(&name.name, &body));
-    let search = prepare_search(context, &body.query, false).await?;
+    let search = prepare_search(context, &body.query).await?;
     let (max_matches, attempt) =
         (body.max_matches.unwrap_or(DEFAULT_MAX_MATCHES), context.get_attempt());
     let saved = context.state.client.save_search(
@@ -88,7 +88,7 @@ pub(crate) async fn list_new_matches(
     context.get_permit().reclassify_read(RequestClass::TextSearch).await?;
     let (saved, seen_digests) = load_search(context, &name).await?;
     context.set_audit_target(&(&name.name, &saved.query));
-    let search = prepare_search(context, &saved.query, false).await?;
+    let search = prepare_search(context, &saved.query).await?;
     let permit = context.get_permit();
     permit.reserve_memory(permit.get_reserved_bytes() + MEMORY_PER_MATCH * seen_digests.len())?;
     let listing = context.state.client.list_new_matches(

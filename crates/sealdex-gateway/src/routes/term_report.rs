@@ -31,7 +31,7 @@ pub(crate) async fn report_terms(context: &mut RequestContext, request: Request)
     context.set_audit_target(&body);
     let stemming = parse_stemming(body.stemming, body.language.as_deref())?;
     context.get_permit().reclassify_read(RequestClass::TextSearch).await?;
-    let scope = prepare_search(context, body.query.as_deref().unwrap_or("*"), false).await?;
+    let scope = prepare_search(context, body.query.as_deref().unwrap_or("*")).await?;
     let (mut parser, mut queries) = (QueryParser::new(context), IndexSet::new());
     let mut query_indexes = Vec::new();
     for term in &body.terms {

@@ -17,7 +17,8 @@ pub(crate) async fn find_matches(
     (query_text, includes_family): (&str, bool),
     estimate_memory: fn(&str) -> usize,
 ) -> Result<(Query, Vec<String>), ApiError> {
-    let search = prepare_search(context, query_text, includes_family).await?;
+    let mut search = prepare_search(context, query_text).await?;
+    select_idle_matches(context, &mut search, includes_family).await?;
     let query = search.query.clone().expect("a search without keywords has a query");
     let mut results = context.state.client.search(search).await?;
     let mut ids = Vec::new();
@@ -62,7 +63,6 @@ pub(crate) async fn check_one_meaning(
 pub(crate) async fn prepare_search(
     context: &mut RequestContext,
     query_text: &str,
-    includes_family: bool,
 ) -> Result<SearchRequest, ApiError> {
     let body = SearchBody { query: Some(query_text.to_owned()), ..SearchBody::default() };
     let caller = context.caller.clone();
@@ -72,10 +72,22 @@ pub(crate) async fn prepare_search(
         .await?;
     search.requires_current_runs = true;
     context.admit_search(&mut search).await?;
-    if includes_family {
-        include_families(context, &mut search).await?;
-    }
     Ok(search)
+}
+
+/// Pins the snapshot of the admitted `search`, for a request that changes or exports its matches.
+/// Fails if they depend on a container that is being changed in that snapshot.
+pub(crate) async fn select_idle_matches(
+    context: &mut RequestContext,
+    search: &mut SearchRequest,
+    includes_family: bool,
+) -> Result<(), ApiError> {
+    // A family is in one container, so the relatives of the matches need no test of their own.
+    Box::pin(context.state.client.check_idle_matches(search)).await?;
+    if includes_family {
+        include_families(context, search).await?;
+    }
+    Ok(())
 }
 
 /// Extends the admitted `search` to the families of its matches, and charges the request for their IDs.

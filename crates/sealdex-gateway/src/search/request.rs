@@ -80,6 +80,7 @@ pub(crate) fn build_search_request(
         keeps_hits: false,
         trace: body.trace.unwrap_or_default(),
         caller_limit: None,
+        snapshot: None,
     };
     let is_bounded = search.query.as_ref().is_some_and(Query::is_bounded);
     if search.keywords.is_empty() && search.any_of.is_empty() && !is_bounded {

@@ -371,7 +371,11 @@ async fn replacement_loses_nothing_that_cannot_be_read() {
     let encrypted = build_archive_with_encrypted_member("lease");
     upload(&encrypted).expect_json().await;
     assert!(api.search_ids("rent").await.is_empty());
-    assert_eq!(api.request_document("GET", "b.zip", "/content").expect_bytes().await, encrypted);
+    // The bytes stay for the encrypted member, but they also have the deleted one.
+    let container = api.request_document("GET", "b.zip", "").expect_json().await;
+    assert_eq!(container["content_length"], encrypted.len());
+    api.request_document("GET", "b.zip", "/content").expect_error(404, "kept only for").await;
+    assert_eq!(api.export_documents().await["b.zip"]["file"]["content_base64"], "");
     api.place_hold("lease").await;
     upload(&build_archive_with_encrypted_member("other")).expect_error(409, "hold").await;
 }

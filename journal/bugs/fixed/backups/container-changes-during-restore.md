@@ -16,6 +16,6 @@ An import or the restore of a file has the same gap between its publications, an
 **Fix.** Those requests get 503 with the job's ID, while an import or a restore is open and the container is absent or lacks members. A restore from a store refuses them for every container, because the
 backup may have members that a complete container lacks. Applying the change to later members would need a record of each label change and deletion, which the job does not have.
 
-**Still possible.** By reading, a deletion or the removal of a label during an import or the restore of a file, if the container has lost its bytes, and so its count of members.
+A container that had lost its bytes at first escaped this, because it lost its count of members with them. It now keeps the count. The deletion of an absent ID with `!/` is refused too.
 
-**Test.** `container_cannot_change_while_an_import_may_store_a_part_of_it`. Without the fix it fails at its first refusal.
+**Test.** `container_cannot_change_while_an_import_may_store_a_part_of_it`. Without the fix it fails at its first refusal. Also `container_without_bytes_cannot_change_while_an_import_may_store_its_members`.

@@ -1,0 +1,72 @@
+//! The operations of the test. Each file has generators, which the two tables here list with weights.
+
+mod arguments;
+mod changes;
+mod holds;
+mod members;
+mod reads;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+pub(super) use self::holds::ReleaseHold;
+use super::model::Model;
+use super::operation::Operation;
+
+/// Returns `None` if the operation makes no sense in the model.
+type Generator = fn(&Model, &mut SmallRng) -> Option<Box<dyn Operation>>;
+
+/// The faulty gateway gets these, so each must be safe to retry with its idempotency key.
+const FIRST_OPERATIONS: &[(u32, Generator)] = &[
+    (6, changes::generate_upload),
+    (5, changes::generate_label_change),
+    (3, changes::generate_deletion),
+    (2, changes::generate_move),
+    (3, members::generate_deletion),
+    (1, members::generate_label_change),
+    (6, holds::generate_release),
+    (1, reads::generate_export_by_query),
+];
+
+/// The healthy gateway gets these, while the first operation runs.
+const SECOND_OPERATIONS: &[(u32, Generator)] = &[
+    (1, changes::generate_upload),
+    (1, changes::generate_label_change),
+    (1, changes::generate_deletion),
+    (4, members::generate_label_change),
+    (2, members::generate_deletion),
+    (2, members::generate_change_by_query),
+    (5, holds::generate_hold),
+    (2, reads::generate_export_by_query),
+    (1, reads::generate_report),
+    (2, reads::generate_full_export),
+    (2, reads::generate_download),
+];
+
+pub(super) fn choose_first_operation(
+    model: &Model,
+    generator: &mut SmallRng,
+) -> Box<dyn Operation> {
+    choose_operation(FIRST_OPERATIONS, model, generator)
+}
+
+pub(super) fn choose_second_operation(
+    model: &Model,
+    generator: &mut SmallRng,
+) -> Box<dyn Operation> {
+    choose_operation(SECOND_OPERATIONS, model, generator)
+}
+
+fn choose_operation(
+    table: &[(u32, Generator)],
+    model: &Model,
+    generator: &mut SmallRng,
+) -> Box<dyn Operation> {
+    loop {
+        let (_, generate) =
+            table.choose_weighted(generator, |&(weight, _)| weight).expect("weights are positive");
+        if let Some(operation) = generate(model, generator) {
+            return operation;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+# A pending change excludes everything else
+
+## Problem
+
+A container's change commits once, and then reaches its members in batches. Model testers found 16 ways to lose or disclose a document by acting between two batches, after an earlier round had fixed as many one by one.
+
+## Decision
+
+While a container has a pending change, no request writes it or its members, and none uses them by query. So one check of walls suffices, and any client can repeat a step.
+
+| Option | Why not |
+|---|---|
+| Check the caller's walls in each batch | Needs the caller in the record, and leaves the repeated step and the partial export |
+| Record a cursor for each step | A new format, and a member's write still has no order with the change |
+| Merge a new change into the pending one, as before | Each pair of changes is a case of its own |
+
+A request waits up to 5 s for each step, and takes over one that has had no batch for 2 s. Taking over at once would make 32 concurrent writers repeat the same 100,000 members.
+
+## Guards
+
+Readers refuse a conditional update only for a write to one of its own hashes. So a write of members that has seen an idle container needs a hash in common with the commit of a change.
+
+| Option | Why not |
+|---|---|
+| Each write of a member also writes the container | All writes in one mailbox would conflict, and servers would see a get of it |
+| A guard chosen by the member's hash | A batch of 100 members takes nearly all guards |
+| Removals of rows | They stay in row runs until the last merge |
+| **64 hashes that no document has** | Chosen. A client takes them in turn, one for each container of an update. A change deletes all, which adds about 2.4 KB (calculated) |
+
+## Checks that outlast a seal
+
+A seal outdates every round that is in progress, and with guards so does each write of a member. A check of 100,000 members then never commits.
+
+| Option | Result |
+|---|---|
+| Read members only if a hold depends on the changed labels | Built. It covers the usual case, a wall's label under a hold on the matter, but not steady writes of members |
+| Cache each member's verdict across rounds | Each round still lists all members, which takes longer than a second for a million |
+| Guards with values, as a version of the members | Rows that outlive their container, and a new format |
+| Follow the log during the check | Needs every update between two seals, which a gateway can miss |
+| **After a slow round or three failed ones, lock the container** | Chosen. The lock is an empty pending change, so it needs no format, and it expires like any stalled change. Its commit has no guards and cannot starve. Its first renewal writes them |
+
+A batch by query that checks more than 16 containers is divided instead.
+
+## Queries
+
+The test and the search share one pinned snapshot: a test before and after the search misses a change that begins and ends in between. The request is refused if the container may get a matching member, judged by
+its labels other than `folder:`, or if a stored member matches without the terms that the change affects. Protected labels, which a new member may inherit, were first to count as unknown too. Then every export of a
+walled matter would have waited for every other user's mailbox. Without that, such a query is refused from the first stored match on, and before it has the result from before the upload.
+
+## Later holds
+
+A batch leaves a held member as it is, and the request gets 409. Any client may have applied the batches, so the request looks at the members afterwards, and only if the holds have changed or it is a retry.
+A move that stopped would leave a mailbox under two IDs, so the hold waits for it instead. Refusing the hold would leave all its other documents unprotected meanwhile.
+
+## Withheld bytes
+
+Comparing the number of members at each download needs no format, but shows servers a search for each download of an admin. So the record has a flag.
