@@ -48,11 +48,7 @@ fn messages_keep_their_deletion_and_their_walled_label_in_other_mailboxes() {
 
     move_path(&cluster, "d/inbox.mbox", "d/2031.mbox");
     cluster.write_file("d/inbox.mbox", build_mailbox(&["fresh"], "O"));
-    // A rotation looks like a compaction with a backup, so it needs a decision.
-    let resolution = "add d/2031.mbox --moved-from d/inbox.mbox";
-    cluster.run_command(SYNC).assert_failure(&[resolution]);
-    assert_protection(&cluster, 3);
-    run_commands(&cluster, &[resolution, SYNC]);
+    run_commands(&cluster, &[SYNC]);
     assert_protection(&cluster, 3);
 
     for name in ["2031", "copy", "archive"] {

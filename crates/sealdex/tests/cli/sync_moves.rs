@@ -223,9 +223,8 @@ fn rotated_or_rewritten_mailbox_keeps_the_labels_and_deletions_of_its_messages()
     run_commands(&cluster, &[&format!("delete {}", cluster.search_ids("erased")[0])]);
     move_path(&cluster, "d/in.mbox", "d/2025.mbox");
     cluster.write_file("d/in.mbox", format_mailbox(&["vega", "orion"]));
-    let command = "add d/2025.mbox --moved-from d/in.mbox";
-    cluster.run_command(SYNC).assert_failure(&[command]);
-    run_commands(&cluster, &[command, SYNC]);
+    run_commands(&cluster, &[SYNC]);
+    assert!(cluster.search_ids("falcon tag:1")[0].starts_with("d/2025.mbox!/"));
     // A mail client keeps a backup when it compacts a mailbox.
     for words in [["erased", "falcon"], ["falcon", "erased"]] {
         move_path(&cluster, "d/2025.mbox", "d/2025.bak");

@@ -202,11 +202,12 @@ fn renamed_directory_keeps_its_rule_after_an_earlier_add_and_at_a_former_path() 
     run_commands(&cluster, &["add d --sync --delete --expected-count 1"]);
     move_path(&cluster, "d/hr", "d/people");
     write_files(&cluster, &["d/people/2027/urgent", "d/people/forced"]);
-    for options in [&*writer, ""] {
-        cluster
-            .run_command(&format!("add d/people/2027/urgent {options}"))
-            .assert_failure(&["failed: "]);
-    }
+    cluster
+        .run_command(&format!("add d/people/2027/urgent {writer}"))
+        .assert_failure(&["failed: "]);
+    // With its marker, an unrestricted command would follow the rename at once.
+    fs::remove_file(cluster.get_path("d/people/.sealdex-drive")).unwrap();
+    cluster.run_command("add d/people/2027/urgent").assert_failure(&["failed: "]);
     run_commands(
         &cluster,
         &["add d/people/forced --allow-missing-labels", "add d --sync --delete"],

@@ -8,12 +8,13 @@ use std::rc::Rc;
 use anyhow::Result;
 use futures::StreamExt;
 use sealdex_api::{
-    EntryKey, EntryOperation, FileEntry, FileState, FileStatus, PathDigest, hash_label,
+    EntryKey, EntryOperation, FileEntry, FileState, FileStatus, PathDigest, digest_path, hash_label,
 };
 
 use super::entries::commit_records;
 use super::listing_depth::update_depth;
 use super::local_file::{LocalFile, hash_file};
+use super::marker::{DisplacedMarker, is_writable};
 use super::new_directories::NewDirectories;
 use super::report::Outcome;
 use super::rules::Rename;
@@ -49,8 +50,9 @@ pub(super) struct Differences {
     pub missing_keys: HashSet<EntryKey>,
     pub new_directories: NewDirectories,
     /// The directories with the only marker of another path. Each precedes those under it.
-    #[allow(dead_code)]
     pub marker_renames: Vec<Rename>,
+    /// Those markers, and the copied ones.
+    pub displaced_markers: Vec<DisplacedMarker>,
     /// The states that unchanged files get unless their directories are lost.
     pub confirmations: Vec<(EntryKey, FileState)>,
     pub trees: Vec<ListedTree>,
@@ -68,6 +70,31 @@ pub(super) struct Differences {
 }
 
 impl Differences {
+    /// Whether `path` is in a listed directory.
+    pub fn contains_path(&self, path: &[u64]) -> bool {
+        self.trees.iter().any(|tree| path.starts_with(&tree.path_digest))
+    }
+
+    /// Takes the `markers` that the listing has met, in the order of their sources.
+    pub fn set_displaced_markers(&mut self, markers: Vec<DisplacedMarker>) {
+        let mut counts = HashMap::<_, usize>::new();
+        markers.iter().for_each(|marker| *counts.entry(&marker.name).or_default() += 1);
+        // A read-only marker stays displaced after its rename has been followed.
+        let renamed = markers.iter().filter(|marker| {
+            !marker.is_copy
+                && counts[&marker.name] == 1
+                && (is_writable(&marker.directory)
+                    || self.new_directories.contains_directory(&digest_path(&marker.source)))
+        });
+        self.marker_renames = Vec::from_iter(renamed.map(|marker| Rename {
+            old_path: digest_path(&marker.name),
+            old_source: Some(marker.name.clone()),
+            new_source: marker.source.clone(),
+            is_proven: true,
+        }));
+        self.displaced_markers = markers;
+    }
+
     pub fn add_missing_entry(&mut self, entry: FileEntry) {
         if entry.has_document || is_file_expected(&entry.state) {
             self.add_left_attributes(&entry);
@@ -121,10 +148,12 @@ impl ListedFile {
     fn has_recorded_stamp(&self) -> bool {
         let stamp = self.file.state.stamp;
         let mut entries = self.iter_current_entries().peekable();
-        // A pending rename needs a decision, and so the hash.
+        // A pending rename or a claim needs a decision, and so the hash.
         stamp != 0
             && entries.peek().is_some()
-            && entries.all(|entry| entry.state.stamp == stamp && !entry.state.is_rename_pending)
+            && entries.all(|FileEntry { state, .. }| {
+                state.stamp == stamp && !state.is_rename_pending && !state.is_claimed()
+            })
     }
 }
 
@@ -230,6 +259,7 @@ fn is_unchanged(listed: &ListedFile) -> bool {
             is_same_file
                 && (file.sha256.is_empty() || file.content == entry.key.content)
                 && !entry.state.is_rename_pending
+                && (!entry.state.is_claimed() || file.proves_claim(&entry.state))
         })
 }
 

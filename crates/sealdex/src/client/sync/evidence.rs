@@ -10,26 +10,19 @@ use sealdex_api::{
     FoundEntry, PathDigest, ProtectedLabel, hash_text, iter_source_directories,
 };
 
+use super::claims::detach_unproven_claims;
 use super::differences::{Differences, is_file_expected};
 use super::entries::find_entries;
 use super::local_file::LocalFile;
-use super::prober::{PathKind, Prober};
+pub(super) use super::presence::Presence;
+use super::presence::{PresenceFinder, ProbeResults, is_linked_path, read_presence};
+use super::prober::Prober;
 use super::session::Session;
 use super::siblings::SiblingLabels;
 
 /// A reply can have hundreds of entries for each file.
 const MAX_REQUEST_ITEMS: usize = 250;
 const MAX_CONCURRENT_REQUESTS: usize = 4;
-
-/// Where the file of an entry is.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Presence {
-    Present,
-    /// Its path has a file with other bytes.
-    Overwritten,
-    Missing,
-    Unknown,
-}
 
 #[derive(Debug)]
 pub(super) struct KnownEntry {
@@ -71,7 +64,6 @@ pub(super) struct ChangedFile {
 
 /// How the messages of a mailbox file compare with those of a stored mailbox.
 #[derive(Clone, Copy, Debug, PartialEq)]
-#[allow(dead_code)]
 pub(super) struct MessageOverlap {
     /// The stored messages that the file has.
     pub shared_count: usize,
@@ -90,8 +82,8 @@ pub(super) struct Evidence {
     pub possible_versions: HashSet<String>,
     /// By the indexes of a file and of the entry of a mailbox that has left its path. A missing pair
     /// was not compared, which proves nothing.
-    #[allow(dead_code)]
     pub message_overlaps: BTreeMap<(usize, usize), MessageOverlap>,
+    pub probe_results: ProbeResults,
     older_files: OlderFiles,
     pub entries_by_id: HashMap<String, usize>,
     entries_by_path: HashMap<PathDigest, Vec<usize>>,
@@ -101,46 +93,46 @@ impl Evidence {
     /// Finds the entries that bear on `files`, and those with `keys`.
     pub async fn fetch(
         session: &Session<'_>,
-        (files, keys): (Vec<LocalFile>, Vec<EntryKey>),
+        (mut files, keys): (Vec<LocalFile>, Vec<EntryKey>),
         differences: &Differences,
         prober: &mut Prober,
     ) -> Result<Self> {
-        let (found_entries, documents, deleted_names) =
+        let (mut found_entries, documents, deleted_names) =
             fetch_entries(session, &files, &keys).await?;
+        if !session.registry.is_restricted {
+            detach_unproven_claims(&session.rules, &mut found_entries, &files, prober).await?;
+        }
+        let recorded = found_entries.iter().filter(|found| {
+            found.document.is_some() || found.entry.state.status != FileStatus::Retired
+        });
+        let recorded_paths =
+            HashSet::<_>::from_iter(recorded.map(|found| found.entry.key.path.clone()));
+        let is_new = |file: &LocalFile| !recorded_paths.contains(&file.path_digest);
+        let linked_paths = remove_linked_files(&mut files, is_new);
         let files_by_path: HashMap<_, _> =
             files.iter().map(|file| (&file.path_digest, file)).collect();
         let files_by_id: HashMap<_, _> = files.iter().map(|file| (&file.id, file)).collect();
-        let births: HashSet<_> =
-            files.iter().map(|file| file.state.birth_time).filter(|&time| time != 0).collect();
-        let mut entries = Vec::new();
+        let changed_files = files.iter().map(|file| (file, is_new(file)));
+        let mut finder = PresenceFinder::new(changed_files, differences.is_incomplete);
+        let (mut entries, moved_id) = (Vec::new(), session.options.moved_from.as_ref());
         for FoundEntry { entry, document, protected_labels } in found_entries {
             let alias = document.as_ref().and_then(|document| {
                 files_by_id.get(&document.id).filter(|file| is_alias(file, document))
             });
             let file = files_by_path.get(&entry.key.path).or(alias);
             let path = file.map_or(&entry.key.path, |file| &file.path_digest).clone();
-            let is_listed = file.is_some()
-                || differences.trees.iter().any(|tree| path.starts_with(&tree.path_digest));
+            let is_listed = file.is_some() || differences.contains_path(&path);
             let presence = match file {
                 Some(file) if file.content == entry.key.content => Presence::Present,
                 Some(_) => Presence::Overwritten,
                 None if path.is_empty() => Presence::Unknown,
                 None if differences.missing_keys.contains(&entry.key) => Presence::Missing,
+                None if linked_paths.contains(&path) => Presence::Missing,
                 None if document.is_none() && !is_file_expected(&entry.state) => Presence::Missing,
-                None if is_listed => Presence::Present,
-                None => match prober.probe_path(&path) {
-                    PathKind::File
-                        if births.contains(&entry.state.birth_time)
-                            && prober
-                                .probe_birth_time(&path)
-                                .is_some_and(|time| time != entry.state.birth_time) =>
-                    {
-                        Presence::Overwritten
-                    }
-                    PathKind::File => Presence::Present,
-                    PathKind::Directory | PathKind::Missing => Presence::Missing,
-                    PathKind::Unknown => Presence::Unknown,
-                },
+                None if document.as_ref().is_some_and(|own| Some(&own.id) == moved_id) => {
+                    read_presence(&entry.key, prober)
+                }
+                None => finder.find_presence(&entry, document.as_ref(), is_listed, prober),
             };
             entries.push(KnownEntry {
                 is_synchronized: is_listed && session.options.sync || prober.is_synchronized(&path),
@@ -154,11 +146,12 @@ impl Evidence {
                 is_listed,
             });
         }
+        let probe_results = finder.results;
         let evidence = Self::new(files, entries);
         let (mut possible_versions, older_files) =
             find_possible_versions(session, differences, &evidence, deleted_names).await?;
         possible_versions.extend(older_files.list_sources(&evidence));
-        Ok(Self { documents, possible_versions, older_files, ..evidence })
+        Ok(Self { documents, possible_versions, probe_results, older_files, ..evidence })
     }
 
     /// Returns the evidence for further `files` of the listing, on which no entry bears.
@@ -223,6 +216,26 @@ impl Evidence {
     pub fn get_document(&self, entry_index: usize) -> &EntryDocument {
         self.entries[entry_index].document.as_ref().expect("the entry has a document")
     }
+}
+
+/// Removes each of `files` that a link to a directory leads to from its recorded path, if it is a new
+/// file in that directory, and returns those paths. Their documents move instead of being copied.
+fn remove_linked_files(
+    files: &mut Vec<LocalFile>,
+    is_new: impl Fn(&LocalFile) -> bool,
+) -> HashSet<PathDigest> {
+    let get_key = |file: &LocalFile| (file.get_name_digest(), file.content, file.state.birth_time);
+    let mut new_files = HashMap::<_, Vec<_>>::new();
+    for file in files.iter().filter(|file| is_new(file)) {
+        new_files.entry(get_key(file)).or_default().push(file);
+    }
+    let linked = files.iter().filter(|file| {
+        let mut equal = new_files.get(&get_key(file)).into_iter().flatten();
+        !is_new(file) && equal.any(|new| is_linked_path(&file.path, &new.path))
+    });
+    let paths = HashSet::from_iter(linked.map(|file| file.path_digest.clone()));
+    files.retain(|file| !paths.contains(&file.path_digest));
+    paths
 }
 
 /// Whether `document` came from `file` through another spelling of its directory.

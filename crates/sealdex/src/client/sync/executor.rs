@@ -6,9 +6,10 @@ use anyhow::{Result, anyhow};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use reqwest::Method;
-use sealdex_api::{EntryOperation, ErrorCode, MAX_ENTRY_OPERATIONS};
+use sealdex_api::{EntryOperation, ErrorCode, MAX_ENTRY_OPERATIONS, UpdateResponse};
 
 use super::entries::{commit_operations, commit_records};
+use super::new_members::{separate_protected_containers, separate_protected_copies};
 use super::plan::{FilePlan, Plan, Request};
 use super::report::Outcome;
 use super::session::Session;
@@ -184,10 +185,29 @@ impl Executor<'_, '_> {
             let request = &self.files[unit[0]].request;
             !matches!(request, Request::Commit { needs_upload: true, .. })
         });
+        let edits = self.upload_containers(edits).await?;
         self.upload_files(edits).await?;
         self.commit_units(commits).await?;
+        let additions = self.upload_containers(additions).await?;
         let additions = self.upload_batches(additions).await?;
-        self.upload_files(additions).await
+        self.upload_files(additions).await.map(drop)
+    }
+
+    /// Uploads the containers with protected labels among `indexes`, and returns the others, except the
+    /// copies of their members.
+    async fn upload_containers(&mut self, indexes: Vec<usize>) -> Result<Vec<usize>> {
+        if self.session.options.dry_run || !self.may_retry {
+            return Ok(indexes);
+        }
+        let (containers, others) =
+            separate_protected_containers(self.session, self.files, indexes).await?;
+        self.session.has_new_members |= self.upload_files(containers).await?;
+        if !self.session.has_new_members {
+            return Ok(others);
+        }
+        let (copies, others) = separate_protected_copies(self.session, self.files, others).await?;
+        copies.into_iter().for_each(|index| self.statuses[index] = Status::Conflicted);
+        Ok(others)
     }
 
     /// Returns those of `indexes` that need their own requests, such as the files of a refused batch.
@@ -222,7 +242,8 @@ impl Executor<'_, '_> {
         Ok(remaining)
     }
 
-    async fn upload_files(&mut self, indexes: Vec<usize>) -> Result<()> {
+    /// Returns whether any of the files has members.
+    async fn upload_files(&mut self, indexes: Vec<usize>) -> Result<bool> {
         let (Session { gateway, options, concurrency, .. }, files) = (&*self.session, self.files);
         let (gateway, is_dry_run) = (*gateway, options.dry_run);
         let bar = self.session.report.progress.clone();
@@ -232,7 +253,8 @@ impl Executor<'_, '_> {
             else {
                 unreachable!("file {index} has no upload");
             };
-            let (mut result, progress) = (Ok(None), UploadProgress::new(bar.clone(), file.length));
+            let (mut result, progress) =
+                (Ok(UpdateResponse::default()), UploadProgress::new(bar.clone(), file.length));
             if !is_dry_run {
                 let form = UploadForm::new(
                     labels,
@@ -248,13 +270,16 @@ impl Executor<'_, '_> {
         };
         let lengths = indexes.into_iter().map(|index| (index, files[index].file.length));
         let mut queue = UploadQueue::new(lengths, *concurrency);
-        let mut uploads = FuturesUnordered::new();
+        let (mut uploads, mut has_members) = (FuturesUnordered::new(), false);
         loop {
             uploads.extend(std::iter::from_fn(|| queue.start_upload()).map(&upload_file));
-            let Some((index, result)) = uploads.next().await else { return Ok(()) };
+            let Some((index, result)) = uploads.next().await else { return Ok(has_members) };
             queue.finish_upload(files[index].file.length);
             match result {
-                Ok(warning) => self.record_upload(index, warning),
+                Ok(reply) => {
+                    has_members |= reply.member_count.is_some();
+                    self.record_upload(index, reply.warning.flatten());
+                }
                 Err(error) => self.record_error(&[index], error).await?,
             }
         }

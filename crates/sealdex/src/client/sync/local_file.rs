@@ -58,6 +58,13 @@ impl LocalFile {
     pub fn has_birth_time(&self, other: &FileState) -> bool {
         self.state.birth_time != 0 && self.state.birth_time == other.birth_time
     }
+
+    /// Whether the writer of `claimed` has seen this file, because it knows one of its times.
+    pub fn proves_claim(&self, claimed: &FileState) -> bool {
+        self.has_birth_time(claimed)
+            || self.state.birth_time == 0
+                && self.state.modification_time == claimed.modification_time
+    }
 }
 
 /// Returns the state of a file that was found by listing a directory `listing_depth` levels deep.
@@ -76,6 +83,13 @@ pub(super) fn build_file_state(metadata: &Metadata, listing_depth: usize) -> Fil
         listing_depth: encode_depth(listing_depth),
         ..FileState::default()
     }
+}
+
+/// Returns as much of the file at `path` as tells its format.
+pub(super) fn read_head(path: &Path) -> std::io::Result<Vec<u8>> {
+    let mut head = Vec::new();
+    std::fs::File::open(path)?.take(sealdex_extract::HEAD_BYTES as u64).read_to_end(&mut head)?;
+    Ok(head)
 }
 
 /// Returns the SHA-256 and the length of the file at `path`.

@@ -3,7 +3,7 @@
 use std::fs::Permissions;
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,15 @@ pub(super) struct Marker {
     /// Each synchronization raises it, so that a snapshot of the drive is not taken for the drive.
     #[serde(default)]
     pub version: u64,
+}
+
+/// The marker of the drive `name` in a directory that has another source in an enclosing drive.
+pub(super) struct DisplacedMarker {
+    pub directory: PathBuf,
+    pub source: String,
+    pub name: String,
+    /// Whether the directory of `name` still has this marker too.
+    pub is_copy: bool,
 }
 
 /// Whether `file_name` is that of a marker, or of one that is being written.
@@ -56,6 +65,10 @@ pub(super) fn read_marker(directory: &Path) -> Result<Option<Marker>> {
 pub(super) fn has_marker(directory: &Path, drive_name: &str) -> bool {
     read_marker(directory)
         .is_ok_and(|marker| marker.is_some_and(|marker| marker.drive == drive_name))
+}
+
+pub(super) fn is_writable(directory: &Path) -> bool {
+    rustix::fs::access(directory, rustix::fs::Access::WRITE_OK).is_ok()
 }
 
 /// Writes the marker atomically. Returns false if `directory` is read-only for this user.

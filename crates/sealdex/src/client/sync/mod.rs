@@ -2,15 +2,17 @@
 //!
 //! | Stage | Modules |
 //! |---|---|
-//! | Find the source of each directory | `marker`, `registry`, `id_prefix`, `positions`, `registration` |
+//! | Find the source of each directory | `marker`, `registry`, `id_prefix`, `positions`, `registration`, `unmarked_drives` |
 //! | Join the files with their entries, and keep the differences | `walker`, `differences` |
-//! | Get the entries that bear on those | `evidence`, `prober`, `rules`, `policies` |
+//! | Get the entries that bear on those | `evidence`, `claims`, `presence`, `prober`, `mailboxes` |
+//! | Get the labels of their directories | `rules`, `rule_moves`, `policies` |
 //! | Keep the files that no entry bears on in a temporary file | `unrelated_files`, `spool` |
 //! | Decide, without I/O | `matching`, `overlap`, `relations`, `actions`, `labels`, `plan` |
 //! | Fail the files for which a wrong guess would do harm | `invariants`, `safety` |
-//! | Apply | `executor`, `upload_batch`, `upload_queue`, `upload`, `lost_directories`, `vanished` |
+//! | Apply | `executor`, `new_members`, `upload_batch`, `upload_queue`, `upload`, `lost_directories`, `vanished` |
 
 mod actions;
+mod claims;
 mod differences;
 mod drive_command;
 mod entries;
@@ -22,26 +24,31 @@ mod labels;
 mod listing_depth;
 mod local_file;
 mod lost_directories;
+mod mailboxes;
 mod marker;
 mod matching;
 mod new_directories;
+mod new_members;
 mod options;
 mod overlap;
 mod pass;
 mod plan;
 mod policies;
 mod positions;
+mod presence;
 mod prober;
 mod registration;
 mod registry;
 mod relations;
 mod report;
+mod rule_moves;
 mod rules;
 mod safety;
 mod session;
 mod siblings;
 mod spool;
 mod surroundings;
+mod unmarked_drives;
 mod unrelated_files;
 mod upload;
 mod upload_batch;
@@ -62,7 +69,7 @@ use self::options::AddOptions;
 pub(super) use self::options::parse_keyword;
 use self::pass::run_pass;
 use self::positions::resolve_directory;
-use self::registration::{attach_drive, open_directory};
+use self::registration::{attach_drive, open_directory, open_parent};
 use self::registry::{Registry, format_directory};
 use self::report::Report;
 use self::rules::Rules;
@@ -102,7 +109,17 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     }
     let concurrency = usize::from(*jobs) * gateway.gateway_count();
     let report = Report::new(options.dry_run);
-    let session = &mut Session { gateway, options, registry, rules, report, concurrency };
+    let (rule_moves, has_new_members) = Default::default();
+    let session = &mut Session {
+        gateway,
+        options,
+        registry,
+        rules,
+        rule_moves,
+        report,
+        has_new_members,
+        concurrency,
+    };
     let (paths, is_complete) = &open_paths(session, paths).await?;
 
     let lost_directories = &mut LostDirectories::default();
@@ -174,7 +191,7 @@ async fn open_paths(
             (_, Err(error)) => Err(error.into()),
             _ if is_directory => open_directory(registry, path).await,
             (Some(previous), _) => Ok(previous.position.clone()),
-            _ => resolve_directory(registry, path.parent().unwrap_or(path)).await,
+            _ => open_parent(registry, path).await,
         };
         let position = match result {
             Err(error) if error.is::<RequestError>() => return Err(error),

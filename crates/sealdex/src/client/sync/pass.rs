@@ -1,5 +1,7 @@
 //! One listing of the given paths, with all its decisions and updates except deletions.
 
+use std::rc::Rc;
+
 use anyhow::{Result, ensure};
 use sealdex_api::EntryOperation;
 
@@ -10,6 +12,7 @@ use super::evidence::{Evidence, Presence};
 use super::executor::{Status, execute_plan};
 use super::labels::OtherFiles;
 use super::lost_directories::{Listing, LostDirectories};
+use super::mailboxes::compare_mailboxes;
 use super::matching::{Origin, match_files};
 use super::plan::Planner;
 use super::policies::{fetch_policies, iter_policy_labels};
@@ -19,10 +22,12 @@ use super::session::Session;
 use super::siblings::SiblingLabels;
 use super::unrelated_files::UnrelatedFiles;
 use super::vanished::VanishedFiles;
-use super::walker::{GivenPath, find_differences, may_be_container};
+use super::walker::{GivenPath, find_differences, list_further_files, may_be_container};
 
 /// How often a file is planned while concurrent updates change its document.
 const MAX_ATTEMPTS: usize = 5;
+/// How far a chain of moves is followed out of the listed directories.
+const MAX_FURTHER_LISTINGS: usize = 8;
 
 /// Adds the directories that it finds lost to `lost_directories`.
 pub(super) async fn run_pass(
@@ -61,17 +66,13 @@ async fn apply_differences(
     let options = session.options;
     let prober = &mut Prober::new(&session.registry);
     let unrelated_files = UnrelatedFiles::separate(session, differences, prober).await?;
-    let files = Vec::from_iter(std::mem::take(&mut differences.files).into_values());
-    let sample_keys = differences.sibling_labels.values().filter_map(SiblingLabels::get_sample_key);
-    let keys = Vec::from_iter(differences.missing_keys.iter().chain(sample_keys).cloned());
-    let evidence = &Evidence::fetch(session, (files, keys), differences, prober).await?;
+    let evidence = &fetch_evidence(session, differences, prober).await?;
     if let Some(id) =
         options.moved_from.as_ref().filter(|_| attempt == 1 && !evidence.files.is_empty())
     {
         check_moved_document(evidence, id)?;
     }
-    let is_missing =
-        |path: &[u64]| matches!(prober.probe_path(path), PathKind::Missing | PathKind::File);
+    let is_missing = |path: &[u64]| prober.is_directory_missing(path);
     let matching = &mut match_files(evidence, options, differences, is_missing);
     if attempt == 1 {
         let listing = Listing {
@@ -85,12 +86,28 @@ async fn apply_differences(
     }
     lost_directories.keep_documents(evidence, matching);
     let relations = &Relations::new(evidence, matching);
-    session.rules.follow_renames(&matching.renames).await?;
+    let Session { rule_moves, rules, registry, .. } = session;
+    let renames = (&matching.renames[..], &differences.displaced_markers[..]);
+    let is_listed = |path: &[u64]| differences.contains_path(path);
+    rule_moves.follow_renames((rules, registry), renames, is_listed, prober).await?;
 
     let directories = evidence.files.iter().map(|changed| &*changed.file.directory);
-    let policies = fetch_policies(session, (evidence, differences), directories).await?;
+    let mut policies = fetch_policies(session, (evidence, differences), directories).await?;
+    for (changed, policy) in evidence.files.iter().zip(&mut policies) {
+        let reason = evidence.probe_results.failures.get(&changed.file.source);
+        if let Some((reason, policy)) = reason.zip(policy.as_mut()) {
+            Rc::make_mut(policy).conflict = Some(reason.clone());
+        }
+    }
     let policies = Vec::from_iter(policies.iter().map(Option::as_deref));
     let partitions = unrelated_files.partition(session, evidence, differences).await?;
+    if options.sync && attempt == 1 && !differences.is_incomplete {
+        let had_documents = |path: &[u64]| {
+            let mut entries = evidence.entries.iter().filter(|entry| entry.document.is_some());
+            differences.contains_path(path) && entries.any(|entry| entry.path.starts_with(path))
+        };
+        session.rule_moves.settle_vanished_rules(&session.registry, had_documents).await?;
+    }
     let documents = evidence.entries.iter().filter_map(|entry| entry.document.as_ref());
     let stored_labels =
         documents.chain(evidence.documents.values()).flat_map(|document| &document.keywords);
@@ -113,6 +130,7 @@ async fn apply_differences(
         may_be_container: &|file| may_be_container(&file.path),
     };
     let plan = planner.build_plan(&policies);
+    session.has_new_members = false;
     let file_count = plan.files.len() + partitions.count_files();
     let statuses = execute_plan(session, &plan, attempt < MAX_ATTEMPTS, file_count).await?;
     partitions
@@ -143,6 +161,37 @@ async fn apply_differences(
     let retried_files = retried_files.into_iter().filter(|_| !options.dry_run);
     differences.files.extend(retried_files.map(|file| (file.source.clone(), file.clone())));
     Ok(vanished)
+}
+
+/// Takes the files of `differences`. A synchronization adds the files at the paths that those have come from.
+async fn fetch_evidence(
+    session: &mut Session<'_>,
+    differences: &mut Differences,
+    prober: &mut Prober,
+) -> Result<Evidence> {
+    let sample_keys = differences.sibling_labels.values().filter_map(SiblingLabels::get_sample_key);
+    let keys = Vec::from_iter(differences.missing_keys.iter().chain(sample_keys).cloned());
+    let files = Vec::from_iter(std::mem::take(&mut differences.files).into_values());
+    let mut evidence = Evidence::fetch(session, (files, keys.clone()), differences, prober).await?;
+    let listing_count = if session.options.sync { MAX_FURTHER_LISTINGS } else { 0 };
+    for _ in 0..listing_count {
+        let paths = std::mem::take(&mut evidence.probe_results.reused_paths);
+        let mut files =
+            list_further_files(session, paths.values().cloned().collect(), differences).await?;
+        files.retain(|file| paths.contains_key(&file.path_digest));
+        if files.is_empty() {
+            break;
+        }
+        files.extend(evidence.files.into_iter().map(|changed| changed.file));
+        files.sort_by(|left, right| left.source.cmp(&right.source));
+        files.dedup_by(|left, right| left.source == right.source);
+        evidence = Evidence::fetch(session, (files, keys.clone()), differences, prober).await?;
+    }
+    // A restricted caller sees only some of the messages.
+    if !session.registry.is_restricted {
+        evidence.message_overlaps = compare_mailboxes(session.gateway, &evidence).await?;
+    }
+    Ok(evidence)
 }
 
 fn check_moved_document(evidence: &Evidence, id: &str) -> Result<()> {

@@ -32,6 +32,8 @@ pub(super) async fn fetch_policies<'a>(
                 labels.iter().filter(|label| !is_label_replaced(label, labels, &policy.labels));
             extend_labels(&mut policy.required_labels, required);
         }
+        let context = (&session.rules, &differences.new_directories);
+        session.rule_moves.extend_policy(&mut policy, directory, context);
         Some(Rc::new(policy))
     };
     let mut policies = HashMap::new();

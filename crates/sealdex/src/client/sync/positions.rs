@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use sealdex_api::{Drive, DriveLocation};
+use sealdex_api::DriveLocation;
 use serde::{Deserialize, Serialize};
 
-use super::marker::{Marker, has_marker, read_marker, write_marker};
+use super::marker::{DisplacedMarker, Marker, has_marker, read_marker};
 use super::registry::{MarkerState, Registry, format_directory, quote_path};
 use crate::client::download::MAX_LINK_DEPTH;
 
@@ -173,9 +173,10 @@ async fn apply_marker(
         return Ok(position);
     };
     registry.fetch_drives(&name, directory).await?;
-    let outer_path = find_outer_path(registry, &name);
+    let outer_path = registry.find_outer_path(&name);
     let is_elsewhere = |path: &PathBuf| path.canonicalize().ok().as_ref() != Some(directory);
     let is_displaced = outer_path.as_ref().is_some_and(is_elsewhere);
+    let known_root = registry.get_drive(&name).and_then(|drive| registry.find_root(drive));
     // A renamed or copied part of a drive belongs to its new path, as one without a marker does.
     if position.is_in_drive
         && position.source != name
@@ -184,30 +185,25 @@ async fn apply_marker(
         if registry.is_restricted {
             // The files that tell whether the former rules apply may be hidden.
             position.aliases.push(name);
-        } else if !registry.is_dry_run {
-            write_marker(
-                directory,
-                &position.source,
-                registry.get_marker_version(&position.source),
-            )?;
+        } else {
+            let mut roots = known_root.iter().chain(&outer_path);
+            let is_copy = roots.any(|root| is_elsewhere(root) && has_marker(root, &name));
+            let (directory, source) = (directory.clone(), position.source.clone());
+            let marker = DisplacedMarker { directory, source: source.clone(), name, is_copy };
+            registry.displaced_markers.insert(source, marker);
         }
         return Ok(position);
     }
-    let known_root = registry.get_drive(&name).and_then(|drive| registry.find_root(drive));
     let parent_sources =
         registry.get_drive(&name).into_iter().flat_map(|drive| &drive.parent_sources);
     let nested_roots =
-        Vec::from_iter(parent_sources.filter_map(|source| find_outer_path(registry, source)));
+        Vec::from_iter(parent_sources.filter_map(|source| registry.find_outer_path(source)));
     let mut roots = known_root.into_iter().chain(outer_path).chain(nested_roots);
-    if position.source != name || !position.is_in_drive {
-        if let Some(other) = roots.find(|root| is_elsewhere(root) && has_marker(root, &name)) {
-            let cause = format!("{} has the same marker, for the drive {name}", other.display());
-            bail!(format_attach_error(&cause, &name, spelling));
-        }
-        if is_displaced {
-            position.aliases.extend(registry.is_restricted.then_some(name));
-            return Ok(position);
-        }
+    if (position.source != name || !position.is_in_drive)
+        && let Some(other) = roots.find(|root| is_elsewhere(root) && has_marker(root, &name))
+    {
+        let cause = format!("{} has the same marker, for the drive {name}", other.display());
+        bail!(format_attach_error(&cause, &name, spelling));
     }
     if version < registry.get_marker_version(&name)
         && !(position.is_in_drive && position.source == name)
@@ -217,16 +213,11 @@ async fn apply_marker(
         bail!(format_attach_error(&cause, &name, spelling));
     }
     registry.record_location(&name, directory, spelling, MarkerState::Found).await?;
+    if is_displaced && !position.is_in_drive {
+        registry.record_relocation(&name, &position.source).await?;
+    }
     position.enter_drive(&name, registry);
     Ok(position)
-}
-
-/// Returns the path that the source `name` has in the outermost other drive on this host.
-fn find_outer_path(registry: &Registry, name: &str) -> Option<PathBuf> {
-    let outer_drives = registry.iter_enclosing_drives(name).filter(|outer| outer.name != name);
-    let join_path =
-        |outer: &Drive| Some(registry.find_root(outer)?.join(&name[outer.name.len()..]));
-    outer_drives.filter_map(join_path).last()
 }
 
 /// Returns the read-only drive that is attached at `position`. Fails if a drive may have been there.
@@ -248,7 +239,8 @@ fn find_unmarked_drive(
                 let was_nested = drive.parent_sources.contains(&position.source)
                     && registry.find_root(drive).is_none();
                 (location.is_some() || was_nested)
-                    && find_outer_path(registry, &drive.name).is_none()
+                    && registry.find_outer_path(&drive.name).is_none()
+                    || drive.name == position.source && registry.is_relocated(drive)
             }
             false => drive.name == position.source || drive.locations.iter().any(is_here),
         };

@@ -28,6 +28,7 @@ struct Root {
     is_synchronized: bool,
 }
 
+#[derive(Default)]
 pub(super) struct Prober {
     /// Longest first.
     roots: Vec<Root>,
@@ -38,6 +39,8 @@ impl Prober {
     pub fn new(registry: &Registry) -> Self {
         let mut roots = Vec::from_iter(registry.iter_drives().map(|drive| {
             let mut enclosing = Vec::from_iter(registry.iter_enclosing_drives(&drive.name));
+            let relocated = enclosing.iter().position(|outer| registry.is_relocated(outer));
+            enclosing.truncate(relocated.map_or(usize::MAX, |index| index + 1));
             enclosing.reverse();
             let directory = enclosing.iter().find_map(|outer| {
                 Some(registry.find_root(outer)?.join(&drive.name[outer.name.len()..]))
@@ -66,17 +69,41 @@ impl Prober {
         Some(build_file_state(&metadata, 0).birth_time)
     }
 
-    fn find_path(&mut self, path_digest: &[u64]) -> Result<PathBuf, PathKind> {
+    /// Whether the directory `path_digest` is gone, or has left a link to its new path.
+    pub fn is_directory_missing(&mut self, path_digest: &[u64]) -> bool {
+        let is_drive =
+            self.find_root(path_digest).is_some_and(|own| own.path_digest == path_digest);
+        match self.probe_path(path_digest) {
+            PathKind::Missing | PathKind::File => true,
+            PathKind::Directory => {
+                !is_drive && self.find_path(path_digest).is_ok_and(|path| path.is_symlink())
+            }
+            PathKind::Unknown => false,
+        }
+    }
+
+    pub fn find_path(&mut self, path_digest: &[u64]) -> Result<PathBuf, PathKind> {
         let Some(Root { path_digest: root, directory: Some(directory), .. }) =
             self.find_root(path_digest)
         else {
             return Err(PathKind::Unknown);
         };
-        let (mut path, depth) = (directory.clone(), root.len());
+        let (directory, depth) = (directory.clone(), root.len());
+        self.find_path_under(&directory, &path_digest[depth..])
+    }
+
+    /// Returns the path under `directory` whose names have `name_digests`.
+    pub fn find_path_under(
+        &mut self,
+        directory: &Path,
+        name_digests: &[u64],
+    ) -> Result<PathBuf, PathKind> {
+        // With a last `/`, a link would count as its target.
+        let mut path = directory.components().as_path().to_owned();
         if self.listings.len() >= MAX_CACHED_DIRECTORIES {
             self.listings.clear();
         }
-        for name_digest in &path_digest[depth..] {
+        for name_digest in name_digests {
             match self.listings.entry(path.clone()).or_insert_with_key(|path| list_names(path)) {
                 Ok(names) => match names.get(name_digest) {
                     Some(name) => path.push(name),

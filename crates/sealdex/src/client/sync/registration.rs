@@ -13,6 +13,7 @@ use super::marker::{is_drive_name, read_marker};
 use super::positions::{Position, format_attach_error, resolve_directory};
 use super::registry::{Registry, format_directory};
 use super::rules::list_stored_rules;
+use super::unmarked_drives::check_unmarked_drives;
 
 /// Returns the position of the given `directory`, which becomes a drive unless it is in one.
 pub(super) async fn open_directory(
@@ -20,12 +21,20 @@ pub(super) async fn open_directory(
     directory: &Path,
 ) -> Result<Position> {
     let mut position = resolve_directory(registry, directory).await?;
+    check_unmarked_drives(registry, &position, usize::MAX).await?;
     if !position.is_in_drive {
         check_former_location(registry, &position, directory).await?;
         let name = registry.choose_name(&position.canonical_path);
         registry.attach_directory(&name, &position.canonical_path, directory).await?;
         position.enter_drive(&name, registry);
     }
+    Ok(position)
+}
+
+/// Returns the position of the directory of the given `file`.
+pub(super) async fn open_parent(registry: &mut Registry<'_>, file: &Path) -> Result<Position> {
+    let position = resolve_directory(registry, file.parent().unwrap_or(file)).await?;
+    check_unmarked_drives(registry, &position, usize::MAX).await?;
     Ok(position)
 }
 
@@ -37,6 +46,7 @@ pub(super) async fn register_link_target(
 ) -> Result<()> {
     let target = resolve_directory(registry, &position.canonical_path).await?;
     if !target.is_in_drive {
+        check_unmarked_drives(registry, &target, 0).await?;
         let is_unclaimed = registry.choose_name(&target.canonical_path) == target.source;
         let has_entries = is_unclaimed && has_entries(registry, &target.source).await?;
         let name = if has_entries { target.source } else { position.source.clone() };

@@ -12,7 +12,7 @@ use sealdex_api::{
 };
 
 use super::id_prefix::choose_id_prefix;
-use super::marker::{has_marker, read_marker, write_marker};
+use super::marker::{DisplacedMarker, has_marker, read_marker, write_marker};
 use crate::client::GatewayClient;
 use crate::client::error::has_error_code;
 
@@ -57,6 +57,8 @@ pub(super) struct Registry<'a> {
     drives: BTreeMap<String, Drive>,
     /// The names of the drives whose root directories this command has listed.
     pub listed_drives: BTreeSet<String>,
+    /// By their sources, until a listing takes them.
+    pub displaced_markers: BTreeMap<String, DisplacedMarker>,
 }
 
 impl<'a> Registry<'a> {
@@ -69,13 +71,15 @@ impl<'a> Registry<'a> {
         let is_restricted = list.is_none();
         let drives = list.into_iter().flat_map(|list| list.drives);
         let drives = drives.map(|drive| (drive.name.clone(), drive)).collect();
+        let (listed_drives, displaced_markers) = Default::default();
         Ok(Self {
             gateway,
             host,
             is_restricted,
             is_dry_run,
             drives,
-            listed_drives: BTreeSet::new(),
+            listed_drives,
+            displaced_markers,
         })
     }
 
@@ -188,6 +192,51 @@ impl<'a> Registry<'a> {
         let exists =
             if location.has_marker { has_marker(&root, &drive.name) } else { root.is_dir() };
         exists.then_some(root)
+    }
+
+    /// Whether this host has a drive at the canonical `directory`.
+    pub fn is_location(&self, directory: &Path) -> bool {
+        let mut locations = self.iter_drives().filter_map(|drive| self.get_location(drive));
+        locations.any(|location| Path::new(&location.path) == directory)
+    }
+
+    /// Returns the path that the source `name` has in the outermost other drive on this host.
+    pub fn find_outer_path(&self, name: &str) -> Option<PathBuf> {
+        let outer_drives = self.iter_enclosing_drives(name).filter(|outer| outer.name != name);
+        let join_path =
+            |outer: &Drive| Some(self.find_root(outer)?.join(&name[outer.name.len()..]));
+        outer_drives.filter_map(join_path).last()
+    }
+
+    /// Records that the drive `name`, whose name is in another drive, is now at `source`, outside any.
+    pub async fn record_relocation(&mut self, name: &str, source: &str) -> Result<()> {
+        let drive =
+            self.get_drive(name).filter(|own| own.parent_sources.iter().all(|old| old != source));
+        let Some(mut drive) = drive.cloned() else { return Ok(()) };
+        drive.parent_sources.push(source.to_owned());
+        self.save_drive(drive).await
+    }
+
+    /// Whether `drive` is no longer a part of the drive that contains its name. See
+    /// [`Self::record_relocation`].
+    pub fn is_relocated(&self, drive: &Drive) -> bool {
+        drive.locations.first().is_some_and(|DriveLocation { host, path, .. }| {
+            drive.parent_sources.contains(&format!("{host}:{path}"))
+                && drive.name != format!("{host}:{path}")
+                && (*host != self.host || self.find_root(drive).is_some())
+                && self
+                    .find_outer_path(&drive.name)
+                    .is_some_and(|own| !has_marker(&own, &drive.name))
+        })
+    }
+
+    /// Makes `marker` name the source that its directory has now.
+    pub fn rewrite_marker(&self, marker: &DisplacedMarker) -> Result<()> {
+        let DisplacedMarker { directory, source, name, .. } = marker;
+        if !self.is_dry_run && has_marker(directory, name) {
+            write_marker(directory, source, self.get_marker_version(source))?;
+        }
+        Ok(())
     }
 
     /// Returns the source that the canonical `directory` has outside any drive.

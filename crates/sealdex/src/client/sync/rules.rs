@@ -1,13 +1,13 @@
 //! The directory rules that a command applies and stores, and the labels that they give.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use reqwest::Method;
 use sealdex_api::{
     DirectoryLabels, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryQuery, DirectoryRule,
-    DirectoryRuleList, ErrorCode, PathDigest, digest_path,
+    DirectoryRuleList, ErrorCode, PathDigest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,6 @@ pub(super) struct Rename {
     pub old_source: Option<String>,
     pub new_source: String,
     /// False if a new directory with equal files, such as those of a template, would look the same.
-    #[allow(dead_code)]
     pub is_proven: bool,
 }
 
@@ -55,6 +54,8 @@ pub(super) struct Rules<'a> {
     options: &'a AddOptions,
     /// Empty for a restricted caller.
     stored: Vec<DirectoryRule>,
+    /// How many of those this command has found, and not added.
+    earlier_count: usize,
     /// Those of this command, which a dry run or a restricted caller does not store. Each given
     /// directory has one, which may be empty.
     given: Vec<DirectoryRule>,
@@ -69,6 +70,7 @@ impl<'a> Rules<'a> {
         Ok(Self {
             gateway,
             options,
+            earlier_count: stored.len(),
             stored,
             given: Vec::new(),
             may_store: !options.dry_run,
@@ -89,7 +91,7 @@ impl<'a> Rules<'a> {
         Ok(())
     }
 
-    async fn add_rule(&mut self, rule: DirectoryRule) -> Result<()> {
+    async fn add_rule(&mut self, mut rule: DirectoryRule) -> Result<()> {
         if self.may_store {
             let path = "/v1/directory-rules";
             match self.gateway.send_json::<DirectoryRule>(Method::POST, path, &rule).await {
@@ -97,7 +99,7 @@ impl<'a> Rules<'a> {
                     eprintln!("warning: the labels apply only to this command: {error}");
                     self.may_store = false;
                 }
-                result => drop(result?),
+                result => rule = result?,
             }
         }
         self.stored.push(rule.clone());
@@ -109,43 +111,69 @@ impl<'a> Rules<'a> {
         Ok(())
     }
 
-    /// Gives each renamed directory its rules, and the walled or held labels that it got from above.
-    pub async fn follow_renames(&mut self, renames: &[Rename]) -> Result<()> {
-        // Someone has stated that the files of a public directory need no label.
-        let is_public = |source: Option<&String>| {
-            self.stored.iter().any(|rule| !has_labels(rule) && Some(&rule.directory) == source)
-        };
-        let renames = Vec::from_iter(renames.iter().filter(|rename| {
-            !is_public(Some(&rename.new_source)) || is_public(rename.old_source.as_ref())
-        }));
-        let stored = self.stored.iter().map(|rule| (digest_path(&rule.directory), rule.clone()));
-        let stored = Vec::from_iter(stored.filter(|_| !renames.is_empty()));
-        for (path, rule) in stored {
-            let Some(rename) = renames.iter().rfind(|rename| path.starts_with(&rename.old_path))
-            else {
-                continue;
-            };
-            let names = rule.directory.split_inclusive('/').skip(rename.old_path.len());
-            let directory = rename.new_source.clone() + &String::from_iter(names);
-            self.add_renamed_rule(DirectoryRule { directory, ..rule }).await?;
-        }
-        let pairs = renames
-            .iter()
-            .filter_map(|rename| Some([rename.old_source.as_ref()?, &rename.new_source]));
+    /// Returns the rules that were stored before this command.
+    pub fn list_earlier_rules(&self) -> &[DirectoryRule] {
+        &self.stored[..self.earlier_count]
+    }
+
+    /// Whether this command has stored the earlier `rule` again.
+    pub fn is_restated(&self, rule: &DirectoryRule) -> bool {
+        self.stored[self.earlier_count..].iter().any(|other| is_equal_rule(other, rule))
+    }
+
+    /// Whether the command has labels, or the directory `source` has a rule of its own.
+    pub fn states_labels(&self, source: &str) -> bool {
+        !self.options.keywords.is_empty() || self.stored.iter().any(|rule| rule.directory == source)
+    }
+
+    /// Whether the directory `source` has a rule without labels.
+    pub fn is_public(&self, source: Option<&String>) -> bool {
+        self.stored.iter().any(|rule| !has_labels(rule) && Some(&rule.directory) == source)
+    }
+
+    /// Whether a rule without labels covers the directory `source`, but not `other_source`.
+    pub fn is_public_apart_from(&self, source: &str, other_source: &str) -> bool {
+        self.stored.iter().any(|rule| {
+            !has_labels(rule)
+                && source.starts_with(&rule.directory)
+                && !other_source.starts_with(&rule.directory)
+        })
+    }
+
+    /// Returns the protected labels that the rules gave to each of `renames`, by its new source.
+    pub async fn fetch_protected_labels(
+        &self,
+        renames: impl Iterator<Item = &Rename>,
+    ) -> Result<BTreeMap<String, Vec<String>>> {
+        let pairs = renames.filter_map(|own| Some((own.old_source.as_ref()?, &own.new_source)));
         let pairs = Vec::from_iter(pairs.filter(|_| self.may_give_labels()));
-        let labels = self.fetch_labels(pairs.iter().flatten().copied(), false).await?;
+        let labels =
+            self.fetch_labels(pairs.iter().map(|(old_source, _)| *old_source), false).await?;
         let protected = self.select_protected(labels.iter_labels()).await?;
+        let selected = pairs.into_iter().map(|(old_source, new_source)| {
+            let keywords = labels.get_labels(old_source).iter();
+            (
+                new_source.clone(),
+                Vec::from_iter(keywords.filter(|own| protected.contains(*own)).cloned()),
+            )
+        });
+        Ok(selected.filter(|(_, keywords)| !keywords.is_empty()).collect())
+    }
+
+    /// Stores rules so that each renamed directory of `labels_by_source` gets its labels.
+    pub async fn add_missing_labels(
+        &mut self,
+        labels_by_source: BTreeMap<String, Vec<String>>,
+    ) -> Result<()> {
+        let labels = self.fetch_labels(labels_by_source.keys(), false).await?;
         let mut added_rules = Vec::<DirectoryRule>::new();
-        for [old_source, new_source] in pairs {
-            let [mut keywords, mut new_labels] = [old_source, new_source].map(|source| {
-                labels.0[source].as_ref().map_or(Vec::new(), |found| found.labels.clone())
-            });
+        for (directory, mut keywords) in labels_by_source {
             let outer_rules =
-                added_rules.iter().filter(|rule| new_source.starts_with(&rule.directory));
-            new_labels.extend(outer_rules.flat_map(|rule| rule.keywords.clone()));
-            keywords.retain(|label| protected.contains(label) && !new_labels.contains(label));
+                added_rules.iter().filter(|rule| directory.starts_with(&rule.directory));
+            let new_labels = outer_rules.flat_map(|rule| &rule.keywords);
+            let new_labels = Vec::from_iter(new_labels.chain(labels.get_labels(&directory)));
+            keywords.retain(|label| !new_labels.contains(&label));
             if !keywords.is_empty() {
-                let directory = new_source.clone();
                 added_rules.push(DirectoryRule { directory, keywords, ..Default::default() });
             }
         }
@@ -155,12 +183,8 @@ impl<'a> Rules<'a> {
         Ok(())
     }
 
-    async fn add_renamed_rule(&mut self, rule: DirectoryRule) -> Result<()> {
-        let is_equal = |other: &DirectoryRule| {
-            (&other.directory, &other.keywords, &other.path_labels)
-                == (&rule.directory, &rule.keywords, &rule.path_labels)
-        };
-        if self.stored.iter().any(is_equal) {
+    pub async fn add_renamed_rule(&mut self, rule: DirectoryRule) -> Result<()> {
+        if self.stored.iter().any(|other| is_equal_rule(other, &rule)) {
             return Ok(());
         }
         self.has_followed_rename = true;
@@ -242,6 +266,11 @@ impl<'a> Rules<'a> {
 }
 
 impl LabelsByDirectory {
+    /// Returns none if they are outside the caller's access.
+    pub fn get_labels(&self, directory: &str) -> &[String] {
+        self.0[directory].as_ref().map_or(&[], |found| &found.labels)
+    }
+
     pub fn iter_labels(&self) -> impl Iterator<Item = &String> {
         self.0.values().flatten().flat_map(|found| &found.labels)
     }
@@ -255,7 +284,12 @@ pub(super) async fn list_stored_rules(gateway: &GatewayClient) -> Result<Vec<Dir
     }
 }
 
-fn has_labels(rule: &DirectoryRule) -> bool {
+pub(super) fn is_equal_rule(left: &DirectoryRule, right: &DirectoryRule) -> bool {
+    (&left.directory, &left.keywords, &left.path_labels)
+        == (&right.directory, &right.keywords, &right.path_labels)
+}
+
+pub(super) fn has_labels(rule: &DirectoryRule) -> bool {
     !rule.keywords.is_empty() || rule.path_labels.is_some()
 }
 

@@ -114,7 +114,7 @@ fn format_field_header(boundary: &str, parameters: &str) -> String {
 }
 
 /// Puts `file` as the document `id`, in place of the version `etag` or else of no document, and
-/// returns the gateway's warning. `partition` chooses the gateway.
+/// returns the gateway's reply. `partition` chooses the gateway.
 pub(super) async fn send_file(
     gateway: &GatewayClient,
     partition: usize,
@@ -123,7 +123,7 @@ pub(super) async fn send_file(
     form: &UploadForm,
     file: &LocalFile,
     progress: &UploadProgress,
-) -> anyhow::Result<Option<String>> {
+) -> anyhow::Result<UpdateResponse> {
     let (error_sender, mut read_errors) = tokio::sync::mpsc::unbounded_channel();
     let attach_body = |request| {
         let request =
@@ -136,10 +136,9 @@ pub(super) async fn send_file(
     let path = build_document_path(id, "")?;
     let request = gateway.send_request(partition, Method::PUT, &path, attach_body, Response::json);
     // As an error of the body, a read error would be retried like a network error.
-    let reply: UpdateResponse = tokio::select! {
-        reply = request => reply?,
-        Some(error) = read_errors.recv() => return Err(error.into()),
+    tokio::select! {
+        reply = request => Ok(reply?),
+        Some(error) = read_errors.recv() => Err(error.into()),
         never = progress.show_until_dropped(gateway, id) => match never {},
-    };
-    Ok(reply.warning.flatten())
+    }
 }

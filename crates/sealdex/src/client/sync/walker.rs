@@ -3,7 +3,6 @@
 use std::collections::{HashSet, VecDeque};
 use std::fs::Metadata;
 use std::io::ErrorKind;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
@@ -16,15 +15,16 @@ use sealdex_protocol::limits::{
 use super::differences::{Comparison, Differences, ListedFile, ListedTree, is_file_expected};
 use super::entries::EntryCursor;
 use super::listing_depth::get_depth;
-use super::local_file::{LocalFile, build_file_state, hash_bytes, hash_file};
+use super::local_file::{LocalFile, build_file_state, hash_bytes, hash_file, read_head};
 use super::marker::is_marker_name;
-use super::positions::{Position, resolve_child, resolve_file_link};
+use super::positions::{Position, resolve_child, resolve_directory, resolve_file_link};
 use super::registration::register_link_target;
 use super::registry::{VerifiedFiles, quote_path};
 use super::report::Outcome;
 use super::session::Session;
 use super::siblings::SiblingLabels;
 use super::surroundings::find_surrounding_labels;
+use super::unmarked_drives::check_unmarked_drives;
 
 /// A path on the command line.
 pub(super) struct GivenPath {
@@ -58,6 +58,8 @@ struct Walker<'a, 'b> {
     min_recorded_depth: usize,
     /// The largest directories without the entry of any listed file.
     unrecorded_subtrees: Vec<PathDigest>,
+    /// The paths of the drives that have left the drives which contain their names.
+    relocated_paths: Vec<PathDigest>,
     /// The files that are read even if they seem unchanged.
     verified_files: Option<VerifiedFiles>,
 }
@@ -67,7 +69,9 @@ pub(super) async fn find_differences(
     session: &mut Session<'_>,
     paths: &[GivenPath],
 ) -> Result<Differences> {
+    let relocated = session.registry.iter_drives().filter(|own| session.registry.is_relocated(own));
     let mut walker = Walker {
+        relocated_paths: relocated.map(|drive| digest_path(&drive.name)).collect(),
         cursor: EntryCursor::new(session.gateway, Vec::new()),
         session,
         comparison: Comparison::default(),
@@ -105,7 +109,28 @@ pub(super) async fn find_differences(
     let roots = differences.trees.iter().map(|tree| (tree.path_digest.clone(), false));
     let unrecorded = walker.unrecorded_subtrees.into_iter().map(|path| (path, true));
     differences.new_directories.subtrees = roots.chain(unrecorded).collect();
+    let markers = std::mem::take(&mut walker.session.registry.displaced_markers);
+    differences.set_displaced_markers(markers.into_values().collect());
     Ok(differences)
+}
+
+/// Returns the files at `paths`, which the listing has not read, and adds their failures to `differences`.
+pub(super) async fn list_further_files(
+    session: &mut Session<'_>,
+    paths: Vec<PathBuf>,
+    differences: &mut Differences,
+) -> Result<Vec<LocalFile>> {
+    let mut given_paths = Vec::new();
+    for path in paths {
+        match resolve_directory(&mut session.registry, path.parent().unwrap_or(&path)).await {
+            Ok(position) => given_paths.push(GivenPath { path, is_directory: false, position }),
+            Err(error) => differences.record_read_error(session, &path, &error),
+        }
+    }
+    let further = find_differences(session, &given_paths).await?;
+    differences.is_incomplete |= further.is_incomplete;
+    differences.rejected_files.extend(further.rejected_files);
+    Ok(further.files.into_values().collect())
 }
 
 impl Tree {
@@ -204,7 +229,10 @@ impl Walker<'_, '_> {
         are_missing: bool,
     ) -> Result<()> {
         while let Some(entry) = self.cursor.pop_entry_if(|key| predicate(&key.path)).await? {
-            if are_missing {
+            let is_relocated = |path: &PathDigest| {
+                path.len() > self.listing_depth && entry.key.path.starts_with(path)
+            };
+            if are_missing && !self.relocated_paths.iter().any(is_relocated) {
                 self.comparison.differences.add_missing_entry(entry);
             }
         }
@@ -312,6 +340,13 @@ impl Walker<'_, '_> {
         path_digest: &[u64],
         is_link: bool,
     ) -> Result<()> {
+        if self.relocated_paths.iter().any(|relocated| relocated == path_digest) {
+            self.skip_entries(|path| path.starts_with(path_digest), false).await?;
+            // Its former mount point.
+            if std::fs::read_dir(&path).is_ok_and(|mut children| children.next().is_none()) {
+                return Ok(());
+            }
+        }
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let inherited = parent.position.join_name(&name);
         let mut tree = Tree { path, position: Position::default(), ..parent.clone() };
@@ -365,6 +400,7 @@ impl Walker<'_, '_> {
         if is_link {
             register_link_target(registry, &mut tree.position, &tree.path).await?;
         }
+        check_unmarked_drives(registry, &tree.position, 0).await?;
         let drive = registry.get_drive(&tree.position.source).filter(|drive| {
             drive.name != inherited.source
                 && !drive.parent_sources.contains(&inherited.source)
@@ -471,10 +507,7 @@ impl Walker<'_, '_> {
 
 /// Whether the file at `path` begins like a mailbox or an archive.
 pub(super) fn may_be_container(path: &Path) -> bool {
-    let mut head = Vec::new();
-    let result = std::fs::File::open(path)
-        .and_then(|file| file.take(sealdex_extract::HEAD_BYTES as u64).read_to_end(&mut head));
-    result.is_ok() && sealdex_extract::may_be_container(&head, "", false)
+    read_head(path).is_ok_and(|head| sealdex_extract::may_be_container(&head, "", false))
 }
 
 fn check_names(LocalFile { path, id, source, .. }: &LocalFile) -> Result<()> {

@@ -1,0 +1,16 @@
+# A file that is unzipped from a new walled archive is public
+
+Found by a model tester.
+
+**How it showed.** The archive and the file arrived on the same day.
+
+**Cause.** All files were planned before the first upload, when the members had no entries.
+
+**Fix.** `new_members.rs` uploads the containers with a protected label first, looks up the bytes of the other uploads, and
+plans again only those that now lack a protected label. Planning all of them again would have compared them with directories
+that the first uploads had changed.
+
+**Limits.** The file is stored first if it is an edit and the container is new, or if a listing of over 30,000 new files has it
+in an earlier partition.
+
+**Test.** `copy_of_a_member_of_a_new_walled_archive_gets_its_label` in `crates/sealdex/tests/cli/sync_presence.rs`.
