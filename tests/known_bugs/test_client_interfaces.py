@@ -50,7 +50,6 @@ def test_document_deleted_between_import_batches_stays_deleted(cluster):
     check_behavior(cluster.get_labels("erased") is None, "the deleted document has returned")
 
 
-@known_bug("proxy-503-hides-applied-update")
 @pytest.mark.usefixtures("network_namespace")
 def test_status_503_of_a_proxy_is_an_unknown_outcome(start_cluster):
     cluster = start_cluster()

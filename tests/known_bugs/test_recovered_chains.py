@@ -3,10 +3,9 @@
 import shutil
 from pathlib import Path
 
-from harness import Cluster, check_behavior, known_bug, write_file
+from harness import Cluster, check_behavior, write_file
 
 
-@known_bug("chain-continues-under-other-hash-keys")
 def test_incremental_backup_after_a_rotation_and_a_recovery_restores(directory):
     write_file(directory / "nas/.sealdex-store", "")
     settings = {"backup_stores": {"nas": {"directory": str(directory / "nas")}}}

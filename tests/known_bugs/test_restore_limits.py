@@ -10,7 +10,7 @@ import zipfile
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, unquote, urlsplit
 
-from harness import BINARY, MIB, TIMEOUT_SECONDS, check_behavior, known_bug, write_file
+from harness import BINARY, MIB, TIMEOUT_SECONDS, check_behavior, write_file
 
 GIB = 1024 * MIB
 
@@ -148,7 +148,6 @@ class StoreHandler(BaseHTTPRequestHandler):
     do_HEAD = do_GET
 
 
-@known_bug("late-index-replaces-later-backup")
 def test_delayed_index_of_canceled_backup_keeps_a_later_backup_restorable(start_cluster):
     with StallingStore() as store, contextlib.ExitStack() as stack:
         threading.Thread(target=store.serve_forever, daemon=True).start()

@@ -199,6 +199,6 @@ def parse_error(status: int, content: bytes) -> SealdexError:
         error = json.loads(content)["error"]
         return SealdexError(error["code"], error["message"], status)
     except (ValueError, KeyError, TypeError):
-        # The reply comes from a proxy, not from a gateway.
-        code = "outcome_unknown" if status in (502, 504) else "invalid_reply"
+        # The reply comes from a proxy, not from a gateway. It may have forwarded the request.
+        code = "outcome_unknown" if status >= 500 else "invalid_reply"
         return SealdexError(code, f"HTTP status {status}", status)

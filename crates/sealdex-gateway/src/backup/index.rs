@@ -12,12 +12,13 @@
 //! | Plan | The runs of the snapshot, their hidden ordinals and the tail. The job keeps that scan's session open without renewals | The plan |
 //! | Documents | Those of one part that no base has. A part is a range of one run's records, in the order of their contents | Each part |
 //! | Manifest | For each document of the part: its body, the part of the chain that stores it, and its labels if they have changed since | Each part |
-//! | `index` | The ID and length of every file of the chain | The completion |
+//! | `index`, and its copy | The ID and length of every file of the chain | The completion |
 //!
 //! Each attempt writes new IDs, and only those that a step has committed enter the index. A restore
 //! reads each file of documents once, and takes from it what the newest manifests assign to it.
 //! Each of its parts is an import with a job of its own, which `job list` omits.
 
+use object_store::path::Path;
 use sealdex_client::{MasterKey, Tombstone};
 use sealdex_protocol::Shard;
 use serde::{Deserialize, Serialize};
@@ -97,11 +98,33 @@ impl BackupIndex {
         name: &str,
         keys: (Vec<MasterKey>, &'static str),
     ) -> Result<(Self, MasterKey), ApiError> {
-        let (mut index, key): (Self, _) = access.read_index(name, keys).await?;
+        let (index, key, has_files) = Self::read_at(access, name, None, keys.clone()).await?;
+        if !has_files {
+            // The delayed put of a canceled job, whose files were deleted, may have replaced the index.
+            for path in access.list_index_copies(name).await? {
+                if let (copy, key, true) =
+                    Self::read_at(access, name, Some(path), keys.clone()).await?
+                {
+                    return Ok((copy, key));
+                }
+            }
+        }
+        Ok((index, key))
+    }
+
+    /// Also returns whether the store has the settings of the job that wrote the index.
+    async fn read_at(
+        access: &StoreAccess,
+        name: &str,
+        copy_path: Option<Path>,
+        keys: (Vec<MasterKey>, &'static str),
+    ) -> Result<(Self, MasterKey, bool), ApiError> {
+        let (mut index, key): (Self, _) = access.read_index(name, copy_path, keys).await?;
         // The directory may have been renamed.
         let newest = index.generations.last_mut().expect("an index has its own generation");
         name.clone_into(&mut newest.directory.name);
-        Ok((index, key))
+        let has_files = access.has_file(&newest.directory, &newest.settings).await?;
+        Ok((index, key, has_files))
     }
 
     pub fn get_newest(&self) -> &Generation {

@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! <name>/index
+//! <name>/<job>/index-copy
 //! <name>/<job>/<file ID>-<chunk index>
 //! ```
 
@@ -31,6 +32,8 @@ use crate::error::{ApiError, ErrorCode};
 use crate::response::stream_body;
 
 const INDEX_NAME: &str = "index";
+/// Unlike the index, no delayed put of an earlier job with the backup's name can replace it.
+const INDEX_COPY_NAME: &str = "index-copy";
 /// A chunk ends once it has this many bytes.
 const CHUNK_BYTES: usize = 16 << 20;
 /// The chunks of one file that are in transfer.
@@ -177,10 +180,10 @@ impl StoreAccess {
         Ok(self.write_file(directory, key, |output| write_bytes(output, bytes)).await?.0)
     }
 
-    /// Writes one object, so that the backup `name` appears whole.
+    /// Writes one object, so that the backup appears whole, and before that a copy in `directory`.
     pub async fn write_index(
         &self,
-        name: &str,
+        directory: &BackupDirectory,
         key: &MasterKey,
         index: &impl Serialize,
     ) -> Result<(), ApiError> {
@@ -189,8 +192,11 @@ impl StoreAccess {
             encode_file(key.clone(), rand::random(), true, |output| write_bytes(output, bytes))
                 .await?;
         let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::internal)?;
-        let path = Path::from_iter([name, INDEX_NAME]);
-        self.store.put(&path, bytes.into()).await.map_err(|error| self.describe_error(error))?;
+        let path = build_index_path(&directory.name);
+        for path in [&directory.get_path().join(INDEX_COPY_NAME), &path] {
+            let put = self.store.put(path, bytes.clone().into());
+            put.await.map_err(|error| self.describe_error(error))?;
+        }
         // The file system may have been unmounted during the write, and even mounted again.
         self.store.head(&path).await.map_err(|error| self.describe_error(error))?;
         self.check_marker().await
@@ -239,12 +245,34 @@ impl StoreAccess {
         decode_value(self.open_file(directory, file, keys).await?, false).await
     }
 
+    /// Whether the store has the start of `file`.
+    pub async fn has_file(
+        &self,
+        directory: &BackupDirectory,
+        file: &StoredFile,
+    ) -> Result<bool, ApiError> {
+        match self.store.head(&directory.get_chunk_path(file.id, 0)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            result => result.map(|_| true).map_err(|error| self.describe_error(error)),
+        }
+    }
+
+    /// Returns the path of each copy of an index that a job has written for the backup `name`.
+    pub async fn list_index_copies(&self, name: &str) -> Result<Vec<Path>, ApiError> {
+        let paths = self.store.list(Some(&Path::from(name))).map_ok(|object| object.location);
+        let copies =
+            paths.try_filter(|path| future::ready(path.filename() == Some(INDEX_COPY_NAME)));
+        copies.try_collect().await.map_err(|error| self.describe_error(error))
+    }
+
+    /// Reads the index of the backup `name`, or its copy at `copy_path`.
     pub async fn read_index<T: DeserializeOwned>(
         &self,
         name: &str,
+        copy_path: Option<Path>,
         (keys, wrong_key_message): (Vec<MasterKey>, &'static str),
     ) -> Result<(T, MasterKey), ApiError> {
-        let path = Path::from_iter([name, INDEX_NAME]);
+        let path = copy_path.unwrap_or_else(|| build_index_path(name));
         let bytes = async { self.store.get(&path).await?.bytes().await }.await.map_err(
             |error| match error {
                 object_store::Error::NotFound { .. } => build_error(format!(
@@ -312,6 +340,10 @@ impl StoreAccess {
         let lengths = objects.map_ok(|object| (object.location, object.size)).try_collect();
         lengths.await.map_err(|error| self.describe_error(error))
     }
+}
+
+fn build_index_path(name: &str) -> Path {
+    Path::from_iter([name, INDEX_NAME])
 }
 
 fn describe_store_error(store_name: &str, error: &object_store::Error) -> ApiError {

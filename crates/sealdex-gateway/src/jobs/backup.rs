@@ -149,7 +149,12 @@ impl BackupTask<'_> {
             (stored, records) = access.user.run_blocking(list_bodies).await?;
             for earlier in base.parts.iter().filter(|earlier| earlier.overlaps_shard(shard)) {
                 for location in base.read_manifest(access, earlier, &key).await? {
-                    stored.entry(location.body).and_modify(|entry| *entry = Some(location));
+                    // A restore looks for a part's documents only in the manifests that overlap it,
+                    // and a recovery can give each document another shard.
+                    let (generation, part) = location.source;
+                    if bases[generation as usize].parts[part as usize].overlaps_shard(shard) {
+                        stored.entry(location.body).and_modify(|entry| *entry = Some(location));
+                    }
                 }
             }
         }
@@ -196,7 +201,7 @@ impl BackupTask<'_> {
         let mut index = BackupIndex { origin, snapshot_time, document_count, generations: bases };
         index.generations.push(Generation { directory: self.directory.clone(), settings, parts });
         index.check_files(access).await?;
-        access.write_index(&self.arguments.name, &key, &index).await?;
+        access.write_index(&self.directory, &key, &index).await?;
         let result = serde_json::to_string(&result).map_err(ApiError::internal)?;
         Ok(self.worker.finish_job(document_count, result).await?)
     }

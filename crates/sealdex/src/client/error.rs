@@ -77,6 +77,8 @@ impl RequestError {
     /// Whether an update that failed with this error may still apply.
     pub(super) fn is_outcome_unknown(&self) -> bool {
         match self {
+            // A proxy's own error says nothing about what the gateway did.
+            Self::Rejected { status, code: None, .. } => status.is_server_error(),
             Self::Rejected { status, .. } => matches!(status.as_u16(), 502 | 504),
             Self::Unreachable { .. } => false,
             Self::Interrupted { .. } | Self::Expired => true,
@@ -107,6 +109,7 @@ impl RequestError {
             }
             Self::Interrupted { .. } => ErrorCode::OutcomeUnknown,
             Self::Rejected { code: Some(code), .. } => *code,
+            Self::Rejected { .. } if self.is_outcome_unknown() => ErrorCode::OutcomeUnknown,
             Self::Rejected { .. } => return "check that SEALDEX_URL names a Sealdex gateway",
         };
         match code {

@@ -1,6 +1,6 @@
 # After a rotation and a recovery from the same bundles, an incremental backup cannot be restored
 
-A model tester found this. **Open.**
+A model tester found this.
 
 **Symptom.** A cluster of four or more servers has rotated its key. A full backup to a store, a label change and an
 incremental backup follow. All disks are lost, the same bundles start a new log, and the backup is restored. The next
@@ -10,8 +10,8 @@ incremental backup follow. All disks are lost, the same bundles start a new log,
 master key, so each document has another shard. `list_needed_versions` reads only the manifests that overlap the part
 of a base, and misses the relabeled documents.
 
-**Proposed fix.** Store a fingerprint of the lookup keys in the index, and refuse a base with another. Let
-`locate_document` reuse only a source that overlaps the shard of its part.
+**Fix.** A part refers only to a part of a base whose shard overlaps its own, and stores each other document again. That
+needs no new field, and also repairs a chain that has such a backup, from the next one on. A backup that was already
+written this way still cannot be restored.
 
-`test_incremental_backup_after_a_rotation_and_a_recovery_restores` in `tests/known_bugs/test_recovered_chains.py` is
-marked as expected to fail.
+**Test.** `test_incremental_backup_after_a_rotation_and_a_recovery_restores` in `tests/known_bugs/test_recovered_chains.py`.

@@ -7,6 +7,6 @@ A model tester found this.
 
 **Cause.** `parse_error` in `_transport.py` and `RequestError::is_outcome_unknown` take only 502 and 504 for an unknown outcome.
 
-**Proposed fix.** Take every 5xx without a gateway's error code for an unknown outcome, as the page does.
+**Fix.** The Python client and the command take every 5xx without a gateway's error code for an unknown outcome, as the page does.
 
 **Test.** `test_status_503_of_a_proxy_is_an_unknown_outcome` in `tests/known_bugs/test_client_interfaces.py`.
