@@ -1,5 +1,7 @@
 //! Requests that act on every match of a query.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -62,13 +64,20 @@ pub struct DeleteByQueryResponse {
     pub deleted: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ExportByQueryBody {
     pub query: String,
+    /// A match must also have all of these labels, as in a search.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub labels: Option<Vec<String>>,
     /// Exports only these matches. If one of them is no match, nothing is exported.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ids: Option<Vec<String>>,
+    /// The ETag of each document that the archive must have, by ID. If it would have other documents
+    /// or versions, the status is 412. With `deduplicate`, these documents stand for their copies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub etags: Option<BTreeMap<String, String>>,
     /// Also selects each document that is in the family of a match.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_family: bool,

@@ -9,6 +9,15 @@ pub struct DocumentIds {
     pub ids: Vec<String>,
 }
 
+/// Which requests for a document the gateway would accept from the caller now.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct DocumentActionsResponse {
+    pub can_download: bool,
+    pub can_delete: bool,
+    /// Whether a hold on other content of its mailbox or archive forbids the deletion.
+    pub has_held_member: bool,
+}
+
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct DocumentResponse {
     pub id: String,

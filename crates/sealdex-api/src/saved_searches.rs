@@ -6,8 +6,11 @@ use utoipa::ToSchema;
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SaveSearchBody {
-    /// Its present matches count as seen, unless the search already has this query.
+    /// Its present matches count as seen, unless the search already has this query and `include_family`.
     pub query: String,
+    /// Also selects each document that is in the family of a match.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_family: bool,
     /// How many seen matches it can record: 10,000 by default, and at most 100,000.
     pub max_matches: Option<u32>,
 }
@@ -16,6 +19,8 @@ pub struct SaveSearchBody {
 pub struct SavedSearchResponse {
     pub name: String,
     pub query: String,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_family: bool,
     pub max_matches: u32,
     /// When its matches were last marked as seen, in RFC 3339.
     pub seen_at: String,

@@ -14,6 +14,9 @@ pub struct SearchBody {
     /// A document must have all of these. Each is one label or word, with no operators.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keywords: Option<Vec<String>>,
+    /// A document must have all of these as labels. No text matches one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub labels: Option<Vec<String>>,
     /// A document must have at least one keyword of each group.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub any_of: Option<Vec<Vec<String>>>,
@@ -41,6 +44,9 @@ pub struct SearchBody {
     /// Also returns each document that is in the family of a match: its message and all attachments.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub include_family: Option<bool>,
+    /// Only these of the results. It applies after `include_family`, and before `deduplicate`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ids: Option<Vec<String>>,
     /// Of the matches that are equal files or messages, returns and counts only one,
     /// and lists the others in `duplicates`. Not in a multi-search.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -6,6 +6,7 @@
 use foldhash::HashSet;
 use futures::TryStreamExt;
 use sealdex_protocol::codec;
+use sealdex_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::run_blocking;
@@ -43,6 +44,17 @@ pub struct SavedSearch {
     pub seen_at: String,
     /// Random, so that no writer can choose a document whose digest is seen.
     digest_key: [u8; 32],
+    /// Whether the families of the matches count as matches. Only cluster version 11 stores it.
+    #[serde(
+        deserialize_with = "deserialize_later_flag",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub includes_family: bool,
+}
+
+/// A row is authenticated, so the only possible error is that it ends before the flag.
+fn deserialize_later_flag<'de, D: serde::Deserializer<'de>>(source: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(source).unwrap_or_default())
 }
 
 /// The result of [`Client::list_new_matches`].
@@ -139,11 +151,11 @@ impl Client {
     }
 
     /// Saves `query` with the matches of `request` as seen at `time`. A search that already has this
-    /// query keeps its seen matches instead.
+    /// query and `includes_family` keeps its seen matches instead.
     pub async fn save_search(
         &self,
         name: SavedSearchName,
-        (query, request): (String, SearchRequest),
+        (query, includes_family, request): (String, bool, SearchRequest),
         max_matches: u32,
         time: String,
         attempt: &Attempt,
@@ -154,20 +166,24 @@ impl Client {
                 "needs a name, and a max_matches above 0",
             ));
         }
+        if includes_family {
+            self.require_cluster_version(Version::V11, "saving a search with families")?;
+        }
         check_limit("name", name.name.len(), MAX_SAVED_NAME_BYTES)?;
         check_limit("query", query.len(), MAX_SAVED_QUERY_BYTES)?;
         check_limit("max_matches", max_matches as usize, MAX_SEEN_MATCHES)?;
         let (view, own_name) = (self.load_current_rows().await?, name.clone());
         run_blocking(usize::MAX, move || own_name.check_quotas(&view, max_matches as usize))
             .await??;
-        let digest =
-            attempt.hash_request(&codec::encode(&("save search", &name, &query, max_matches)));
+        let operation = if includes_family { "save search with families" } else { "save search" };
+        let digest = attempt.hash_request(&codec::encode(&(operation, &name, &query, max_matches)));
         let search = SavedSearch {
             name: name.name.clone(),
             query,
             max_matches,
             seen_at: time,
             digest_key: rand::random(),
+            includes_family,
         };
         let NewMatches { count, digests, .. } =
             self.list_new_matches(&search, Vec::new(), request, max_matches).await?;
@@ -180,7 +196,7 @@ impl Client {
         let (own_name, own_search) = (name.clone(), search.clone());
         let list_rows = move |view: &RowView| match own_name
             .get_search(view)
-            .filter(|old| old.query == own_search.query)
+            .filter(|old| old.query == own_search.query && old.includes_family == includes_family)
         {
             Some(old) => own_name
                 .build_rows(&SavedSearch { max_matches, ..old }, own_name.list_digests(view)),

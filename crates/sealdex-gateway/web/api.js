@@ -154,8 +154,10 @@ export async function fetchDocument(id, signal) {
 
 /** Calls `sendAttempt` with one `Idempotency-Key` until it succeeds or is refused. An error says
  * nothing about an earlier attempt, so after an ambiguous one it throws `UnknownOutcomeError`.
+ * No retry starts after `timeoutMs`.
  * @template T @param {(headers: Record<string, string>) => Promise<T>} sendAttempt */
-export async function retryUpdate(sendAttempt) {
+export async function retryUpdate(sendAttempt, timeoutMs = Infinity) {
+  const deadline = performance.now() + timeoutMs;
   const headers = { "Idempotency-Key": generateId(), [LOG_INDEX_HEADER]: logIndex };
   let mayHaveApplied = false;
   for (let retryCount = 0; ; await sleep(RETRY_DELAYS_MS[retryCount++])) {
@@ -168,7 +170,8 @@ export async function retryUpdate(sendAttempt) {
       mayHaveApplied ||= error.isAmbiguous;
       const isRetried = error.isAmbiguous || RETRIED_STATUSES.includes(error.status);
       const isExpired = mayHaveApplied && error.status === 428;
-      if (!isRetried || isExpired || retryCount === RETRY_DELAYS_MS.length)
+      const isLast = retryCount === RETRY_DELAYS_MS.length || performance.now() > deadline;
+      if (!isRetried || isExpired || isLast)
         throw mayHaveApplied ? new UnknownOutcomeError() : error;
     }
   }

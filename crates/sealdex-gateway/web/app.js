@@ -16,11 +16,12 @@ import {
   getElement,
   getInput,
   handleSubmit,
+  ignoreDisplacedClicks,
   setText,
   sleep,
 } from "./dom.js";
 import { showNotice } from "./notices.js";
-import { getLoadedId, refreshDocument, showDocument } from "./reader.js";
+import { getLoadedId, listLinkedIds, refreshDocument, showDocument } from "./reader.js";
 import { listHitIds, refreshCount, refreshResults, searchDocuments } from "./results.js";
 import { clearNewMatches, listNewIds } from "./saved.js";
 import { setSelectionPermissions } from "./selection.js";
@@ -162,9 +163,8 @@ function applyIdentity(identity) {
 
 /** Removes each document that a change has hidden from the results, the reader and the dialogs. */
 async function removeHiddenDocuments() {
-  const ids = [...listHitIds(), getLoadedId(), ...listExistingIds(), ...listNewIds()].filter(
-    Boolean,
-  );
+  const lists = [listHitIds(), getLoadedId(), listLinkedIds(), listExistingIds(), listNewIds()];
+  const ids = [...new Set(lists.flat().filter(Boolean))];
   const hiddenIds = new Set(ids);
   for (let start = 0; start < ids.length; start += MAX_POLLED_IDS) {
     const body = { ids: ids.slice(start, start + MAX_POLLED_IDS) };
@@ -179,6 +179,7 @@ async function removeHiddenDocuments() {
   if (listHitIds().some(isHidden)) refreshResults();
   else refreshCount();
   if (isHidden(getLoadedId())) showDocument();
+  else if (listLinkedIds().some(isHidden)) refreshDocument();
 }
 
 /** Shows the page once the caller is known, and again whenever their rights change. */
@@ -289,6 +290,7 @@ window.onpopstate = () => {
   if (shownSearch) showView();
 };
 window.addEventListener(NAVIGATION_EVENT, showView);
+ignoreDisplacedClicks();
 
 const openerId = new URLSearchParams(location.hash.slice(1)).get("tab");
 if (!storeLinkedCredential() && !isSignOutPending()) storeLinkedView();

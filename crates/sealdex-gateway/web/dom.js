@@ -106,6 +106,22 @@ export function handleSubmit(id, action) {
   };
 }
 
+/** Keeps the second click of a double click from activating a control that has replaced the
+ * first one's, and that the user has not read. */
+export function ignoreDisplacedClicks() {
+  /** @type {Element | null} */
+  let firstControl = null;
+  /** @param {MouseEvent} event */
+  const checkClick = (event) => {
+    const control = /** @type {Element} */ (event.target).closest("button, a");
+    if (event.detail === 1) firstControl = control;
+    if (event.detail < 2 || !control || control === firstControl) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  pageBody.addEventListener("click", checkClick, { capture: true });
+}
+
 /** @param {unknown} error */
 export const describeError = (error) => (error instanceof Error ? error.message : String(error));
 

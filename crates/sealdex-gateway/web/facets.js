@@ -30,11 +30,20 @@ let renderedJson = "";
 /** @param {string} period */
 const isWithinYear = (period) => /^\d{4}(-\d\d)?$/.test(period);
 
+/** Returns the query for the documents that the bar of `period` counts. By itself, `date:2002` also
+ * matches labels such as `date:2002-08`, which date no document. Only an open range tests the
+ * field that the bar counts. @param {string} period */
+function formatPeriodQuery(period) {
+  const [first, last = first] = period.split("..");
+  const field = period.includes("-") ? MONTH_FIELD : YEAR_FIELD;
+  return `date:${period} AND "${field}":${first}.. AND "${field}":..${last}`;
+}
+
 /** Returns the fields of a search that select the matches of `view`.
  * @param {import("./address.js").View} view */
 export const buildSelection = ({ query, labels, period, includesFamily, deduplicates }) => ({
-  query: period ? `(${query}) AND date:${period}` : query,
-  keywords: labels,
+  query: period ? `(${query}) AND ${formatPeriodQuery(period)}` : query,
+  labels: labels.length ? labels : undefined,
   include_family: includesFamily,
   deduplicate: deduplicates,
 });
@@ -78,7 +87,7 @@ function toggleLabel(label) {
 export const createLabelChips = (labels) =>
   createListItems(labels, (label) => {
     const onclick = () => changeFilters({ labels: [...new Set([...readView().labels, label])] });
-    const title = "Show only the results with this label";
+    const title = "Show only the matches with this label";
     return createElement(
       "li",
       {},
@@ -87,7 +96,7 @@ export const createLabelChips = (labels) =>
   });
 
 /** Shows the filters of `view`, and no facets. @param {import("./address.js").View} view */
-export function renderFilters({ query, labels, period }) {
+export function renderFilters({ query, labels, period, includesFamily, deduplicates }) {
   /** @param {string} text @param {() => void} onclick */
   const createFilter = (text, onclick) => {
     const button = createElement(
@@ -102,6 +111,7 @@ export function renderFilters({ query, labels, period }) {
     ...(period ? [createFilter(formatPeriod(period), () => changeFilters({ period: "" }))] : []),
   );
   getElement("facet-card").hidden = !query;
+  getElement("facet-note").hidden = !includesFamily && !deduplicates;
   getElement("facets").replaceChildren();
   renderedJson = "";
 }

@@ -3,7 +3,7 @@
 import { createElement, getElement } from "./dom.js";
 
 /** Returns the new element.
- * @param {string} text @param {string} className @param {() => void} [onDismiss] */
+ * @param {string | Node} text @param {string} className @param {() => void} [onDismiss] */
 export function showNotice(text, className, onDismiss) {
   const onclick = onDismiss ?? (() => notice.remove());
   const button = createElement("button", { onclick }, "Dismiss");

@@ -49,6 +49,9 @@ let runningDownloadCount = 0;
 /** The document whose details the dialog shows, or "". */
 let loadedId = "";
 export const getLoadedId = () => loadedId;
+/** The relatives or members that the dialog names. @type {string[]} */
+let linkedIds = [];
+export const listLinkedIds = () => linkedIds;
 /** The version whose text the dialog shows, or "". */
 let textEtag = "";
 
@@ -57,6 +60,7 @@ export function showDocument() {
   const { documentId, query } = readView();
   const dialog = getDialog("document");
   loadedId = textEtag = "";
+  linkedIds = [];
   setText("document-id", documentId);
   getElement("document-id").title = documentId;
   for (const part of DOCUMENT_PARTS) setText(`document-${part}`, "");
@@ -102,21 +106,24 @@ async function loadDocument(id, query, signal) {
   }
   if (stored.container_id)
     getElement("document-container").append("Part of ", createDocumentLink(stored.container_id));
-  getElement("download").hidden = stored.kind === "empty" || stored.container === "content_deleted";
+  getElement("download").hidden = stored.kind === "empty" || Boolean(stored.container);
   getElement("download").onclick = () => {
     runningDownloadCount++;
     downloadDocument(id, stored.etag, stored.file_name || id)
       .catch((error) => showError(id, "Download", error))
       .finally(() => runningDownloadCount--);
   };
-  getElement("delete").hidden = !stored.isWritable || stored.hold !== null;
+  getElement("delete").hidden = true;
   getElement("delete").onclick = () => deleteDocument(id, stored);
   renderDeleteButton();
   getElement("document-actions").hidden = false;
+  if (stored.kind !== "empty" && !stored.container)
+    setText("document-note", "Reading the document…");
+  // The confirmation of a delete mentions the attachments.
+  if (stored.family_id) await listRelatives(id, stored.family_id, signal);
+  showPermittedActions(id, stored, signal);
   if (stored.kind === "empty") return;
   if (stored.container) return listMembers(id, stored.container, signal);
-  setText("document-note", "Reading the document…");
-  if (stored.family_id) await listRelatives(id, stored.family_id, signal);
   try {
     const headers = { "If-Match": stored.etag };
     const options = { method: "POST", body: JSON.stringify({ query }), headers, signal };
@@ -127,6 +134,29 @@ async function loadDocument(id, query, signal) {
     if (!signal.aborted) setText("document-note", "");
     throw error;
   }
+}
+
+/** Offers Download and Delete if they would work. In a mailbox or an archive, that depends on the
+ * other members, which takes searches, so the text does not wait for it.
+ * @param {string} id @param {Awaited<ReturnType<typeof fetchDocument>>} stored
+ * @param {AbortSignal} signal */
+async function showPermittedActions(id, stored, signal) {
+  let actions = {
+    can_download: stored.container !== "content_deleted",
+    can_delete: stored.isWritable && stored.hold === null,
+    has_held_member: false,
+  };
+  // Without a reply, the gateway still refuses what is forbidden.
+  if (stored.container || (stored.container_id && actions.can_delete))
+    actions = await requestJson(buildDocumentPath(id, "/actions"), signal).catch(() => actions);
+  if (signal.aborted) return;
+  getElement("download").hidden = stored.kind === "empty" || !actions.can_download;
+  getElement("delete").hidden = !actions.can_delete;
+  if (actions.has_held_member)
+    setText(
+      "document-hold",
+      "Part of this mailbox or archive is on legal hold, so none of it can be deleted.",
+    );
 }
 
 /** @param {string} documentId @param {string} text */
@@ -143,6 +173,7 @@ async function listRelatives(id, familyId, signal) {
   const reply = await requestJson("search", signal, { family_id: id });
   const relatives = reply.ids.filter((other) => other !== id);
   relatives.sort();
+  linkedIds = relatives;
   relatives.forEach((other, index) => {
     const name = other === familyId ? "the message" : other.slice(`${familyId}!/`.length);
     const heading = id === familyId ? "Attachments: " : "Sent with ";
@@ -162,6 +193,7 @@ async function listMembers(id, state, signal, cursor) {
     state === "content_deleted" && "The original file was deleted with one of them.",
   ];
   setText("document-note", notes.filter(Boolean).join(" "));
+  linkedIds.push(...reply.ids);
   const content = getElement("document-content");
   for (const memberId of reply.ids)
     content.append(createDocumentLink(memberId, memberId.slice(`${id}!/`.length)), "\n");
@@ -250,7 +282,13 @@ function renderDeleteButton() {
 async function deleteDocument(id, { etag, container, container_id }) {
   const members = container ? " and every document in it" : "";
   const original = container_id ? ` and the original file ${container_id}` : "";
-  if (!confirm(`Delete ${id}${members}${original}? This cannot be undone.`)) return;
+  /** @param {string} other */
+  const isAttached = (other) => other.startsWith(`${id}!/`) || other.startsWith(`${id}/`);
+  const attachmentCount = container ? 0 : linkedIds.filter(isAttached).length;
+  const attachments = attachmentCount
+    ? ` This does not delete its ${formatCount(attachmentCount, "attachment")}.`
+    : "";
+  if (!confirm(`Delete ${id}${members}${original}?${attachments} This cannot be undone.`)) return;
   setText("document-error", "");
   deletingIds.add(id);
   renderDeleteButton();

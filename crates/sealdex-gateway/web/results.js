@@ -24,11 +24,12 @@ import {
   renderFilters,
 } from "./facets.js";
 import { showNotice } from "./notices.js";
-import { createCheckboxes, LABELS_CHANGED_EVENT, renderSelection } from "./selection.js";
+import { createCheckboxes, renderSelection, RESULTS_CHANGED_EVENT } from "./selection.js";
 
 /**
  * @typedef {object} Hit
  * @property {string} id
+ * @property {string} [etag]
  * @property {string[]} [labels]
  * @property {string} [name]
  * @property {string} [subject]
@@ -64,7 +65,7 @@ const MIGRATION_RETRY_MS = 60_000;
 /** The number of matches of the displayed search, once it is known. @type {number | undefined} */
 let matchCount;
 
-/** Repeats the count of the displayed search, if it has other pages or copies.
+/** Repeats what the displayed search shows of documents that it does not list.
  * @type {(() => Promise<void>) | null} */
 let repeatCount = null;
 let nextCountTime = 0;
@@ -93,7 +94,7 @@ export function refreshResults() {
   renderSortOptions([], view.sort);
   getInput("include-family").checked = view.includesFamily;
   getInput("deduplicate").checked = view.deduplicates;
-  for (const id of ["search-time", "results"]) setText(id, "");
+  for (const id of ["search-time", "results", "match-count"]) setText(id, "");
   getElement("paging").hidden = true;
   matchCount = undefined;
   repeatCount = null;
@@ -217,11 +218,12 @@ function formatPageRange({ ids, cursor }, view, count) {
   return `${range} of ${formatNumber(count)}`;
 }
 
-/** Counts the matches of `view` and their facets, or only the matches if the facets fail.
+/** Counts the matches of `view` and their facets, or only the matches if the facets fail. A filter
+ * applies before families are added and copies are hidden, so its count does too.
  * @param {import("./address.js").View} view @param {AbortSignal} signal
  * @returns {Promise<SearchReply & import("./facets.js").FacetReply>} */
 async function countMatches(view, signal, mayRepeat = true) {
-  const request = { ...buildSelection(view), limit: 0 };
+  const request = { ...buildSelection(view), include_family: false, deduplicate: false, limit: 0 };
   if (performance.now() < nextFacetTime) return sendSearch(request, signal);
   /** @type {SearchReply & import("./facets.js").FacetReply} */
   const reply = await sendSearch({ ...request, ...buildFacetRequest(view) }, signal).catch(
@@ -234,6 +236,31 @@ async function countMatches(view, signal, mayRepeat = true) {
   return adoptFields(reply) && mayRepeat ? countMatches(view, signal, false) : reply;
 }
 
+/** Like `countMatches`, with the number of results in `resultCount`. `knownCount` saves its search.
+ * @param {import("./address.js").View} view @param {AbortSignal} signal @param {number} [knownCount] */
+async function countResults(view, signal, knownCount) {
+  const counted = await countMatches(view, signal);
+  if (!view.includesFamily && !view.deduplicates) return { ...counted, resultCount: counted.count };
+  if (knownCount !== undefined) return { ...counted, resultCount: knownCount };
+  const results = await sendSearch({ ...buildSelection(view), limit: 0 }, signal);
+  return { ...counted, resultCount: results.count, trace: joinTraces(counted, results) };
+}
+
+/** @param {Pick<SearchReply, "trace">} first @param {Pick<SearchReply, "trace">} second */
+function joinTraces({ trace: earlier = [] }, { trace: later = [] }) {
+  const lastRound = earlier.at(-1)?.round ?? 0;
+  return [...earlier, ...later.map((next) => ({ ...next, round: next.round + lastRound }))];
+}
+
+/** @param {Awaited<ReturnType<typeof countResults>>} counted @param {import("./address.js").View} view */
+function renderMatches(counted, view) {
+  const { count, resultCount } = counted;
+  const text = `${formatNumber(count)} ${count === 1 ? "match" : "matches"},`;
+  const isAdjusted = (view.includesFamily || view.deduplicates) && count !== resultCount;
+  setText("match-count", isAdjusted ? text : "");
+  renderFacets(counted, view);
+}
+
 /** Shows the total, the facets and the trace. They take a second request, so no hit waits for them.
  * @param {SearchReply} reply @param {import("./address.js").View} view
  * @param {AbortSignal} signal */
@@ -244,21 +271,20 @@ async function showCount(reply, view, signal) {
   setText("result-count", "Counting…");
   setText("page-range", `${reply.ids.length} shown`);
   if (isOnlyPage) renderCount(reply, view, reply.ids.length);
+  if (reply.suggested_query) repeatCount = () => refreshSuggestion(reply, view, signal);
   if (!reply.ids.length) return void (getElement("facet-card").hidden = true);
   try {
-    const counted = await countMatches(view, signal);
-    const lastRound = pageTrace.at(-1)?.round ?? 0;
-    const trace = (counted.trace ?? []).map((next) => ({ ...next, round: next.round + lastRound }));
-    renderTrace([...pageTrace, ...trace]);
-    renderFacets(counted, view);
+    const counted = await countResults(view, signal, isOnlyPage ? reply.ids.length : undefined);
+    renderTrace(joinTraces(reply, counted));
+    renderMatches(counted, view);
     renderSortOptions(listNumericFields(counted), view.sort);
     if (isOnlyPage && !reply.duplicates?.length) return;
-    renderCount(reply, view, counted.count);
+    renderCount(reply, view, counted.resultCount);
     repeatCount = async () => {
       if (await checkCopiesChanged(reply, view, signal)) return refreshResults();
-      const later = await countMatches(view, signal);
-      if (later.count !== matchCount) renderCount(reply, view, later.count);
-      renderFacets(later, view);
+      const later = await countResults(view, signal);
+      if (later.resultCount !== matchCount) renderCount(reply, view, later.resultCount);
+      renderMatches(later, view);
     };
   } catch (error) {
     if (signal.aborted) return;
@@ -269,6 +295,14 @@ async function showCount(reply, view, signal) {
       hasStatus(error, 400) ? "Too many documents to count" : "The count is unavailable",
     );
   }
+}
+
+/** A wall may hide the documents that have a suggested word.
+ * @param {SearchReply} reply @param {import("./address.js").View} view
+ * @param {AbortSignal} signal */
+async function refreshSuggestion({ suggested_query }, view, signal) {
+  const later = await sendSearch({ ...buildPageRequest(view), explain: true }, signal);
+  if (later.suggested_query !== suggested_query) await refreshResults();
 }
 
 /** A wall may hide a copy, and so a custodian, of a hit that stays readable.
@@ -345,7 +379,10 @@ function createHit(hit, { sort }, group) {
   const heading = createElement(
     "div",
     { className: "row" },
-    ...createCheckboxes(hit.id, title, group?.duplicate_ids ?? []),
+    ...createCheckboxes(
+      { id: hit.id, etag: hit.etag ?? "", copyIds: group?.duplicate_ids ?? [] },
+      title,
+    ),
     link,
     date,
   );
@@ -371,4 +408,4 @@ function createHit(hit, { sort }, group) {
 }
 
 getElement("search-link").onclick = copySearchLink;
-window.addEventListener(LABELS_CHANGED_EVENT, refreshResults);
+window.addEventListener(RESULTS_CHANGED_EVENT, refreshResults);

@@ -16,16 +16,21 @@ import {
 import { buildSelection } from "./facets.js";
 
 /**
- * @typedef {{ name: string, query: string }} SavedSearch
+ * @typedef {{ name: string, query: string, include_family?: boolean }} SavedSearch
  * @typedef {{ ids: string[], new_count: number, count: number, max_matches: number, receipt: string }} NewMatches
  */
 
 const MAX_LISTED_MATCHES = 20;
 /** A query cannot spell a label that has one of these. */
 const OPERATOR_CHARACTERS = /["“”„＂*?~]/;
+/** In a query, a label without a name and a value would also match text. */
+const FIELD_LABEL = /^[^:]*\p{L}[^:]*:./u;
+const FAMILY_SUFFIX = " with families";
 
 /** @type {SavedSearch[]} */
 let savedSearches = [];
+/** What the form saves. @type {Omit<SavedSearch, "name">} */
+let offeredSearch = { query: "" };
 /** The new matches that the dialog lists, which are those of one search. @type {string[]} */
 let newIds = [];
 export const listNewIds = () => newIds;
@@ -38,20 +43,23 @@ const buildPath = (name, suffix = "") =>
 const sendUpdate = (method, path, body) =>
   retryUpdate((headers) => sendRequest(path, { method, headers, body: JSON.stringify(body) }));
 
-/** Returns one query for the displayed search with its filters, or "" if there is none. */
-function formatQuery() {
-  const { query, keywords } = buildSelection(readView());
-  if (keywords.some((label) => OPERATOR_CHARACTERS.test(label))) return "";
-  const labels = keywords.map((label) => `"${label.replace(":", '":"')}"`);
+/** Returns the filters of `view` that no query selects exactly. @param {import("./address.js").View} view */
+const listInexactFilters = ({ labels }) =>
+  labels.filter((label) => OPERATOR_CHARACTERS.test(label) || !FIELD_LABEL.test(label));
+
+/** Returns one query for `view` with its filters. @param {import("./address.js").View} view */
+function formatQuery(view) {
+  const { query } = buildSelection(view);
+  const labels = view.labels.map((label) => `"${label.replace(":", '":"')}"`);
   return labels.length ? [`(${query})`, ...labels].join(" AND ") : query;
 }
 
-/** @param {string} query @returns {Partial<import("./address.js").View>} */
-const buildView = (query, documentId = "") => ({
+/** @param {SavedSearch} search @returns {Partial<import("./address.js").View>} */
+const buildView = ({ query, include_family = false }, documentId = "") => ({
   query,
   labels: [],
   period: "",
-  includesFamily: false,
+  includesFamily: include_family,
   deduplicates: false,
   cursors: [],
   documentId,
@@ -83,7 +91,7 @@ const createButton = (text, action) =>
 /** @param {SavedSearch} search */
 function createRow(search) {
   const link = createElement("a", { className: "grow" }, search.name);
-  setLinkTarget(link, buildView(search.query));
+  setLinkTarget(link, buildView(search));
   link.addEventListener("click", (event) => event.defaultPrevented && getDialog("saved").close());
   const matches = createElement("div", { className: "new-matches stack", ariaLive: "polite" });
   const buttons = [
@@ -95,7 +103,15 @@ function createRow(search) {
     }),
   ];
   const heading = createElement("div", { className: "row" }, link, ...buttons);
-  return createElement("li", {}, heading, createElement("code", {}, search.query), matches);
+  const query = createElement("code", {}, search.query);
+  return createElement(
+    "li",
+    {},
+    heading,
+    query,
+    search.include_family ? FAMILY_SUFFIX : "",
+    matches,
+  );
 }
 
 /** @param {SavedSearch} search @param {HTMLElement} container @param {AbortSignal} signal */
@@ -114,7 +130,7 @@ async function showNewMatches(search, container, signal) {
   if (!newIds.length) return;
   const items = newIds.map((id) => {
     const link = createElement("a", {}, id);
-    setLinkTarget(link, buildView(search.query, id));
+    setLinkTarget(link, buildView(search, id));
     return createElement("li", {}, link);
   });
   const button = createButton(`Mark these ${newIds.length} as seen`, async (next) => {
@@ -126,25 +142,34 @@ async function showNewMatches(search, container, signal) {
 
 handleSubmit("saved-form", () =>
   runAction("saved-error", async (signal) => {
-    const [name, query] = [
-      getInput("saved-name").value.trim(),
-      getElement("saved-query").textContent,
-    ];
-    const isTaken = savedSearches.some((other) => other.name === name && other.query !== query);
+    const name = getInput("saved-name").value.trim();
+    const { query, include_family } = offeredSearch;
+    const isTaken = savedSearches.some(
+      (other) =>
+        other.name === name && (other.query !== query || other.include_family !== include_family),
+    );
     if (isTaken && !confirm(`Replace the saved search ${name}?`)) return;
-    await sendUpdate("PUT", buildPath(name), { query });
+    await sendUpdate("PUT", buildPath(name), { query, include_family });
     getInput("saved-name").value = "";
     await showSavedSearches(signal);
   }),
 );
 getElement("show-saved").onclick = () => {
-  const query = formatQuery();
+  const view = readView();
+  const inexactFilters = listInexactFilters(view);
+  const query = view.query && !inexactFilters.length ? formatQuery(view) : "";
+  offeredSearch = { query, include_family: view.includesFamily || undefined };
   setText("saved-query", query);
+  const copies = view.deduplicates ? ", listing each duplicate separately" : "";
+  setText("saved-options", (view.includesFamily ? FAMILY_SUFFIX : "") + copies);
   getElement("saved-fields").hidden = !query;
   getDialog("saved").showModal();
   runAction("saved-error", showSavedSearches);
-  if (!query && readView().query)
-    setText("saved-error", 'To save this search, remove the filters that have ", *, ? or ~.');
+  if (inexactFilters.length)
+    setText(
+      "saved-error",
+      `To save this search, remove the filters that a query cannot select exactly: ${inexactFilters.join(", ")}.`,
+    );
 };
 getElement("close-saved").onclick = () => getDialog("saved").close();
 getDialog("saved").onclose = clearNewMatches;

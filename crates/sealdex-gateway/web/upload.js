@@ -344,9 +344,13 @@ async function uploadFile(upload, labels, row) {
   const stored = await requestJson(buildDocumentPath(id)).catch(() => null);
   const warning = stored?.warning ?? reply?.warning;
   if (!stored) showOutcome(row, "warning", `${id}: saved, but its labels could not be read back`);
-  else if (warning) showOutcome(row, "warning", `${id}: saved, but ${warning}`);
-  else if (reply?.member_count !== undefined)
-    showOutcome(row, "", `${id}: saved as ${formatCount(reply.member_count, "document")}`);
+  else if (reply?.member_count !== undefined) {
+    // The warning of a mailbox or an archive is a list, and does not continue a sentence.
+    const summary = `${id}: saved as ${formatCount(reply.member_count, "document")}`;
+    const notes = [...new Set([stored.warning, reply.warning])].filter(Boolean).join("; ");
+    const sentence = notes && `. ${notes[0].toUpperCase()}${notes.slice(1)}`;
+    showOutcome(row, notes && "warning", summary + sentence);
+  } else if (warning) showOutcome(row, "warning", `${id}: saved, but ${warning}`);
   else showOutcome(row, "", `${id}: saved with ${formatCount(stored.word_count, "word")}`);
   if (stored)
     row.append(stored.keywords.length ? createLabelList(stored.keywords) : " (no labels)");

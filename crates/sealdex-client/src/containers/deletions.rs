@@ -69,6 +69,14 @@ impl Client {
         Ok(plan)
     }
 
+    /// Fails if the members of the container `id`, or the container of the member `id`, would make a
+    /// deletion of `id` fail. It changes nothing.
+    pub async fn check_related_deletion(&self, id: &str, restriction: &Restriction) -> Result<()> {
+        let sample_ids = vec![vec![id.to_owned()]];
+        let deletions = MemberDeletions { sample_ids, ..MemberDeletions::default() };
+        self.check_member_deletions(&deletions, restriction).await
+    }
+
     /// Fails if one of the containers would refuse `deletions`. It changes nothing.
     pub(crate) async fn check_member_deletions(
         &self,

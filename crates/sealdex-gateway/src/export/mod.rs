@@ -1,6 +1,7 @@
 //! What exports and backups share: the scan of one snapshot, and the exported forms.
 
 pub(crate) mod analysis;
+pub(crate) mod expected_versions;
 pub(crate) mod load_file;
 pub(crate) mod manifest;
 pub(crate) mod scan;

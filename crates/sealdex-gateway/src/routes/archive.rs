@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rawzip::time::UtcDateTime;
 use rawzip::{CompressionMethod, ZipArchiveWriter};
-use sealdex_api::{ExportByQueryBody, LOAD_FILE_NAME, MANIFEST_FILE_NAME};
+use sealdex_api::{ExportByQueryBody, LOAD_FILE_NAME, MANIFEST_FILE_NAME, SearchBody};
 use sealdex_client::{BodyKind, MatchedVersion, StoredDocument};
 use sealdex_text::DocumentDate;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,6 +23,7 @@ use crate::admission::UserShare;
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
+use crate::export::expected_versions::ExpectedVersions;
 use crate::export::load_file::{LoadFile, build_sort_key};
 use crate::export::manifest::Manifest;
 use crate::export::scan::{ContentStream, start_content_read, start_text_read};
@@ -31,7 +32,7 @@ use crate::readable_text::{TextPurpose, estimate_read_memory, read_readable_text
 use crate::request::read_json;
 use crate::reservation::resize_reservation;
 use crate::response::{BodyWriter, respond_with_body, stream_body};
-use crate::search::matches::{prepare_search, select_idle_matches};
+use crate::search::matches::{prepare_selection, select_idle_matches};
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// A document's row in the manifest and its entry in the archive's directory.
@@ -118,7 +119,9 @@ async fn list_versions(
     context: &mut RequestContext,
     body: &ExportByQueryBody,
 ) -> Result<Vec<(String, MatchedVersion)>, ApiError> {
-    let mut search = prepare_search(context, &body.query).await?;
+    let (query, labels) = (Some(body.query.clone()), body.labels.clone());
+    let conditions = SearchBody { query, labels, ..SearchBody::default() };
+    let mut search = prepare_selection(context, conditions).await?;
     context.state.client.pin_versions(&mut search).await?;
     select_idle_matches(context, &mut search, body.include_family).await?;
     let (mut versions, mut memory_bytes) =
@@ -179,18 +182,24 @@ pub(crate) async fn export_by_query(
     context.set_audit_target(&body);
     let load_file = body.concordance.as_ref().map(LoadFile::new).transpose()?;
     let mut versions = list_versions(context, &body).await?;
-    let mut groups = HashMap::new();
+    let (mut groups, mut omitted_ids) = (HashMap::new(), HashSet::new());
+    let expected = body.etags.as_ref().map(ExpectedVersions);
     if body.deduplicate {
-        let found = context
+        let mut found = context
             .state
             .client
             .group_versions(versions.iter().map(|(_, version)| version).collect())
             .await?;
-        let omitted_ids =
-            HashSet::<&String>::from_iter(found.iter().flat_map(|group| &group.duplicate_ids));
-        versions.retain(|(id, _)| !omitted_ids.contains(id));
+        if let Some(expected) = &expected {
+            found.iter_mut().for_each(|group| expected.choose_representative(group));
+        }
+        omitted_ids.extend(found.iter().flat_map(|group| group.duplicate_ids.clone()));
         groups.extend(found.into_iter().map(|group| (group.id.clone(), group)));
     }
+    if let Some(expected) = &expected {
+        expected.check_versions(&context.state.client, &versions, &omitted_ids).await?;
+    }
+    versions.retain(|(id, _)| !omitted_ids.contains(id));
     let (state, user) = (context.state.clone(), context.get_user_share());
     let selection = Arc::new((context.state.clone(), context.caller.clone()));
     let reads = futures::stream::iter(versions).map(move |(id, version)| {

@@ -5,9 +5,10 @@ use axum::http::{HeaderValue, header};
 use futures::TryStreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sealdex_api::access::Permission;
-use sealdex_api::{DocumentIds, DocumentResponse, HOLD_HEADER};
-use sealdex_client::{BodyKind, Error, StoredDocument};
+use sealdex_api::{DocumentActionsResponse, DocumentIds, DocumentResponse, HOLD_HEADER};
+use sealdex_client::{BodyKind, ContentAccess, Error, StoredDocument};
 
+use crate::admission::RequestClass;
 use crate::conditions::{attach_etag, check_read_condition, read_condition};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -47,6 +48,38 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
     let methods = if is_writable { "GET, HEAD, PUT, PATCH, DELETE" } else { "GET, HEAD" };
     response.headers_mut().insert(header::ALLOW, HeaderValue::from_static(methods));
     Ok(attach_etag(response, Some(&version)))
+}
+
+/// Tell whether the caller may download and delete a document. Unlike a get, this checks the other
+/// members of its mailbox or archive
+#[utoipa::path(get, path = "/v1/documents/{id}/actions", params(("id" = String, Path)),
+    responses((status = 200, description = "The permitted actions", body = DocumentActionsResponse)))]
+pub(crate) async fn get_document_actions(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let document = find_permitted_document(context, request).await?;
+    context.get_permit().reclassify_read(RequestClass::TextSearch).await?;
+    let client = &context.state.client;
+    let access = client.decide_content_access(&document, &context.caller.restriction).await?;
+    let mut actions = DocumentActionsResponse {
+        can_download: access == ContentAccess::Allowed,
+        can_delete: false,
+        has_held_member: false,
+    };
+    if let Some(rule) = context.state.access.find_restriction(&context.caller, Permission::Write)
+        && client.check_deletion(&document, &rule).is_ok()
+    {
+        match Box::pin(client.check_related_deletion(&document.id, &rule)).await {
+            Ok(()) => actions.can_delete = true,
+            Err(Error::HeldMember { .. }) => actions.has_held_member = true,
+            Err(error) => match ApiError::from(error) {
+                ApiError { code: ErrorCode::Forbidden | ErrorCode::InvalidInput, .. } => {}
+                error => return Err(error),
+            },
+        }
+    }
+    Ok(respond_with_json(&actions))
 }
 
 /// Get a document's stored bytes

@@ -27,6 +27,7 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         super::saved_searches::list_new_matches,
         super::saved_searches::mark_matches_seen,
         documents::get_document,
+        documents::get_document_actions,
         documents::get_content,
         documents::find_readable_documents,
         text::get_text,

@@ -8,7 +8,7 @@ use sealdex_api::{
     MarkSeenBody, NewMatchesBody, NewMatchesResponse, SaveSearchBody, SavedSearchListResponse,
     SavedSearchResponse,
 };
-use sealdex_client::{MatchDigest, NewMatches, SavedSearch, SavedSearchName};
+use sealdex_client::{MatchDigest, NewMatches, SavedSearch, SavedSearchName, SearchRequest};
 
 use crate::admission::RequestClass;
 use crate::context::RequestContext;
@@ -16,7 +16,7 @@ use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
 use crate::request::{read_json, read_json_with_limit, read_path_parameter};
 use crate::response::respond_with_json;
-use crate::search::matches::prepare_search;
+use crate::search::matches::{include_families, prepare_search};
 
 const DEFAULT_MAX_MATCHES: u32 = 10_000;
 /// Enough for the receipt of the largest search.
@@ -34,12 +34,12 @@ pub(crate) async fn save_search(
     let name = read_name(context, &mut request).await?;
     let body: SaveSearchBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&(&name.name, &body));
-    let search = prepare_search(context, &body.query).await?;
+    let search = prepare_saved_search(context, &body.query, body.include_family).await?;
     let (max_matches, attempt) =
         (body.max_matches.unwrap_or(DEFAULT_MAX_MATCHES), context.get_attempt());
     let saved = context.state.client.save_search(
         name,
-        (body.query, search),
+        (body.query, body.include_family, search),
         max_matches,
         format_time(),
         attempt,
@@ -88,7 +88,7 @@ pub(crate) async fn list_new_matches(
     context.get_permit().reclassify_read(RequestClass::TextSearch).await?;
     let (saved, seen_digests) = load_search(context, &name).await?;
     context.set_audit_target(&(&name.name, &saved.query));
-    let search = prepare_search(context, &saved.query).await?;
+    let search = prepare_saved_search(context, &saved.query, saved.includes_family).await?;
     let permit = context.get_permit();
     permit.reserve_memory(permit.get_reserved_bytes() + MEMORY_PER_MATCH * seen_digests.len())?;
     let listing = context.state.client.list_new_matches(
@@ -134,6 +134,18 @@ async fn read_name(
     Ok(SavedSearchName { owner: context.caller.get_job_owner(), name })
 }
 
+async fn prepare_saved_search(
+    context: &mut RequestContext,
+    query_text: &str,
+    includes_family: bool,
+) -> Result<SearchRequest, ApiError> {
+    let mut search = prepare_search(context, query_text).await?;
+    if includes_family {
+        include_families(context, &mut search).await?;
+    }
+    Ok(search)
+}
+
 async fn load_search(
     context: &RequestContext,
     name: &SavedSearchName,
@@ -151,6 +163,6 @@ fn format_time() -> String {
 }
 
 fn describe_search(search: SavedSearch) -> SavedSearchResponse {
-    let SavedSearch { name, query, max_matches, seen_at, .. } = search;
-    SavedSearchResponse { name, query, max_matches, seen_at }
+    let SavedSearch { name, query, max_matches, seen_at, includes_family, .. } = search;
+    SavedSearchResponse { name, query, include_family: includes_family, max_matches, seen_at }
 }

@@ -36,6 +36,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/saved-searches/{name}/new-matches", Read, Read, saved_searches::list_new_matches),
     endpoint!(POST "/v1/saved-searches/{name}/seen", Read, Administration, saved_searches::mark_matches_seen),
     endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document, reads_query_string),
+    endpoint!(GET "/v1/documents/{id}/actions", Read, Read, documents::get_document_actions, reads_query_string),
     endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content, reads_query_string),
     endpoint!(POST "/v1/documents/{id}/text", Read, Read, text::get_text, reads_query_string),
     endpoint!(POST "/v1/readable-documents", Read, Administration, documents::find_readable_documents),

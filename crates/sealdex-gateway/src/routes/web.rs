@@ -19,7 +19,7 @@ macro_rules! script {
 }
 
 /// The path, media type and content of each file.
-const ASSETS: [(&str, &str, &str); 16] = [
+const ASSETS: [(&str, &str, &str); 17] = [
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
     script!("address.js"),
     script!("api.js"),
@@ -34,6 +34,7 @@ const ASSETS: [(&str, &str, &str); 16] = [
     script!("selection.js"),
     script!("session.js"),
     script!("upload.js"),
+    script!("versions.js"),
     script!("watchdog.js"),
     ("/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
 ];

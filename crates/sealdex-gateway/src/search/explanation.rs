@@ -11,6 +11,7 @@ use sealdex_text::query::{Correction, Query, Stemming, list_required_operands};
 use crate::error::ApiError;
 use crate::limits::MAX_EXPLAINED_TERMS;
 use crate::search::query_parsing::parse_stemming;
+use crate::search::request::build_label_queries;
 
 /// The parts of one search that every match must satisfy.
 pub(crate) struct RequiredTerms {
@@ -42,6 +43,9 @@ impl RequiredTerms {
                 Query::any(group.iter().map(|keyword| stemming.lower_keyword(keyword))),
             )
         });
+        let labels = body.labels.iter().flatten();
+        let labels = labels.map(|label| WrittenTerm { text: label.clone(), span: None });
+        let groups = groups.chain(labels.zip(build_label_queries(body)?));
         let typed_query = body.query.clone().unwrap_or_default();
         let typed = list_required_operands(&typed_query, stemming).into_iter().flatten();
         let typed = typed.map(|(span, query)| {

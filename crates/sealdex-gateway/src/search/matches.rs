@@ -65,10 +65,19 @@ pub(crate) async fn prepare_search(
     query_text: &str,
 ) -> Result<SearchRequest, ApiError> {
     let body = SearchBody { query: Some(query_text.to_owned()), ..SearchBody::default() };
+    prepare_selection(context, body).await
+}
+
+/// Like [`prepare_search`], for the conditions of `body`.
+pub(crate) async fn prepare_selection(
+    context: &mut RequestContext,
+    body: SearchBody,
+) -> Result<SearchRequest, ApiError> {
+    let text_bytes = body.query.as_ref().map_or(0, String::len);
     let caller = context.caller.clone();
     let parse = move || build_search_request(body, None, &caller);
     let mut search = QueryParser::new(context)
-        .parse_and_charge(context, query_text.len(), parse, |search| search.query.as_ref())
+        .parse_and_charge(context, text_bytes, parse, |search| search.query.as_ref())
         .await?;
     search.requires_current_runs = true;
     context.admit_search(&mut search).await?;

@@ -17,7 +17,7 @@ use crate::search::facets::FacetNames;
 use crate::search::hits::{HitOptions, HitReader};
 use crate::search::matches::{include_families, resolve_family};
 use crate::search::query_parsing::QueryParser;
-use crate::search::request::{build_search_request, resolve_source};
+use crate::search::request::{build_search_request, resolve_source, restrict_to_ids};
 
 /// More IDs in a response are encoded on another thread, so that they do not delay small searches.
 pub(crate) const MAX_INLINE_IDS: usize = 8192;
@@ -57,6 +57,7 @@ pub(crate) async fn prepare_search(
         source = Some(Query::all(source.into_iter().chain(family)));
     }
     let includes_family = body.include_family == Some(true);
+    let ids = body.ids.clone();
     let parse = move || parse_search(body, source, &caller);
     let (mut search, mut options) = parser
         .parse_and_charge(context, text_bytes, parse, |(search, _)| search.query.as_ref())
@@ -65,6 +66,9 @@ pub(crate) async fn prepare_search(
     if includes_family {
         context.admit_search(&mut search).await?;
         include_families(context, &mut search).await?;
+    }
+    if let Some(ids) = ids {
+        restrict_to_ids(&mut search, &ids);
     }
     Ok((search, options))
 }
@@ -79,9 +83,11 @@ fn parse_search(
     let explained_query = body.query.as_deref().filter(|_| required_terms.is_some());
     let hints = explained_query.map(list_hints).unwrap_or_default();
     let facet_names = FacetNames::new(&body);
+    let has_ids = body.ids.is_some();
     let search = build_search_request(body, source, caller)?;
-    // A later page, or no page and no count, can be empty although documents match.
-    let is_conclusive = search.cursor.is_none() && !(search.skip_count && search.limit == Some(0));
+    // A later page, some `ids`, or no page and no count, can be empty although documents match.
+    let is_conclusive =
+        search.cursor.is_none() && !has_ids && !(search.skip_count && search.limit == Some(0));
     let options = ReplyOptions {
         is_traced: search.trace,
         skips_count: search.skip_count,

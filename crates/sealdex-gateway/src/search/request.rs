@@ -1,13 +1,17 @@
 //! Turns the body of a search into the client's request.
 
+use std::collections::BTreeSet;
+
 use sealdex_api::{SearchBody, SortKey};
 use sealdex_client::{
     Client, FieldOrder, SearchRequest, SortOrder, build_member_query, build_source_query,
 };
-use sealdex_text::query::Query;
+use sealdex_protocol::limits::{MAX_KEYWORD_BYTES, MAX_SEARCH_KEYWORDS};
+use sealdex_text::normalize_keyword;
+use sealdex_text::query::{Query, Term};
 
 use crate::access::Caller;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::search::facets::build_facet_request;
 use crate::search::query_parsing::{parse_query_field, parse_stemming};
 
@@ -26,6 +30,7 @@ pub(crate) async fn resolve_source(
         source: Some(directory),
         query,
         keywords,
+        labels,
         any_of,
         exclude,
         container_id,
@@ -36,10 +41,36 @@ pub(crate) async fn resolve_source(
         return Ok(None);
     };
     let files = build_source_query(&complete_directory(directory));
-    Ok(Some(match (query, keywords, any_of, exclude, container_id, family_id) {
-        (None, None, None, None, None, None) => files,
+    Ok(Some(match (query, keywords, labels, any_of, exclude, container_id, family_id) {
+        (None, None, None, None, None, None, None) => files,
         _ => Box::pin(client.include_members(files)).await?,
     }))
+}
+
+/// Returns the condition for each of the `labels` of `body`.
+pub(crate) fn build_label_queries(body: &SearchBody) -> Result<Vec<Query>, ApiError> {
+    let labels = body.labels.as_deref().unwrap_or_default();
+    if labels.len() > MAX_SEARCH_KEYWORDS {
+        let message = format!("labels exceeds the limit of {MAX_SEARCH_KEYWORDS} items");
+        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    }
+    let build_query = |label: &String| match normalize_keyword(label) {
+        label if label.is_empty() => {
+            Err(ApiError::invalid_input("labels must not contain an empty label"))
+        }
+        label if label.len() > MAX_KEYWORD_BYTES => {
+            Err(ApiError::too_large("a label in labels", MAX_KEYWORD_BYTES))
+        }
+        label => Ok(Query::from_label(&label)),
+    };
+    labels.iter().map(build_query).collect()
+}
+
+/// Restricts `search` to the documents `ids`.
+pub(crate) fn restrict_to_ids(search: &mut SearchRequest, ids: &[String]) {
+    let ids = BTreeSet::from_iter(ids.iter().map(|id| Term::from(id.as_str())));
+    let condition = Query::Ids(ids.into_iter().collect());
+    search.query = Some(Query::all(search.query.take().into_iter().chain([condition])));
 }
 
 /// Returns the search, restricted to the documents that `caller` may read. `source` has the result
@@ -53,7 +84,8 @@ pub(crate) fn build_search_request(
     let typed = parse_query_field(body.query.as_deref(), stemming)?;
     let facets = build_facet_request(&body)?;
     let members = body.container_id.as_deref().map(build_member_query);
-    let conditions = typed.into_iter().chain(source).chain(members);
+    let labels = build_label_queries(&body)?;
+    let conditions = typed.into_iter().chain(labels).chain(source).chain(members);
     let (sort, field_order) = match body.sort {
         None => (SortOrder::Hash, FieldOrder::default()),
         Some(SortKey::Date) => (SortOrder::Date, FieldOrder::default()),

@@ -33,6 +33,7 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                 | "list_new_matches"
                 | "mark_matches_seen"
                 | "get_document"
+                | "get_document_actions"
                 | "get_content"
                 | "get_text"
                 | "export_documents"

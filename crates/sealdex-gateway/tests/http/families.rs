@@ -2,9 +2,12 @@
 
 use reqwest::RequestBuilder;
 use reqwest::multipart::{Form, Part};
+use sealdex_client::MasterKey;
+use sealdex_testkit::InProcessCluster;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
-use crate::harness::{Api, ExpectResponse, start_single_server};
+use crate::harness::{Api, ExpectResponse, TestSystem, start_single_server};
 
 /// Returns a message of a mailbox, with one text file for each of `attachments`.
 pub fn build_message(sender: &str, body: &str, attachments: &[&str]) -> String {
@@ -160,4 +163,21 @@ async fn message_file_is_a_container_only_with_attachments_and_not_under_a_hold(
     api.upload_file("a.mbox", build_mailbox().as_bytes(), "matter:2").expect_json().await;
     api.place_hold("matter:2").await;
     api.upload_families("a.mbox", &build_mailbox(), "matter:2").expect_error(409, "suit").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn search_with_families_is_saved_only_after_the_upgrade_is_finalized() {
+    let system = TestSystem {
+        cluster: InProcessCluster::start_at_previous_version(1).await,
+        master_key: MasterKey::from_bytes([7; 32]),
+        directory: TempDir::new().unwrap(),
+        shutdown: Default::default(),
+    };
+    let api = system.start_gateway("gateway").await;
+    let save_search = |includes_family: bool| {
+        let body = json!({"query": "lease", "include_family": includes_family});
+        api.request("PUT /v1/saved-searches/leases").json(&body)
+    };
+    save_search(true).expect_error(400, "upgrade finalize").await;
+    assert_eq!(save_search(false).expect_json().await["include_family"], Value::Null);
 }

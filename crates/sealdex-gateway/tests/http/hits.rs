@@ -157,3 +157,27 @@ async fn malformed_requests_are_refused_with_their_cause() {
         search_documents(&api, &json!({ "query": "a", "include": PARTS, "limit": 1000 })).await;
     assert_eq!(get_hits(&reply).len(), 1000);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_with_etags_has_exactly_the_versions_of_the_hits() {
+    let (_system, api) = start_single_server().await;
+    for (id, label) in [("a", "hot"), ("b", "hot"), ("c", "cold")] {
+        api.put_document(id, json!({"keywords": [label], "text": "A hot lease"})).await;
+    }
+    let search = json!({"labels": ["HOT"], "ids": ["a", "c"], "include": ["metadata"]});
+    let reply = search_documents(&api, &search).await;
+    assert_eq!(reply["ids"], json!(["a"]));
+    let etag = &reply["hits"][0]["etag"];
+    let export = |ids: &[&str], etags: Value| {
+        let body = json!({"query": "lease", "labels": ["hot"], "ids": ids, "etags": etags});
+        api.request("POST /v1/export-by-query").json(&body)
+    };
+    export(&["a"], json!({"a": etag})).expect_bytes().await;
+    export(&["a", "b"], json!({"a": etag})).expect_error(412, r#""b" would be exported"#).await;
+    export(&["a"], json!({"a": etag, "b": etag})).expect_error(412, r#""b" is in etags"#).await;
+    export(&["c"], json!({"c": etag})).expect_error(404, r#""c""#).await;
+    api.put_document("a", json!({"keywords": ["hot"], "text": "Another lease"})).await;
+    export(&["a"], json!({"a": etag})).expect_error(412, r#""a" has another version"#).await;
+    let search = api.request("POST /v1/search").json(&json!({"labels": [" "]}));
+    search.expect_error(400, "empty label").await;
+}

@@ -4,4 +4,5 @@
 set -euo pipefail
 cd "$(dirname "$0")/../../../.."
 source clients/python/prepare-tests.sh
-PYTHONPATH=clients/python/tests pytest --quiet -p conftest crates/sealdex-gateway/web/tests "$@"
+tests=crates/sealdex-gateway/web/tests
+PYTHONPATH=clients/python/tests:$tests pytest --quiet -p conftest -p browser_fixtures "$tests" "$@"

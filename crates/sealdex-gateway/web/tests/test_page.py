@@ -2,40 +2,36 @@
 
 import json
 import os
-import shutil
 import signal
 import ssl
-import subprocess
 import time
 import zipfile
 from pathlib import Path
 from urllib.request import Request, urlopen
 
 import pytest
+from browser_fixtures import (
+    list_finished_downloads,
+    open_hit,
+    run_command,
+    sign_in_with_new_key,
+    submit_api_key,
+    submit_search,
+    upload_files,
+    wait_for_download,
+)
 from download_proxy import DownloadProxy
 from identity_provider import enable_sign_on
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from sealdex import Client, Put, SealdexError
 
 CASE_IDS = [f"case-{index:02}" for index in range(30)]
 FIXTURE_DIRECTORY = Path(__file__).parents[3] / "sealdex-extract/tests/fixtures"
-expect.set_options(timeout=30_000)
-
-
-def run_command(cluster, *arguments):
-    environment = {"SEALDEX_URL": cluster["url"], "SEALDEX_API_KEY": cluster["api_key"]}
-    command = [os.environ["SEALDEX_BIN"], *arguments]
-    return subprocess.check_output(command, env=environment, text=True).strip()
 
 
 @pytest.fixture(scope="module")
-def download_directory(tmp_path_factory):
-    return tmp_path_factory.mktemp("downloads")
-
-
-@pytest.fixture(scope="module")
-def browser(cluster, client, download_directory):
+def browser(browser, cluster, client):
     # Servers see a search only once the collection has a million pairs, and other keywords
     # have filled the resident set.
     filler_keywords = [f"filler{index}" for index in range(10_000)]
@@ -48,73 +44,7 @@ def browser(cluster, client, download_directory):
         for index, case_id in enumerate(CASE_IDS)
     )
     run_command(cluster, "compact")
-    name = os.environ.get("SEALDEX_BROWSER", "chromium")
-    path = os.environ.get(name.upper()) or shutil.which(name)
-    assert path, f"install {name}, or set {name.upper()} to the path of its binary"
-    with sync_playwright() as playwright:
-        if name == "firefox":
-            # This channel drives an unpatched Firefox through WebDriver BiDi.
-            preferences: dict[str, str | float | bool] = {
-                "browser.download.folderList": 2,
-                "browser.download.dir": str(download_directory),
-            }
-            yield playwright.firefox.launch(
-                channel="moz-firefox",
-                executable_path=path,
-                downloads_path=download_directory,
-                firefox_user_prefs=preferences,
-            )
-        else:
-            yield playwright.chromium.launch(
-                executable_path=path, downloads_path=download_directory, args=["--disable-quic"]
-            )
-
-
-@pytest.fixture
-def page(browser, cluster):
-    """Yield a signed-in page. Fail on a script error, a CSP violation or an outside request."""
-    page = browser.new_context().new_page()
-    errors, messages, urls = [], [], []
-    page.on("pageerror", lambda error: errors.append(error))
-    page.on("console", lambda message: messages.append(message.text))
-    page.on("request", lambda request: urls.append(request.url))
-    page.goto(f"{cluster['url']}/#key={cluster['api_key']}")
-    yield page
-    page.context.close()
-    assert errors == []
-    assert [message for message in messages if "Content Security Policy" in message] == []
-    assert [url for url in urls if not url.removeprefix("blob:").startswith(cluster["url"])] == []
-
-
-def list_finished_downloads(directory):
-    return [path for path in directory.iterdir() if path.suffix not in (".part", ".crdownload")]
-
-
-def wait_for_download(page, directory, content):
-    deadline = time.monotonic() + 30
-    while content not in map(Path.read_bytes, list_finished_downloads(directory)):
-        assert time.monotonic() < deadline, "the file was not downloaded"
-        page.wait_for_timeout(100)
-
-
-def submit_search(page, query):
-    page.fill("#query", query)
-    page.press("#query", "Enter")
-
-
-def submit_api_key(page, api_key):
-    page.fill("#api-key", api_key)
-    with page.expect_navigation():
-        page.press("#api-key", "Enter")
-
-
-def upload_files(page, contents):
-    files = [
-        {"name": name, "mimeType": "text/plain", "buffer": content}
-        for name, content in contents.items()
-    ]
-    page.set_input_files("#upload-files", files)
-    page.click("#start-upload")
+    return browser
 
 
 def test_paging_lists_every_result_once(page, cluster):
@@ -252,10 +182,6 @@ def test_invalid_and_restricted_keys(page, cluster):
     expect(page.locator("#download")).to_be_visible()
     for selector in ["#sidebar", "#show-upload", "#delete"]:
         expect(page.locator(selector)).to_be_hidden()
-
-
-def open_hit(page, name):
-    page.get_by_role("link", name=name).click()
 
 
 def test_hits_have_details_and_open_as_marked_text(page, client, tmp_path):
@@ -588,11 +514,6 @@ def test_upload_keeps_quotation_marks_and_percent_signs_of_a_file_name(page, cli
     expect(page.locator("#upload-progress")).to_have_text("Saved 3 of 3 files.")
     assert [client.get_document(f"names/{name}").file_name for name in names] == names
     assert client.search_documents(query="name:vega").count == 2
-
-
-def sign_in_with_new_key(page, cluster, *arguments):
-    page.click("#sign-out")
-    submit_api_key(page, run_command(cluster, "api-key", "create", *arguments))
 
 
 def test_refused_upload_gives_the_reason_and_keeps_the_form(page, cluster):

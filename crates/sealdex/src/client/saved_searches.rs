@@ -59,8 +59,8 @@ pub(super) async fn run_saved_search_command(arguments: SavedSearchArguments) ->
     let (reply, text) = match arguments.command {
         SavedSearchCommand::Save { name, query, max_matches } => {
             check_query_option(&query)?;
-            let (path, body) =
-                (build_item_path(COLLECTION, &name)?, SaveSearchBody { query, max_matches });
+            let path = build_item_path(COLLECTION, &name)?;
+            let body = SaveSearchBody { query, include_family: false, max_matches };
             let saved: SavedSearchResponse = gateway.send_json(Method::PUT, &path, &body).await?;
             (json!(saved), format!("Saved the search {name:?}.\n"))
         }
@@ -68,8 +68,10 @@ pub(super) async fn run_saved_search_command(arguments: SavedSearchArguments) ->
             let list: SavedSearchListResponse = gateway.get_json("/v1/saved-searches").await?;
             let mut rows = vec![["NAME", "SEEN", "QUERY"].map(String::from)];
             rows.extend(list.saved_searches.iter().map(
-                |SavedSearchResponse { name, seen_at, query, .. }| {
-                    [name, seen_at, query].map(|cell| escape_text(cell).into_owned())
+                |SavedSearchResponse { name, seen_at, query, include_family, .. }| {
+                    let option = if *include_family { " --include-family" } else { "" };
+                    [name, seen_at, &format!("{query}{option}")]
+                        .map(|cell| escape_text(cell).into_owned())
                 },
             ));
             (json!(list), format_table(&rows))

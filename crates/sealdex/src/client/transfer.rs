@@ -215,7 +215,13 @@ pub(super) async fn export_documents(arguments: ExportArguments) -> Result<()> {
             bates_start,
             fields,
         });
-        let body = ExportByQueryBody { query, ids: None, include_family, deduplicate, concordance };
+        let body = ExportByQueryBody {
+            query,
+            include_family,
+            deduplicate,
+            concordance,
+            ..Default::default()
+        };
         return export_matches(gateway, body, &arguments.file).await;
     }
     let path = "/v1/export?end_marker=true";
