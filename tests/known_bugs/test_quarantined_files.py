@@ -1,10 +1,9 @@
 """The files of documents that a restore has quarantined."""
 
 import pytest
-from harness import check_behavior, known_bug, write_file
+from harness import check_behavior, write_file
 
 
-@known_bug("add-lifts-quarantine")
 @pytest.mark.parametrize("change", ["copy", "rename_and_edit", "replace"])
 def test_add_keeps_the_quarantine(cluster, walled_key, directory, change):
     path = write_file(directory / "drive/brief.txt", "merger")

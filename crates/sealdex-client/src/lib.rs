@@ -86,7 +86,7 @@ pub use cluster::HeadTransport;
 pub use config::{ClientConfig, IndexerConfig};
 pub use containers::{
     ContainerSplit, ContentAccess, DocumentRole, ImportedContainers, MAX_CONCURRENT_MEMBERS,
-    SplitMember, build_member_query, build_relative_query,
+    MemberSummary, SplitMember, build_member_query, build_relative_query,
 };
 pub use content_check::ContentCheck;
 pub use document::{

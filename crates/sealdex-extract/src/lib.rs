@@ -69,8 +69,8 @@ pub use options::ExtractOptions;
 use process::{Task, WorkerInput, WorkerLauncher};
 pub use split::member_keys::{find_message_identity, is_mailbox, list_member_keys};
 pub use split::{
-    ContainerMember, FamilyLink, Fingerprints, Folders, SplitInterruption, SplitSummary,
-    find_original_key, inspect_file, is_container, may_be_container, split_container,
+    ContainerMember, FamilyLink, Fingerprints, Folders, Provenance, SplitInterruption,
+    SplitSummary, inspect_file, is_container, may_be_container, split_container,
 };
 pub use worker::run_extraction_worker;
 pub use worker_command::WORKER_SUBCOMMAND;

@@ -67,7 +67,7 @@ impl Client {
         members.retain(|StoredDocument { id, record, content_hash, .. }| {
             record.get_container_id().zip(*content_hash).is_some_and(|(container_id, hash)| {
                 let key = &id[container_id.len() + MEMBER_SEPARATOR.len()..];
-                digest_member_path(key, &hex::encode(hash)) == path
+                hex::encode(hash) == sha256 || digest_member_path(key, &hex::encode(hash)) == path
             }) && record.get_relation().is_some_and(|relation| relation.inherited_walls.is_empty())
         });
         Ok(members)

@@ -6,57 +6,41 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
-use sealdex_protocol::limits::{MAX_KEYWORD_BYTES, MAX_MATCH_BATCH_BYTES};
+use parking_lot::Mutex;
+use sealdex_protocol::limits::MAX_MATCH_BATCH_BYTES;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Grammar;
-use sealdex_text::{ExtractedText, UNVERIFIED_PREFIX, normalize_keyword};
+use sealdex_text::{ExtractedText, LabelSelection};
 
 use super::change::ContainerChange;
-use super::damaged_items::{DamagedItems, PriorVersion};
+use super::matching::{Decision, MemberSummary, Placement};
+use super::plan::{MemberLabels, MemberPlan, find_stored_path};
 use super::queries::{build_member_query, hash_member_key, list_member_ids, select_members};
-use super::refusals::{
-    DELETED_ATTACHMENT_WARNING, DELETED_VERSION_WARNING, build_refusal_key, is_refusal,
-};
+use super::refusals::{DELETED_PART_WARNING, build_refusal_key, is_refusal};
 use super::replacement::create_deletion;
 use crate::cluster::run_blocking;
-use crate::document::{FOLDER_PREFIX, hash_content};
+use crate::document::hash_content;
 use crate::holds::HoldTable;
 use crate::indexer::check_build_memory;
 use crate::record::Record;
 use crate::record::relation::{
-    FamilyRole, IS_DELETED, IS_UNREAD, PendingChange, Relation, Role, WAS_UNREAD,
+    FamilyRole, IS_DELETED, MEMBER_SEPARATOR, PendingChange, Relation, Role,
 };
 use crate::update::{Records, Uploaded};
-use crate::{
-    Body, BodyKind, Client, Document, Error, QUARANTINE_LABEL, Restriction, Result, StoredDocument,
-    build_unverified_label,
-};
+use crate::{Body, Client, Document, Error, Restriction, Result, StoredDocument};
 
 /// The number of members whose [`SplitMember::body`] is awaited at once.
 pub const MAX_CONCURRENT_MEMBERS: usize = 8;
 
 /// One member of a file.
 pub struct SplitMember<F> {
-    /// Identifies the member in every version of the file.
-    pub key: String,
-    /// The keys whose labels or deletion it takes if it is new: that of an earlier copy in the file, and
-    /// for an attachment those of its message.
-    pub original_keys: Vec<String>,
-    /// Set for a message whose attachments are members, and for those.
-    pub family_role: Option<FamilyRole>,
-    /// The values of its labels `folder:`, if it is new.
-    pub folders: Vec<String>,
-    /// Whether its sender may have chosen `folders`, which then grant no access.
-    pub has_unverified_folders: bool,
-    /// The SHA-256 of its bytes.
-    pub content_hash: [u8; 32],
-    /// Whether some of its bytes could not be read from the file.
-    pub is_unread: bool,
+    /// What [`ContainerSplit::match_members`] has got for it.
+    pub summary: MemberSummary,
     /// Whether an equal file or member was deleted. See [`Body::apply_copy_rules`].
     pub is_copy_of_deleted: bool,
-    /// Whether that holds for an attachment that remains in it.
-    pub has_deleted_attachment: bool,
-    /// The labels that it gets besides the container's, if it is new.
+    /// Whether that holds for another version of it, or for a file that remains in it.
+    pub has_deleted_part: bool,
+    /// The labels that it gets besides the container's, if its bytes are new.
     pub inherited_labels: Vec<String>,
     /// Gives its [`Body::File`]. It is awaited only if the member has to be stored.
     pub body: F,
@@ -66,10 +50,13 @@ pub struct SplitMember<F> {
 struct ChangedMember<F> {
     /// The value of [`ContainerSplit::seen_count`] after it.
     seen_count: u64,
-    id: String,
-    member: SplitMember<F>,
-    /// Set if an empty member with this warning stands for it.
-    refusal: Option<&'static str>,
+    /// The IDs that it may have, in the order of preference.
+    ids: Vec<String>,
+    placement: Placement,
+    summary: MemberSummary,
+    labels: MemberLabels,
+    /// Or the warning of the empty member that stands for it.
+    body: Result<F, &'static str>,
 }
 
 /// The split of one version of a container. Its methods fail with [`Error::Superseded`] if another
@@ -79,10 +66,13 @@ pub struct ContainerSplit {
     document: StoredDocument,
     /// The container with only its labels, walls and holds.
     template: Arc<Record>,
-    /// The members that existed at the start, and that the file has not had so far.
-    unseen_ids: HashSet<String>,
+    /// The members that existed at the start.
+    live_ids: Vec<String>,
     deleted_ids: HashSet<String>,
-    damaged_items: DamagedItems,
+    /// `None` until those are matched with the file.
+    plan: Option<MemberPlan>,
+    /// The start of the keys of the attachments of the last message that a deletion has kept out.
+    omitted_prefix: Option<String>,
     /// The number of members of the file so far, and of those among them that are deleted.
     seen_count: u64,
     deleted_count: u64,
@@ -91,18 +81,10 @@ pub struct ContainerSplit {
 /// Members that are encoded, but not committed yet.
 #[derive(Default)]
 struct MemberBatch {
-    records: HashMap<DocumentHash, Record>,
+    /// Each with the labels that its stored version loses.
+    records: HashMap<DocumentHash, (Record, Vec<String>)>,
     streamed: Vec<Uploaded>,
     byte_count: usize,
-}
-
-impl<F> SplitMember<F> {
-    /// Makes this the empty member that stands for it.
-    fn convert_to_refusal(&mut self) {
-        self.key = build_refusal_key(&self.key);
-        (self.content_hash, self.is_unread) = (hash_content(&[]), false);
-        self.original_keys.clear();
-    }
 }
 
 impl Client {
@@ -124,19 +106,14 @@ impl Client {
             return Err(Error::Superseded);
         }
         let relation = Relation { role: Role::NEW_CONTAINER, ..relation };
-        let list_ids =
-            async |query| Ok::<_, Error>(HashSet::from_iter(self.list_matching_ids(query).await?));
-        let unseen_ids = list_ids(build_member_query(id)).await?;
-        let deleted_ids = list_ids(select_members(id, &[IS_DELETED])).await?;
-        let unread_ids = match unseen_ids.is_empty() && deleted_ids.is_empty() {
-            true => Vec::new(),
-            false => self.list_matching_ids(select_members(id, &[IS_UNREAD, WAS_UNREAD])).await?,
-        };
+        let live_ids = self.list_matching_ids(build_member_query(id)).await?;
+        let deleted_ids = self.list_matching_ids(select_members(id, &[IS_DELETED])).await?;
         Ok(Some(ContainerSplit {
             template: Arc::new(document.record.replace_relation(Some(relation))),
-            unseen_ids,
-            damaged_items: DamagedItems::new(unread_ids, &deleted_ids),
-            deleted_ids,
+            plan: (live_ids.is_empty() && deleted_ids.is_empty()).then(MemberPlan::default),
+            live_ids,
+            deleted_ids: HashSet::from_iter(deleted_ids),
+            omitted_prefix: None,
             seen_count: 0,
             deleted_count: 0,
             change,
@@ -144,28 +121,40 @@ impl Client {
         }))
     }
 
-    /// Fails if a hold covers a member of the container `id` that a new file would remove or change.
-    /// `content_hashes` has the SHA-256 for the key of each member of that file. An unread member
-    /// survives only if the file `is_extension` of the stored one, because its bytes are unknown.
+    /// Fails if a hold covers a member of the container `id` that a new file with `members` would remove
+    /// or change. An unread member survives only if the file `is_extension` of the stored one, because
+    /// its bytes are unknown.
     pub async fn check_surviving_members(
         &self,
         id: &str,
-        content_hashes: Vec<(String, [u8; 32])>,
+        members: Vec<MemberSummary>,
         is_extension: bool,
         restriction: &Restriction,
     ) -> Result<()> {
-        let content_hashes =
-            HashMap::from_iter(content_hashes.into_iter().flat_map(|(key, content_hash)| {
-                list_member_ids(id, &key)
-                    .map(move |member_id| (hash_member_key(&member_id), content_hash))
-            }));
+        let (mut copy_counts, mut former_keys) =
+            (HashMap::<_, usize>::default(), HashSet::default());
+        let mut content_hashes = HashMap::default();
+        for MemberSummary { key, path, content_hash, former_keys: keys, .. } in members {
+            *copy_counts.entry((hash_member_key(&path), content_hash)).or_default() += 1;
+            content_hashes.insert(hash_member_key(&key), content_hash);
+            former_keys.extend(keys);
+            tokio::task::coop::consume_budget().await;
+        }
+        let copy_counts = Mutex::new(copy_counts);
         // The error of a hold must not depend on members that the caller may not see.
         self.count_allowed_members(id, restriction).await?;
         let holds = self.0.holds.load_table(&self.0.cluster)?;
         let keep_if_equal = |old: &Record| {
-            let content_hash = content_hashes.get(&hash_member_key(&old.get_id())).copied();
+            let (old_id, content_hash) = (old.get_id(), old.get_content_hash().unwrap_or_default());
+            let key = &old_id[id.len() + MEMBER_SEPARATOR.len()..];
+            let path_hash = hash_member_key(&find_stored_path(old, key));
+            let has_copy = match copy_counts.lock().get_mut(&(path_hash, content_hash)) {
+                Some(count) => count.checked_sub(1).map(|remaining| *count = remaining).is_some(),
+                None => content_hashes.get(&hash_member_key(key)) == Some(&content_hash),
+            };
             let is_unread = matches!(old.get_role(), Role::Member { is_unread: true, .. });
-            let is_equal = content_hash == old.get_content_hash() && (is_extension || !is_unread);
+            let is_equal = has_copy && (is_extension || !is_unread)
+                || former_keys.contains(FamilyRole::Attachment.get_family_id(key));
             Ok((is_equal || is_refusal(old)).then(|| old.clone()))
         };
         self.check_member_replacements(id, (restriction, &holds), keep_if_equal).await
@@ -188,50 +177,71 @@ impl ContainerSplit {
         self.change.pending.split_options.inherits_own_labels
     }
 
+    /// Whether [`Self::match_members`] has to precede [`Self::store_members`], because members exist.
+    pub fn needs_matching(&self) -> bool {
+        self.plan.is_none()
+    }
+
+    /// Matches the stored members with all `members` of the file, in its order. It writes nothing.
+    /// `protected_labels` are those that a wall denies or a hold selects.
+    pub async fn match_members(
+        &mut self,
+        members: Vec<MemberSummary>,
+        protected_labels: LabelSelection,
+    ) -> Result<()> {
+        let ids = (&std::mem::take(&mut self.live_ids)[..], &self.deleted_ids);
+        let plan = MemberPlan::load(&self.change, &self.template, ids, members, protected_labels);
+        self.plan = Some(plan.await?);
+        Ok(())
+    }
+
     /// Stores the next `members` of the file, except those that are deleted or unchanged.
     pub async fn store_members<E: From<Error>, F: Future<Output = Result<Body, E>>>(
         &mut self,
         members: Vec<SplitMember<F>>,
     ) -> Result<(), E> {
-        let changed = self.select_changed_members(members).await?;
+        let mut plan = self.plan.take().expect("`match_members` precedes this if it is needed");
+        let changed = members.into_iter().map(|member| self.decide_member(&mut plan, member));
+        let changed: Result<Vec<_>> = changed.filter_map(Result::transpose).collect();
+        let replaced_labels = &self.plan.insert(plan).replaced_labels.clone();
+        let changed = self.select_available_ids(changed?).await?;
         let (client, template) = (&self.change.client, &self.template);
         let container_id_bytes = self.change.id.len();
-        let encode_member = async |changed: ChangedMember<F>| {
-            let ChangedMember { seen_count, id, member, refusal } = changed;
+        let encode_member = async |(id, changed): (String, ChangedMember<F>)| {
+            let ChangedMember { seen_count, placement, summary, mut labels, body, .. } = changed;
             let suffix_bytes = (id.len() - container_id_bytes) as u32;
-            let role = Role::Member { suffix_bytes, is_unread: member.is_unread };
+            let role = Role::Member { suffix_bytes, is_unread: summary.is_unread };
             let (client, template) = (client.clone(), template.clone());
-            let mut body = match refusal {
-                Some(warning) => {
+            let mut body = match body {
+                Ok(body) => body.await?,
+                Err(warning) => {
                     let extracted =
                         ExtractedText { warning: Some(warning.into()), ..ExtractedText::default() };
-                    Body::from_extracted_file(member.key.clone(), Bytes::new(), extracted)
+                    Body::from_extracted_file(summary.key, Bytes::new(), extracted)
                 }
-                None => member.body.await?,
             };
-            let family_role = member.family_role.filter(|_| id.ends_with(&member.key));
-            if let Body::File { extracted: Some(extracted), .. } = &mut body
-                && family_role != member.family_role
-            {
-                let cause = "another document has its ID, so it is in no family";
-                extracted.warning = Some(
-                    extracted.warning.iter().fold(cause.into(), |all, next| all + "; " + next),
-                );
+            let family_role = summary.family_role.filter(|_| id.ends_with(&placement.key));
+            if let Body::File { extracted: Some(extracted), .. } = &mut body {
+                if family_role != summary.family_role {
+                    let cause = "another document has its ID, so it is in no family";
+                    extracted.warning = Some(
+                        extracted.warning.iter().fold(cause.into(), |all, next| all + "; " + next),
+                    );
+                }
+                if !placement.is_same_content {
+                    let is_attachment = summary.family_role == Some(FamilyRole::Attachment);
+                    let ExtractedText { fields, members, .. } = extracted;
+                    labels.add_unverified(replaced_labels.list_labels(
+                        fields,
+                        members,
+                        is_attachment,
+                    ));
+                }
             }
             body.set_relation(Relation { role, family_role, ..Relation::default() });
-            let mut keywords = member.inherited_labels;
-            let is_unverified = member.has_unverified_folders;
-            for label in
-                member.folders.iter().filter_map(|name| build_folder_label(name, is_unverified))
-            {
-                // Searches and deletions find the folder, and this further label cancels its grants.
-                if is_unverified && !template.list_labels().contains(&label.as_str()) {
-                    keywords.push(build_unverified_label(&label));
-                }
-                keywords.push(label);
-            }
-            let encode = move || encode_member(&client, &template, Document { id, keywords, body });
-            Ok::<_, E>((seen_count, run_blocking(usize::MAX, encode).await??))
+            let document = Document { id, keywords: labels.added, body };
+            let encode = move || encode_member(&client, &template, document);
+            Ok::<_, E>((seen_count, labels.removed, run_blocking(usize::MAX, encode).await??))
         };
         let tasks = Vec::from_iter(changed.into_iter().map(encode_member));
         let mut encoded = futures::stream::iter(tasks).buffered(MAX_CONCURRENT_MEMBERS);
@@ -239,12 +249,11 @@ impl ContainerSplit {
         let max_bytes = MAX_MATCH_BATCH_BYTES.max(self.change.record.0.len());
         let mut batch = MemberBatch::default();
         while let Some(result) = encoded.next().await {
-            let (seen_count, (record, uploaded)) = result?;
+            let (seen_count, removed_labels, (record, uploaded)) = result?;
             batch.byte_count += record.0.len();
             batch.streamed.extend(uploaded);
-            batch
-                .records
-                .insert(client.0.cluster.keys.hash_document_id(record.get_header().id), record);
+            let hash = client.0.cluster.keys.hash_document_id(record.get_header().id);
+            batch.records.insert(hash, (record, removed_labels));
             if batch.byte_count >= max_bytes
                 || batch.records.len() >= client.get_max_batch_members()
             {
@@ -260,10 +269,9 @@ impl ContainerSplit {
     /// Ends the split. If it `is_complete`, this deletes the members that the file lacks. Returns
     /// the number of members of the file that stay deleted.
     pub async fn finish(self, is_complete: bool) -> Result<u64> {
-        let Self { change, document, mut unseen_ids, damaged_items, deleted_count, .. } = self;
-        if is_complete {
-            unseen_ids.retain(|id| !damaged_items.may_be_intact_version(id));
-            change.delete_members(&Vec::from_iter(unseen_ids)).await?;
+        let Self { change, document, plan, deleted_count, .. } = self;
+        if let Some(plan) = plan.filter(|_| is_complete) {
+            change.delete_members(&Vec::from_iter(plan.vanished_ids)).await?;
         }
         change.finish_split(&document, deleted_count).await?;
         Ok(deleted_count)
@@ -280,106 +288,109 @@ impl ContainerSplit {
         self.change.client.apply_pending_change(&self.change.id).await.map(drop)
     }
 
-    /// Returns those of `members` that have to be stored.
-    async fn select_changed_members<F>(
+    /// Returns the next `member` of the file if it has to be stored.
+    fn decide_member<F>(
         &mut self,
-        members: Vec<SplitMember<F>>,
-    ) -> Result<Vec<ChangedMember<F>>> {
-        let mut remaining = Vec::new();
-        let skips_deleted = self.change.pending.split_options.skips_deleted;
-        for mut member in members {
-            self.seen_count += 1;
-            let mut ids = Vec::from_iter(list_member_ids(&self.change.id, &member.key));
-            if let Some(id) = ids.iter().find(|id| self.deleted_ids.contains(*id)) {
-                self.damaged_items.add_deleted_member(id);
-                self.deleted_count += 1;
-                continue;
+        plan: &mut MemberPlan,
+        member: SplitMember<F>,
+    ) -> Result<Option<ChangedMember<F>>> {
+        let SplitMember {
+            mut summary,
+            is_copy_of_deleted,
+            has_deleted_part,
+            inherited_labels,
+            body,
+        } = member;
+        let options = self.change.pending.split_options;
+        // No admin has decided that the folders of an earlier release's mailbox grant access.
+        summary.has_unverified_folders |= options.inherits_own_labels;
+        let mut decision = match plan.get_decision(self.seen_count as usize, &summary) {
+            Some(decision) => decision,
+            // It stands for the rest of a file whose walk has timed out this time.
+            None if summary.is_unread && summary.content_hash == hash_content(&[]) => {
+                plan.vanished_ids.clear();
+                Decision::Store(Placement::for_new_member(summary.key.clone()))
             }
-            let prior_version =
-                self.damaged_items.add_member(&ids[0], member.is_unread, &self.unseen_ids);
-            member.inherited_labels.extend(prior_version.map(|_| QUARANTINE_LABEL.into()));
-            let is_new = !ids.iter().any(|id| self.unseen_ids.contains(id));
-            let is_deleted = member.is_copy_of_deleted && skips_deleted
-                || self.list_original_ids(&member).iter().any(|id| self.deleted_ids.contains(id));
-            let refusal = match prior_version {
-                Some(PriorVersion::Deleted) => Some(DELETED_VERSION_WARNING),
-                _ => (member.has_deleted_attachment && skips_deleted)
-                    .then_some(DELETED_ATTACHMENT_WARNING),
-            };
-            let refusal = refusal.filter(|_| is_new);
-            if is_new && is_deleted || refusal.is_some() {
-                self.deleted_count += 1;
-                member.convert_to_refusal();
-                ids = Vec::from_iter(list_member_ids(&self.change.id, &member.key));
-                let is_attachment = member.family_role.take() == Some(FamilyRole::Attachment);
-                if is_deleted || is_attachment || ids.iter().any(|id| self.deleted_ids.contains(id))
-                {
-                    continue;
-                }
+            None => {
+                let reason = format!("two readings of {:?} differ; retry", self.change.id);
+                return Err(Error::Unavailable { reason });
             }
-            if let Some(index) = ids.iter().position(|id| self.unseen_ids.remove(id)) {
-                ids = vec![ids.swap_remove(index)];
-                member.original_keys.clear();
+        };
+        self.seen_count += 1;
+        let is_attachment = summary.family_role == Some(FamilyRole::Attachment);
+        self.omitted_prefix.take_if(|prefix| !is_attachment || !summary.key.starts_with(&*prefix));
+        if let Decision::Store(placement) = &decision
+            && !placement.is_same_content
+        {
+            if self.omitted_prefix.is_some() || options.skips_deleted && is_copy_of_deleted {
+                plan.vanished_ids.extend(plan.get_stored_id(placement).cloned());
+                decision = Decision::Deleted(None);
+            } else if options.skips_deleted && has_deleted_part {
+                decision = Decision::Refused(DELETED_PART_WARNING);
             }
-            if self.seen_count > self.change.pending.stored_count.unwrap_or(0) {
-                remaining.push((self.seen_count, ids, member, refusal));
+            if !matches!(decision, Decision::Store(_)) {
+                let separator = if is_attachment { "/" } else { MEMBER_SEPARATOR };
+                self.omitted_prefix.get_or_insert([&summary.key, separator].concat());
             }
         }
-        let mut ids = Vec::from_iter(remaining.iter().flat_map(|(_, ids, member, _)| {
-            ids.iter().cloned().chain(self.list_original_ids(member))
-        }));
-        ids.sort_unstable();
-        ids.dedup();
-        let stored = self.change.client.get_documents(&ids).await?;
-        let stored = HashMap::from_iter(stored.iter().map(|stored| (&stored.id, stored)));
-        let mut changed = Vec::new();
-        for (seen_count, ids, mut member, refusal) in remaining {
-            let originals = self.list_original_ids(&member);
-            let originals = originals.iter().flat_map(|id| stored.get(id));
-            for old in
-                originals.filter(|old| old.record.get_container_id() == Some(&self.change.id))
-            {
-                let mut labels = old.record.subtract_labels(&self.template);
-                // A copy is in a folder of its own.
-                let is_folder = |label: &str| {
-                    label
-                        .strip_prefix(UNVERIFIED_PREFIX)
-                        .unwrap_or(label)
-                        .starts_with(FOLDER_PREFIX)
+        self.deleted_count +=
+            u64::from(matches!(decision, Decision::Deleted(_) | Decision::Refused(_)));
+        let (placement, body) = match decision {
+            Decision::Deleted(_) | Decision::Kept => return Ok(None),
+            Decision::Store(placement) => (placement, Ok(body)),
+            Decision::Refused(warning) => {
+                let (key, content_hash) = (build_refusal_key(&summary.key), hash_content(&[]));
+                summary = MemberSummary {
+                    key,
+                    content_hash,
+                    is_unread: false,
+                    family_role: None,
+                    ..summary
                 };
-                labels.retain(|label| member.folders.is_empty() || !is_folder(label));
-                member.inherited_labels.extend(labels);
+                (Placement::for_new_member(summary.key.clone()), Err(warning))
             }
-            let is_available = |id: &String| {
-                stored.get(id).is_none_or(|old| {
-                    may_become_member(&old.record, &self.change.id, member.content_hash)
-                })
-            };
-            let Some(id) = ids.into_iter().find(is_available) else {
-                let reason = format!("of the member {:?} belongs to another document", member.key);
-                return Err(Error::from_input("the ID", reason));
-            };
-            // A warning may end with another extraction, as after the installation of OCR.
-            let is_unchanged = stored.get(&id).is_some_and(|old| {
-                old.content_hash == Some(member.content_hash)
-                    && old.warning.is_none()
-                    && old.record.get_container_id().is_some()
-                    && matches!((&old.kind, &self.document.kind),
-                        (BodyKind::File { name, .. }, BodyKind::File { name: container_name, .. })
-                        if name.strip_prefix(container_name).is_some_and(|rest| rest.starts_with('/')))
-            });
-            changed.extend((!is_unchanged).then_some(ChangedMember {
-                seen_count,
-                id,
-                member,
-                refusal,
-            }));
+        };
+        let ids = match plan.get_stored_id(&placement) {
+            Some(id) => vec![id.clone()],
+            None => Vec::from_iter(list_member_ids(&self.change.id, &placement.key)),
+        };
+        ids.iter().for_each(|id| _ = plan.vanished_ids.remove(id));
+        if ids.iter().any(|id| self.deleted_ids.contains(id))
+            || self.seen_count <= self.change.pending.stored_count.unwrap_or(0)
+        {
+            return Ok(None);
         }
-        Ok(changed)
+        let labels = plan.choose_labels(
+            &summary,
+            &placement,
+            inherited_labels,
+            &self.template.list_labels(),
+        );
+        let seen_count = self.seen_count;
+        Ok(labels.map(|labels| ChangedMember { seen_count, ids, placement, summary, labels, body }))
     }
 
-    fn list_original_ids<F>(&self, member: &SplitMember<F>) -> Vec<String> {
-        member.original_keys.iter().flat_map(|key| list_member_ids(&self.change.id, key)).collect()
+    /// Returns each of `members` with the first of its IDs that no other document has.
+    async fn select_available_ids<F>(
+        &self,
+        members: Vec<ChangedMember<F>>,
+    ) -> Result<Vec<(String, ChangedMember<F>)>> {
+        let new_members = members.iter().filter(|member| member.placement.stored.is_none());
+        let ids = Vec::from_iter(new_members.flat_map(|member| &member.ids));
+        let stored = self.change.client.get_documents(&ids).await?;
+        let stored = HashMap::from_iter(stored.iter().map(|stored| (&stored.id, &stored.record)));
+        let select_id = |member: ChangedMember<F>| {
+            let MemberSummary { key, content_hash, .. } = &member.summary;
+            let is_available = |id: &&String| {
+                stored
+                    .get(id)
+                    .is_none_or(|old| may_become_member(old, &self.change.id, *content_hash))
+            };
+            let reason = format!("of the member {key:?} belongs to another document");
+            let id = member.ids.iter().find(is_available).cloned();
+            Ok((id.ok_or_else(|| Error::from_input("the ID", reason))?, member))
+        };
+        members.into_iter().map(select_id).collect()
     }
 
     /// Commits `batch`, and records that the first `stored_count` members of the file are stored.
@@ -388,16 +399,16 @@ impl ContainerSplit {
         let (hashes, id) = (Vec::from_iter(records.keys().copied()), self.change.id.clone());
         let template = self.template.clone();
         let decide = move |stored: &Records, _: &HoldTable| {
-            let replace_member = |new: &Record, old: Option<&Record>| {
+            let replace_member = |(new, removed_labels): &(Record, Vec<String>),
+                                  old: Option<&Record>| {
                 let Some(old) = old else { return Ok(new.clone()) };
                 let content_hash = new.get_content_hash().unwrap_or_default();
                 if !may_become_member(old, &id, content_hash) || old.get_role().is_deleted() {
                     return Err(Error::Superseded);
                 }
                 let mut labels = Vec::from_iter(old.list_labels().into_iter().map(str::to_owned));
-                if new.get_content_hash() != old.get_content_hash() {
-                    labels.extend(new.subtract_labels(&template));
-                }
+                labels.retain(|label| !removed_labels.contains(label));
+                labels.extend(new.subtract_labels(&template));
                 Ok(new.replace_labels(&labels)?.inherit_protection(old))
             };
             let writes = records
@@ -410,15 +421,6 @@ impl ContainerSplit {
         };
         self.change.commit_members(hashes, &streamed, decide, record_progress).await
     }
-}
-
-/// Labels grant access and outsiders write mail, so no folder becomes a label of another field.
-fn build_folder_label(folder: &str, is_unverified: bool) -> Option<String> {
-    let value = normalize_keyword(&folder.replace(char::is_control, " ")).into_owned();
-    let prefix_bytes =
-        FOLDER_PREFIX.len() + if is_unverified { UNVERIFIED_PREFIX.len() } else { 0 };
-    let value = &value[..value.floor_char_boundary(MAX_KEYWORD_BYTES - prefix_bytes)];
-    (!value.is_empty()).then(|| [FOLDER_PREFIX, value].concat())
 }
 
 /// Whether a member of `container_id` with `content_hash` may replace `old`, which has its ID. An

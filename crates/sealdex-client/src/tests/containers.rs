@@ -30,9 +30,19 @@ pub(super) async fn store_members(
     word: &str,
 ) -> Result<usize> {
     let read_count = &AtomicUsize::new(0);
+    let summarize_member = |key: &String| MemberSummary {
+        key: key.clone(),
+        path: key.clone(),
+        content_hash: hash_content(format!("{word} {key}").as_bytes()),
+        ..MemberSummary::default()
+    };
+    if split.needs_matching() {
+        split
+            .match_members(keys.iter().map(summarize_member).collect(), Default::default())
+            .await?;
+    }
     let members = keys.iter().map(|key| {
         let text = format!("{word} {key}");
-        let content_hash = hash_content(text.as_bytes());
         let body = async move {
             read_count.fetch_add(1, Relaxed);
             let extracted = ExtractedText { text: text.clone(), ..ExtractedText::default() };
@@ -43,15 +53,9 @@ pub(super) async fn store_members(
             ))
         };
         SplitMember {
-            key: key.clone(),
-            content_hash,
-            is_unread: false,
+            summary: summarize_member(key),
             is_copy_of_deleted: false,
-            original_keys: Vec::new(),
-            family_role: None,
-            folders: Vec::new(),
-            has_unverified_folders: false,
-            has_deleted_attachment: false,
+            has_deleted_part: false,
             inherited_labels: Vec::new(),
             body,
         }

@@ -95,6 +95,17 @@ pub(crate) fn is_outlook_item(bytes: &[u8]) -> bool {
         .is_ok_and(|storages| storages.has_entry(Path::new("/"), PROPERTIES_STREAM))
 }
 
+/// Whether the MSG file `bytes` has the class of mail, or a time of sending.
+pub(crate) fn is_mail_item(bytes: &[u8]) -> bool {
+    let (Ok(mut storages), root) = (Storages::open(bytes), Path::new("/")) else { return false };
+    Item::open(&mut storages, root).is_ok_and(|mut item| {
+        item.get_number(&TIME[..1]).is_some()
+            || item
+                .read_string(root, MESSAGE_CLASS)
+                .is_ok_and(|class| class.starts_with("IPM.Note"))
+    })
+}
+
 /// Returns the name of the file's `attachment`, and its bytes unless it is a picture of the body or has none.
 pub(crate) fn read_attachment(
     storages: &mut Storages,

@@ -13,7 +13,7 @@ pub(crate) struct WalkOptions {
     pub expands_attachments: bool,
     /// Whether each member is preceded by its [`SplitEvent::Part`]s.
     pub lists_parts: bool,
-    /// Whether the file is stored as a container, which a message stays without its last attachment.
+    /// Whether the file is stored as a container, which a package stays, and a message without its last attachment.
     pub was_container: bool,
     /// Whether the file itself is the only member, and is sent without its bytes.
     pub inspects_file: bool,
@@ -51,6 +51,20 @@ pub(crate) struct MemberDescription {
     pub duplicate_key: Option<DuplicateKey>,
     /// Set for a [`FamilyLink::Parent`].
     pub family_hash: Option<FamilyHash>,
+    pub provenance: Provenance,
+}
+
+/// How a member relates to those that other versions of its file, or earlier releases, give.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// Whether its key is derived from all that identifies it, as that of a message of a mailbox is.
+    pub has_identity: bool,
+    /// Whether it is the message that the file consists of.
+    pub is_whole_file: bool,
+    /// Whether it is a document in a ZIP format, which an earlier release has split.
+    pub is_package: bool,
+    /// The keys of the pieces into which an earlier release has split this message.
+    pub former_keys: Vec<String>,
 }
 
 /// What a member is to a message whose attachments are members too.

@@ -178,7 +178,7 @@ impl PartFinder {
                 let name = name.rsplit_once('.').map_or(name, |(stem, _)| stem);
                 self.add_compressed_file(name, MultiGzDecoder::new(bytes))
             }
-            Format::Mbox => read_messages(bytes, |section| {
+            Format::Mbox => read_messages(bytes, |section, _| {
                 let (name, message) = convert_message(section);
                 self.add_file(&name, &message);
                 Ok(())

@@ -1,9 +1,6 @@
 //! Turns the paths of members into unique keys that can be part of a document's ID.
 
-use std::sync::LazyLock;
-
 use foldhash::HashMap;
-use regex::Regex;
 
 /// Without the number of a duplicate.
 const MAX_PATH_BYTES: usize = 380;
@@ -22,7 +19,7 @@ impl MemberKeys {
     /// Returns the key of the next member. Later members with one `path` get a
     /// number: `a.txt`, `a (2).txt`.
     pub(super) fn assign_key(&mut self, path: &str) -> String {
-        self.number_duplicate(shorten_text(&normalize_path(path), MAX_PATH_BYTES))
+        self.number_duplicate(build_first_key(path))
     }
 
     /// Like [`Self::assign_key`], for the attachment at `path` of the message with `parent_key`.
@@ -63,13 +60,9 @@ impl MemberKeys {
     }
 }
 
-/// If `key` is that of a further copy of a message in its mailbox, returns the key of the first.
-pub fn find_original_key(key: &str) -> Option<String> {
-    static COPY_KEY: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"^(.*-[0-9a-f]{16}) \([0-9]+\)\.(eml|msg)$").expect("the pattern is valid")
-    });
-    let (_, [stem, extension]) = COPY_KEY.captures(key)?.extract();
-    Some(format!("{stem}.{extension}"))
+/// Returns the key of the first member with `path`.
+pub(super) fn build_first_key(path: &str) -> String {
+    shorten_text(&normalize_path(path), MAX_PATH_BYTES)
 }
 
 pub(super) fn join_path(directory: &str, name: &str) -> String {

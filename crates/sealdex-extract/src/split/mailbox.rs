@@ -5,6 +5,7 @@ use std::io::Read;
 use mail_parser::DateTime;
 use serde::{Deserialize, Serialize};
 
+use super::content_length::SectionJoiner;
 use crate::error::{ExtractError, Result};
 use crate::limits::MAX_FILE_BYTES;
 use crate::mail::envelope::{attach_envelope, unescape_sender};
@@ -33,11 +34,19 @@ pub struct Folders {
     pub is_unverified: bool,
 }
 
-/// Passes each message of `input` to `consume_message`, with its envelope line.
+/// Passes each message of `input` to `consume_message`, with its envelope line. One that has further
+/// such lines in its body comes with the pieces that they begin.
 pub(super) fn read_messages(
     input: impl Read,
-    mut consume_message: impl FnMut(&[u8]) -> Result,
+    consume_message: impl FnMut(&[u8], &[&[u8]]) -> Result,
 ) -> Result {
+    let mut joiner = SectionJoiner::new(consume_message);
+    let result = read_sections(input, |section| joiner.add_section(section));
+    joiner.finish().and(result)
+}
+
+/// Passes `input` to `consume_message`, cut before each line that may begin a message.
+fn read_sections(input: impl Read, mut consume_message: impl FnMut(&[u8]) -> Result) -> Result {
     let mut input = transcode_utf16(input)?;
     let mut consume_section = |section: &[u8]| -> Result {
         let converted = convert_carriage_returns(section);

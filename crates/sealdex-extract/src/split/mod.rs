@@ -4,6 +4,7 @@
 //! gives them their `keys`.
 
 mod attachments;
+mod content_length;
 pub(super) mod event;
 mod fingerprints;
 mod keys;
@@ -20,12 +21,11 @@ use std::time::Duration;
 use sealdex_text::DuplicateKey;
 use tempfile::NamedTempFile;
 
-pub use self::event::FamilyLink;
+pub use self::event::{FamilyLink, Provenance};
 use self::event::{MemberDescription, SplitEvent, WalkOptions};
 use self::fingerprints::FamilyHash;
 pub use self::fingerprints::Fingerprints;
-pub use self::keys::find_original_key;
-use self::keys::{MemberKeys, get_file_name};
+use self::keys::{MemberKeys, build_first_key, get_file_name};
 pub use self::mailbox::Folders;
 use crate::error::{ExtractError, Result};
 use crate::format::Format;
@@ -61,6 +61,8 @@ pub struct ContainerMember {
     pub parts: Vec<Fingerprints>,
     /// Set for a message and for each member of a family.
     pub duplicate_key: Option<DuplicateKey>,
+    /// What matches it with the stored members.
+    pub provenance: Provenance,
 }
 
 /// The result of [`split_container`] for a container.
@@ -271,6 +273,7 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
             fingerprints,
             duplicate_key,
             family_hash,
+            mut provenance,
         } = description;
         if self.member_count == MAX_CONTAINER_MEMBERS {
             return Err(ExtractError::TooManyMembers);
@@ -294,6 +297,7 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
         let duplicate_key = self.parent.as_ref().map_or(duplicate_key, |(parent_key, hash)| {
             Some(hash.derive_duplicate_key(&key[parent_key.len()..]))
         });
+        provenance.former_keys.iter_mut().for_each(|path| *path = build_first_key(path));
         folders.names.truncate(MAX_MEMBER_FOLDERS);
         let file_name = get_file_name(guessed_path.as_deref().unwrap_or(&path));
         let (content, size_bytes) = (self.take_content()?, std::mem::take(&mut self.size_bytes));
@@ -307,6 +311,7 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
             folders,
             fingerprints,
             parts: std::mem::take(&mut self.parts),
+            provenance,
             duplicate_key,
         };
         (self.consume_member)(member).continue_value().ok_or(ExtractError::Cancelled)

@@ -8,7 +8,7 @@ use flate2::read::MultiGzDecoder;
 use zip::ZipArchive;
 
 use super::attachments::{Attachment, split_attachments};
-use super::event::{FamilyLink, MemberDescription, SplitEvent, WalkOptions};
+use super::event::{FamilyLink, MemberDescription, Provenance, SplitEvent, WalkOptions};
 use super::fingerprints::{FamilyHash, Fingerprints, list_parts};
 use super::keys::join_path;
 use super::mailbox::{
@@ -21,7 +21,7 @@ use crate::format::{COMPOUND_SIGNATURE, Format, HEAD_BYTES};
 use crate::input::MonitoredInput;
 use crate::limits::{MAX_FILE_BYTES, MAX_NESTING_DEPTH};
 use crate::mail::identity::compute_duplicate_key;
-use crate::mail::outlook::is_outlook_item;
+use crate::mail::outlook::{is_mail_item, is_outlook_item};
 use crate::mail::series::find_second_message;
 use crate::office::package::{detect_format, open_member};
 use crate::output::read_limited;
@@ -164,13 +164,12 @@ impl Walker<'_> {
         )
     }
 
-    /// Sends `message`, and its attachments if those are members. With an empty `path`, it is the
+    /// Sends `message`, and its attachments if those are members. With an empty path, it is the
     /// outermost file, which only they make a container.
     fn send_message(
         &mut self,
         message: &[u8],
-        path: &str,
-        folders: Folders,
+        mut description: MemberDescription,
         result: Result,
     ) -> Result {
         let WalkOptions { expands_attachments, was_container, .. } = self.options;
@@ -178,7 +177,7 @@ impl Walker<'_> {
             return Ok(());
         }
         let split = split_attachments(message);
-        let mut path = path.to_owned();
+        let MemberDescription { path, folders, fingerprints, provenance, .. } = &mut description;
         if path.is_empty() {
             let is_compound = message.starts_with(COMPOUND_SIGNATURE);
             let stays_container = was_container && (!is_compound || is_outlook_item(message));
@@ -186,14 +185,17 @@ impl Walker<'_> {
                 return Ok(());
             }
             self.begin_container()?;
-            path = if is_compound { "message.msg".into() } else { convert_message(message).0 };
+            provenance.is_whole_file = true;
+            *path = if is_compound { "message.msg".into() } else { convert_message(message).0 };
         }
         let family = split.as_ref().map(|(remainder, attachments)| {
-            (&remainder[..], FamilyHash::compute(&path, remainder, attachments))
+            (&remainder[..], FamilyHash::compute(path, remainder, attachments))
         });
-        let fingerprints = Fingerprints::compute_with_family(&path, message, family);
-        let mut description =
-            MemberDescription { path, folders, fingerprints, ..Default::default() };
+        *fingerprints = Fingerprints::compute_with_family(path, message, family);
+        if !provenance.has_identity && !folders.names.is_empty() {
+            // In the form of a message's, the name of this item would stand for all its namesakes.
+            fingerprints.name = fingerprints.name.replace('-', " ");
+        }
         let Some((remainder, family_hash)) = family.filter(|_| expands_attachments) else {
             drop(split);
             description.duplicate_key =
@@ -250,9 +252,12 @@ impl Walker<'_> {
                 {
                     return result;
                 }
+                let mut description = MemberDescription { path: path.into(), ..Default::default() };
+                description.provenance.is_package =
+                    format == Format::Zip && is_package_file(&bytes);
                 match format.may_be_message() {
-                    true => self.send_message(&bytes, path, Folders::default(), result),
-                    false => self.send_member(&*bytes, path, result),
+                    true => self.send_message(&bytes, description, result),
+                    false => self.send_content(&*bytes, description, result),
                 }
             }
             _ => self.send_member(input, path, Ok(())),
@@ -261,12 +266,18 @@ impl Walker<'_> {
 
     fn walk_mailbox(&mut self, input: &mut dyn Read, path: &str) -> Result {
         self.begin_container()?;
-        read_messages(input, |message| {
+        read_messages(input, |message, pieces| {
             let (file_name, bytes) = convert_message(message);
+            let former_keys = pieces.iter().map(|piece| join_path(path, &convert_message(piece).0));
+            let provenance = Provenance {
+                has_identity: true,
+                former_keys: former_keys.collect(),
+                ..Default::default()
+            };
+            let (path, folders) = (join_path(path, &file_name), list_gmail_labels(&bytes));
             self.send_message(
                 &bytes,
-                &join_path(path, &file_name),
-                list_gmail_labels(&bytes),
+                MemberDescription { path, folders, provenance, ..Default::default() },
                 Ok(()),
             )
         })
@@ -279,9 +290,17 @@ impl Walker<'_> {
         for item in items {
             let result =
                 item.and_then(|PstItem { bytes, date, identity, folder, completeness }| {
-                    let item_path = join_path(path, &format_message_name(date, identity, "msg"));
-                    let folders = Folders { names: vec![folder], is_unverified: false };
-                    self.send_message(&bytes, &item_path, folders, completeness)
+                    let description = MemberDescription {
+                        path: join_path(path, &format_message_name(date, identity, "msg")),
+                        folders: Folders { names: vec![folder], is_unverified: false },
+                        // The key of a contact or a task can have no more than its name.
+                        provenance: Provenance {
+                            has_identity: is_mail_item(&bytes),
+                            ..Default::default()
+                        },
+                        ..Default::default()
+                    };
+                    self.send_message(&bytes, description, completeness)
                 });
             self.check_sink()?;
             self.report_failure(path, result);
@@ -312,7 +331,10 @@ impl Walker<'_> {
         if let [volume] = &volumes[..] {
             let mut archive = volume.open_archive(input)?;
             let (names, _) = list_member_names(&mut archive)?;
-            if detect_format(&mut archive, &names).is_some() {
+            let stays_container = self.options.was_container && !self.is_container;
+            if detect_format(&mut archive, &names).is_some()
+                || is_package(&names) && !stays_container
+            {
                 return Ok(false);
             }
         }
@@ -356,6 +378,22 @@ impl Walker<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether the entries `names` are the parts of one document that no parser knows: in the Open
+/// Packaging Conventions, as Visio and XPS are, of Apple's iWork, or an EPUB.
+fn is_package(names: &[String]) -> bool {
+    let has_name = |expected| names.iter().any(|name| name.eq_ignore_ascii_case(expected));
+    has_name("[Content_Types].xml")
+        || has_name("Index/Document.iwa")
+        || has_name("Index.zip") && has_name("Metadata/Properties.plist")
+        || has_name("index.xml") && has_name("buildVersionHistory.plist")
+        || has_name("mimetype") && has_name("META-INF/container.xml")
+}
+
+fn is_package_file(bytes: &[u8]) -> bool {
+    let Ok(mut archive) = ZipArchive::new(Cursor::new(bytes)) else { return false };
+    list_member_names(&mut archive).is_ok_and(|(names, _)| is_package(&names))
 }
 
 /// Also returns the bytes before an error.

@@ -188,3 +188,32 @@ fn a_name_in_an_undeclared_code_page_is_guessed_with_a_warning() {
     .unwrap();
     assert_eq!(members, [(name.to_owned(), true), ("b.txt".to_owned(), false)]);
 }
+
+#[test]
+fn content_length_delimits_a_body_only_if_it_ends_at_a_separator() {
+    let body = format!("They wrote:\n\n{}My advice.\n", build_mailbox(&["quoted"]));
+    let rest = build_mailbox(&["second", "third"]);
+    for (length, rest, count) in [
+        (body.len(), &*rest, 3),
+        (body.len(), "", 1),
+        (body.len() + 9, &rest, 4),
+        (1 << 20, &rest, 4),
+    ] {
+        let first = format!("{ENVELOPE}From: a@a.example\nContent-Length: {length}\n\n{body}\n");
+        assert_eq!(list_keys("Inbox", first + rest).len(), count, "{length}");
+    }
+}
+
+#[test]
+fn document_in_another_zip_format_stays_whole() {
+    for part in ["[Content_Types].xml", "Index/Document.iwa"] {
+        let package = build_zip(&[(part, b"<a/>"), ("visio/page.xml", b"<b/>")]);
+        assert_eq!(list_keys("a.zip", build_zip(&[("a.vsdx", &package)])), ["a.vsdx"]);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, package).unwrap();
+        for was_container in [false, true] {
+            let result = is_container(file.path(), "a.vsdx", was_container, &Default::default());
+            assert_eq!(result.unwrap(), was_container);
+        }
+    }
+}

@@ -41,7 +41,8 @@ impl Quarantine {
     /// With `trusts_labels`, nothing is quarantined. Call this before the backup's walls are installed.
     pub fn new(state: Arc<GatewayState>, trusts_labels: bool) -> Result<Self, ApiError> {
         // This decides for a backup without an origin, because a new cluster denies nothing yet.
-        let has_denials = state.access.directory.list_replica_entries()?.iter().any(is_denial);
+        let has_denials =
+            ProtectedLabels::has_denial(&state.access.directory.list_replica_entries()?);
         let is_known = Arc::new(AtomicBool::new(has_denials));
         let was_empty = state.client.is_cluster_empty();
         Ok(Self { state, trusts_labels, origin: None, is_known, was_empty })
@@ -94,7 +95,10 @@ impl Quarantine {
     /// Returns a warning unless the restore has certainly quarantined nothing.
     pub async fn build_warning(&self) -> Option<String> {
         let entries = self.state.access.directory.list_replica_entries().unwrap_or_default();
-        if self.trusts_labels || !self.is_known.load(Relaxed) || !entries.iter().any(is_denial) {
+        if self.trusts_labels
+            || !self.is_known.load(Relaxed)
+            || !ProtectedLabels::has_denial(&entries)
+        {
             return None;
         }
         let query = Some(Query::from_label(QUARANTINE_LABEL));
@@ -111,11 +115,6 @@ impl Quarantine {
              --query {QUARANTINE_LABEL} --remove {QUARANTINE_LABEL}`"
         ))
     }
-}
-
-fn is_denial(entry: &DirectoryEntry) -> bool {
-    entry.as_wall().is_some()
-        || matches!(entry, DirectoryEntry::ApiKey { description, .. } if !description.deny.is_empty())
 }
 
 /// Returns the labels that a wall or an API key denies or a hold selects, as of the last read barrier.
@@ -136,7 +135,7 @@ pub(crate) fn list_protected_labels(
     let mut labels = ProtectedLabels::new(&entries, &Query::any(queries)).0;
     // A hold on the label must not start a quarantine.
     labels.terms.remove(QUARANTINE_LABEL);
-    if quarantines && entries.iter().any(is_denial) {
+    if quarantines && ProtectedLabels::has_denial(&entries) {
         labels.terms.insert(QUARANTINE_LABEL.to_owned());
     }
     Ok(labels)

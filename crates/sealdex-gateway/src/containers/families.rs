@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sealdex_extract::{FamilyLink, find_original_key};
+use sealdex_extract::FamilyLink;
 use sealdex_text::ExtractedText;
 use tempfile::TempPath;
 use tokio::sync::OnceCell;
@@ -26,14 +26,13 @@ pub(super) struct Parent {
 pub(super) struct FamilyTracker(Vec<Arc<Parent>>);
 
 impl FamilyTracker {
-    /// Returns the messages that the next `member` is in, outermost first, and its
-    /// [`original_keys`](sealdex_client::SplitMember::original_keys). The message of a family is in
-    /// itself. Adds the origin of that message to `origin`.
+    /// Returns the messages that the next `member` is in, outermost first. The message of a family is
+    /// in itself. Adds the labels that those inherit to `origin`.
     pub fn add_member(
         &mut self,
         member: &SpooledMember,
         origin: &mut MemberOrigin,
-    ) -> (Vec<Arc<Parent>>, Vec<String>) {
+    ) -> Vec<Arc<Parent>> {
         if member.family == Some(FamilyLink::Attachment) {
             // It has the sender, the recipients and the subject of a message that anyone can write.
             origin.unverified_labels.append(&mut origin.protected_labels);
@@ -50,22 +49,18 @@ impl FamilyTracker {
         let (Some(FamilyLink::Attachment), Some(root)) = (member.family, self.0.first().cloned())
         else {
             self.0 = Vec::from_iter(next);
-            return (self.0.clone(), find_original_key(&member.key).into_iter().collect());
+            return self.0.clone();
         };
-        let original = find_original_key(&root.key);
-        let copy = original.as_ref().map(|key| [key, &member.key[root.key.len()..]].concat());
         let has_member = |parent: &Arc<Parent>| {
             member.key.strip_prefix(&parent.key).is_some_and(|rest| rest.starts_with('/'))
         };
         self.0.retain(|parent| Arc::ptr_eq(parent, &root) || has_member(parent));
         let messages = self.0.clone();
         for Parent { origin: outer, .. } in messages.iter().map(|parent| &**parent) {
-            origin.is_deleted |= outer.is_deleted;
-            origin.has_deleted_part |= outer.has_deleted_part;
             origin.protected_labels.extend(outer.protected_labels.iter().cloned());
             origin.unverified_labels.extend(outer.unverified_labels.iter().cloned());
         }
         self.0.extend(next);
-        (messages, [root.key.clone()].into_iter().chain(original).chain(copy).collect())
+        messages
     }
 }

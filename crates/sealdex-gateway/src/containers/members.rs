@@ -6,9 +6,10 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 
+use sealdex_client::{FamilyRole, MemberSummary};
 use sealdex_extract::{
-    ContainerMember, ExtractOptions, FamilyLink, Fingerprints, Folders, HEAD_BYTES, SplitSummary,
-    may_be_container, split_container,
+    ContainerMember, ExtractOptions, FamilyLink, Fingerprints, Folders, HEAD_BYTES, Provenance,
+    SplitSummary, may_be_container, split_container,
 };
 use sealdex_protocol::limits::{MAX_CONTAINER_BYTES, MAX_CONTENT_BYTES};
 use sealdex_text::DuplicateKey;
@@ -45,6 +46,55 @@ pub(crate) struct SpooledMember {
     /// Those of the files that remain in it.
     pub parts: Vec<Fingerprints>,
     pub duplicate_key: Option<DuplicateKey>,
+    pub provenance: Provenance,
+}
+
+impl SpooledMember {
+    /// Searches, walls and holds see the names of the directories in the container.
+    pub fn get_path(&self) -> String {
+        [&self.key[..self.key.rfind('/').map_or(0, |index| index + 1)], &self.file_name].concat()
+    }
+
+    pub fn summarize_member(&self) -> MemberSummary {
+        let Provenance { has_identity, is_whole_file, is_package, former_keys } =
+            self.provenance.clone();
+        let hashes = self.fingerprints.content_hashes.iter().copied();
+        let Folders { names, is_unverified } = &self.folders;
+        MemberSummary {
+            key: self.key.clone(),
+            path: self.get_path(),
+            content_hash: self.content_hash,
+            other_hashes: hashes.filter(|hash| *hash != self.content_hash).collect(),
+            duplicate_key: self.duplicate_key,
+            message_keys: self.fingerprints.message_keys.clone(),
+            version_key: self.fingerprints.version_key,
+            family_role: self.family.map(|link| match link {
+                FamilyLink::Parent => FamilyRole::Parent,
+                FamilyLink::Attachment => FamilyRole::Attachment,
+            }),
+            folder_labels: MemberSummary::list_folder_labels(names, *is_unverified),
+            has_unverified_folders: *is_unverified,
+            is_unread: self.warning.is_some(),
+            has_identity,
+            is_whole_file,
+            is_package,
+            former_keys,
+        }
+    }
+}
+
+/// Returns all members of the file `name` at `path`, without extracting any.
+pub(crate) async fn summarize_members(
+    state: &GatewayState,
+    (path, name): (&Path, &str),
+    expands_attachments: bool,
+) -> Result<Vec<MemberSummary>, ApiError> {
+    let mut reader = MemberReader::start(state, path, name, expands_attachments, false);
+    let mut members = Vec::new();
+    while let Some(group) = reader.read_group().await {
+        members.extend(group.iter().map(SpooledMember::summarize_member));
+    }
+    reader.finish().await.map(|_| members)
 }
 
 /// Splits a file on a thread of its own, which ends when this is dropped.
@@ -167,6 +217,7 @@ impl MemberReader {
                         fingerprints: Fingerprints::default(),
                         parts: Vec::new(),
                         duplicate_key: None,
+                        provenance: Provenance::default(),
                     })
                 });
                 group.push(rest.map_err(ApiError::from_spool_error)?);
@@ -200,6 +251,7 @@ fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
         mut fingerprints,
         parts,
         duplicate_key,
+        provenance,
     } = member;
     let mut hasher = Sha256::new();
     std::io::copy(&mut content.reopen()?, &mut hasher)?;
@@ -222,6 +274,7 @@ fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
         fingerprints,
         parts,
         duplicate_key,
+        provenance,
     })
 }
 

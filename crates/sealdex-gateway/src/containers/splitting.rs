@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use sealdex_client::{
-    Body, BodyKind, ContainerSplit, Error, FamilyRole, MAX_CONCURRENT_MEMBERS,
-    MAX_CONTAINER_ID_BYTES, MemoryAccount, SplitMember,
+    Body, BodyKind, ContainerSplit, Error, MAX_CONCURRENT_MEMBERS, MAX_CONTAINER_ID_BYTES,
+    MemoryAccount, SplitMember,
 };
 use sealdex_extract::FamilyLink;
 use sealdex_protocol::limits::{MAX_FILE_NAME_BYTES, MAX_MATCH_BATCH_BYTES};
@@ -16,8 +16,9 @@ use sealdex_text::limits::MAX_TEXT_BYTES;
 use tokio_util::io::ReaderStream;
 
 use super::families::{FamilyTracker, Parent};
-use super::members::{MemberReader, SpooledMember};
+use super::members::{MemberReader, SpooledMember, summarize_members};
 use crate::admission::{RequestClass, UserShare};
+use crate::backup::quarantine::list_protected_labels;
 use crate::context::GatewayState;
 use crate::drives::{MemberEvidence, MemberOrigin};
 use crate::error::ApiError;
@@ -70,7 +71,7 @@ impl<'a> Splitter<'a> {
         state.client.synchronize().await?;
         let entries = state.access.directory.list_replica_entries()?;
         let denied = Vec::from_iter(entries.iter().flat_map(|entry| entry.list_denied_keywords()));
-        let Some(split) = state.client.open_split(id, denied).await? else {
+        let Some(mut split) = state.client.open_split(id, denied).await? else {
             return Ok(0);
         };
         let document = split.get_document().clone();
@@ -90,6 +91,10 @@ impl<'a> Splitter<'a> {
         };
         let (expands_attachments, lists_parts) =
             (document.expands_attachments(), split.has_copy_rules());
+        if split.needs_matching() {
+            let members = summarize_members(state, (path, name), expands_attachments).await?;
+            split.match_members(members, list_protected_labels(state, false)?).await?;
+        }
         let reader = MemberReader::start(state, path, name, expands_attachments, lists_parts);
         self.store_members(split, reader, name).await
     }
@@ -108,21 +113,12 @@ impl<'a> Splitter<'a> {
             let origins = self.find_origins(&split, &mut group).await?;
             let members =
                 Vec::from_iter(group.into_iter().zip(origins).map(|(member, mut origin)| {
-                    let (parents, original_keys) = families.add_member(&member, &mut origin);
+                    let parents = families.add_member(&member, &mut origin);
                     SplitMember {
+                        summary: member.summarize_member(),
                         is_copy_of_deleted: origin.is_deleted,
+                        has_deleted_part: origin.has_deleted_part,
                         inherited_labels: origin.list_labels(),
-                        key: member.key.clone(),
-                        original_keys,
-                        family_role: member.family.map(|link| match link {
-                            FamilyLink::Parent => FamilyRole::Parent,
-                            FamilyLink::Attachment => FamilyRole::Attachment,
-                        }),
-                        folders: member.folders.names.clone(),
-                        has_unverified_folders: member.folders.is_unverified,
-                        has_deleted_attachment: origin.has_deleted_part,
-                        content_hash: member.content_hash,
-                        is_unread: member.warning.is_some(),
                         body: self.load_body(member, parents, container_name),
                     }
                 }));
@@ -164,8 +160,8 @@ impl<'a> Splitter<'a> {
         parents: Vec<Arc<Parent>>,
         container_name: &str,
     ) -> Result<Body, SplitError> {
+        let full_name = format!("{container_name}/{}", member.get_path());
         let SpooledMember {
-            key,
             file_name: name,
             path,
             size_bytes,
@@ -175,9 +171,6 @@ impl<'a> Splitter<'a> {
             fingerprints,
             ..
         } = member;
-        // Searches, walls and holds see the names of the container and of the directories in it.
-        let directories = &key[..key.rfind('/').map_or(0, |index| index + 1)];
-        let full_name = format!("{container_name}/{directories}{name}");
         let start =
             full_name.ceil_char_boundary(full_name.len().saturating_sub(MAX_FILE_NAME_BYTES));
         let file = tokio::fs::File::open(&*path).await.map_err(ApiError::from_spool_error)?;

@@ -9,7 +9,7 @@ use sealdex_text::term::HAS_WARNING;
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
-use super::members::MemberReader;
+use super::members::summarize_members;
 use super::splitting::Splitter;
 use crate::admission::RequestPermit;
 use crate::context::RequestContext;
@@ -75,22 +75,11 @@ impl ContainerUpload {
         if has_same_members || client.list_holds().await?.is_empty() {
             return Ok(());
         }
-        let mut reader = MemberReader::start(
-            state,
-            self.spool.path(),
-            &self.name,
-            self.expands_attachments,
-            false,
-        );
-        let mut content_hashes = Vec::new();
-        while let Some(group) = reader.read_group().await {
-            content_hashes
-                .extend(group.into_iter().map(|member| (member.key, member.content_hash)));
-        }
-        reader.finish().await?;
+        let file = (self.spool.path(), self.name.as_str());
+        let members = summarize_members(state, file, self.expands_attachments).await?;
         let is_extension = stored.get_role() == DocumentRole::Container { has_content: false }
             || Some(self.hash_prefix(context, stored.content_length).await?) == stored.content_hash;
-        client.check_surviving_members(&self.id, content_hashes, is_extension, restriction).await?;
+        client.check_surviving_members(&self.id, members, is_extension, restriction).await?;
         stored.content_hash.into_iter().for_each(|hash| body.mark_as_successor(hash, is_extension));
         Ok(())
     }

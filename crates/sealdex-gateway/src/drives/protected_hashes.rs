@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use sealdex_api::{LABEL_MARKER, ProtectedLabel, decode_day_hash, hash_label, hash_labels};
+use sealdex_client::QUARANTINE_LABEL;
 use sealdex_text::LabelSelection;
 use sealdex_text::term::is_internal;
 
@@ -12,8 +13,10 @@ pub(crate) struct ProtectedHashes {
 }
 
 impl ProtectedHashes {
-    pub fn new(selection: LabelSelection) -> Self {
+    pub fn new(mut selection: LabelSelection) -> Self {
         let terms = selection.terms.iter().map(|term| (hash_label(term), term.clone())).collect();
+        // No earlier release has had this label.
+        selection.terms.remove(QUARANTINE_LABEL);
         Self { selection, terms }
     }
 

@@ -8,7 +8,9 @@ use std::collections::{HashMap, HashSet};
 use sealdex_api::{
     DirectoryLabels, get_source_directory, is_label_replaced, iter_source_directories,
 };
-use sealdex_client::{Client, KeywordSet, Restriction, SearchRequest, build_source_query};
+use sealdex_client::{
+    Client, KeywordSet, QUARANTINE_LABEL, Restriction, SearchRequest, build_source_query,
+};
 use sealdex_text::query::Query;
 use sealdex_text::term::is_range_term;
 use sealdex_text::{
@@ -31,7 +33,17 @@ impl ProtectedLabels {
             entries.iter().filter_map(|entry| Some(entry.as_stored_wall()?.parse_denied())),
         );
         let denied = walls.iter().flat_map(KeywordSet::get_queries);
-        Self(LabelSelection::from_queries(denied.chain([holds])))
+        let mut labels = LabelSelection::from_queries(denied.chain([holds]));
+        labels.terms.extend(Self::has_denial(entries).then(|| QUARANTINE_LABEL.to_owned()));
+        Self(labels)
+    }
+
+    /// Whether a wall or an API key denies anything, and so also the quarantined documents.
+    pub fn has_denial(entries: &[DirectoryEntry]) -> bool {
+        entries.iter().any(|entry| {
+            entry.as_wall().is_some()
+                || matches!(entry, DirectoryEntry::ApiKey { description, .. } if !description.deny.is_empty())
+        })
     }
 
     pub fn is_empty(&self) -> bool {

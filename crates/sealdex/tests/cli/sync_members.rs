@@ -1,6 +1,7 @@
 //! The deletion and the walled labels of a member follow it into other files of a drive.
 
 mod message_copies;
+mod replacements;
 
 use std::fs;
 
