@@ -45,3 +45,7 @@ pub(super) const MAX_FINGERPRINTED_PARTS: usize = 100_000;
 /// To compare those, this many bytes are decompressed, and as many more for each byte of the member.
 pub(super) const MIN_PART_BYTES: u64 = 16 << 20;
 pub(super) const PART_BYTES_PER_FILE_BYTE: u64 = 100;
+/// The headers that the expanded attachments of one message may inherit in all, or this many bytes for
+/// each byte of the message.
+pub(super) const MIN_INHERITED_BYTES: usize = 4 << 20;
+pub(super) const INHERITED_BYTES_PER_MESSAGE_BYTE: usize = 16;

@@ -6,7 +6,7 @@ use sealdex_text::DuplicateKey;
 
 use super::envelope::unescape_sender;
 use super::headers::{find_header_date, split_headers};
-use super::outlook::{PROPERTIES_STREAM, TIME, convert_file_time, find_number};
+use super::outlook::{PROPERTIES_STREAM, RECIPIENT_TYPE, TIME, convert_file_time, find_number};
 use crate::format::Format;
 use crate::mail_syntax::{get_header_name, split_lines, strip_envelope};
 use crate::storage::Storages;
@@ -49,6 +49,8 @@ const TRANSPORT_PREFIXES: [&str; 12] = [
 const AUTHOR_PROPERTIES: [&str; 12] = [
     "001A", "0037", "0C1F", "0E02", "0E03", "0E04", "1000", "1009", "1013", "1035", "3701", "3707",
 ];
+/// The starts of the classes of the Outlook items that are sent: mail, posts, invitations and reports.
+const MAIL_CLASSES: [&[u8]; 4] = [b"ipm.note", b"ipm.post", b"ipm.schedule", b"report."];
 const PROPERTY_PREFIX: &str = "__substg1.0_";
 
 /// Returns `line` without its leading `>`.
@@ -59,9 +61,10 @@ pub(crate) fn strip_quoting(line: &[u8]) -> &[u8] {
 /// Returns the hash of one delivery of a message, which its key in a mailbox has.
 pub(crate) fn hash_delivery(header_bytes: &[u8], body: &[u8]) -> blake3::Hash {
     let names = [&AUTHOR_HEADERS[..], &DELIVERY_HEADERS].concat();
-    let headers = list_headers(header_bytes).into_iter().filter_map(|(name, value)| {
-        Some((names.iter().position(|known| *known == name)?, name, value))
-    });
+    let headers =
+        list_headers(header_bytes, get_header_name).into_iter().filter_map(|(name, value)| {
+            Some((names.iter().position(|known| *known == name)?, name, value))
+        });
     let mut headers = Vec::from_iter(headers);
     headers.sort();
     hash_message(headers.into_iter().map(|(_, name, value)| (name, value)), body)
@@ -83,8 +86,9 @@ pub(crate) fn compute_version_key(bytes: &[u8], format: Format) -> Option<Duplic
     let (mut id, date) = match format {
         Format::Email | Format::EmailOrMbox => {
             let (header_bytes, _) = split_headers(strip_envelope(bytes).1);
-            let (_, id) =
-                list_headers(header_bytes).into_iter().find(|(name, _)| name == "message-id")?;
+            let (_, id) = list_headers(header_bytes, get_field_name)
+                .into_iter()
+                .find(|(name, _)| name == "message-id")?;
             (id, find_header_date(header_bytes).map(|date| date.time))
         }
         Format::Compound => {
@@ -114,9 +118,8 @@ fn hash_mime_message(bytes: &[u8]) -> Option<blake3::Hash> {
     let message = unescape_sender(strip_envelope(bytes).1);
     let (header_bytes, body) = split_headers(&message);
     // Only text that `list_headers` reads may be left out of the hash.
-    let is_header =
-        |line: &[u8]| get_header_name(line).is_some() || matches!(line[0], b' ' | b'\t');
-    let mut headers = list_headers(header_bytes);
+    let is_header = |line: &[u8]| get_field_name(line).is_some() || matches!(line[0], b' ' | b'\t');
+    let mut headers = list_headers(header_bytes, get_field_name);
     let has_id = headers.iter().any(|(name, value)| name == "message-id" && value != b":");
     headers.retain(|(name, _)| {
         let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|prefix| name.starts_with(prefix));
@@ -129,11 +132,21 @@ fn hash_mime_message(bytes: &[u8]) -> Option<blake3::Hash> {
     is_message.then(|| hash_message(headers.into_iter(), body))
 }
 
+/// Like [`get_header_name`], with every character that RFC 5322 allows. The keys of stored members
+/// depend on that function.
+fn get_field_name(line: &[u8]) -> Option<&[u8]> {
+    let name = line[..memchr::memchr(b':', line)?].trim_ascii_end();
+    name.iter().all(u8::is_ascii_graphic).then_some(name)
+}
+
 /// Returns the lowercase name of each header, and the rest of it without white space.
-fn list_headers(header_bytes: &[u8]) -> Vec<(String, Vec<u8>)> {
+fn list_headers(
+    header_bytes: &[u8],
+    get_name: fn(&[u8]) -> Option<&[u8]>,
+) -> Vec<(String, Vec<u8>)> {
     let mut headers = Vec::new();
     for mut line in split_lines(header_bytes) {
-        if let Some(name) = get_header_name(line) {
+        if let Some(name) = get_name(line) {
             headers.push((String::from_utf8_lossy(name).to_ascii_lowercase(), Vec::new()));
             line = &line[name.len()..];
         }
@@ -158,12 +171,38 @@ fn hash_message(headers: impl Iterator<Item = (String, Vec<u8>)>, body: &[u8]) -
     blake3::hash(&canonical)
 }
 
-/// Returns `None` for an item without a message ID, such as a contact, whose content is in other properties.
+/// Returns `None` for an item without a message ID, and for one such as a contact or an appointment,
+/// whose content is in other properties.
 fn hash_outlook_message(bytes: &[u8]) -> Option<blake3::Hash> {
     let (mut storages, root) = (Storages::open(bytes).ok()?, Path::new("/"));
     read_outlook_id(&mut storages)?;
     let streams = storages.read_tree(root, root).ok()?;
+    let read_text = |storage: &Path, identifier: &str| {
+        let name = |kind| storage.join([PROPERTY_PREFIX, identifier, kind].concat());
+        let bytes = streams.get(&name("001F")).or(streams.get(&name("001E")));
+        Vec::from_iter(
+            bytes.into_iter().flatten().filter(|&&byte| byte != 0).map(u8::to_ascii_lowercase),
+        )
+    };
+    let class = read_text(Path::new(""), "001A");
+    if !(class.is_empty() || MAIL_CLASSES.iter().any(|prefix| class.starts_with(prefix))) {
+        return None;
+    }
     let mut hasher = blake3::Hasher::new_derive_key("sealdex Outlook message");
+    // Only a row of the table has a blind recipient if the item lacks the list of their names.
+    let lacks_list = read_text(Path::new(""), "0E02").is_empty();
+    for (path, properties) in
+        streams.iter().filter(|(path, _)| lacks_list && path.ends_with(PROPERTIES_STREAM))
+    {
+        let row = path.parent().filter(|row| row.to_string_lossy().starts_with("__recip"));
+        let is_blind =
+            find_number(properties, &[RECIPIENT_TYPE]).is_some_and(|kind| kind & 0xf == 3);
+        if let Some(row) = row.filter(|_| is_blind) {
+            for identifier in ["3001", "3003", "39FE"] {
+                hasher.update(blake3::hash(&read_text(row, identifier)).as_bytes());
+            }
+        }
+    }
     let sending_time = find_number(streams.get(Path::new(PROPERTIES_STREAM))?, &TIME[..1]);
     hasher.update(&sending_time.unwrap_or(0).to_le_bytes());
     for (path, stream) in &streams {
@@ -193,6 +232,7 @@ mod tests {
             let message = format!("{id}From: a@a\nSubject: the lease\n\nFrom now on\nyes\n");
             for (old, new, is_duplicate) in [
                 ("From: a", "Received: by b\n\tfor c\nX-Spam: 1\nStatus: RO\nFROM: a", true),
+                ("Subject", "X-It'S(C): 1\nSubject", true),
                 ("\n", "\r\n", true),
                 ("the lease", "the\n lease", true),
                 ("From now", ">From now", true),
@@ -225,5 +265,6 @@ mod tests {
         assert!(key.is_some());
         assert_eq!(compute_key(&[id, body, ("007D001E", "Received: by b")]), key);
         assert_ne!(compute_key(&[id, ("1000001E", "no")]), key);
+        assert_eq!(compute_key(&[id, body, ("001A001E", "IPM.Appointment")]), None);
     }
 }

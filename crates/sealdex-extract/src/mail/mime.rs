@@ -1,12 +1,16 @@
 //! The structure and the transfer encodings of MIME entities.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use mail_parser::decoders::base64::base64_decode;
 use mail_parser::{Message, MimeHeaders};
+use regex::Regex;
 
 use super::body::decode_quoted_printable;
+use crate::plain_text::decode_labeled;
 
 pub(crate) fn get_media_type(entity: &Message, default_type: &str) -> String {
     match entity.content_type() {
@@ -17,6 +21,37 @@ pub(crate) fn get_media_type(entity: &Message, default_type: &str) -> String {
 
 pub(crate) fn get_parameter<'a>(entity: &'a Message, name: &str) -> Option<&'a str> {
     entity.content_type()?.attribute(name)
+}
+
+/// Returns the file name of `entity`, or an empty one. The library decodes each section of a continued
+/// name (RFC 2231) by itself, although a letter may span two and only the first names the charset.
+pub(crate) fn get_attachment_name<'a>(entity: &'a Message) -> Cow<'a, str> {
+    static SECTION: LazyLock<Regex> = LazyLock::new(|| {
+        let pattern = r#"(?i-u);\s*(?:file)?name\*(\d+)(\*?)\s*=\s*(?u:("[^"]*"|[^;\s]*))"#;
+        Regex::new(pattern).expect("the pattern is valid")
+    });
+    let join_sections = |header| {
+        let value = entity.header_raw(header).filter(|value| value.contains("*1"))?;
+        let sections = SECTION.captures_iter(value).filter_map(|captures| {
+            let (_, [number, marker, text]) = captures.extract();
+            Some((number.parse::<u32>().ok()?, (!marker.is_empty(), text.trim_matches('"'))))
+        });
+        let mut sections = BTreeMap::from_iter(sections).into_values();
+        let (_, first) = sections.next().filter(|&(is_encoded, _)| is_encoded)?;
+        let [charset, _, first] = Vec::from_iter(first.splitn(3, '\''))[..] else { return None };
+        let mut bytes = Vec::new();
+        for (is_encoded, text) in [(true, first)].into_iter().chain(sections) {
+            match is_encoded {
+                true => bytes.extend(percent_encoding::percent_decode_str(text)),
+                false => bytes.extend(text.as_bytes()),
+            }
+        }
+        decode_labeled(&bytes, Some(charset)).ok()
+    };
+    let has_file_name =
+        entity.content_disposition().is_some_and(|next| next.has_attribute("filename"));
+    let header = if has_file_name { "Content-Disposition" } else { "Content-Type" };
+    join_sections(header).map_or(entity.attachment_name().unwrap_or_default().into(), Cow::Owned)
 }
 
 /// Returns the type of those parts of a multipart of `media_type` that declare none.

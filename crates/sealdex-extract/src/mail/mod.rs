@@ -15,11 +15,12 @@ pub(super) mod series;
 
 use std::borrow::Cow;
 
-use mail_parser::{Message, MimeHeaders};
+use mail_parser::Message;
 
 use self::envelope::{attach_envelope, unescape_sender};
 use self::mime::{
-    decode_body, find_parts, get_default_type, get_media_type, get_parameter, is_resource,
+    decode_body, find_parts, get_attachment_name, get_default_type, get_media_type, get_parameter,
+    is_resource,
 };
 use self::series::{classify_successor, end_typed_headers, find_second_message, split_messages};
 use super::error::{ExtractError, Result};
@@ -242,7 +243,7 @@ fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Resu
     output.add_other_decodings(&legacy_headers, &legacy_text);
     output.is_attachment = true;
     let media_type = get_media_type(&message, default_type);
-    let name = message.attachment_name().unwrap_or_default();
+    let name = &*get_attachment_name(&message);
     if media_type.starts_with("multipart/") {
         let content = decode_transfer_encoding(&message, body, output);
         return extract_multipart(
@@ -321,7 +322,7 @@ fn extract_content(
     content: &[u8],
     output: &mut Output,
 ) -> Result {
-    let name = message.attachment_name().unwrap_or_default();
+    let name = &*get_attachment_name(message);
     let charset = get_parameter(message, "charset");
     let is_resource = is_resource(message);
     let subtype = media_type.split_once('/').unwrap_or_default().1.trim_start_matches("x-");

@@ -35,7 +35,7 @@ const DISPLAY_NAME: &[u16] = &[0x3001];
 const RECIPIENT_ADDRESS: &[u16] = &[0x39fe, 0x3003, 0x403e];
 /// The names of all recipients of the types 1, 2 and 3.
 const RECIPIENT_LISTS: [u16; 3] = [0x0e04, 0x0e03, 0x0e02];
-const RECIPIENT_TYPE: u16 = 0x0c15;
+pub(super) const RECIPIENT_TYPE: u16 = 0x0c15;
 const ATTACHMENT_NAME: &[u16] = &[0x3707, 0x3704, 0x3001];
 const ATTACHMENT_DATA: u16 = 0x3701;
 /// The name and address of the sender, and of the person on whose behalf the message was sent.

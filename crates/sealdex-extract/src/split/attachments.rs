@@ -12,11 +12,13 @@ use crate::format::{COMPOUND_SIGNATURE, Format};
 use crate::limits::MAX_NESTING_DEPTH;
 use crate::mail::headers::{decode_headers, is_content_removed, parse_headers, split_headers};
 use crate::mail::mime::{
-    decode_body, find_parts, get_default_type, get_media_type, get_parameter, is_resource,
+    decode_body, find_parts, get_attachment_name, get_default_type, get_media_type, get_parameter,
+    is_resource,
 };
 use crate::mail::outlook::{
     ATTACHED_STORAGE, MESSAGE_HEADER_BYTES, NAME_MAP_STORAGE, PROPERTIES_STREAM, read_attachment,
 };
+use crate::mail_syntax::strip_envelope;
 use crate::plain_text::{decode_file, decode_labeled};
 use crate::storage::{Storages, build_compound_file};
 
@@ -25,8 +27,10 @@ const STRUCTURAL_SUBTYPES: [&str; 5] =
     ["pkcs7-signature", "pgp-signature", "applefile", "pkcs7-mime", "pgp-encrypted"];
 
 pub(super) struct Attachment {
-    /// As the sender wrote it.
+    /// As the sender wrote it, and as every release has read it, because keys have it.
     pub name: String,
+    /// Set if `name` is misread.
+    pub correct_name: Option<String>,
     pub content: Vec<u8>,
     /// The bytes of an attached message whose own attachments `content` lacks.
     pub whole_message: Option<Vec<u8>>,
@@ -41,6 +45,38 @@ pub(super) fn split_attachments(message: &[u8]) -> Option<(Vec<u8>, Vec<Attachme
     Some((remainder, flattened))
 }
 
+/// Returns about the size of the senders, recipients and subjects that the results of
+/// [`split_attachments`] inherit from the messages that they are in.
+pub(super) fn count_inherited_bytes(remainder: &[u8], attachments: &[Attachment]) -> usize {
+    let mut total_bytes = count_envelope_bytes(remainder) * attachments.len();
+    for (index, message) in
+        attachments.iter().enumerate().filter(|(_, next)| next.whole_message.is_some())
+    {
+        let prefix = format!("{}/", message.name);
+        let nested =
+            attachments[index + 1..].iter().take_while(|next| next.name.starts_with(&prefix));
+        total_bytes += count_envelope_bytes(&message.content) * nested.count();
+    }
+    total_bytes
+}
+
+fn count_envelope_bytes(message: &[u8]) -> usize {
+    /// The subject, the lists of recipients and the transport headers, and what a row of a recipient has.
+    const OUTLOOK_STREAMS: [&str; 8] =
+        ["0037", "007D", "0E02", "0E03", "0E04", "3001", "3003", "39FE"];
+    if !message.starts_with(COMPOUND_SIGNATURE) {
+        return split_headers(strip_envelope(message).1).0.len();
+    }
+    let root = Path::new("/");
+    let streams = Storages::open(message).and_then(|mut storages| storages.read_tree(root, root));
+    let streams = streams.into_iter().flatten().filter(|(path, _)| {
+        let path = path.to_string_lossy();
+        OUTLOOK_STREAMS.iter().any(|tag| path.contains(&format!("__substg1.0_{tag}")))
+    });
+    // Most have two bytes for each character.
+    streams.map(|(_, bytes)| bytes.len() / 2).sum()
+}
+
 /// `directory` is the path of the attached message that has `attachments`, if any.
 fn flatten_attachments(
     attachments: Vec<Attachment>,
@@ -48,7 +84,7 @@ fn flatten_attachments(
     output: &mut Vec<Attachment>,
 ) {
     let mut names = MemberKeys::default();
-    for Attachment { name, content, .. } in attachments {
+    for Attachment { name, correct_name, content, .. } in attachments {
         // The key of an attachment has no further `!/`.
         let path = join_path(directory, &names.assign_attachment_name(name.trim_end_matches('!')));
         // A name can also get the number of a duplicate.
@@ -59,7 +95,7 @@ fn flatten_attachments(
             Some((remainder, nested)) => (remainder, Some(content), nested),
             None => (content, None, Vec::new()),
         };
-        output.push(Attachment { name: path.clone(), content, whole_message });
+        output.push(Attachment { name: path.clone(), correct_name, content, whole_message });
         flatten_attachments(nested, &path, output);
     }
 }
@@ -142,6 +178,8 @@ fn decode_attachment(
             .and_then(|all| all.iter().find(|next| [subtype, "txt"].contains(next)))
             .unwrap_or(&"bin")
     };
+    let correct_name = Some(get_attachment_name(headers)).filter(|correct| correct != name);
+    let correct_name = correct_name.map(|correct| correct.replace(['/', '\\'], "_"));
     let name = match name {
         "" => format!("attachment.{extension}"),
         _ if is_message
@@ -163,7 +201,12 @@ fn decode_attachment(
         is_resource(headers) && (format == Format::Image || headers.attachment_name().is_none());
     let is_mislabeled = subtype == "html" && format == Format::Text;
     let stays = !undecoded.is_empty() || needs_charset || is_displayed || is_mislabeled;
-    Ok((!stays).then(|| Attachment { name, content: content.into_owned(), whole_message: None }))
+    Ok((!stays).then(|| Attachment {
+        name,
+        correct_name,
+        content: content.into_owned(),
+        whole_message: None,
+    }))
 }
 
 /// Returns the file or the item that `storage` of an Outlook item attaches, unless the body displays it.
@@ -188,7 +231,7 @@ pub(super) fn read_attached_item(
         }
         None => return Ok(None),
     };
-    Ok(Some(Attachment { name, content, whole_message: None }))
+    Ok(Some(Attachment { name, correct_name: None, content, whole_message: None }))
 }
 
 /// Returns a new compound file, because one keeps the bytes of a removed stream.

@@ -40,9 +40,11 @@ pub(crate) struct MemberDescription {
     /// It starts with those of nested containers, and need not be unique. That of an attachment starts
     /// with the names of the attached messages that contain it.
     pub path: String,
-    /// The member's own path in another code page.
+    /// The member's own path, if `path` may be misread.
     pub guessed_path: Option<String>,
     pub warning: Option<String>,
+    /// Whether some of its bytes are missing.
+    pub is_unread: bool,
     pub family: Option<FamilyLink>,
     pub folders: Folders,
     /// Empty for a file that the walk does not hold in memory, which only its bytes identify.

@@ -49,8 +49,11 @@ pub struct ContainerMember {
     pub content: NamedTempFile,
     /// The length of `content`.
     pub size_bytes: u64,
-    /// Why `content` is empty or only a prefix, or `file_name` is a guess. It may quote the file, so do not log it.
+    /// Why `content` is empty or only a prefix, `file_name` is a guess, or its attachments
+    /// remain in it. It may quote the file, so do not log it.
     pub warning: Option<String>,
+    /// Whether `content` is empty or only a prefix.
+    pub is_unread: bool,
     /// Only with [`ExtractOptions::expands_attachments`].
     pub family: Option<FamilyLink>,
     /// Empty unless it is a message of a mailbox, or an attachment of one.
@@ -268,6 +271,7 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
             path,
             guessed_path,
             warning,
+            is_unread,
             family,
             mut folders,
             fingerprints,
@@ -307,6 +311,7 @@ impl<F: FnMut(ContainerMember) -> ControlFlow<()>> MemberReceiver<'_, F> {
             content,
             size_bytes,
             warning,
+            is_unread,
             family,
             folders,
             fingerprints,

@@ -7,7 +7,7 @@ use std::io::{self, BufReader, Cursor, Read, Seek};
 use flate2::read::MultiGzDecoder;
 use zip::ZipArchive;
 
-use super::attachments::{Attachment, split_attachments};
+use super::attachments::{Attachment, count_inherited_bytes, split_attachments};
 use super::event::{FamilyLink, MemberDescription, Provenance, SplitEvent, WalkOptions};
 use super::fingerprints::{FamilyHash, Fingerprints, list_parts};
 use super::keys::join_path;
@@ -19,7 +19,9 @@ use crate::archive::{is_user_file, list_member_names};
 use crate::error::{ExtractError, Result};
 use crate::format::{COMPOUND_SIGNATURE, Format, HEAD_BYTES};
 use crate::input::MonitoredInput;
-use crate::limits::{MAX_FILE_BYTES, MAX_NESTING_DEPTH};
+use crate::limits::{
+    INHERITED_BYTES_PER_MESSAGE_BYTE, MAX_FILE_BYTES, MAX_NESTING_DEPTH, MIN_INHERITED_BYTES,
+};
 use crate::mail::identity::compute_duplicate_key;
 use crate::mail::outlook::{is_mail_item, is_outlook_item};
 use crate::mail::series::find_second_message;
@@ -29,6 +31,8 @@ use crate::plain_text::{decode_file, normalize_lines};
 use crate::pst::{PstItem, PstReader};
 
 const LEGACY_NAME_WARNING: &str = "its name is in an undeclared code page, and may be misread";
+const UNEXPANDED_WARNING: &str =
+    "its attachments are not expanded, because each would get too many recipients";
 const CHUNK_BYTES: u64 = 256 << 10;
 /// Enough of a gzip file to decompress [`HEAD_BYTES`].
 const PEEKED_BYTES: u64 = 64 << 10;
@@ -133,10 +137,13 @@ impl Walker<'_> {
         if input.limit() == 0 && input.into_inner().read(&mut [0]).is_ok_and(|count| count > 0) {
             result = Err(ExtractError::TooLarge { limit_bytes: MAX_FILE_BYTES });
         }
-        description.guessed_path = self.guessed_path.take();
-        let name_warning =
-            description.guessed_path.as_ref().map(|_| LEGACY_NAME_WARNING.to_owned());
-        description.warning = result.err().map(|error| error.to_string()).or(name_warning);
+        if let Some(guessed_path) = self.guessed_path.take() {
+            description.guessed_path = Some(guessed_path);
+            description.warning.get_or_insert(LEGACY_NAME_WARNING.into());
+        }
+        if let Err(error) = result {
+            (description.warning, description.is_unread) = (Some(error.to_string()), true);
+        }
         self.send_event(SplitEvent::MemberEnd(description.into()));
         self.check_sink()
     }
@@ -196,7 +203,14 @@ impl Walker<'_> {
             // In the form of a message's, the name of this item would stand for all its namesakes.
             fingerprints.name = fingerprints.name.replace('-', " ");
         }
-        let Some((remainder, family_hash)) = family.filter(|_| expands_attachments) else {
+        let is_bounded = split.as_ref().is_none_or(|(remainder, attachments)| {
+            let allowance =
+                MIN_INHERITED_BYTES.max(INHERITED_BYTES_PER_MESSAGE_BYTE * message.len());
+            !expands_attachments || count_inherited_bytes(remainder, attachments) <= allowance
+        });
+        description.warning = (!is_bounded).then(|| UNEXPANDED_WARNING.into());
+        let Some((remainder, family_hash)) = family.filter(|_| expands_attachments && is_bounded)
+        else {
             drop(split);
             description.duplicate_key =
                 compute_duplicate_key(message, Format::detect(message, &description.path));
@@ -208,13 +222,21 @@ impl Walker<'_> {
         let folders = description.folders.clone();
         self.send_parts(&description.path, remainder);
         self.send_content(remainder, description, result)?;
-        for Attachment { name: path, content, whole_message } in split.unwrap_or_default().1 {
+        for Attachment { name: path, correct_name: guessed_path, content, whole_message } in
+            split.unwrap_or_default().1
+        {
             let fingerprints =
                 Fingerprints::compute_attached(&path, whole_message.as_ref().unwrap_or(&content));
             let (family, folders) = (Some(FamilyLink::Attachment), folders.clone());
             self.send_parts(&path, &content);
-            let description =
-                MemberDescription { path, family, folders, fingerprints, ..Default::default() };
+            let description = MemberDescription {
+                path,
+                guessed_path,
+                family,
+                folders,
+                fingerprints,
+                ..Default::default()
+            };
             self.send_content(&*content, description, Ok(()))?;
         }
         Ok(())

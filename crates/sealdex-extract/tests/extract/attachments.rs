@@ -119,3 +119,23 @@ fn outlook_item_is_rebuilt_without_its_attachments() {
     assert_phrases(&members[1], &["rebate"], &[]);
     assert_phrases(&members[2], &["forwarded"], &[]);
 }
+
+#[test]
+fn name_in_several_sections_is_decoded_as_a_whole() {
+    for sections in
+        ["UTF-8''K%C3;\r\n filename*1*=%BCr.txt", "ISO-8859-1''K;\r\n filename*1*=%FCr.txt"]
+    {
+        let part = format!("Content-Disposition: attachment; filename*0*={sections}\r\n\r\ntext");
+        assert_phrases(&extract_bytes("a.eml", build_multipart("b", &[&part])), &["Kür.txt"], &[]);
+    }
+}
+
+#[test]
+fn message_stays_whole_if_its_attachments_would_multiply_its_recipients() {
+    let attachments = vec![build_attachment("a.txt", "text"); 200];
+    let message = build_multipart("b", &Vec::from_iter(attachments.iter().map(String::as_str)));
+    for (recipient_count, member_count) in [(2, 201), (2000, 1)] {
+        let recipients = "Cc: somebody@a.example\r\n".repeat(recipient_count);
+        assert_eq!(split_family("a.eml", recipients + &message).0.len(), member_count);
+    }
+}

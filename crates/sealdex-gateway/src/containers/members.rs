@@ -37,8 +37,9 @@ pub(crate) struct SpooledMember {
     pub size_bytes: u64,
     /// SHA-256.
     pub content_hash: [u8; 32],
-    /// Why its bytes are missing or incomplete.
     pub warning: Option<String>,
+    /// Whether its bytes are missing or incomplete.
+    pub is_unread: bool,
     pub family: Option<FamilyLink>,
     pub folders: Folders,
     /// They include `content_hash`.
@@ -74,7 +75,7 @@ impl SpooledMember {
             }),
             folder_labels: MemberSummary::list_folder_labels(names, *is_unverified),
             has_unverified_folders: *is_unverified,
-            is_unread: self.warning.is_some(),
+            is_unread: self.is_unread,
             has_identity,
             is_whole_file,
             is_package,
@@ -212,6 +213,7 @@ impl MemberReader {
                         content,
                         size_bytes: 0,
                         warning,
+                        is_unread: true,
                         family: None,
                         folders: Folders::default(),
                         fingerprints: Fingerprints::default(),
@@ -246,6 +248,7 @@ fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
         content,
         size_bytes,
         warning,
+        is_unread,
         family,
         folders,
         mut fingerprints,
@@ -269,6 +272,7 @@ fn spool_member(member: ContainerMember) -> std::io::Result<SpooledMember> {
         size_bytes,
         content_hash,
         warning,
+        is_unread,
         family,
         folders,
         fingerprints,
