@@ -14,8 +14,6 @@ A part stays in the message if its bytes alone would be read differently, as wit
 
 `include_family` searches several times, in one pinned snapshot. A change of labels with it is refused if the change can end a match, because a retry would then miss the rest of that family.
 
-**Known gap.** The rules for copies do not recognize an expanded message of a ZIP file as equal to a later copy that is not expanded, since their bytes differ.
-
 ## Productions
 
 A production has no manifest, because IDs are paths on the firm's drives and labels hold its opinions. For the same reason a match that a wall hides during the export fails it:
