@@ -119,7 +119,6 @@ def test_attached_message_with_its_own_creation_time_inherits_a_wall(cluster, ad
     check_secret_is_hidden(cluster, walled_key)
 
 
-@known_bug("outlook-copies-are-miscounted")
 def test_appointments_at_different_times_are_no_copies(cluster, add_file):
     item = build_message("meeting", "rebate") | {MESSAGE_CLASS: "IPM.Appointment"}
     mailboxes = [
