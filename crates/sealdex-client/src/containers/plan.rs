@@ -27,6 +27,9 @@ use crate::record::relation::{FamilyRole, MEMBER_SEPARATOR, Role, WAS_UNREAD};
 use crate::snapshot::RowView;
 use crate::{Error, Result, build_unverified_label};
 
+/// The records that are in memory at once.
+const MAX_READ_MEMBERS: usize = 256;
+
 /// A sender, and the minute of sending.
 type Envelope = (String, i64);
 
@@ -206,7 +209,7 @@ impl MemberPlan {
         let client = &change.client;
         let mut plan = Self { protected_labels, ..Self::default() };
         let get_key = |id: &String| id[change.id.len() + MEMBER_SEPARATOR.len()..].to_owned();
-        for ids in change.plan_batches(live_ids).await? {
+        for ids in live_ids.chunks(MAX_READ_MEMBERS) {
             for document in client.get_documents(ids).await? {
                 let (record, key) = (&document.record, get_key(&document.id));
                 let Role::Member { is_unread, .. } = record.get_role() else {
