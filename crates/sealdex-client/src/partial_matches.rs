@@ -24,7 +24,9 @@ impl Client {
         }
         let depends_on_text = exclude_misread_text(query, &[]) != *query;
         let markers = [HAS_MEMBERS].into_iter().chain(depends_on_text.then_some(HAS_WARNING));
-        let candidates = Query::all([query.clone(), Query::any(markers.map(Query::from_term))]);
+        let certain = query.exclude_cut_passages();
+        let reasons = markers.map(Query::from_term).chain((certain != *query).then(|| !certain));
+        let candidates = Query::all([query.clone(), Query::any(reasons)]);
         let request =
             SearchRequest { query: Some(candidates), restriction, ..SearchRequest::default() };
         let mut partial_ids = Vec::new();

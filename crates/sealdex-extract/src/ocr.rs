@@ -30,7 +30,7 @@ use super::limits::{MAX_IMAGE_OCR_TIME, MAX_OCR_PROCESSES};
 use super::line_numbers::list_unnumbered_readings;
 use super::pagination::{join_pages, join_wrapped_lines};
 use super::process::{Task, WorkerInput, WorkerLauncher, is_interrupted, run_worker};
-use super::readings::find_new_passages;
+use super::readings::{find_new_passages, mark_cut_ends};
 use super::recognition::Recognition;
 use super::scan::{RENDERED_PAGE_START, list_rotations};
 use sealdex_text::PART_SEPARATOR;
@@ -195,7 +195,7 @@ impl<'a> OcrQueue<'a> {
     fn add_text_page(&mut self, lines: String) {
         if mem::take(&mut self.is_previous_scan) {
             for passage in join_pages(&self.previous_lines, &lines) {
-                self.collector.add_event(Event::Alternative(passage));
+                self.collector.add_event(Event::Alternative(mark_cut_ends(passage)));
             }
         }
         self.previous_lines = lines;

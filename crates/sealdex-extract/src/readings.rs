@@ -28,9 +28,9 @@ use indexmap::IndexSet;
 
 use super::appearance::{Appearance, Spans};
 use sealdex_text::PART_SEPARATOR;
+use sealdex_text::limits::PASSAGE_CONTEXT_WORDS as CONTEXT_WORDS;
+use sealdex_text::term::CUT_MARK;
 
-/// Words kept on each side of a difference.
-const CONTEXT_WORDS: usize = 25;
 /// The longest sequence of words that is compared.
 const WINDOW_WORDS: usize = 2 * CONTEXT_WORDS + 1;
 const HASH_BASE: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -298,8 +298,16 @@ fn find_new_windows(known: &[&str], alternative: &str) -> HashSet<u64> {
     windows
 }
 
+/// Tells a search that the words at the ends of `passage` may have neighbors which it lacks.
+pub(super) fn mark_cut_ends(passage: String) -> String {
+    match passage.contains(char::is_alphanumeric) {
+        true => format!("{CUT_MARK} {passage} {CUT_MARK}"),
+        false => passage,
+    }
+}
+
 /// Returns the passages of `alternative` around each sequence of words that lies within a line,
-/// and that no text of `known` contains.
+/// and that no text of `known` contains. Each has the marks of [`mark_cut_ends`].
 pub(super) fn find_new_passages(known: &[&str], alternative: &str) -> IndexSet<String> {
     let new_windows = find_new_windows(known, alternative);
     let mut hashes = PrefixHashes::default();
@@ -334,8 +342,9 @@ pub(super) fn find_new_passages(known: &[&str], alternative: &str) -> IndexSet<S
             }
             words.extend(line.split_whitespace());
         }
-        let join_words =
-            |range: Range<usize>| words[range.start..range.end.min(words.len())].join(" ");
+        let join_words = |range: Range<usize>| {
+            mark_cut_ends(words[range.start..range.end.min(words.len())].join(" "))
+        };
         passages.extend(ranges.into_iter().map(join_words));
     }
     passages

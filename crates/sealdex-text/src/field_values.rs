@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::amount::is_currency_symbol;
 use crate::date::parse_period;
+use crate::fields::split_field_label;
 use crate::range_terms::split_decimal;
 use crate::term::Term;
 
@@ -23,6 +24,15 @@ pub struct FieldTest {
     pub range: Option<ValueRange>,
 }
 
+impl FieldTest {
+    /// Whether the normalized `label` passes the test.
+    pub fn accepts_label(&self, label: &str) -> bool {
+        split_field_label(label).is_some_and(|(name, value)| {
+            name == self.name && self.range.as_ref().is_none_or(|range| range.contains_value(value))
+        })
+    }
+}
+
 /// The values between two ends, of which one may be open.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ValueRange {
@@ -37,7 +47,8 @@ pub enum ValueRange {
 impl ValueRange {
     /// Parses the normalized `100..`, `..$1,500.50`, `-5..5` or `2002-08..2023-12-31`.
     pub(crate) fn parse(text: &str) -> Option<Self> {
-        let (first, last) = text.split_once("..")?;
+        // `0...300` may end at 300 or at 0.3.
+        let (first, last) = text.split_once("..").filter(|_| !text.contains("..."))?;
         let ends = [first, last].map(|end| Some(end).filter(|end| !end.is_empty()));
         let is_date = |end: &&str| split_number(end).is_none() && parse_period(end).is_some();
         if ends.iter().flatten().any(is_date) {
@@ -150,7 +161,8 @@ mod tests {
                 }
             }
         }
-        for range in ["..", "9..1", "a..b", "$1..€2", "2002-02-30..", "2003-01..2002", "1..2..3"]
+        for range in
+            ["..", "9..1", "a..b", "$1..€2", "2002-02-30..", "2003-01..2002", "1..2..3", "0...3"]
         {
             assert_eq!(ValueRange::parse(range), None, "{range}");
         }

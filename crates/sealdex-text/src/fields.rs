@@ -3,7 +3,8 @@
 use std::fmt::Write;
 
 use crate::date::DocumentDate;
-use crate::label::{remove_label_quotes, split_any_label};
+use crate::fold::is_letter;
+use crate::label::remove_label_quotes;
 use crate::limits::MAX_TERM_BYTES;
 use crate::normalize::normalize_keyword;
 use crate::term::Term;
@@ -61,9 +62,10 @@ fn is_field_name(name: &str) -> bool {
 /// Splits the normalized `label` into the name of its field and its value, if it has both.
 #[inline]
 pub fn split_field_label(label: &str) -> Option<(&str, &str)> {
-    let (name, value) = split_any_label(label)?;
+    // Unlike typed text, a stored `path:\\host` or `url://host` is known to be a label.
+    let (name, value) = label.split_once(':')?;
     // A search for `client:acme` does not find `client :acme`.
-    let is_exact = name.len() + 1 + value.len() == label.len();
+    let is_exact = name.contains(is_letter) && !name.ends_with(char::is_whitespace);
     (is_exact && !value.is_empty() && !name.contains(['*', ','])).then_some((name, value))
 }
 
@@ -100,12 +102,18 @@ mod tests {
     #[test]
     fn only_labels_with_a_name_and_a_value_are_in_a_field() {
         let labels =
-            ["client:acme", "client:\"a b\"", "draft", "10:45", "https://x", "tag:", "m&a:a:b"];
+            ["client:acme", "client:\"a b\"", "draft", "10:45", "unc://x", "tag:", "m&a:a:b"];
         let dates = [DocumentDate::from_label(b"date:0999-08-31").unwrap()];
         let mut actual = Vec::new();
         visit_field_labels(labels, &dates, |label| actual.push(label.to_owned()));
-        let expected =
-            ["client:acme", "client:a b", "m&a:a:b", "date.year:0999", "date.month:0999-08"];
+        let expected = [
+            "client:acme",
+            "client:a b",
+            "unc://x",
+            "m&a:a:b",
+            "date.year:0999",
+            "date.month:0999-08",
+        ];
         assert_eq!(actual, expected);
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use crate::date::DocumentDate;
+use crate::field_values::FieldTest;
 use crate::label_variants::list_deniable_labels;
 use crate::query::Query;
 use crate::term::{is_internal, is_range_term};
@@ -15,6 +16,8 @@ pub struct LabelSelection {
     pub terms: BTreeSet<String>,
     /// The days of the periods, in which a `date:` label can put a document.
     pub periods: Vec<RangeInclusive<i32>>,
+    /// The wide ranges, which only a hold or a rule of an earlier release has.
+    pub field_tests: Vec<FieldTest>,
 }
 
 impl LabelSelection {
@@ -33,6 +36,7 @@ impl LabelSelection {
                 self.terms.insert(term.to_string());
             }
             Query::Date(days) => self.periods.push(days.clone()),
+            Query::Exists(Some(test)) => self.field_tests.push(FieldTest::clone(test)),
             Query::All(parts) => {
                 // The words that stand beside the check of a pattern are not labels.
                 let words = Query::list_pattern_terms(parts);
@@ -46,12 +50,13 @@ impl LabelSelection {
 
     /// Whether no label can make a document match.
     pub fn is_empty(&self) -> bool {
-        self.terms.is_empty() && self.periods.is_empty()
+        self.terms.is_empty() && self.periods.is_empty() && self.field_tests.is_empty()
     }
 
-    /// Whether the normalized `label` stands for one of the terms, or is a date in a period.
+    /// Whether the normalized `label` stands for one of the terms, or is in a period or a range.
     pub fn contains_label(&self, label: &str) -> bool {
         list_deniable_labels(label).iter().any(|term| self.terms.contains(term))
+            || self.field_tests.iter().any(|test| test.accepts_label(label))
             || DocumentDate::from_label(label.as_bytes())
                 .is_some_and(|date| self.contains_day(date.get_day()))
     }

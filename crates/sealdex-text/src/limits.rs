@@ -30,3 +30,5 @@ pub const MAX_REPEATED_PROXIMITIES_PER_WORD: usize = 256;
 pub const NESTED_PROXIMITY_WEIGHT: usize = 16;
 /// Estimated words that the prefixes in the phrases and proximity of a query stand for together.
 pub const MAX_ESTIMATED_EXPANSIONS: u64 = 65_536;
+/// The words that a passage of a file's other reading has on each side of a difference.
+pub const PASSAGE_CONTEXT_WORDS: usize = 25;

@@ -36,6 +36,12 @@ pub const IS_OUTDATED: &str = "M:outdated";
 /// A word of the token stream, at each token that continues a word after a hyphenated line end or
 /// an invisible character. A proximity does not count that token.
 pub const WORD_BREAK: &str = "B-";
+/// A word at both ends of each passage of a file's other readings, where the text may go on. It
+/// consists of letters, so that every analyzer indexes it. Stored texts have it, so it must not change.
+pub const CUT_MARK: &str = "ǁǁ";
+/// No part of the document repeats a passage of another. Only its record decides this: no index has
+/// the term, so a query must be the safer one where it is false.
+pub const HAS_ONE_READING: &str = "M:one-reading";
 const FIELD_TAGS: [char; 6] = ['F', 'T', 'N', 'J', 'D', 'E'];
 /// The hexadecimal digits of the hash that ends the term of a longer word than [`MAX_TERM_BYTES`].
 const HASH_DIGITS: usize = 32;

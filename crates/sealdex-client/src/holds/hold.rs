@@ -5,16 +5,16 @@
 //! no longer match `NOT USC`. A search for the hold's query then does not list it, and a put over
 //! it gets 409 even with the same content.
 //!
-//! A hold keeps the meaning that its query had when it was placed:
+//! A hold covers what a search for its query finds, and what the query meant when it was placed:
 //!
 //! | A hold of | Covers |
 //! |---|---|
-//! | The first four releases | only labels for `subject:`, `cc:`, `bcc:` and `has:ocr`, and only whole numbers and days for a range. With a nested proximity, also a text that nearly matches in very many ways |
+//! | The first four releases | only labels for `subject:`, `cc:`, `bcc:` and `has:ocr`. With a nested proximity, also a text that nearly matches in very many ways |
 //! | The first three releases | also its later meanings: with a lower-case `or`, `not` or `to` as the operator, and with both spellings of a form such as `a OR b AND NOT c` or `client:Acme Corp`. If those differ, `hold list` warns and the API sets `has_two_meanings` |
 
 use sealdex_protocol::codec;
 use sealdex_text::ANALYZER_VERSION;
-use sealdex_text::query::{Grammar, Query, parse_stored_query};
+use sealdex_text::query::{Grammar, Query, parse_hold_coverage, parse_stored_query};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -95,7 +95,7 @@ impl Hold {
 
     pub(super) fn parse_query(&self) -> Result<Query> {
         let refuse = |reason| Error::from_input("query", reason);
-        let query = parse_stored_query(&self.query, self.grammar).map(Query::any);
+        let query = parse_hold_coverage(&self.query, self.grammar);
         let query = query.map_err(|error| refuse(format!("is invalid: {error}")))?;
         match query.is_bounded() {
             true => Ok(query),

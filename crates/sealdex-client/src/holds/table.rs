@@ -10,14 +10,13 @@ use sealdex_scheme::search::Formula;
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_text::list_covering_terms;
 use sealdex_text::query::{Grammar, Query};
-use sealdex_text::term::{HAS_WARNING, is_label_only};
 
 use super::hold::{Hold, decode_holds};
 use super::kept::KeptHolds;
 use crate::cluster::Cluster;
 use crate::error::{Error, Result};
 use crate::formula::{Condition, convert_query};
-use crate::record::{HoldId, Record, assume_further_content};
+use crate::record::{HoldId, Record, include_unindexed_text};
 pub(super) use crate::settings::HOLDS_SETTING;
 use crate::settings::{Setting, decrypt_setting, get_setting};
 use crate::snapshot::get_active_analyzer;
@@ -196,21 +195,6 @@ impl HoldTable {
             Err(Error::OnHold { id: old.get_id(), hold, is_uncertain })
         })
     }
-}
-
-/// Extends `query` to the documents that could match it through content that is not indexed.
-fn include_unindexed_text(query: Query) -> Query {
-    let possible = query.replace_leaves(&|leaf, is_positive| match leaf {
-        // The unindexed text may have a word that is otherwise only a label.
-        Query::Term(term) if is_label_only(term) => Query::from_constant(is_positive),
-        // Further text cannot undo a match of an excluded term.
-        _ if !is_positive => leaf.clone(),
-        _ => assume_further_content(leaf),
-    });
-    if possible == query {
-        return query;
-    }
-    Query::any([query, Query::all([Query::from_term(HAS_WARNING), possible])])
 }
 
 /// Extends `query` to the documents that it excludes only by a quoted label without a name, such

@@ -33,6 +33,7 @@ impl Record {
     /// Whether the document matches `query` whatever its unindexed content is. One that has several
     /// members, and cannot be split, certainly matches only by its labels.
     pub fn certainly_matches(&self, query: &Query) -> bool {
+        let query = &query.exclude_cut_passages();
         if self.matches(&Query::from_term(HAS_MEMBERS)) {
             let labels = self.list_labels();
             let is_label =

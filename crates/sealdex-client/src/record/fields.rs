@@ -2,7 +2,7 @@
 
 use sealdex_scheme::segment::LabelBound;
 use sealdex_text::field_values::FieldTest;
-use sealdex_text::fields::{split_field_label, visit_field_labels};
+use sealdex_text::fields::visit_field_labels;
 
 use super::layout::Record;
 use crate::document::BodyKind;
@@ -41,12 +41,7 @@ impl Record {
     /// Whether the document has a label that passes `test`.
     pub fn passes_test(&self, test: &FieldTest) -> bool {
         let mut is_found = false;
-        self.visit_field_labels(|label| {
-            is_found |= split_field_label(label).is_some_and(|(name, value)| {
-                name == test.name
-                    && test.range.as_ref().is_none_or(|range| range.contains_value(value))
-            });
-        });
+        self.visit_field_labels(|label| is_found |= test.accepts_label(label));
         is_found
     }
 }

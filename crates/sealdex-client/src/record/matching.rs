@@ -3,10 +3,11 @@
 use std::cell::LazyCell;
 
 use foldhash::HashSet;
-use sealdex_text::query::{DocumentText, ExtraSteps, Query};
-use sealdex_text::term::can_match_prefix;
+use sealdex_text::query::{DocumentText, ExtraSteps, Query, has_repeated_passage};
+use sealdex_text::term::{CUT_MARK, HAS_ONE_READING, can_match_prefix};
 
 use super::layout::Record;
+use crate::document::BodyKind;
 use crate::error::{Error, Result};
 
 /// After this many linear searches of a record's terms, a hash set is cheaper.
@@ -77,9 +78,15 @@ impl Record {
         let details = LazyCell::new(|| self.get_details().unwrap_or_default());
         let words =
             LazyCell::new(|| Vec::from_iter(iter_terms().take(details.word_count as usize)));
+        let has_one_reading = LazyCell::new(|| {
+            let text_stream = &details.stream[..details.text_stream_bytes as usize];
+            !matches!(self.get_kind(), BodyKind::File { .. })
+                || !words.contains(&CUT_MARK.as_bytes()) && !has_repeated_passage(text_stream)
+        });
         let mut search_count = 0;
         let mut evaluate_leaf = |leaf: &Query| {
             Some(match leaf {
+                Query::Term(term) if term == HAS_ONE_READING => *has_one_reading,
                 Query::Term(term) => find_term(term.as_bytes()).unwrap_or_else(|| {
                     search_count += 1;
                     if search_count > MAX_LINEAR_SEARCHES {

@@ -27,5 +27,5 @@ pub(crate) use encode::build_kept_hold_term;
 pub use encode::build_source_query;
 pub(crate) use layout::{HoldId, Record};
 pub(crate) use stored::MAX_RECORD_EXPANSION;
-pub(crate) use unindexed_text::{assume_further_content, exclude_misread_text};
+pub(crate) use unindexed_text::{exclude_misread_text, include_unindexed_text};
 pub(crate) use version::VersionId;

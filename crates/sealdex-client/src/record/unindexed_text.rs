@@ -1,12 +1,12 @@
 //! What the content that was not indexed, which a document's warning reports, can change.
 
 use sealdex_text::query::{Pattern, Query};
-use sealdex_text::term::{is_internal, is_label_only, is_mail_word};
+use sealdex_text::term::{HAS_WARNING, is_internal, is_label_only, is_mail_word};
 
 use crate::formula::get_pattern;
 
 /// Returns a query for the documents that would match `leaf` with some further content.
-pub(crate) fn assume_further_content(leaf: &Query) -> Query {
+fn assume_further_content(leaf: &Query) -> Query {
     match leaf {
         Query::Term(term) | Query::Prefix(term) => {
             let is_word = !is_internal(term.as_bytes()) && !term.contains(':');
@@ -19,14 +19,28 @@ pub(crate) fn assume_further_content(leaf: &Query) -> Query {
     }
 }
 
+/// Returns a query for the documents that match `query` with some further content if `is_upper`, or
+/// else with any.
+fn bound_query(query: &Query, is_upper: bool) -> Query {
+    query.replace_leaves(&|leaf, is_positive| match leaf {
+        _ if is_positive == is_upper => assume_further_content(leaf),
+        // Further text can have a word that is otherwise only a label, or an excluded neighbor.
+        Query::Term(term) if is_label_only(term) => Query::from_constant(false),
+        _ if leaf.is_negated_proximity() => Query::from_constant(false),
+        _ => leaf.clone(),
+    })
+}
+
+/// Extends `query` to the documents that could match it through content that is not indexed.
+pub(crate) fn include_unindexed_text(query: Query) -> Query {
+    let possible = bound_query(&query, true);
+    let warned = (possible != query).then(|| Query::all([Query::from_term(HAS_WARNING), possible]));
+    Query::any([query.include_cut_passages()].into_iter().chain(warned))
+}
+
 /// Restricts `query` to the documents that match it whatever further content they have.
 pub(crate) fn exclude_unindexed_text(query: &Query) -> Query {
-    query.replace_leaves(&|leaf, is_positive| match leaf {
-        // The unindexed text may have a word that is otherwise only a label.
-        Query::Term(term) if is_positive && is_label_only(term) => Query::from_constant(false),
-        _ if is_positive => leaf.clone(),
-        _ => assume_further_content(leaf),
-    })
+    bound_query(query, false)
 }
 
 /// Restricts `query` to the documents with `labels` that match it even if their indexed words are misread.

@@ -4,7 +4,8 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
 use sealdex_scheme::keys::LookupKeys;
-use sealdex_text::query::{Grammar, Query, parse_denied_keyword};
+use sealdex_text::normalize_keyword;
+use sealdex_text::query::{Grammar, Query, parse_denied_keyword, parse_rule_coverage};
 
 use crate::document::{FOLDER_PREFIX, build_unverified_label, validate_keywords};
 use crate::formula::Wall;
@@ -28,13 +29,13 @@ impl KeywordSet {
         Ok(Self::parse_allowed(validate_keywords("require", keywords)?))
     }
 
-    /// Normalizes and validates denied `keywords`. Each covers everything that it may have been
+    /// Validates denied `keywords`. Each covers everything that it may have been
     /// meant as, such as both labels of `matter:a|matter:b`, and is refused if that is unknown.
     pub fn from_denied(keywords: &[String], grammar: Grammar) -> Result<Self> {
-        let normalized = validate_keywords("deny", keywords)?;
+        validate_keywords("deny", keywords)?;
         match keywords.iter().find_map(|keyword| parse_denied_keyword(keyword, grammar).err()) {
             Some(error) => Err(Error::from_input("deny", error.to_string())),
-            None => Ok(Self::parse_denied(normalized, grammar)),
+            None => Ok(Self::parse_denied(keywords.to_vec(), grammar)),
         }
     }
 
@@ -62,6 +63,7 @@ impl KeywordSet {
         let mut distinct = HashSet::default();
         queries.retain(|query| distinct.insert(query.clone()));
         let queries = queries.into();
+        let keywords = keywords.iter().map(|next| normalize_keyword(next).into_owned()).collect();
         Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
     }
 
@@ -83,8 +85,9 @@ impl KeywordSet {
 /// under which the members of a container inherit it. That of a word is the same in every keyword.
 pub(crate) fn list_denials(keyword: &str, grammar: Grammar) -> Vec<(Query, Option<WallId>)> {
     // Only an update that an older version logged has an invalid keyword, and took it literally.
-    let queries = parse_denied_keyword(keyword, grammar)
+    let queries = parse_rule_coverage(keyword, grammar)
         .unwrap_or_else(|_| vec![Query::from_keyword(keyword)]);
+    let keyword = &*normalize_keyword(keyword);
     let add_id = |query: Query| {
         let name = if let Query::Term(term) = &query { term.as_str() } else { keyword };
         let wall_id = query.has_leaf(Query::depends_on_analysis).then(|| compute_wall_id(name));
@@ -95,7 +98,7 @@ pub(crate) fn list_denials(keyword: &str, grammar: Grammar) -> Vec<(Query, Optio
 
 /// Returns the alternatives of `query`, in which each label also matches those that stand for it.
 fn list_covering_queries(query: Query) -> Vec<Query> {
-    match query.include_term_variants() {
+    match query.include_term_variants().include_cut_passages() {
         Query::Any(alternatives) => alternatives,
         query => vec![query],
     }

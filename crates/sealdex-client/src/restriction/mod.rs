@@ -103,7 +103,7 @@ impl PartialEq for Rule {
 impl Restriction {
     /// Allows the documents that have every label of `require` and none of `deny`.
     pub fn new(require: &[String], deny: &[String]) -> Result<Self> {
-        Self::from_stored(require, deny, Grammar::default())
+        Self::from_stored(require, deny, Grammar::V6)
     }
 
     /// Like [`Self::new`], for a rule that was stored in `grammar`.

@@ -1,12 +1,13 @@
 //! What a run's resident index must show of a version, so that its record need not be read.
 
-use sealdex_scheme::keys::KeywordDigest;
+use sealdex_scheme::keys::{KeywordDigest, LookupKeys};
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
+use sealdex_text::query::Query;
 use serde::{Deserialize, Serialize};
 
-use crate::formula::{Condition, retain_possible};
+use crate::formula::{Condition, convert_query, retain_possible};
 
 /// The default passes every version.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -22,6 +23,11 @@ pub(crate) struct VersionTest {
 }
 
 impl VersionTest {
+    /// Also fails the versions that match `query`.
+    pub fn forbid_matches(&mut self, keys: &LookupKeys, query: &Query) {
+        self.forbidden.push(convert_query(keys, query));
+    }
+
     /// Whether `index` shows that the documents in `old` pass.
     /// `kept_labels` is `None` unless they are replaced.
     pub fn is_passed(

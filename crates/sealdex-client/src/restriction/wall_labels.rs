@@ -57,7 +57,10 @@ impl WallLabels {
     pub(crate) fn from_selection(selection: &LabelSelection) -> Self {
         let terms = selection.terms.iter().flat_map(|label| list_covering_terms(label));
         let counts = terms.map(|term| (term.into(), 1)).collect();
-        let compound_queries = selection.periods.iter().cloned().map(Query::from_period).collect();
+        let ranges =
+            selection.field_tests.iter().map(|test| Query::Exists(Some(test.clone().into())));
+        let periods = selection.periods.iter().cloned().map(Query::from_period);
+        let compound_queries = periods.chain(ranges).collect();
         Self(Arc::new(RwLock::new(LabelCounts { counts, compound_queries, ..Default::default() })))
     }
 

@@ -2,6 +2,7 @@
 
 use sealdex_text::query::Query;
 
+use crate::containers::select_hidden_documents;
 use crate::ownership::{FindSamples, NO_SAMPLE, ask_owners};
 use crate::snapshot::RunView;
 use crate::{Client, Restriction};
@@ -26,7 +27,9 @@ impl Client {
         if !catalog.is_loaded() || keywords.is_empty() {
             return false;
         }
-        let question = FindSamples { keywords, test: restriction.build_version_test(keys) };
+        let mut test = restriction.build_version_test(keys).unwrap_or_default();
+        test.forbid_matches(keys, &select_hidden_documents());
+        let question = FindSamples { keywords, test: Some(test) };
         let is_live = |run: &RunView, ordinal: u32| {
             let index = catalog.get_run_index(run.run.id).expect("the run is from the catalog");
             ordinal != NO_SAMPLE && !hidden[index].contains(ordinal as usize)

@@ -28,7 +28,7 @@ pub(crate) enum DirectoryEntry {
         /// Set if the key was created with an idempotency key. See [`derive_api_key`].
         #[serde(default, skip_serializing_if = "Option::is_none")]
         salt: Option<Salt>,
-        #[serde(default, skip_serializing_if = "RuleGrammar::is_original")]
+        #[serde(flatten)]
         grammar: RuleGrammar,
     },
     SignOn {
@@ -50,7 +50,7 @@ pub(crate) enum DirectoryEntry {
 pub(crate) struct StoredWall {
     #[serde(flatten)]
     pub settings: Wall,
-    #[serde(default, skip_serializing_if = "RuleGrammar::is_original")]
+    #[serde(flatten)]
     grammar: RuleGrammar,
 }
 

@@ -5,26 +5,28 @@ use sealdex_protocol::limits::MAX_KEYWORD_BYTES;
 use sealdex_text::normalize_keyword;
 use sealdex_text::query::{
     Grammar, Query, check_denied_keyword, parse_denied_keyword, parse_required_keyword,
+    parse_rule_coverage, spell_denied_keyword,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{MAX_RULE_KEYWORDS, MAX_RULE_RANGE_TERMS};
 
-/// The grammar of the denied keywords of a stored rule. `None` is that of the releases which stored
-/// none, and of every rule that means the same in it.
+/// The grammar of the denied keywords of a stored rule. Its fields are those of the rule's entry.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct RuleGrammar(Option<Grammar>);
-
-impl RuleGrammar {
-    pub fn is_original(&self) -> bool {
-        self.0.is_none()
-    }
+pub(crate) struct RuleGrammar {
+    /// `None` is that of the releases which stored none, and of every rule that means the same in it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    grammar: Option<Grammar>,
+    /// Whether a keyword such as `co2` is known not to have been typed with a symbol. An earlier
+    /// release ignores this, and the rule only hides more if such a release drops it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    keeps_symbols: bool,
 }
 
 impl From<RuleGrammar> for Grammar {
     fn from(stored: RuleGrammar) -> Self {
-        stored.0.unwrap_or(Self::V4)
+        if stored.keeps_symbols { Self::V6 } else { stored.grammar.unwrap_or(Self::V4) }
     }
 }
 
@@ -46,11 +48,22 @@ pub(super) fn normalize_rule(
         return Err(ApiError::invalid_input(format!("{keyword:?} is in both require and deny")));
     }
     check_range_terms(deny)?;
-    let denied = KeywordSet::from_denied(&typed, Grammar::default())?;
+    KeywordSet::from_denied(&typed, Grammar::V6)?;
     let result = typed.iter().try_for_each(|keyword| check_denied_keyword(keyword));
     result.map_err(|error| ApiError::invalid_input(format!("deny {error}")))?;
-    let original = KeywordSet::parse_denied(deny.to_vec(), RuleGrammar::default().into());
-    Ok(RuleGrammar((denied != original).then(Grammar::default)))
+    for (keyword, typed) in deny.iter_mut().zip(&typed) {
+        *keyword = spell_denied_keyword(typed);
+        if keyword.len() > MAX_KEYWORD_BYTES {
+            return Err(ApiError::too_large("a keyword in deny", MAX_KEYWORD_BYTES));
+        }
+    }
+    let differs = |parse: fn(&str, Grammar) -> _, [earlier, later]: [Grammar; 2]| {
+        deny.iter().any(|keyword| parse(keyword, earlier) != parse(keyword, later))
+    };
+    Ok(RuleGrammar {
+        grammar: differs(parse_denied_keyword, [Grammar::V4, Grammar::V5]).then_some(Grammar::V5),
+        keeps_symbols: differs(parse_rule_coverage, [Grammar::V5, Grammar::V6]),
+    })
 }
 
 /// Returns the number of terms to which the normalized denied `keyword` expands if it has a range,

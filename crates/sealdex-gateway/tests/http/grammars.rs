@@ -1,5 +1,7 @@
 //! Mail fields and finer labels in ranges, in searches, deletes, walls and holds.
 
+mod coverage_model;
+
 use serde_json::{Value, json};
 
 use crate::harness::{Api, ExpectResponse, TestSystem, start_single_server};
@@ -92,7 +94,7 @@ async fn a_delete_is_refused_only_where_a_field_and_its_label_differ() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn only_new_rules_and_holds_cover_fields_and_finer_labels() {
+async fn all_rules_and_holds_cover_finer_labels_and_only_new_ones_fields() {
     let queries = ["subject:tax", "rate:10..20", "sent:2024-03-01..2024-03-02"];
     let (_system, admin, old_clerk) = start_upgraded_cluster(&queries, &queries).await;
     store_documents(&admin).await;
@@ -101,7 +103,6 @@ async fn only_new_rules_and_holds_cover_fields_and_finer_labels() {
     let wall_clerk = admin.create_key(json!({ "name": "walled", "scope": "read" })).await;
     let wall = json!({ "deny": queries, "people": ["walled"] });
     admin.request("PUT /v1/walls/new").json(&wall).expect_json().await;
-    let newly_covered = ["decimal", "mail.eml", "timestamp", "variant"];
 
     // A backup keeps the grammar of each.
     let (_other_system, restored) = start_single_server().await;
@@ -110,7 +111,7 @@ async fn only_new_rules_and_holds_cover_fields_and_finer_labels() {
     admin.request("POST /v1/compact").expect_json().await;
     for api in [&admin, &restored] {
         let visible_ids = api.with_key(&old_clerk.key).search_ids("all").await;
-        assert_eq!(visible_ids, [&["above"], &newly_covered[..]].concat());
+        assert_eq!(visible_ids, ["above", "mail.eml"]);
         for clerk in [&key_clerk, &wall_clerk] {
             assert_eq!(api.with_key(&clerk.key).search_ids("all").await, ["above"]);
         }
@@ -122,12 +123,9 @@ async fn only_new_rules_and_holds_cover_fields_and_finer_labels() {
 
     let hold = json!({ "name": "new", "query": queries.join(" OR ") });
     admin.request("POST /v1/holds").json(&hold).expect_json().await;
-    for id in newly_covered {
-        let route = format!("DELETE /v1/documents/{id}");
-        admin.request(&route).expect_error(409, "hold").await;
-        restored.request(&route).expect_json().await;
-    }
-    for id in ["label", "whole"] {
+    admin.request("DELETE /v1/documents/mail.eml").expect_error(409, "hold").await;
+    restored.request("DELETE /v1/documents/mail.eml").expect_json().await;
+    for id in ["label", "whole", "decimal", "timestamp", "variant"] {
         restored.request(&format!("DELETE /v1/documents/{id}")).expect_error(409, "hold").await;
     }
 }

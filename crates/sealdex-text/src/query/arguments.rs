@@ -5,7 +5,7 @@ use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
 use super::operand::{is_punctuation, strip_wildcard};
 use super::parser::{check_foreign_operators, parse_query, read_lexemes};
 use super::range::expand_range;
-use super::typed_label::{split_ambiguous_label, split_typed_label};
+use super::typed_label::{quote_range_name, split_ambiguous_label, split_typed_label};
 use super::word_operators::{check_ambiguities, spell_operators};
 use crate::label::QUOTES;
 
@@ -20,7 +20,18 @@ pub fn join_arguments(arguments: &[String]) -> Result<String, QueryError> {
             check_foreign_operators(argument)?;
         }
     }
-    join_unchecked_arguments(arguments)
+    join_unchecked_arguments(&Vec::from_iter(arguments.iter().map(|next| mark_leading_range(next))))
+}
+
+/// Quotes the name of the range that starts `fee/hour:100.. invoice`, so that it is not one label.
+fn mark_leading_range(argument: &str) -> String {
+    let term = argument.trim().trim_start_matches('-');
+    match term.split_once(char::is_whitespace) {
+        Some((first, _)) if is_single_term(term) => {
+            argument.replacen(first, &quote_range_name(first), 1)
+        }
+        _ => argument.to_owned(),
+    }
 }
 
 /// Like [`join_arguments`], for the keyword of a stored rule.

@@ -13,8 +13,9 @@ use super::proximity::{PART_DISTANCE, Proximity, Span, retain_outermost_spans};
 use super::steps::ExtraSteps;
 use crate::date::DocumentDate;
 use crate::extracted::FileDate;
+use crate::limits::PASSAGE_CONTEXT_WORDS;
 use crate::stream::{Symbol, iter_selected_symbols};
-use crate::term::WORD_BREAK;
+use crate::term::{CUT_MARK, WORD_BREAK};
 
 /// A condition that no keyword decides.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -103,14 +104,17 @@ const MAX_UNPRUNED_PROXIMITIES: usize = 16;
 impl Pattern {
     /// Returns the parts with a match among some occurrences of `words`,
     /// which may repeat. `gaps` are the positions among them that follow a [`Symbol::Gap`].
+    /// `part_documents` identifies the document of each part.
     pub fn find_parts(
         &self,
         words: Vec<(&str, Vec<Span>)>,
         mut gaps: Vec<u64>,
+        part_documents: &[u32],
         extra_steps: ExtraSteps,
     ) -> PartMatches {
         gaps.sort_unstable();
-        let mut occurrences = Occurrences { gaps, extra_steps, ..Occurrences::default() };
+        let mut occurrences =
+            Occurrences { gaps, part_documents, extra_steps, ..Occurrences::default() };
         occurrences.register_pattern(self);
         for (word, spans) in words {
             let list_index = occurrences.register_word(word.as_bytes());
@@ -136,6 +140,8 @@ struct Occurrences<'a> {
     spans: Vec<Vec<Span>>,
     /// The positions that follow a [`Symbol::Gap`], ascending.
     gaps: Vec<u64>,
+    /// By part index. It is empty if all parts are of one document.
+    part_documents: &'a [u32],
     extra_steps: ExtraSteps<'a>,
     undecided_parts: RefCell<Vec<usize>>,
 }
@@ -179,8 +185,9 @@ impl<'a> Occurrences<'a> {
                 self.register_word(word.as_bytes());
             }
             Pattern::Prefix(prefix) => self.prefixes.push(prefix.as_bytes()),
-            Pattern::Near { .. } | Pattern::NotNear { .. } => {
-                _ = self.register_word(WORD_BREAK.as_bytes())
+            Pattern::Near { .. } => _ = self.register_word(WORD_BREAK.as_bytes()),
+            Pattern::NotNear { .. } => {
+                _ = [WORD_BREAK, CUT_MARK].map(|word| self.register_word(word.as_bytes()));
             }
             Pattern::Sequence(_) | Pattern::Any(_) => {}
         }
@@ -242,11 +249,7 @@ impl<'a> Occurrences<'a> {
             }
             Pattern::Any(parts) => return self.find_alternatives(parts).into(),
             Pattern::Sequence(parts) => self.find_sequence(parts),
-            Pattern::NotNear { operands, .. } => {
-                let [spans, others] = operands.each_ref().map(|operand| self.find_spans(operand));
-                let proximity = Proximity::new(pattern, self.get_word_spans(WORD_BREAK));
-                proximity.select_distant_spans(&spans, &others).collect()
-            }
+            Pattern::NotNear { operands, .. } => self.find_distant_spans(pattern, operands),
             Pattern::Near { .. } if pattern.get_proximity_depth() > 1 => {
                 self.find_nested_spans(pattern, false)
             }
@@ -260,6 +263,34 @@ impl<'a> Occurrences<'a> {
         spans.sort();
         spans.dedup();
         spans.into()
+    }
+
+    /// Returns the matches of the negated proximity `pattern`. An occurrence that is as near to a
+    /// [`CUT_MARK`] may be the copy of one that has a neighbor, so it counts only if its document has none.
+    fn find_distant_spans(&self, pattern: &Pattern, operands: &[Pattern; 2]) -> Vec<Span> {
+        let [spans, others] = operands.each_ref().map(|operand| self.find_spans(operand));
+        let proximity = Proximity::new(pattern, self.get_word_spans(WORD_BREAK));
+        let mut distant = Vec::from_iter(proximity.select_distant_spans(&spans, &others));
+        let marks = self.get_word_spans(CUT_MARK);
+        if marks.is_empty() || distant.len() == spans.len() {
+            return distant;
+        }
+        // The cut may divide a phrase, whose remaining words are then inside the passage.
+        let word_count = operands[1].count_max_words().min(2 * PASSAGE_CONTEXT_WORDS) as u64;
+        let mut cuts = Vec::from_iter(marks.iter().flat_map(|mark| {
+            let widen =
+                |count| Span { start: mark.start.saturating_sub(count), end: mark.end + count };
+            (0..word_count).map(widen)
+        }));
+        cuts.sort();
+        let certain = Vec::from_iter(proximity.select_distant_spans(&distant, &cuts));
+        let get_document = |span: &Span| self.part_documents.get(span.get_part_index());
+        let near = spans.iter().filter(|span| distant.binary_search(span).is_err());
+        let near_documents = HashSet::from_iter(near.map(get_document));
+        distant.retain(|span| {
+            certain.binary_search(span).is_ok() || !near_documents.contains(&get_document(span))
+        });
+        distant
     }
 
     fn find_nested_spans(&self, pattern: &Pattern, is_first_only: bool) -> Vec<Span> {

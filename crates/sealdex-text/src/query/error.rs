@@ -119,6 +119,11 @@ pub enum SyntaxProblem {
     )]
     UnsupportedWildcard,
     #[error(
+        "in quotes too, a ? inside a word stands for one character, at most twice in a Latin, Greek \
+         or Cyrillic word; write a space instead if it is punctuation"
+    )]
+    UnsupportedQuotedWildcard,
+    #[error(
         "a final ? stands for one character, but may end a question; remove it, or write AND before \
          that word"
     )]

@@ -3,33 +3,43 @@
 use indexmap::IndexSet;
 
 use super::arguments::check_argument_readings;
+use super::dialect::Dialect;
 use super::error::QueryError;
 use super::grammar::Grammar;
 use super::label_lists::spell_label_lists;
 use super::lexer::Syntax;
-use super::parser::{parse_in_grammar, parse_with_syntax, read_lexemes};
+use super::parser::{parse_in_dialect, parse_with_syntax, read_lexemes};
 use super::spellings::{list_meanings, list_spellings};
 use super::tree::Query;
 use super::word_operators::spell_operators;
 
 /// Returns the distinct meanings of a `query` that was stored in `grammar`, the original one first.
 pub fn parse_stored_query(query: &str, grammar: Grammar) -> Result<Vec<Query>, QueryError> {
+    parse_with_later_dialect(query, grammar, Dialect::Frozen(grammar))
+}
+
+/// Like [`parse_stored_query`], with `dialect` for the meanings in the syntax of the fourth release.
+pub(super) fn parse_with_later_dialect(
+    query: &str,
+    grammar: Grammar,
+    dialect: Dialect,
+) -> Result<Vec<Query>, QueryError> {
     match grammar {
-        Grammar::V2 => parse_legacy_query(query),
-        Grammar::V3 => parse_previous_query(query),
-        Grammar::V4 | Grammar::V5 => parse_in_grammar(query, grammar).map(|meaning| vec![meaning]),
+        Grammar::V2 => parse_legacy_query(query, dialect),
+        Grammar::V3 => parse_previous_query(query, dialect),
+        _ => parse_in_dialect(query, dialect).map(|meaning| vec![meaning]),
     }
 }
 
 /// Returns what `query` meant in the second release, and then its distinct later meanings. A word
 /// that is now refused as ambiguous counts as the operator, and such a label as a list.
-fn parse_legacy_query(query: &str) -> Result<Vec<Query>, QueryError> {
+fn parse_legacy_query(query: &str, dialect: Dialect) -> Result<Vec<Query>, QueryError> {
     let former = parse_with_syntax(query, Syntax::Legacy)?;
     let spelled = spell_operators(query, &read_lexemes(query, Syntax::Previous)?);
     let spelled = read_lexemes(&spelled, Syntax::Previous)
         .map(|lexemes| spell_label_lists(&spelled, &lexemes))
         .unwrap_or(spelled);
-    let later = parse_previous_query(&spelled).unwrap_or_default();
+    let later = parse_previous_query(&spelled, dialect).unwrap_or_default();
     let mut meanings = IndexSet::from([former]);
     meanings.extend(later.into_iter().filter(Query::is_bounded));
     Ok(Vec::from_iter(meanings))
@@ -37,14 +47,14 @@ fn parse_legacy_query(query: &str) -> Result<Vec<Query>, QueryError> {
 
 /// Returns what `query` meant in the third release, and then its distinct meanings in the fourth. A
 /// form that is refused there with two spellings has the meanings of both.
-fn parse_previous_query(query: &str) -> Result<Vec<Query>, QueryError> {
+fn parse_previous_query(query: &str, dialect: Dialect) -> Result<Vec<Query>, QueryError> {
     let mut meanings = IndexSet::from([parse_with_syntax(query, Syntax::Previous)?]);
     // `hold create` refuses `client:Acme Corp`, although the parser accepts it.
     let argument = query.trim();
     let spellings =
         check_argument_readings(argument).err().map(|error| list_spellings(argument, error));
     for spelling in [query].into_iter().chain(spellings.iter().flatten().map(String::as_str)) {
-        meanings.extend(list_meanings(spelling, Grammar::V4).into_iter().filter(Query::is_bounded));
+        meanings.extend(list_meanings(spelling, dialect).into_iter().filter(Query::is_bounded));
     }
     Ok(Vec::from_iter(meanings))
 }

@@ -7,7 +7,9 @@ mod arguments;
 mod character_wildcard;
 mod check;
 mod correction;
+mod coverage;
 mod denied_terms;
+mod dialect;
 mod edit_distance;
 mod error;
 mod excerpt;
@@ -20,6 +22,7 @@ mod highlight;
 mod hints;
 mod label_lists;
 mod lexer;
+mod lost_symbols;
 mod migration;
 mod nested_proximity;
 mod operand;
@@ -38,11 +41,13 @@ mod symbols;
 mod text;
 mod tree;
 mod typed_label;
+mod uncertainty;
 mod word_operators;
 
 pub use arguments::{check_query_argument, join_arguments, read_spaced_name};
 pub use check::{Check, Condition, DocumentText, PartMatches};
 pub use correction::Correction;
+pub use coverage::{parse_hold_coverage, parse_rule_coverage, spell_denied_keyword};
 pub use error::{AmbiguityKind, QueryError, SyntaxProblem};
 pub use excerpt::{Excerpter, format_opening};
 pub use existence::is_file_field;
@@ -61,5 +66,6 @@ pub use rule::{RuleError, check_denied_keyword, parse_denied_keyword, parse_requ
 pub use stemming::Stemming;
 pub use steps::{ExtraSteps, StepBudget};
 pub use tree::Query;
+pub use uncertainty::has_repeated_passage;
 
 pub use crate::term::Term;

@@ -11,17 +11,14 @@
 
 use std::ops::Range;
 
-use super::character_wildcard::add_character_wildcards;
-use super::edit_distance::add_edit_distance;
+use super::dialect::Dialect;
 use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
-use super::existence::add_existence;
-use super::extensions::{Extension, add_finer_labels};
 use super::foreign_operators::check_lexemes;
 use super::grammar::Grammar;
 use super::hidden_operators::check_hidden_operators;
 use super::label_lists::check_label_lists;
 use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
-use super::operand::{Operand, is_punctuation, lower_operand};
+use super::operand::{Operand, is_punctuation};
 use super::pattern::Pattern;
 use super::range::expand_range;
 use super::spaced_terms::{check_currency_sides, join_spaced_terms};
@@ -31,7 +28,7 @@ use super::text::lower_pattern;
 use super::tree::Query;
 use super::typed_label::{check_citations, check_spaced_labels, split_typed_label};
 use super::word_operators::{check_ambiguities, resolve_conjunctions};
-use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
+use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH};
 
 /// Parses and lowers `query`. The result may be only exclusions: see [`Query::is_bounded`].
 pub fn parse_query(query: &str) -> Result<Query, QueryError> {
@@ -45,12 +42,8 @@ pub fn parse_stemmed_query(query: &str, stemming: Stemming) -> Result<Query, Que
     Ok(Query::all(clauses.into_iter().map(|clause| clause.operand.query)))
 }
 
-/// Parses a query that is not stored, and so has further extensions.
 fn parse_search_clauses(query: &str, stemming: Stemming) -> Result<Vec<Clause>, QueryError> {
-    let add_word_forms = |source: &str, lowered| stemming.add_word_forms(source, lowered);
-    let search_extensions: &[Extension] = &[&add_existence, &add_word_forms, &add_edit_distance];
-    let extensions = [Grammar::default().list_extensions(), search_extensions];
-    Parser::parse_clauses(query, Syntax::Current, &extensions.concat())
+    Parser::parse_clauses(query, Syntax::Current, Dialect::from_stemming(stemming))
 }
 
 /// Refuses a new `query` that has an operator of another search tool.
@@ -59,15 +52,17 @@ pub fn check_foreign_operators(query: &str) -> Result<(), QueryError> {
 }
 
 /// Refuses the `query` of a new hold or rule if an operand has a meaning that only a search gives it,
-/// as `"lease~"`, `*:*` and `amt:-5..5` do. The stored query would cover less than the search finds.
+/// as `"lease~"`, `*:*` and `amt:-5..5` do, or if a search refuses what the stored grammar accepts.
 pub fn check_storable_forms(query: &str) -> Result<(), QueryError> {
+    let search = Dialect::from_stemming(Stemming::default());
+    if parse_in_dialect(query, Dialect::Frozen(Grammar::default())).is_ok() {
+        parse_in_dialect(query, search)?;
+    }
     let lexemes = read_lexemes(query, Syntax::Current).unwrap_or_default();
     for Lexeme { span, .. } in lexemes.into_iter().filter(|next| next.kind == LexemeKind::Operand) {
         let operand = &query[span.clone()];
-        let Ok(clauses) = parse_search_clauses(operand, Stemming::default()) else { continue };
-        let searched = Query::all(clauses.into_iter().map(|clause| clause.operand.query));
-        let extensions = Grammar::default().list_extensions();
-        if parse_with_extensions(operand, Syntax::Current, extensions) != Ok(searched) {
+        let searched = parse_in_dialect(operand, search);
+        if searched.is_ok() && parse_in_dialect(operand, Dialect::Storable) != searched {
             return Err(SyntaxProblem::SearchOnlyForm.locate_in(query, span));
         }
     }
@@ -77,37 +72,20 @@ pub fn check_storable_forms(query: &str) -> Result<(), QueryError> {
 /// Returns the meaning of `query` in which `subject:`, `cc:`, `bcc:` and `has:ocr` are only labels,
 /// as they were in earlier releases, if it has one.
 pub fn parse_label_meaning(query: &str) -> Option<Query> {
-    let add_word_forms =
-        |source: &str, lowered| Stemming::default().add_word_forms(source, lowered);
-    parse_with_extensions(
-        query,
-        Syntax::Current,
-        &[
-            &add_finer_labels,
-            &add_character_wildcards,
-            &add_existence,
-            &add_word_forms,
-            &add_edit_distance,
-        ],
-    )
-    .ok()
+    parse_in_dialect(query, Dialect::Search(Grammar::V4, Stemming::default())).ok()
 }
 
-/// Parses `query` in [`Grammar::V4`] or a later `grammar`.
-pub(super) fn parse_in_grammar(query: &str, grammar: Grammar) -> Result<Query, QueryError> {
-    parse_with_extensions(query, Syntax::Current, grammar.list_extensions())
+/// Parses `query` with the syntax of [`Grammar::V4`].
+pub(super) fn parse_in_dialect(query: &str, dialect: Dialect) -> Result<Query, QueryError> {
+    parse_conjunction(query, Syntax::Current, dialect)
 }
 
 pub(super) fn parse_with_syntax(query: &str, syntax: Syntax) -> Result<Query, QueryError> {
-    parse_with_extensions(query, syntax, &[])
+    parse_conjunction(query, syntax, Dialect::Frozen(Grammar::V4))
 }
 
-fn parse_with_extensions(
-    query: &str,
-    syntax: Syntax,
-    extensions: &[Extension],
-) -> Result<Query, QueryError> {
-    let clauses = Parser::parse_clauses(query, syntax, extensions)?;
+fn parse_conjunction(query: &str, syntax: Syntax, dialect: Dialect) -> Result<Query, QueryError> {
+    let clauses = Parser::parse_clauses(query, syntax, dialect)?;
     Ok(Query::all(clauses.into_iter().map(|clause| clause.operand.query)))
 }
 
@@ -141,7 +119,7 @@ struct Clause {
 struct Parser<'a> {
     query: &'a str,
     syntax: Syntax,
-    extensions: &'a [Extension<'a>],
+    dialect: Dialect,
     lexemes: Vec<Lexeme>,
     next_index: usize,
     depth: usize,
@@ -152,7 +130,7 @@ impl<'a> Parser<'a> {
     fn parse_clauses(
         query: &'a str,
         syntax: Syntax,
-        extensions: &'a [Extension<'a>],
+        dialect: Dialect,
     ) -> Result<Vec<Clause>, QueryError> {
         let mut lexemes = if syntax == Syntax::Legacy {
             let mut lexemes = split_lexemes(query, syntax)?;
@@ -177,7 +155,7 @@ impl<'a> Parser<'a> {
             return Err(QueryError::Empty);
         }
         let mut parser =
-            Self { query, syntax, extensions, lexemes, next_index: 0, depth: 0, word_count: 0 };
+            Self { query, syntax, dialect, lexemes, next_index: 0, depth: 0, word_count: 0 };
         let clauses = parser.parse_group()?;
         match parser.peek_kind() {
             None if syntax == Syntax::Current => {
@@ -295,11 +273,10 @@ impl<'a> Parser<'a> {
             left = lower_pattern(&pattern).into();
             left.pattern = Some(pattern);
         }
-        // The frozen grammars, which have no extension, refuse this.
         if let Some([not, near, ..]) = self.lexemes.get(self.next_index..)
             && let (LexemeKind::Not, LexemeKind::Near { distance, is_ordered }) =
                 (not.kind, near.kind)
-            && !self.extensions.is_empty()
+            && self.dialect.has_negated_proximity()
         {
             let operator_index = self.next_index + 1;
             self.next_index += 2;
@@ -395,15 +372,14 @@ impl<'a> Parser<'a> {
             .lower_source(self.get_source(index))
             .map_err(|problem| self.build_error(index, problem))?;
         self.word_count += operand.word_count;
-        if self.word_count > MAX_QUERY_WORDS {
+        if self.word_count > self.dialect.get_word_limit() {
             return Err(self.build_error(index, SyntaxProblem::TooManyWords));
         }
         Ok(operand)
     }
 
     fn lower_source(&self, source: &str) -> Result<Operand, SyntaxProblem> {
-        let lowered = lower_operand(source, self.syntax);
-        self.extensions.iter().fold(lowered, |lowered, extend| extend(source, lowered))
+        self.dialect.lower_source(source, self.syntax)
     }
 
     fn get_source(&self, index: usize) -> &'a str {

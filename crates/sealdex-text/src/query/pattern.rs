@@ -145,6 +145,19 @@ impl Pattern {
             + nested_depth.unwrap_or(0)
     }
 
+    /// Returns the most words from the start of a match to its end, or to the end of an excluded one.
+    pub(super) fn count_max_words(&self) -> usize {
+        let counts = self.get_parts().iter().map(Self::count_max_words);
+        match *self {
+            Self::Any(_) => counts.max().unwrap_or(0),
+            Self::Sequence(_) => counts.sum(),
+            Self::Near { distance, .. } | Self::NotNear { distance, .. } => {
+                counts.sum::<usize>() + (distance as usize).saturating_sub(1)
+            }
+            _ => 1,
+        }
+    }
+
     /// Whether `predicate` holds for any pattern without parts.
     pub fn has_leaf(&self, predicate: &impl Fn(&Self) -> bool) -> bool {
         self.get_term().is_some() && predicate(self)

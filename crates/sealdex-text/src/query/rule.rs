@@ -14,8 +14,8 @@
 //!   `subject:` or `date:` those with that field. Prefer labels such as `matter:merger`: with any
 //!   other denied keyword, a request that concerns an outdated document gets 503, even with
 //!   `allow_outdated`, except for gets and updates of most texts.
-//! - A wall or key keeps its meaning across releases, as a hold does, until it is set again. A new
-//!   one cannot deny a proximity inside another.
+//! - After an upgrade, a wall or key [still hides](super::coverage) all that it did. A new one cannot
+//!   deny a proximity inside another.
 //! - A denied search that starts with a parenthesis also hides what it finds without its
 //!   parentheses.
 //! - A denied keyword hides everything that it may have been meant as: each label of
@@ -36,6 +36,7 @@ use indexmap::IndexSet;
 
 use super::arguments::{join_arguments, join_unchecked_arguments};
 use super::denied_terms::{DeniedTerms, split_name};
+use super::dialect::Dialect;
 use super::error::{QueryError, SyntaxProblem};
 use super::grammar::Grammar;
 use super::lexer::{LexemeKind, Syntax, quote_text, split_lexemes};
@@ -87,32 +88,36 @@ pub enum RuleError {
     AmbiguousKeyword { keyword: String, label: String },
 }
 
-/// Returns the queries for the documents that `keyword` hides: those of its readings, and those with
-/// any label, address or date that it names.
+/// Returns the queries for the documents that `keyword` hid in the releases of `grammar`: those of its
+/// readings, and those with any label, address or date that it names.
 pub fn parse_denied_keyword(keyword: &str, grammar: Grammar) -> Result<Vec<Query>, RuleError> {
     // A later grammar hides no less, also where it takes a label for a field.
-    let mut queries = list_denied_queries(keyword, Grammar::V4)?;
-    if grammar == Grammar::V5 {
-        for query in list_denied_queries(keyword, grammar)? {
+    let mut queries = list_denied_queries(keyword, Dialect::Frozen(Grammar::V4))?;
+    if grammar.has_mail_fields() {
+        for query in list_denied_queries(keyword, Dialect::Frozen(grammar))? {
             add_alternatives(&mut queries, query);
         }
     }
     Ok(queries.into_iter().collect())
 }
 
-fn list_denied_queries(keyword: &str, grammar: Grammar) -> Result<IndexSet<Query>, RuleError> {
-    let mut queries = parse_readings(keyword, grammar)?;
+pub(super) fn list_denied_queries(
+    keyword: &str,
+    dialect: Dialect,
+) -> Result<IndexSet<Query>, RuleError> {
+    let mut queries = parse_readings(keyword, dialect)?;
+    let grammar = dialect.get_grammar();
     let keyword = &*normalize_keyword(keyword);
     // A stored `status:filed not served` is one label. A new one is refused.
     let DeniedTerms { terms, adjacent_labels: labels } = DeniedTerms::split_keyword(keyword, false);
     let labels = labels.iter().filter(|&label| label != keyword && !has_field(label, grammar));
-    let readings = labels.flat_map(|label| parse_readings(label, grammar).unwrap_or_default());
+    let readings = labels.flat_map(|label| parse_readings(label, dialect).unwrap_or_default());
     queries.extend(readings.filter(|query| get_term(query).is_some_and(|term| term.contains(':'))));
     // A part of a file name is a word, which is not hidden on a guess.
     let fields = terms.iter().filter(|term| has_field(term, grammar) && !term.starts_with("name:"));
     let fields =
         fields.filter(|&term| term != keyword && check_search_syntax(term, grammar).is_ok());
-    for query in fields.flat_map(|term| parse_readings(term, grammar).unwrap_or_default()) {
+    for query in fields.flat_map(|term| parse_readings(term, dialect).unwrap_or_default()) {
         add_alternatives(&mut queries, query);
     }
     Ok(queries)
@@ -124,7 +129,7 @@ fn get_term(query: &Query) -> Option<&str> {
 
 /// Returns the queries for `keyword` itself, for each item of it if it reads as a list or a range,
 /// and for what a search for either finds.
-fn parse_readings(keyword: &str, grammar: Grammar) -> Result<IndexSet<Query>, RuleError> {
+fn parse_readings(keyword: &str, dialect: Dialect) -> Result<IndexSet<Query>, RuleError> {
     // A stored keyword is normalized, so it cannot tell these operators from words.
     if has_narrowing_operator(keyword) {
         return Err(RuleError::UnsupportedOperator { keyword: keyword.to_owned() });
@@ -143,7 +148,7 @@ fn parse_readings(keyword: &str, grammar: Grammar) -> Result<IndexSet<Query>, Ru
         if keyword.contains(QUOTES) { list_quoted_arguments(keyword) } else { readings };
     let is_label = is_label_with_operator_word(keyword);
     let searches = arguments.iter().filter(|next| !is_label || !is_label_with_operator_word(next));
-    for query in searches.flat_map(|argument| parse_argument(argument, grammar)) {
+    for query in searches.flat_map(|argument| parse_argument(argument, dialect)) {
         add_alternatives(&mut queries, query);
     }
     let mut guesses =
@@ -152,9 +157,9 @@ fn parse_readings(keyword: &str, grammar: Grammar) -> Result<IndexSet<Query>, Ru
     if values.is_empty()
         && !is_plain_label(keyword)
         && parse_date_comparison(keyword).is_none()
-        && check_search_syntax(keyword, grammar).is_err()
+        && check_search_syntax(keyword, dialect.get_grammar()).is_err()
     {
-        guesses.extend(parse_invalid_search(keyword, grammar));
+        guesses.extend(parse_invalid_search(keyword, dialect));
     }
     guesses.into_iter().for_each(|query| add_alternatives(&mut queries, query));
     Ok(queries)
@@ -177,12 +182,12 @@ fn list_completed_fragments(keyword: &str) -> Vec<String> {
 
 /// Returns a query for each operand of the invalid search `keyword`, which together cover whatever
 /// it was meant to find. A `date:` that names no period stands for any date.
-fn parse_invalid_search(keyword: &str, grammar: Grammar) -> impl Iterator<Item = Query> {
+fn parse_invalid_search(keyword: &str, dialect: Dialect) -> impl Iterator<Item = Query> {
     let lexemes = split_lexemes(keyword, Syntax::Current).unwrap_or_default();
     let operands = lexemes.into_iter().filter(|lexeme| lexeme.kind == LexemeKind::Operand);
     operands.flat_map(move |lexeme| {
         let operand = &keyword[lexeme.span];
-        let mut meanings = parse_argument(operand, grammar);
+        let mut meanings = parse_argument(operand, dialect);
         if operand.starts_with("date:")
             && !meanings.iter().any(|next| next.has_leaf(Query::tests_date))
         {
@@ -238,8 +243,15 @@ pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
     if let Some(error) = hidden.iter().find_map(|query| query.check_proximity_depth().err()) {
         return Err(RuleError::NestedProximity { keyword: keyword.to_owned(), error });
     }
-    if check_storable_forms(normalized).is_err() {
-        return Err(RuleError::UnsupportedOperator { keyword: keyword.to_owned() });
+    for spelling in [keyword, normalized] {
+        let keyword = keyword.to_owned();
+        match check_storable_forms(spelling) {
+            Ok(()) => {}
+            Err(QueryError::Syntax { problem: SyntaxProblem::SearchOnlyForm, .. }) => {
+                return Err(RuleError::UnsupportedOperator { keyword });
+            }
+            Err(error) => return Err(RuleError::InvalidSearch { keyword, error: error.into() }),
+        }
     }
     // A rule is more often on a label than on a search, so only text and fields are checked.
     if (split_any_label(normalized).is_none_or(|(name, _)| is_date_field(name))
@@ -265,7 +277,9 @@ pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
         check_search_syntax(term, grammar)?;
         // A label with quotes is also indexed without them.
         let has_quotes = |query: &Query| get_term(query).is_some_and(|term| term.contains(QUOTES));
-        let queries = parse_readings(term, grammar)?.into_iter().filter(|query| !has_quotes(query));
+        let queries = parse_readings(term, Dialect::Frozen(grammar))?
+            .into_iter()
+            .filter(|query| !has_quotes(query));
         queries.for_each(|query| add_alternatives(&mut hidden, query));
     }
     if hidden.len() > hidden_count || labels.iter().any(|label| !has_label(&hidden, label)) {
@@ -289,7 +303,9 @@ fn has_label(queries: &IndexSet<Query>, label: &str) -> bool {
 
 /// Refuses a `keyword` that has a field or an operator, but is no valid search.
 fn check_search_syntax(keyword: &str, grammar: Grammar) -> Result<(), RuleError> {
-    if !has_search_syntax(keyword, grammar) || !parse_argument(keyword, grammar).is_empty() {
+    if !has_search_syntax(keyword, grammar)
+        || !parse_argument(keyword, Dialect::Frozen(grammar)).is_empty()
+    {
         return Ok(());
     }
     let keyword = keyword.to_owned();
@@ -343,13 +359,13 @@ fn has_narrowing_operator(keyword: &str) -> bool {
 }
 
 /// Returns the query of a search for each meaning of `argument`, without its exclusions.
-fn parse_argument(argument: &str, grammar: Grammar) -> Vec<Query> {
+pub(super) fn parse_argument(argument: &str, dialect: Dialect) -> Vec<Query> {
     let argument = argument.trim();
     let spellings = match join_unchecked_arguments(&[argument.to_owned()]) {
         Ok(query) => vec![query],
         Err(error) => list_spellings(argument, error),
     };
-    let meanings = spellings.iter().flat_map(|spelling| list_meanings(spelling, grammar));
+    let meanings = spellings.iter().flat_map(|spelling| list_meanings(spelling, dialect));
     let queries = meanings.map(|query| {
         query.replace_leaves(&|leaf, is_positive| match is_positive {
             true => leaf.clone(),
@@ -400,7 +416,7 @@ fn has_search_syntax(keyword: &str, grammar: Grammar) -> bool {
 }
 
 /// Adds each alternative of `query` that can match a document which no term of `queries` matches.
-fn add_alternatives(queries: &mut IndexSet<Query>, query: Query) {
+pub(super) fn add_alternatives(queries: &mut IndexSet<Query>, query: Query) {
     if let Query::Any(parts) = query {
         parts.into_iter().for_each(|part| add_alternatives(queries, part));
     } else if query.evaluate(&mut |leaf| queries.contains(leaf).then_some(false)) != Some(false) {

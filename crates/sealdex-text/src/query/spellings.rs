@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
+use super::dialect::Dialect;
 use super::error::QueryError;
-use super::grammar::Grammar;
 use super::label_lists::spell_first_list;
 use super::lexer::Syntax;
-use super::parser::{parse_in_grammar, read_lexemes};
+use super::parser::{parse_in_dialect, read_lexemes};
 use super::tree::Query;
 use super::word_operators::spell_operators;
 
@@ -15,12 +15,12 @@ const MAX_SPELLINGS: usize = 32;
 
 /// Returns the meaning of `query`, or those of the spellings that its refusal offers. A word that
 /// may be an operator counts as one.
-pub(super) fn list_meanings(query: &str, grammar: Grammar) -> Vec<Query> {
+pub(super) fn list_meanings(query: &str, dialect: Dialect) -> Vec<Query> {
     let mut meanings = Vec::new();
     let mut pending = vec![query.to_owned()];
     for _ in 0..MAX_SPELLINGS {
         let Some(query) = pending.pop() else { break };
-        match parse_in_grammar(&query, grammar) {
+        match parse_in_dialect(&query, dialect) {
             Ok(meaning) => meanings.push(meaning),
             Err(error) => pending.extend(list_spellings(&query, error).into_iter().rev()),
         }

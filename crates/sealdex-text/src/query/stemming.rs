@@ -1,14 +1,12 @@
 //! `lease~`, which matches the [forms](crate::word_forms) of a word, also in a phrase or a proximity.
 //!
-//! It belongs to no [`Grammar`], so no stored hold or rule has it.
+//! It belongs to no [`Grammar`](super::Grammar), so a new hold or rule cannot have it.
 
 use foldhash::HashMap;
 
 use super::check::{Check, Condition};
 use super::error::SyntaxProblem;
-use super::grammar::Grammar;
-use super::lexer::Syntax;
-use super::operand::{Operand, lower_operand, normalize_operand};
+use super::operand::{Operand, normalize_operand};
 use super::pattern::Pattern;
 use super::tree::Query;
 use crate::fold::{fold_words, is_letter, is_letter_or_digit, is_mark};
@@ -49,14 +47,16 @@ impl Stemming {
         FormTable::new(&query, self.language, is_stemmed).expand_query(&query)
     }
 
-    /// An [`Extension`](super::extensions::Extension). A `~` that follows no word keeps its meaning.
+    /// Extends `lowered`, which is the result of `lower_source` for `source`. A `~` that follows no
+    /// word keeps its meaning.
     pub(super) fn add_word_forms(
         self,
         source: &str,
         lowered: Result<Operand, SyntaxProblem>,
+        lower_source: impl Fn(&str) -> Result<Operand, SyntaxProblem>,
     ) -> Result<Operand, SyntaxProblem> {
         if let Some(marked) = MarkedOperand::parse(source)
-            && let Ok(operand) = marked.lower_source()
+            && let Ok(operand) = lower_source(&marked.source)
             && let table = FormTable::new(&operand.query, self.language, |word| {
                 (self.is_implicit || marked.marks_phrase) && !self.language.is_function_word(word)
                     || marked.words.iter().any(|other| other == word)
@@ -99,12 +99,6 @@ impl MarkedOperand {
             marked.source.push_str(part);
         }
         (marked.source.len() < source.len()).then_some(marked)
-    }
-
-    fn lower_source(&self) -> Result<Operand, SyntaxProblem> {
-        let lowered = lower_operand(&self.source, Syntax::Current);
-        let extensions = Grammar::default().list_extensions().iter();
-        extensions.fold(lowered, |lowered, extend| extend(&self.source, lowered))
     }
 }
 

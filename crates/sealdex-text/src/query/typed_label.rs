@@ -1,5 +1,7 @@
 //! Which operands of a query are labels, which text never matches.
 
+use std::borrow::Cow;
+
 use super::error::{AmbiguityKind, QueryError, SyntaxProblem};
 use super::lexer::{
     Lexeme, LexemeKind, Syntax, is_format_control, measure_passage, quote_text,
@@ -7,8 +9,9 @@ use super::lexer::{
 };
 use super::range::expand_range;
 use crate::date::parse_period;
+use crate::field_values::ValueRange;
 use crate::fold::{is_digit, is_letter, is_letter_or_digit, is_unspaced};
-use crate::label::{QUOTES, split_label};
+use crate::label::{QUOTES, split_any_label, split_label};
 use crate::normalize::normalize_keyword;
 
 /// Splits the operand `source` into the name and the value of a label.
@@ -45,6 +48,23 @@ impl<'a> QuotedNameLabel<'a> {
     pub fn restore_name(&self, label: &str) -> String {
         normalize_keyword(&label.replacen(Self::SUBSTITUTE_NAME, self.name, 1)).into_owned()
     }
+}
+
+/// Writes the range `fee/hour:100..` as `"fee/hour":100..`, because [`expand_range`] recognizes only
+/// the names of [`split_label`]. Returns any other operand unchanged.
+pub(super) fn quote_range_name(source: &str) -> Cow<'_, str> {
+    let label = source.strip_prefix('+').unwrap_or(source);
+    let has_other_name = !label.contains(QUOTES) && split_label(label).is_none();
+    let Some((name, value)) = split_any_label(label).filter(|_| has_other_name) else {
+        return source.into();
+    };
+    let range = normalize_keyword(value);
+    let is_range = match split_any_name(label) {
+        Some(_) => range.contains(".."),
+        // The operand may be a citation, but no text has a range.
+        None => ValueRange::parse(range.trim_end_matches([',', ';'])).is_some(),
+    };
+    if is_range { format!("\"{name}\":{value}").into() } else { source.into() }
 }
 
 /// Whether a word of `keyword` has a name and a value, as in `m&a:pending` or `matter no:1042`.

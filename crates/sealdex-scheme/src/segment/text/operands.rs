@@ -6,7 +6,7 @@ use std::task::{Poll, ready};
 
 use foldhash::HashMap;
 use sealdex_text::query::Pattern;
-use sealdex_text::term::{Term, WORD_BREAK};
+use sealdex_text::term::{CUT_MARK, Term, WORD_BREAK};
 
 use super::blocks::BlockCache;
 use super::distances::WordProximity;
@@ -156,7 +156,10 @@ impl OperandFinder<'_> {
             Selection::Unless(parts) => {
                 let [selecting, others] =
                     parts.each_ref().map(|part| self.find_selection(part, false));
-                let (mut operands, others) = (ready!(selecting), ready!(others));
+                let words = [CUT_MARK.into()];
+                let marks = self.find_lists(ListKind::Positions, &words, None, Role::Confirming);
+                let (mut operands, mut others) = (ready!(selecting), ready!(others));
+                others.extend(ready!(marks));
                 if !operands.is_empty() {
                     operands.extend(
                         others.into_iter().map(|other| Operand { role: Role::Confirming, ..other }),

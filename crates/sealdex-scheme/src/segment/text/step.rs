@@ -221,7 +221,7 @@ impl<'a> Step<'a> {
         let ordinals = &self.index.directory.part_ordinals;
         let parts = self.step_limit.run_matcher(
             |index| ordinals[index],
-            |extra_steps| pattern.find_parts(occurrences, gaps, extra_steps),
+            |extra_steps| pattern.find_parts(occurrences, gaps, ordinals, extra_steps),
         );
         matches.extend(parts.matching.into_iter().map(|index| ordinals[index]));
         undecided.extend(parts.undecided.into_iter().map(|index| ordinals[index]));

@@ -1,0 +1,59 @@
+//! What a hold or a denied keyword covers: all that it did when it was stored, and all that a search
+//! for its text finds now.
+//!
+//! The first meaning is frozen, so that no upgrade releases a document. The second is that of the
+//! search's own parser, so that each fix of a search applies to stored holds and rules too. Only a
+//! name that has since become a field, such as `subject:`, remains a label.
+
+use indexmap::IndexSet;
+
+use super::dialect::Dialect;
+use super::error::QueryError;
+use super::grammar::Grammar;
+use super::lost_symbols::{list_symbol_spellings, separate_symbols};
+use super::migration::{parse_stored_query, parse_with_later_dialect};
+use super::rule::{
+    RuleError, add_alternatives, list_denied_queries, parse_argument, parse_denied_keyword,
+};
+use super::tree::Query;
+use crate::normalize::normalize_keyword;
+
+/// Returns the query for the documents that a hold on `query`, stored in `grammar`, covers.
+pub fn parse_hold_coverage(query: &str, grammar: Grammar) -> Result<Query, QueryError> {
+    let mut meanings = parse_stored_query(query, grammar)?;
+    // If a search refuses the whole text, it finds nothing that could be added.
+    let searched = parse_with_later_dialect(query, grammar, Dialect::Coverage(grammar));
+    meanings.extend(searched.into_iter().flatten().filter(Query::is_bounded));
+    let alternatives = meanings.into_iter().flat_map(|meaning| match meaning {
+        Query::Any(parts) => parts,
+        meaning => vec![meaning],
+    });
+    Ok(Query::any(IndexSet::<_>::from_iter(alternatives)))
+}
+
+/// Returns the queries for the documents that the denied `keyword`, stored in `grammar`, hides.
+pub fn parse_rule_coverage(keyword: &str, grammar: Grammar) -> Result<Vec<Query>, RuleError> {
+    let mut queries = IndexSet::from_iter(parse_denied_keyword(keyword, grammar)?);
+    let dialect = Dialect::Coverage(grammar);
+    let list_queries = |keyword: &str| list_denied_queries(keyword, dialect).unwrap_or_default();
+    // A rule's own readings are those of the normalized keyword, but a search reads the typed one.
+    let searched = list_queries(keyword).into_iter().chain(parse_argument(keyword, dialect));
+    searched.for_each(|query| add_alternatives(&mut queries, query));
+    let mut spellings = Vec::from_iter(separate_symbols(keyword));
+    if grammar != Grammar::V6 && normalize_keyword(keyword) == keyword {
+        spellings.extend(list_symbol_spellings(keyword));
+    }
+    // A label has its symbols normalized, so only text differs in these spellings.
+    let texts = spellings.iter().flat_map(|spelling| list_queries(spelling));
+    let texts = texts.filter(|query| query.has_leaf(Query::depends_on_analysis));
+    texts.for_each(|query| add_alternatives(&mut queries, query));
+    Ok(Vec::from_iter(queries))
+}
+
+/// Returns the form in which to store the denied `keyword`: normalized, unless that would hide less.
+pub fn spell_denied_keyword(keyword: &str) -> String {
+    let (typed, normalized) = (keyword.trim(), normalize_keyword(keyword));
+    let is_equivalent = typed == normalized
+        || parse_rule_coverage(typed, Grammar::V6) == parse_rule_coverage(&normalized, Grammar::V6);
+    if is_equivalent { normalized.into_owned() } else { typed.to_owned() }
+}
