@@ -40,5 +40,5 @@ fn stored_queries_have_the_meanings_of_the_fifth_release() {
             hasher.update(format!("{hold:?} {rule:?}").as_bytes());
         }
     }
-    assert_eq!(&hasher.finalize().to_hex()[..16], "FIFTH");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "b3a37c9e89162956");
 }

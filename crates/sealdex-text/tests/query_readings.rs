@@ -209,7 +209,7 @@ fn a_citation_with_a_colon_is_not_taken_for_a_label() {
         assert!(Query::from_keyword_or_phrase(&citation).has_leaf(is_check), "{citation}");
         assert_eq!(join_arguments(std::slice::from_ref(&citation)), Ok(format!("\"{citation}\"")));
     }
-    assert_equivalent(&[["401k:2018..2019", "\"401k\":2018|\"401k\":2019"]]);
+    assert_equivalent(&[["401k:2018..2019", "\"401k\":2018..2019"]]);
 }
 
 #[test]

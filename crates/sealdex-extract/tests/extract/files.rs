@@ -95,7 +95,7 @@ fn html_markup_is_not_indexed() {
         <b>L</b>ease<td>one<td>two";
     assert_eq!(
         extract_words(&extract_bytes("page", html).text),
-        ["title", "cafe", "lease", "one", "two", "l", "ease"]
+        ["title", "cafe", "lease", "one", "two", sealdex_text::term::CUT_MARK, "l", "ease"]
     );
 }
 

@@ -11,7 +11,8 @@ use super::dialect::Dialect;
 use super::error::QueryError;
 use super::grammar::Grammar;
 use super::lost_symbols::{list_symbol_spellings, separate_symbols};
-use super::migration::{parse_stored_query, parse_with_later_dialect};
+use super::migration::{list_later_meanings, parse_stored_query};
+use super::parser::parse_in_dialect;
 use super::rule::{
     RuleError, add_alternatives, list_denied_queries, parse_argument, parse_denied_keyword,
 };
@@ -21,9 +22,12 @@ use crate::normalize::normalize_keyword;
 /// Returns the query for the documents that a hold on `query`, stored in `grammar`, covers.
 pub fn parse_hold_coverage(query: &str, grammar: Grammar) -> Result<Query, QueryError> {
     let mut meanings = parse_stored_query(query, grammar)?;
-    // If a search refuses the whole text, it finds nothing that could be added.
-    let searched = parse_with_later_dialect(query, grammar, Dialect::Coverage(grammar));
-    meanings.extend(searched.into_iter().flatten().filter(Query::is_bounded));
+    let dialect = Dialect::Coverage(grammar);
+    match grammar {
+        Grammar::V2 | Grammar::V3 => meanings.extend(list_later_meanings(query, dialect)),
+        // If a search refuses the whole text, it finds nothing that could be added.
+        _ => meanings.extend(parse_in_dialect(query, dialect).ok().filter(Query::is_bounded)),
+    }
     let alternatives = meanings.into_iter().flat_map(|meaning| match meaning {
         Query::Any(parts) => parts,
         meaning => vec![meaning],

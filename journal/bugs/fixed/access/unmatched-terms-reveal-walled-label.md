@@ -8,4 +8,4 @@ A model tester found this.
 
 **Fix.** A sample must also pass the wall around containers and deleted members.
 
-**Test.** `a_container_is_no_sample` in `crates/sealdex-client/src/tests/walls.rs`.
+**Test.** `test_explanation_does_not_reveal_the_label_of_a_walled_archive` in `tests/known_bugs/test_queries.py`.
