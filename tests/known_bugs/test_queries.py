@@ -1,6 +1,10 @@
 """Searches with missing or extra matches."""
 
+import io
+import zipfile
+
 import pytest
+from harness import SMALL_SEGMENTS
 
 
 def test_amount_in_a_csv_field_is_found(cluster):
@@ -66,3 +70,25 @@ def test_range_finds_a_label_that_names_a_month_or_a_year(cluster, label, query)
     assert cluster.get_status_code("GET", "/v1/documents/memo", api_key=api_key) == 404
     cluster.run_cli("hold", "create", "period", query)
     assert cluster.get_status_code("DELETE", "/v1/documents/memo") == 409
+
+
+def test_explanation_does_not_reveal_the_label_of_a_walled_archive(start_cluster):
+    cluster = start_cluster(settings=SMALL_SEGMENTS)
+    cluster.import_documents(
+        {"id": f"d{index}", "keywords": [], "text": f"lease w{index % 60} x{index % 7}"}
+        for index in range(300)
+    )
+    labels = [f"custodian:person{index}" for index in range(16)]
+    for index, label in enumerate(labels):
+        content = io.BytesIO()
+        with zipfile.ZipFile(content, "w") as archive:
+            archive.writestr("memo.txt", f"memo {index}")
+        cluster.upload_file(f"{index}.zip", content.getvalue())
+        cluster.run_cli("label", f"{index}.zip", f"--add={label}")
+    cluster.run_cli("label", "--query=memo", "--add=matter:merger")
+    cluster.run_cli("compact")
+    api_key = cluster.run_cli("api-key", "create", "walled", "--scope=read", "--deny=matter:merger")
+    for label in labels:
+        search = {"query": f"{label} lease", "explain": True}
+        reply = cluster.request_json("POST", "/v1/search", search, api_key=api_key.strip())
+        assert reply["unmatched_terms"] == [label]

@@ -178,9 +178,12 @@ fn any_copied_passage_finds_its_document() {
         let start = random.random_range(0..pieces.len());
         let passage = pieces[start..=random.random_range(start..pieces.len())].concat();
         if !sealdex_text::extract_words(&passage).is_empty() {
-            let query = parse_query(&format!("\"{passage}\"")).unwrap();
-            assert!(encode_text(&text).matches(&query), "{passage:?} in {text:?}");
-            passage_count += 1;
+            // A `?` inside a word is refused if it cannot be expanded, and the error advises a space.
+            let result = parse_query(&format!("\"{passage}\""));
+            passage_count += usize::from(result.is_ok());
+            let query =
+                result.or_else(|_| parse_query(&format!("\"{}\"", passage.replace('?', " "))));
+            assert!(encode_text(&text).matches(&query.unwrap()), "{passage:?} in {text:?}");
         }
     }
     assert!(passage_count > 15_000, "passage_count = {passage_count}");

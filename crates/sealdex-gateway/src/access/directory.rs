@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sealdex_api::access::SignOnSettings;
 use sealdex_client::{Attempt, Client, SettingsSnapshot, Tombstone};
+use sealdex_protocol::version::Version;
 
 use super::capacity::{Capacity, check_directory_capacity};
 use super::entry::{DirectoryEntry, DirectoryEntryId, Format1Key};
@@ -295,11 +296,17 @@ impl DirectoryStore {
             (Change::Add(_), Some(_)) | (Change::Remove, None) => return Ok(None),
             (Change::Add(entry) | Change::Put(entry), _) => {
                 let previous = previous.map(|previous| &**previous);
-                Some(Arc::new((**entry).clone().assign_creation_id(previous)))
+                Some((**entry).clone().assign_creation_id(previous))
             }
-            (Change::Restore(entry), _) => Some(entry.clone()),
+            (Change::Restore(entry), _) => Some((**entry).clone()),
             (Change::Remove, _) => None,
         };
+        let new_entry = new_entry.map(|mut entry| {
+            if !self.client.has_cluster_version(Version::V11) {
+                entry.remove_version_11_fields();
+            }
+            Arc::new(entry)
+        });
         let is_previous = |entry| previous.is_some_and(|previous| Arc::ptr_eq(previous, entry));
         let index =
             directory.buckets.iter().position(|bucket| bucket.entries.iter().any(is_previous));

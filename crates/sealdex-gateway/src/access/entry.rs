@@ -230,6 +230,13 @@ impl DirectoryEntry {
         self
     }
 
+    /// Removes what cluster version 10 does not know. No rule hides less for that.
+    pub fn remove_version_11_fields(&mut self) {
+        if let Self::Wall(StoredWall { grammar, .. }) | Self::ApiKey { grammar, .. } = self {
+            grammar.remove_version_11_fields();
+        }
+    }
+
     fn get_creation_id(&self) -> Option<CreationId> {
         match self {
             Self::Group(Created { creation_id, .. })

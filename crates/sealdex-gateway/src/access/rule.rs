@@ -18,10 +18,16 @@ pub(crate) struct RuleGrammar {
     /// `None` is that of the releases which stored none, and of every rule that means the same in it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     grammar: Option<Grammar>,
-    /// Whether a keyword such as `co2` is known not to have been typed with a symbol. An earlier
-    /// release ignores this, and the rule only hides more if such a release drops it.
+    /// Whether a keyword such as `co2` is known not to have been typed with a symbol. Without
+    /// this, the rule only hides more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     keeps_symbols: bool,
+}
+
+impl RuleGrammar {
+    pub fn remove_version_11_fields(&mut self) {
+        self.keeps_symbols = false;
+    }
 }
 
 impl From<RuleGrammar> for Grammar {

@@ -14,7 +14,7 @@ use super::lost_symbols::{list_symbol_spellings, separate_symbols};
 use super::migration::{list_later_meanings, parse_stored_query};
 use super::parser::parse_in_dialect;
 use super::rule::{
-    RuleError, add_alternatives, list_denied_queries, parse_argument, parse_denied_keyword,
+    RuleError, add_alternatives, list_denied_queries, parse_denied_keyword, parse_typed_keyword,
 };
 use super::tree::Query;
 use crate::normalize::normalize_keyword;
@@ -41,7 +41,7 @@ pub fn parse_rule_coverage(keyword: &str, grammar: Grammar) -> Result<Vec<Query>
     let dialect = Dialect::Coverage(grammar);
     let list_queries = |keyword: &str| list_denied_queries(keyword, dialect).unwrap_or_default();
     // A rule's own readings are those of the normalized keyword, but a search reads the typed one.
-    let searched = list_queries(keyword).into_iter().chain(parse_argument(keyword, dialect));
+    let searched = list_queries(keyword).into_iter().chain(parse_typed_keyword(keyword, dialect));
     searched.for_each(|query| add_alternatives(&mut queries, query));
     let mut spellings = Vec::from_iter(separate_symbols(keyword));
     if grammar != Grammar::V6 && normalize_keyword(keyword) == keyword {

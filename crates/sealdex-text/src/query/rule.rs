@@ -358,8 +358,16 @@ fn has_narrowing_operator(keyword: &str) -> bool {
     })
 }
 
+/// Like [`parse_argument`] for a `keyword` that is not normalized, unless it is one label.
+pub(super) fn parse_typed_keyword(keyword: &str, dialect: Dialect) -> Vec<Query> {
+    match is_label_with_operator_word(&normalize_keyword(keyword)) {
+        true => Vec::new(),
+        false => parse_argument(keyword, dialect),
+    }
+}
+
 /// Returns the query of a search for each meaning of `argument`, without its exclusions.
-pub(super) fn parse_argument(argument: &str, dialect: Dialect) -> Vec<Query> {
+fn parse_argument(argument: &str, dialect: Dialect) -> Vec<Query> {
     let argument = argument.trim();
     let spellings = match join_unchecked_arguments(&[argument.to_owned()]) {
         Ok(query) => vec![query],
