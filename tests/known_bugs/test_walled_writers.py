@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import write_file
+from harness import check_behavior, known_bug, write_file
 from proxies import start_http_proxy
 
 
@@ -111,3 +111,17 @@ def test_document_of_an_interrupted_restricted_writer_stays_deleted(
     cluster.run_cli("delete", *paths[:2])
     cluster.run_cli("add", paths[0].parent, "--sync")
     assert [cluster.get_labels(path) for path in paths] == [None, None, []]
+
+
+@known_bug("walled-writer-adds-to-renamed-directory")
+def test_writer_behind_a_wall_stores_no_new_file_of_a_renamed_walled_directory(
+    cluster, directory, walled_key
+):
+    drive = write_file(directory / "drive/menu.txt", "lunch").parent
+    write_file(drive / "acme/first.txt", "engagement")
+    cluster.run_cli("add", drive)
+    cluster.run_cli("add", drive / "acme", "--keyword=client:acme")
+    (drive / "acme").rename(drive / "merger")
+    write_file(drive / "merger/offer.txt", "offer")
+    cluster.try_cli("add", drive, f"--api-key={walled_key}")
+    check_behavior(not cluster.search_ids("offer", api_key=walled_key), "the wall is passed")

@@ -253,8 +253,7 @@ impl Client {
             && !round.needs_guard()
         {
             let (mut operations, output) = decide(&Records::default())?;
-            operations
-                .extend(self.derive_rows(dependency, &Records::default(), &operations).await?);
+            operations.extend(self.derive_rows(update, &Records::default(), &operations).await?);
             commit(operations, holds, None, true).await?;
             return end_round(None, Some(output));
         }
@@ -323,7 +322,7 @@ impl Client {
         {
             return Ok(RoundOutcome::Busy(id));
         }
-        let rows = self.derive_rows(dependency, &records, &operations).await?;
+        let rows = self.derive_rows(update, &records, &operations).await?;
         // Only a synchronization writes the entries of its deletes itself.
         let is_user_deletion = !matches!(dependency, Dependency::Rows(_));
         if let Some(related) = &related

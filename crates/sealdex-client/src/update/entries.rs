@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use sealdex_api::EntryKind;
+use sealdex_api::{CLAIMED_LISTING_DEPTH, EntryKind};
 use sealdex_protocol::version::Version;
 use sealdex_scheme::keys::LookupKeys;
 
 use super::member_entries::{MemberEntryWriter, describe_container, iter_changed_members};
-use super::request::{Dependency, Records, RowWriter};
+use super::request::{Dependency, Records, RowWriter, UpdateRequest};
 use crate::cluster::run_blocking;
-use crate::file_entry::{StoredEntry, build_removal, encode_entry_key};
+use crate::file_entry::{EntryAttribute, RowKind, StoredEntry, build_removal, encode_entry_key};
 use crate::record::Record;
 use crate::snapshot::{LoggedOperation, Row, RowView};
 use crate::{Client, Result};
@@ -19,7 +19,7 @@ impl Client {
     /// are at least as recent as those, so the update's guard covers each one that it writes.
     pub(super) async fn derive_rows(
         &self,
-        dependency: Dependency<'_>,
+        &UpdateRequest { dependency, restriction, .. }: &UpdateRequest<'_>,
         records: &Records,
         operations: &[LoggedOperation],
     ) -> Result<Vec<LoggedOperation>> {
@@ -41,6 +41,13 @@ impl Client {
                 self.run_row_writer(&writer, records, operations).await?
             }
         };
+        if !rows.is_empty() && restriction.iter_required().next().is_some() {
+            let keys = keys.clone();
+            let writer: RowWriter = Arc::new(move |view, records, _| {
+                Ok(rows.iter().map(|row| mark_claim(&keys, view, records, row)).collect())
+            });
+            rows = self.run_row_writer(&writer, records, operations).await?;
+        }
         for operation in operations {
             let (old, new) = (records.get(&operation.get_hash()), operation.record.as_ref());
             rows.extend(new.into_iter().flat_map(|new| list_fingerprint_rows(&keys, old, new)));
@@ -107,6 +114,26 @@ fn list_fingerprint_rows(keys: &LookupKeys, old: Option<&Record>, new: &Record) 
         .map(|entry| build_removal(encode_entry_key(&entry.key)));
     let changed = entries.iter().filter(|entry| !old_entries.contains(entry));
     removals.chain(changed.map(StoredEntry::to_row)).collect()
+}
+
+/// Returns `row`, which a caller with a grant writes. If that is the entry of a document whose path no
+/// unrestricted command has verified, it is marked as claimed.
+fn mark_claim(keys: &LookupKeys, view: &RowView, records: &Records, row: &Row) -> Row {
+    let is_entry = RowKind::FileEntry.contains_row(row) && row.value.is_some();
+    let entry = is_entry.then(|| StoredEntry::from_row(row));
+    let Some(mut entry @ StoredEntry { document: Some(hash), .. }) = entry else {
+        return row.clone();
+    };
+    let earlier = view.iter_entries(EntryAttribute::Id(entry.key.id_hash));
+    // A document that awaits its adoption has no entry yet.
+    let mut earlier =
+        earlier.chain(records.get(&hash).and_then(|old| StoredEntry::from_record(keys, old)));
+    let same_path =
+        earlier.find(|old| old.document == entry.document && old.key.path == entry.key.path);
+    if same_path.is_none_or(|old| old.state.is_claimed()) {
+        entry.state.listing_depth = CLAIMED_LISTING_DEPTH;
+    }
+    entry.to_row()
 }
 
 /// Gives each put with a source its entry, so that the entry has the labels at the time of any delete.

@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 
 use crate::harness::Cluster;
-use crate::shell::{post_json, run_script, start_with_wall, upload_file};
+use crate::shell::{post_json, run_script, start_with_wall, try_script, upload_file};
 
 const SYNC: &str = "sealdex add d --sync --delete";
 
@@ -71,6 +71,37 @@ fn restricted_caller_claims_no_source_among_hidden_files() {
             assert_eq!(statuses, [403; 3], "{arguments}: {path}");
         }
     }
+}
+
+#[test]
+fn claimed_source_receives_a_file_only_if_its_writer_has_seen_that_file() {
+    let cluster = start_with_wall();
+    run_script(&cluster, &format!("write d/menu lunch; {SYNC}"));
+    let (name, api_key) =
+        (get_drive_name(&cluster), create_key(&cluster, "beta --require client:beta"));
+    for path in ["new", "guessed"] {
+        assert_eq!(claim_source(&cluster, &api_key, &format!("{name}{path}")), [200; 3]);
+    }
+    let script = format!(
+        "write d/new secret; printf placeholder > d/guessed; {SYNC}; echo secret > d/guessed; {SYNC}"
+    );
+    run_script(&cluster, &script);
+    assert_eq!(cluster.search_ids("secret"), ["d/guessed", "d/new"]);
+    assert!(cluster.search_ids("secret client:beta").is_empty());
+
+    let script = format!(
+        "write d/own draft; write d/saved draft2; sealdex add d/own d/saved -k client:beta --api-key {api_key}
+        echo final >> d/own; write d/saved final"
+    );
+    run_script(&cluster, &script);
+    try_script(&cluster, "sealdex add d --sync")
+        .assert_failure(&["failed: d/saved", "1 file could"]);
+    run_script(
+        &cluster,
+        "sealdex add d/saved --replace --keep-labels; write d/own final; write d/saved final",
+    );
+    run_script(&cluster, "sealdex add d --sync");
+    assert_eq!(cluster.search_ids("final client:beta"), ["d/own", "d/saved"]);
 }
 
 #[test]
