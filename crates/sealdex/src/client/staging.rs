@@ -60,8 +60,9 @@ pub(super) fn publish_file(mut file: File, target: &Path) -> io::Result<()> {
         let mut copy =
             File::options().write(true).create_new(true).mode(0o600).open(&staged_path)?;
         io::copy(&mut file, &mut copy)?;
+    } else {
+        file.set_permissions(fs::Permissions::from_mode(0o600))?;
     }
-    fs::set_permissions(&staged_path, fs::Permissions::from_mode(0o600))?;
     sync_path(&staged_path)?;
     fs::rename(staged_path, target)?;
     sync_parent(target)

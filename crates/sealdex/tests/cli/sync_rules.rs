@@ -79,6 +79,18 @@ fn nested_drive_keeps_its_ids_and_its_rule_at_another_mount_point() {
 }
 
 #[test]
+fn renamed_link_to_a_volume_is_a_renamed_directory() {
+    let cluster = start_with_wall();
+    let script = format!(
+        "write d/menu lunch; write volume/a lease; write volume/b notice; ln -s ../volume d/old
+        {SYNC}; sealdex add d/old --sync -k client:acme
+        mv d/old d/new; {SYNC}; rm volume/b; write volume/c offer; {SYNC}"
+    );
+    run_script(&cluster, &script);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/new/a", "d/new/c"]);
+}
+
+#[test]
 fn listing_of_a_nested_copy_outdates_the_original_and_lowers_no_version() {
     let cluster = start_with_wall();
     write_foreign_marker(&cluster, "case");

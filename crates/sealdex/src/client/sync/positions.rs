@@ -23,6 +23,13 @@ pub(super) struct Position {
     pub is_in_drive: bool,
 }
 
+/// The symbolic links that have led to a directory.
+#[derive(Clone, Copy, Default)]
+struct FollowedLinks {
+    count: usize,
+    has_link_in_drive: bool,
+}
+
 impl Position {
     /// Returns the position of the subdirectory `name`, unless that is a link or has a marker.
     pub fn join_name(&self, name: &str) -> Self {
@@ -64,7 +71,16 @@ pub(super) async fn resolve_directory(
     registry: &mut Registry<'_>,
     path: &Path,
 ) -> Result<Position> {
-    resolve_path(registry, path, path, 0).await
+    resolve_path(registry, path, path, FollowedLinks::default()).await
+}
+
+/// Returns the position that the canonical `target` of a link in a drive has by itself.
+pub(super) async fn resolve_link_target(
+    registry: &mut Registry<'_>,
+    target: &Path,
+) -> Result<Position> {
+    resolve_path(registry, target, target, FollowedLinks { count: 1, has_link_in_drive: true })
+        .await
 }
 
 /// Returns the position of the subdirectory `path` of `parent`.
@@ -73,7 +89,7 @@ pub(super) async fn resolve_child(
     parent: &Position,
     path: &Path,
 ) -> Result<Position> {
-    resolve_name(registry, parent, path, path, 0).await
+    resolve_name(registry, parent, path, path, FollowedLinks::default()).await
 }
 
 /// Returns `position`, with the directories that the file `path` is a link into as aliases.
@@ -98,18 +114,18 @@ async fn resolve_path(
     registry: &mut Registry<'_>,
     path: &Path,
     spelling: &Path,
-    link_depth: usize,
+    links: FollowedLinks,
 ) -> Result<Position> {
     if let Some(parent) = path.parent().filter(|_| path.file_name().is_some()) {
-        let parent = Box::pin(resolve_path(registry, parent, parent, link_depth)).await?;
-        return resolve_name(registry, &parent, path, spelling, link_depth).await;
+        let parent = Box::pin(resolve_path(registry, parent, parent, links)).await?;
+        return resolve_name(registry, &parent, path, spelling, links).await;
     }
     if path.has_root() && path.parent().is_none() {
         let source = registry.format_host_source(path);
         let root = Position { canonical_path: "/".into(), source, ..Position::default() };
-        return apply_marker(registry, root, spelling).await;
+        return apply_marker(registry, root, spelling, links).await;
     }
-    Box::pin(resolve_path(registry, &remove_dots(path)?, spelling, link_depth)).await
+    Box::pin(resolve_path(registry, &remove_dots(path)?, spelling, links)).await
 }
 
 /// Returns an absolute spelling of `path`, which is empty or ends with `.` or `..`, with its links.
@@ -135,7 +151,7 @@ async fn resolve_name(
     parent: &Position,
     path: &Path,
     spelling: &Path,
-    link_depth: usize,
+    links: FollowedLinks,
 ) -> Result<Position> {
     // Two such directories could have one source, and each would delete the other's documents.
     let name = path.file_name().and_then(|name| name.to_str()).context(
@@ -143,11 +159,15 @@ async fn resolve_name(
     )?;
     let mut inherited = parent.join_name(name);
     let Ok(target) = inherited.canonical_path.read_link() else {
-        return apply_marker(registry, inherited, spelling).await;
+        return apply_marker(registry, inherited, spelling, links).await;
     };
-    ensure!(link_depth < MAX_LINK_DEPTH, "more than {MAX_LINK_DEPTH} symbolic links lead to it");
+    ensure!(links.count < MAX_LINK_DEPTH, "more than {MAX_LINK_DEPTH} symbolic links lead to it");
     let target = parent.canonical_path.join(target);
-    let mut target = Box::pin(resolve_path(registry, &target, spelling, link_depth + 1)).await?;
+    let links = FollowedLinks {
+        count: links.count + 1,
+        has_link_in_drive: links.has_link_in_drive || inherited.is_in_drive,
+    };
+    let mut target = Box::pin(resolve_path(registry, &target, spelling, links)).await?;
     if inherited.is_in_drive && !target.is_in_drive {
         inherited.canonical_path.clone_from(&target.canonical_path);
         std::mem::swap(&mut inherited, &mut target);
@@ -161,6 +181,7 @@ async fn apply_marker(
     registry: &mut Registry<'_>,
     mut position: Position,
     spelling: &Path,
+    links: FollowedLinks,
 ) -> Result<Position> {
     let directory = &position.canonical_path.clone();
     let Some(Marker { drive: name, version, .. }) = read_marker(directory)? else {
@@ -204,6 +225,15 @@ async fn apply_marker(
     {
         let cause = format!("{} has the same marker, for the drive {name}", other.display());
         bail!(format_attach_error(&cause, &name, spelling));
+    }
+    // The link through which it is a part of a drive was renamed, so it belongs to that new path.
+    if is_displaced
+        && links.has_link_in_drive
+        && !position.is_in_drive
+        && !registry.get_drive(&name).is_some_and(|drive| registry.is_relocated(drive))
+    {
+        position.aliases.extend(registry.is_restricted.then_some(name));
+        return Ok(position);
     }
     if version < registry.get_marker_version(&name)
         && !(position.is_in_drive && position.source == name)

@@ -10,7 +10,7 @@ use walkdir::WalkDir;
 use super::entries::{EntryCursor, find_entries};
 use super::local_file::hash_file;
 use super::marker::{is_drive_name, read_marker};
-use super::positions::{Position, format_attach_error, resolve_directory};
+use super::positions::{Position, format_attach_error, resolve_directory, resolve_link_target};
 use super::registry::{Registry, format_directory};
 use super::rules::list_stored_rules;
 use super::unmarked_drives::check_unmarked_drives;
@@ -44,7 +44,7 @@ pub(super) async fn register_link_target(
     position: &mut Position,
     link: &Path,
 ) -> Result<()> {
-    let target = resolve_directory(registry, &position.canonical_path).await?;
+    let target = resolve_link_target(registry, &position.canonical_path).await?;
     if !target.is_in_drive {
         check_unmarked_drives(registry, &target, 0).await?;
         let is_unclaimed = registry.choose_name(&target.canonical_path) == target.source;
