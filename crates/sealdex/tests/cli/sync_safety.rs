@@ -1,5 +1,8 @@
 //! A wrong guess of `add` costs a duplicate or a refusal, and never a document, a label or a deletion.
 
+use std::fs;
+
+use crate::deletions::build_zip;
 use crate::drives::{move_path, run_commands, start_with_files, write_files};
 use crate::harness::{Cluster, capture_output};
 use crate::request_proxy::{run_through_proxy, run_with_action};
@@ -13,6 +16,12 @@ const SET_WALL: &str = "wall set w --deny team:hr --person ann";
 fn save_file(cluster: &Cluster, path: &str, content: &str) {
     cluster.write_file("outside", content);
     move_path(cluster, "outside", path);
+}
+
+/// Returns the IDs of the mailboxes with a message that matches `terms`.
+fn search_mailboxes(cluster: &Cluster, terms: &str) -> Vec<String> {
+    let ids = cluster.search_ids(terms);
+    ids.iter().map(|id| id.split("!/").next().unwrap().to_owned()).collect()
 }
 
 /// An unrelated file with the name and the birth time of a removed one looks like this edited move.
@@ -47,6 +56,77 @@ fn mount_that_is_lost_during_the_command_loses_no_document() {
     run_with_action(&cluster, SYNC, "POST /v1/file-entries/find", unmount)
         .assert_failure(&["has lost all"]);
     assert_eq!(cluster.search_ids("lease").len(), 4);
+}
+
+#[test]
+fn neither_copies_nor_deliveries_take_the_documents_of_unmounted_files() {
+    let cluster = start_with_files(&["d/samples/fixed", "d/m/a", "d/m/b"]);
+    cluster.write_file("d/mail/inbox", format_mailbox(&["advice", "invoice"]));
+    run_commands(&cluster, &[SYNC, "label --query advice|lease --add tag:1"]);
+    cluster.write_file("d/samples/copy", "lease d/m/a");
+    for name in ["m", "mail"] {
+        move_path(&cluster, &format!("d/{name}"), &format!("volumes/{name}"));
+        fs::create_dir(cluster.get_path(&format!("d/{name}"))).unwrap();
+    }
+    cluster.write_file("d/mail/inbox", format_mailbox(&["delivery"]));
+    cluster.run_command(SYNC).assert_failure(&["failed: d/mail/inbox", "m/\" has lost all"]);
+    fs::remove_file(cluster.get_path("d/mail/inbox")).unwrap();
+    ["m", "mail"]
+        .iter()
+        .for_each(|name| move_path(&cluster, &format!("volumes/{name}"), &format!("d/{name}")));
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(
+        search_mailboxes(&cluster, "tag:1 -name:copy"),
+        ["d/m/a", "d/m/b", "d/mail/inbox", "d/samples/fixed"]
+    );
+}
+
+#[test]
+fn mailbox_follows_its_messages_and_no_advice_deletes_another() {
+    let cluster = start_with_files(&["d/fixed"]);
+    for (name, words) in [
+        ("d/in.2", ["oldest", "menu"]),
+        ("d/in.1", ["advice", "agenda"]),
+        ("d/in", ["opinion", "erased"]),
+    ] {
+        cluster.write_file(name, format_mailbox(&words));
+        wait_for_new_birth_time();
+    }
+    run_commands(&cluster, &["add d --public", "label --query advice|opinion --add tag:1"]);
+    run_commands(&cluster, &["delete --query erased --expected-count 1"]);
+    cluster.write_file("d/in", format_mailbox(&["opinion", "erased", "reminder"]));
+    move_path(&cluster, "d/in.1", "d/in.2");
+    move_path(&cluster, "d/in", "d/in.1");
+    cluster.write_file("d/in", format_mailbox(&["greeting"]));
+    cluster
+        .run_command("add d/in.1 --moved-from d/in")
+        .assert_failure(&["would delete the container"]);
+    run_commands(&cluster, &["add d --sync"]);
+    assert_eq!(search_mailboxes(&cluster, "tag:1"), ["d/in.1", "d/in.2"]);
+    assert_eq!(search_mailboxes(&cluster, "greeting|reminder|oldest|erased"), ["d/in", "d/in.1"]);
+
+    // Only one of two mailboxes with a common message can keep its labels.
+    cluster.write_file("d/backup", format_mailbox(&["opinion", "erased"]));
+    run_commands(&cluster, &[SYNC]);
+    move_path(&cluster, "d/backup", "d/in.1");
+    let command = "add d/in.1 --allow-missing-labels --sync";
+    cluster.run_command(SYNC).assert_failure(&[&format!("`sealdex {command}`")]);
+    run_commands(&cluster, &[command, SYNC]);
+    assert_eq!(search_mailboxes(&cluster, "opinion|erased"), ["d/in.1"]);
+    assert_eq!(search_mailboxes(&cluster, "tag:1"), ["d/in.1", "d/in.2"]);
+}
+
+#[test]
+fn swapped_mailboxes_get_their_ids_although_one_has_grown() {
+    let cluster = Cluster::start(1);
+    ["a", "b"].iter().for_each(|name| {
+        cluster.write_file(&format!("d/{name}"), format_mailbox(&[&format!("word{name}")]))
+    });
+    run_commands(&cluster, &[SYNC, "label --query worda --add tag:1"]);
+    ["t", "d/a", "d/b", "t"].windows(2).for_each(|pair| move_path(&cluster, pair[1], pair[0]));
+    cluster.write_file("d/a", format_mailbox(&["wordb", "later"]));
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(search_mailboxes(&cluster, "tag:1|later"), ["d/a", "d/b"]);
 }
 
 #[test]
@@ -171,4 +251,35 @@ fn equal_file_with_the_id_of_another_drive_changes_no_label() {
     });
     outputs[1].assert_failure(&["an equal document with this ID came from"]);
     assert_eq!(cluster.search_ids("client:acme -client:beta"), ["./intake"]);
+}
+
+#[test]
+fn edited_and_renamed_archive_fails_where_no_rule_covers_it() {
+    let cluster = start_with_files(&["d/fixed"]);
+    cluster.write_file("d/deal.zip", build_zip(&[("terms", b"secret draft")]));
+    run_commands(&cluster, &["add d", SET_WALL, "label --query secret --add team:hr"]);
+    fs::remove_file(cluster.get_path("d/deal.zip")).unwrap();
+    cluster.write_file("d/deal2.zip", build_zip(&[("terms", b"secret amendment")]));
+    let command = "add d/deal2.zip --moved-from d/deal.zip";
+    for _ in 0..2 {
+        cluster.run_command(SYNC).assert_failure(&[command]);
+    }
+    run_commands(&cluster, &[command, SYNC]);
+    assert_eq!(cluster.search_ids("secret team:hr"), ["d/deal2.zip!/terms"]);
+}
+
+#[test]
+fn held_mailbox_that_cannot_be_expanded_fails() {
+    let cluster = Cluster::start(1);
+    let parts =
+        "--b\n\ncover\n--b\nContent-Disposition: attachment; filename=a.txt\n\nadvice\n--b--";
+    let header = "Subject: memo\nContent-Type: multipart/mixed; boundary=b\n";
+    cluster.write_file(
+        "d/ann",
+        format_mailbox(&["first"]).replace("Subject: memo\n\nfirst", &format!("{header}\n{parts}")),
+    );
+    run_commands(&cluster, &["add d -k matter:7", "hold create h matter:7"]);
+    cluster
+        .run_command("add d --replace --keep-labels --expand-attachments")
+        .assert_failure(&["failed: d/ann", "hold"]);
 }

@@ -10,7 +10,7 @@ use super::local_file::LocalFile;
 use super::matching::Origin;
 use super::options::AddOptions;
 use super::registry::{quote_path, quote_word};
-use super::relations::Relations;
+use super::relations::{Relations, has_extension};
 use super::rules::DirectoryPolicy;
 
 pub(super) enum Action<'a> {
@@ -87,7 +87,10 @@ impl<'a> ActionChooser<'a> {
         }
         let entry = own_entry.map(|own| &evidence.entries[own]);
         if let Some(document) = own_document.filter(|_| entry.is_some_and(|own| !own.has_left())) {
-            return match !self.options.sync && !document.is_held {
+            // Only an upload expands attachments, so it must fail if a hold forbids that.
+            let is_mail = document.is_container || has_extension(&file.path, &["eml", "msg"]);
+            let needs_upload = !document.is_held || self.options.expand_attachments && is_mail;
+            return match !self.options.sync && needs_upload {
                 true => Action::Put { replaced: Some(document) },
                 false => Action::Update { document, entry, is_adopted: true, overwritten: None },
             };
@@ -205,12 +208,16 @@ impl<'a> ActionChooser<'a> {
             )));
         }
         let versions = self.relations.list_former_versions(changed, policy.has_rule).into_iter();
-        let versions = versions.map(|(entry, _)| entry).filter(|entry| entry.is_tombstone());
+        // Its record also keeps the protected labels of the other files that it may be.
+        let versions = versions.map(|(entry, _)| entry);
+        let versions =
+            versions.filter(|entry| entry.is_tombstone() || !entry.protected_labels.is_empty());
         let versions = Vec::from_iter(at_path.into_iter().chain(versions));
         let may_be_released_version = own_document.is_none()
             && evidence.possible_versions.contains(&file.source)
             && equal_entries.clone().all(|entry| entry.document.is_none());
-        (may_be_released_version || !versions.is_empty()).then(|| refuse_version(file, &versions))
+        (may_be_released_version || versions.iter().any(|entry| entry.is_tombstone()))
+            .then(|| refuse_version(file, &versions))
     }
 
     /// Whether `file` has the bytes of a deleted document, and not just of a possible version of one.

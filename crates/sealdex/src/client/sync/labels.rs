@@ -78,7 +78,9 @@ impl LabelChoice {
         format_command: impl Fn(&str) -> String,
         file: &LocalFile,
     ) -> Option<String> {
-        let (first, evidence) = self.iter_missing().next()?;
+        // The identical file may be this one, so any other evidence comes first.
+        let (first, evidence) =
+            self.iter_missing().min_by_key(|(_, evidence)| evidence == EQUAL_FILE_EVIDENCE)?;
         let quote_label = |label: &ProtectedLabel| {
             label.name.as_ref().map_or("LABEL".into(), |name| shell_words::quote(name).into_owned())
         };
@@ -212,16 +214,21 @@ impl LabelChooser<'_> {
     fn follow_documents(&self, index: usize) -> LabelChoice {
         let Relations { evidence, matching, .. } = self.relations;
         let (changed, policy) = (&evidence.files[index], self.policies[index]);
-        // A document that moves away leaves its labels only to a new file, as after a rotation.
+        // A document that has gone elsewhere leaves its labels only to a new file, as after a rotation.
         let is_paired = matching.origins[index].get_entry().is_some();
-        let own_entry = changed
-            .own_entry
-            .filter(|&own| !matching.is_moving(own) || !is_paired && !matching.is_renamed(own));
+        let is_unrelated = |own: usize| match matching.has_other_origin(index) {
+            true => self.relations.may_have_moved(own) && evidence.entries[own].has_left(),
+            false => matching.is_renamed(own),
+        };
+        let own_entry = changed.own_entry.filter(|&own| !is_unrelated(own));
         let own_document = own_entry.map(|own| evidence.get_document(own));
         let mut choice = LabelChoice::default();
         let (continued, overwritten) = match self.actions[index] {
-            Action::Put { replaced } => (None, replaced.or(own_document)),
-            Action::Update { document, overwritten, .. } => (Some(document), overwritten),
+            Action::Put { replaced } if changed.own_entry.is_none() => (None, replaced),
+            Action::Put { .. } => (None, own_document),
+            Action::Update { document, overwritten, .. } => {
+                (Some(document), overwritten.and(own_document))
+            }
             _ => return choice,
         };
         let mut kept = Vec::from_iter(overwritten.iter().flat_map(|old| old.keywords.clone()));
@@ -307,8 +314,11 @@ impl LabelChooser<'_> {
             return Vec::new();
         }
         let labels = &evidence.get_document(origin).keywords;
+        let entry = &evidence.entries[origin];
+        let may_have_moved =
+            is_certain || entry.presence == Presence::Missing && entry.is_synchronized;
         let is_kept = |label: &&String| {
-            is_certain && self.protected_labels.contains(*label)
+            may_have_moved && self.protected_labels.contains(*label)
                 || !is_label_replaced(label, labels, &self.policies[index].labels)
         };
         labels.iter().filter(is_kept).cloned().collect()

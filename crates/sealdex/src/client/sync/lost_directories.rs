@@ -10,7 +10,7 @@ use super::differences::{ListedTree, is_file_expected};
 use super::evidence::{Evidence, KnownEntry, Presence};
 use super::invariants::Invariant;
 use super::listing_depth::{get_depth, is_rewritten, update_depth};
-use super::matching::{Matching, Origin};
+use super::matching::{Matching, Origin, has_modification_time};
 
 #[derive(Default)]
 pub(super) struct LostDirectories {
@@ -144,13 +144,7 @@ impl Listing<'_> {
             Some(file) if get_parent(&file.path_digest) == get_parent(&entry.path) => {
                 MountEvidence::Doubtful
             }
-            // A move between volumes keeps this time, and an earlier release recorded none.
-            Some(file)
-                if file.state.modification_time == entry.state.modification_time
-                    || entry.state.is_unlisted() =>
-            {
-                MountEvidence::Neutral
-            }
+            Some(file) if has_modification_time(file, entry) => MountEvidence::Neutral,
             // The first listing has counted it, beside the files that have moved since.
             _ if self.is_second_listing && entry.state.status == FileStatus::Gone => {
                 MountEvidence::Neutral

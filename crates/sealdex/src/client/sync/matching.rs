@@ -49,6 +49,8 @@ pub(super) struct Matching {
     pub guesses: HashSet<usize>,
     /// The entries whose successors have the same path under a renamed directory.
     renamed_entries: HashSet<usize>,
+    /// The unpaired files with the birth time of another path's document, and not that of their own.
+    displaced_files: HashSet<usize>,
     /// For each entry with a document, the file that has its path.
     occupants: HashMap<usize, usize>,
 }
@@ -61,6 +63,11 @@ impl Matching {
     /// Whether the document or the tombstone of `entry` leaves its path.
     pub fn is_moving(&self, entry: usize) -> bool {
         self.successors.get(&entry).is_some_and(|&file| self.origins[file] == Origin::Moved(entry))
+    }
+
+    /// Whether `file` is known to come from another path, so that it is no version of its own path's file.
+    pub fn has_other_origin(&self, file: usize) -> bool {
+        self.origins[file].get_entry().is_some() || self.displaced_files.contains(&file)
     }
 
     /// Whether `entry` has moved with its directory.
@@ -148,6 +155,7 @@ pub(super) fn match_files(
     if options.allow_missing_labels && differences.trees.is_empty() {
         matcher.remove_disputed_pairs();
     }
+    matcher.find_displaced_files();
     matcher.keep_documents_in_place();
     matcher.matching
 }
@@ -509,6 +517,30 @@ impl<'a> Matcher<'a> {
         }
     }
 
+    fn find_displaced_files(&mut self) {
+        let Self { evidence, matching, .. } = self;
+        let unplaced = self.entries.iter().filter(|&&index| {
+            let entry = &evidence.entries[index];
+            let files = matching
+                .get_occupant(index)
+                .into_iter()
+                .chain(matching.successors.get(&index).copied());
+            entry.document.is_some()
+                && files
+                    .into_iter()
+                    .all(|file| !evidence.files[file].file.has_birth_time(&entry.state))
+        });
+        let birth_times: HashSet<_> =
+            unplaced.map(|&index| evidence.entries[index].state.birth_time).collect();
+        for (index, ChangedFile { file, own_entry }) in evidence.files.iter().enumerate() {
+            if own_entry.is_some_and(|own| has_other_birth_time(file, &evidence.entries[own]))
+                && birth_times.contains(&file.state.birth_time)
+            {
+                matching.displaced_files.insert(index);
+            }
+        }
+    }
+
     /// Turns a move into a copy if the document is still needed where it is: as the earlier version of
     /// a new file that has taken its path, because its directory is not synchronized, or because a guess
     /// would replace its content without `--delete`.
@@ -519,14 +551,20 @@ impl<'a> Matcher<'a> {
             let has_new_version = self.matching.get_occupant(entry_index).is_some_and(|occupant| {
                 let is_rotated = is_container(entry)
                     && get_overlap(evidence, occupant, entry_index) == Overlap::Disjoint;
-                self.matching.origins[occupant].get_entry().is_none()
+                !self.matching.has_other_origin(occupant)
                     && !is_rotated
                     && !self.matching.is_renamed(entry_index)
             });
             let replaces_on_guess = self.matching.guesses.contains(&index)
                 && file.content != entry.key.content
                 && !self.options.delete;
+            // Only a listing shows that its directory is still mounted.
+            let may_be_unmounted = !entry.is_listed
+                && entry.presence == Presence::Missing
+                && !self.matching.is_same_file(evidence, entry_index)
+                && !has_modification_time(file, entry);
             if has_new_version
+                || may_be_unmounted && entry.document.is_some()
                 || replaces_on_guess
                 || !entry.is_synchronized && !file.has_birth_time(&entry.state)
             {
@@ -534,6 +572,11 @@ impl<'a> Matcher<'a> {
             }
         }
     }
+}
+
+/// A move between volumes keeps that time, and an earlier release recorded none.
+pub(super) fn has_modification_time(file: &LocalFile, entry: &KnownEntry) -> bool {
+    file.state.modification_time == entry.state.modification_time || entry.state.is_unlisted()
 }
 
 /// Whether both birth times are known, and differ.

@@ -27,6 +27,8 @@ mod lost_directories;
 mod mailboxes;
 mod marker;
 mod matching;
+#[cfg(test)]
+mod model_tests;
 mod new_directories;
 mod new_members;
 mod options;

@@ -14,7 +14,7 @@ use super::labels::OtherFiles;
 use super::lost_directories::{Listing, LostDirectories};
 use super::mailboxes::compare_mailboxes;
 use super::matching::{Origin, match_files};
-use super::plan::Planner;
+use super::plan::{Planner, Request};
 use super::policies::{fetch_policies, iter_policy_labels};
 use super::prober::{PathKind, Prober};
 use super::relations::Relations;
@@ -156,6 +156,16 @@ async fn apply_differences(
             let (copy, original) = (&evidence.files[index].file, evidence.get_document(entry));
             differences.outdated_copies.insert(copy.source.clone(), original.id.clone());
             retried_files.push(copy);
+        }
+    }
+    // A replaced document keeps its ID, so a pending rename needs another attempt.
+    for (plan, status) in plan.files.iter().zip(&statuses) {
+        if let Request::Upload { etag: Some(_), entry, .. } = &plan.request
+            && entry.state.is_rename_pending
+            && options.sync
+            && *status == Status::Applied
+        {
+            retried_files.push(plan.file);
         }
     }
     let retried_files = retried_files.into_iter().filter(|_| !options.dry_run);

@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 
 use sealdex_api::{ContentDigest, FileStatus, PathDigest};
 
@@ -9,6 +10,8 @@ use super::evidence::{ChangedFile, Evidence, KnownEntry, Presence};
 use super::local_file::LocalFile;
 use super::matching::{Matching, Origin, index_renames, map_path};
 use super::overlap::{Overlap, get_overlap};
+
+const MAX_VANISHED_ARCHIVES: usize = 64;
 
 pub(super) struct Relations<'a> {
     pub evidence: &'a Evidence,
@@ -20,6 +23,8 @@ pub(super) struct Relations<'a> {
     by_birth_time: HashMap<u64, Vec<usize>>,
     /// The entries of renamed directories, by their paths under the new names.
     by_renamed_path: HashMap<PathDigest, Vec<usize>>,
+    /// The first of the ZIP files in `by_name` that this command has listed. Their members are not compared.
+    vanished_archives: Vec<usize>,
     /// The entries that a changed file at another path may continue.
     continued_entries: OnceCell<HashSet<usize>>,
 }
@@ -35,6 +40,7 @@ impl<'a> Relations<'a> {
             by_name,
             by_birth_time,
             by_renamed_path,
+            vanished_archives: Vec::new(),
             continued_entries,
         };
         let new_paths = index_renames(&matching.renames);
@@ -56,6 +62,15 @@ impl<'a> Relations<'a> {
             {
                 let name = entry.path.last().copied().unwrap_or_default();
                 relations.by_name.entry(name).or_default().push(index);
+                let is_archive = entry.document.as_ref().is_some_and(|document| {
+                    document.is_container && has_extension(Path::new(&document.id), &["zip"])
+                });
+                if is_archive
+                    && entry.is_listed
+                    && relations.vanished_archives.len() < MAX_VANISHED_ARCHIVES
+                {
+                    relations.vanished_archives.push(index);
+                }
             }
             if entry.presence != Presence::Present
                 && entry.state.birth_time != 0
@@ -121,10 +136,17 @@ impl<'a> Relations<'a> {
         });
         let by_birth_time = by_birth_time.map(|(index, _)| (index, "birth time"));
         let by_path = self.iter_entries(self.by_renamed_path.get(&file.path_digest));
+        // Only its members may have protected labels, and the entries of an archive show none of those.
+        let is_new_archive = !has_rule
+            && own_entry.is_none()
+            && has_extension(&file.path, &["zip"])
+            && self.iter_equal_entries(file).next().is_none();
+        let archives = self.vanished_archives.iter().filter(|_| is_new_archive);
         by_path
             .map(|(index, _)| (index, "path"))
             .chain(by_birth_time)
             .chain(by_name.map(|(index, _)| (index, "file name")))
+            .chain(archives.map(|&index| (index, "file type")))
             .collect()
     }
 
@@ -140,7 +162,7 @@ impl<'a> Relations<'a> {
                 &rejected
             }
         };
-        let versions = self.list_former_entries(changed, true).into_iter();
+        let versions = self.list_former_entries(changed, false).into_iter();
         let mut entries = Vec::from_iter(versions.map(|(entry, _)| entry));
         match index.map(|index| &matching.origins[index]) {
             Some(Origin::Ambiguous(candidates)) => entries.extend(candidates),
@@ -151,9 +173,10 @@ impl<'a> Relations<'a> {
         if let Some(index) = index {
             let compared = evidence.message_overlaps.range((index, 0)..=(index, usize::MAX));
             let compared = compared.map(|(&(_, entry), _)| entry);
-            entries.extend(
-                compared.filter(|&entry| get_overlap(evidence, index, entry) == Overlap::Complete),
-            );
+            entries.extend(compared.filter(|&entry| match get_overlap(evidence, index, entry) {
+                Overlap::Partial => evidence.entries[entry].presence == Presence::Missing,
+                overlap => overlap == Overlap::Complete,
+            }));
         }
         entries.retain(|&entry| evidence.entries[entry].path != file.path_digest);
         entries
@@ -179,4 +202,10 @@ impl<'a> Relations<'a> {
         let by_birth_time = self.by_birth_time.get(&file.state.birth_time);
         [by_content, by_name, by_birth_time].into_iter().flatten().flatten().copied()
     }
+}
+
+/// Whether `path` has one of `extensions`, in any letter case.
+pub(super) fn has_extension(path: &Path, extensions: &[&str]) -> bool {
+    path.extension()
+        .is_some_and(|own| extensions.iter().any(|other| own.eq_ignore_ascii_case(other)))
 }

@@ -5,7 +5,7 @@
 //! costs a duplicate or a refusal. Content is destroyed only by the file at its path, by `--moved-from`
 //! or by `--delete`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use sealdex_api::EntryDocument;
 
@@ -22,6 +22,9 @@ use super::overlap::{Overlap, get_overlap, is_container};
 use super::registry::{quote_path, quote_word};
 use super::relations::Relations;
 use super::rules::DirectoryPolicy;
+
+const REPLACE_OPTIONS: &str = " --replace --keep-labels";
+const MAX_PRINTED_CONTAINERS: usize = 4;
 
 pub(super) struct PlanCheck<'a> {
     pub relations: &'a Relations<'a>,
@@ -40,15 +43,16 @@ type FileCheck<'a> = fn(&PlanCheck<'a>, usize, &Action) -> Option<String>;
 impl<'a> PlanCheck<'a> {
     /// Replaces each of `actions` that is not safe by a failure.
     pub fn check_plan(&self, actions: &mut [Action]) {
+        // The first failure gives the advice, so those that name another document come first.
         let checks: [(Invariant, FileCheck<'a>); 8] = [
-            (Invariant::LostDirectories, Self::check_lost_directory),
-            (Invariant::ContinuedDocuments, Self::check_unread_files),
             (Invariant::ContainerMembers, Self::check_container_move),
             (Invariant::ContainerMembers, Self::check_former_containers),
+            (Invariant::ContainerMembers, Self::check_overwritten_container),
+            (Invariant::LostDirectories, Self::check_lost_directory),
+            (Invariant::ContinuedDocuments, Self::check_unread_files),
             (Invariant::ProvenLabels, Self::check_guessed_labels),
             (Invariant::ProvenLabels, Self::check_shared_id),
             (Invariant::ProtectedLabels, Self::check_protected_labels),
-            (Invariant::ContainerMembers, Self::check_overwritten_container),
         ];
         for (index, action) in actions.iter_mut().enumerate() {
             if matches!(action, Action::Put { .. } | Action::Update { .. }) {
@@ -64,7 +68,8 @@ impl<'a> PlanCheck<'a> {
     }
 
     /// Fails each file that needs the path or the content of a document which a failed file may
-    /// continue, to a fixed point.
+    /// continue, to a fixed point. That also replaces its own advice,
+    /// because a command for one file would not see the other.
     fn propagate_failures(&self, actions: &mut [Action]) {
         let Relations { evidence, matching, .. } = self.relations;
         let failed = (0..actions.len()).filter(|&index| actions[index].is_failure());
@@ -72,22 +77,38 @@ impl<'a> PlanCheck<'a> {
         let mut pending = Vec::from_iter(
             failed.map(|index| (&evidence.files[index].file, Some(index))).chain(rejected),
         );
+        let mut causes = HashMap::new();
         while let Some((file, index)) = pending.pop() {
             for entry in self.relations.list_continued_entries(file, index) {
                 let Some(occupant) = matching.get_occupant(entry) else { continue };
                 let is_paired =
                     index.is_some() && matching.successors.get(&entry) == index.as_ref();
-                let is_destroyed =
-                    self.find_destroyed_entry(occupant, &actions[occupant]).is_some();
-                if actions[occupant].is_failure() || !is_paired && !is_destroyed {
+                if !is_paired && self.find_destroyed_entry(occupant).is_none()
+                    || causes.contains_key(&occupant)
+                    || self.policies[occupant].conflict.is_some()
+                {
                     continue;
                 }
-                actions[occupant] = Action::Fail(format!(
-                    "its former content {} moved to {:?}, which could not be added",
-                    if is_paired { "has" } else { "may have" },
+                let verb = if is_paired { "has" } else { "may have" };
+                let mut reason = format!(
+                    "its former content {verb} moved to {:?}, which could not be added",
                     file.path
-                ));
-                pending.push((&evidence.files[occupant].file, Some(occupant)));
+                );
+                let has_failed = actions[occupant].is_failure();
+                let mut chain =
+                    std::iter::successors(index, |file| causes.get(file).copied().flatten());
+                let is_cycle = has_failed && chain.any(|file| file == occupant);
+                if is_cycle {
+                    reason += " before this file; give this one an unused name, and run the command again";
+                }
+                causes.insert(occupant, index.filter(|_| !is_cycle));
+                match &mut actions[occupant] {
+                    Action::Refuse { reason: own_reason, .. } => *own_reason = reason,
+                    action => *action = Action::Fail(reason),
+                }
+                pending.extend(
+                    (!has_failed).then(|| (&evidence.files[occupant].file, Some(occupant))),
+                );
             }
         }
     }
@@ -96,23 +117,24 @@ impl<'a> PlanCheck<'a> {
         &self.relations.evidence.files[index].file
     }
 
-    /// Returns the entry of the file's path, if `action` replaces or deletes that entry's content.
-    fn find_destroyed_entry(&self, index: usize, action: &Action) -> Option<usize> {
-        let evidence = self.relations.evidence;
-        let (Action::Put { replaced: Some(_) } | Action::Update { overwritten: Some(_), .. }) =
-            action
-        else {
-            return None;
-        };
+    /// Returns the entry whose content is replaced or deleted if the file is stored.
+    fn find_destroyed_entry(&self, index: usize) -> Option<usize> {
+        let Relations { evidence, matching, .. } = self.relations;
         let own_entry = evidence.files[index].own_entry;
-        own_entry.filter(|&own| evidence.entries[own].has_left())
+        own_entry.filter(|&own| evidence.entries[own].has_left() && !matching.is_moving(own))
     }
 
-    /// Returns the start of a command for one file. Without `--sync`, a container's upload would store
-    /// the members that a synchronization skips as deleted.
+    /// Returns a command for one file. It keeps the decision of `--moved-from`, and stores no member that
+    /// this command skips as deleted.
     fn format_command(&self, file: &LocalFile, options: &str) -> String {
-        let skips_deleted = self.options.sync && (self.may_be_container)(file);
-        let suffix = if skips_deleted { " --sync" } else { "" };
+        let suffix = match &self.options.moved_from {
+            Some(id) if self.options.replace => {
+                format!(" --moved-from {}{REPLACE_OPTIONS}", quote_word(id))
+            }
+            Some(id) => format!(" --moved-from {}", quote_word(id)),
+            None if self.options.sync && (self.may_be_container)(file) => " --sync".to_owned(),
+            None => String::new(),
+        };
         format!("`sealdex add {}{options}{suffix}`", quote_path(&file.path))
     }
 
@@ -125,13 +147,13 @@ impl<'a> PlanCheck<'a> {
                 && !matching.successors.contains_key(&own)
                 && !self.relations.may_have_moved(own)
         });
-        let suffix = if replaces_container { " --replace --keep-labels" } else { "" };
+        let suffix = if replaces_container { REPLACE_OPTIONS } else { "" };
         let (path, id) = (quote_path(&file.path), quote_word(&document.id));
         format!("`sealdex add {path} --moved-from {id}{suffix}`")
     }
 
-    fn check_lost_directory(&self, index: usize, action: &Action) -> Option<String> {
-        let entry = &self.relations.evidence.entries[self.find_destroyed_entry(index, action)?];
+    fn check_lost_directory(&self, index: usize, _: &Action) -> Option<String> {
+        let entry = &self.relations.evidence.entries[self.find_destroyed_entry(index)?];
         let file = self.get_file(index);
         let directory = self.lost_directories.find_protecting_directory(entry);
         let directory = directory.filter(|_| !file.has_birth_time(&entry.state))?;
@@ -143,9 +165,9 @@ impl<'a> PlanCheck<'a> {
     }
 
     /// A file that this command has not read may have the content of a document that it would destroy.
-    fn check_unread_files(&self, index: usize, action: &Action) -> Option<String> {
+    fn check_unread_files(&self, index: usize, _: &Action) -> Option<String> {
         let Relations { evidence, matching, .. } = self.relations;
-        let (destroyed, file) = (self.find_destroyed_entry(index, action)?, self.get_file(index));
+        let (destroyed, file) = (self.find_destroyed_entry(index)?, self.get_file(index));
         if self.differences.is_incomplete && matching.is_container_recreated(evidence, destroyed) {
             return Some(format!(
                 "it has none of the messages of its document, whose file may have moved to a path \
@@ -180,7 +202,7 @@ impl<'a> PlanCheck<'a> {
         let is_edited = entry.key.content != self.get_file(index).content;
         let is_guess = is_edited && matching.guesses.contains(&index);
         (is_guess || self.find_unread_origin(index).is_some())
-            .then(|| self.describe_container(index, origin))
+            .then(|| self.describe_containers(index, &[origin]))
     }
 
     /// As another container, a file would lose the labels and the deletions of its members.
@@ -197,10 +219,15 @@ impl<'a> PlanCheck<'a> {
         let compared = evidence.message_overlaps.range((index, 0)..=(index, usize::MAX));
         let mut equal_entries = self.relations.iter_equal_entries(&changed.file);
         let is_copy = equal_entries.any(|(_, entry)| entry.document.is_some() && !entry.has_left());
+        let is_edit = self.find_destroyed_entry(index).is_some_and(|own| {
+            is_container(&evidence.entries[own])
+                && get_overlap(evidence, index, own) != Overlap::Disjoint
+        });
         let contained = compared.map(|(&(_, entry), _)| entry).filter(|&entry| {
-            replaced.is_none()
+            let has_vanished = evidence.entries[entry].presence == Presence::Missing;
+            !is_edit
                 && !is_copy
-                && get_overlap(evidence, index, entry) == Overlap::Complete
+                && (has_vanished || get_overlap(evidence, index, entry) == Overlap::Complete)
         });
         // A document outside the synchronized directories stays, with its members.
         let original = matching.origins[index].get_entry();
@@ -216,14 +243,15 @@ impl<'a> PlanCheck<'a> {
             None => false,
         };
         let versions = versions.into_iter().map(|(entry, _)| entry);
-        let container = original.into_iter().chain(versions).chain(contained).find(|&entry| {
+        let candidates = BTreeSet::from_iter(original.into_iter().chain(versions).chain(contained));
+        let containers = Vec::from_iter(candidates.into_iter().filter(|&entry| {
             is_container(&evidence.entries[entry])
                 && changed.own_entry != Some(entry)
                 && get_overlap(evidence, index, entry) != Overlap::Disjoint
                 && !is_kept(entry)
                 && !is_continued(entry)
-        })?;
-        Some(self.describe_container(index, container))
+        }));
+        (!containers.is_empty()).then(|| self.describe_containers(index, &containers))
     }
 
     /// A move deletes the container at its target only if none of that one's members are left.
@@ -243,29 +271,35 @@ impl<'a> PlanCheck<'a> {
         }
         let origin = matching.origins[index].get_entry()?;
         (document.is_container && get_overlap(evidence, index, own_entry) != Overlap::Disjoint)
-            .then(|| self.describe_container(index, origin))
+            .then(|| self.describe_containers(index, &[origin]))
     }
 
-    /// Returns why the file, which may be the container of `entry`, needs a decision.
-    fn describe_container(&self, index: usize, entry: usize) -> String {
+    /// Returns why the file, which may be the container of one of `entries`, needs a decision.
+    fn describe_containers(&self, index: usize, entries: &[usize]) -> String {
         let Relations { evidence, matching, .. } = self.relations;
-        let (ChangedFile { file, own_entry }, container) =
-            (&evidence.files[index], evidence.get_document(entry));
+        let ChangedFile { file, own_entry } = &evidence.files[index];
         let store_command = self.format_command(file, " --allow-missing-labels");
-        let is_overwritten = evidence.entries[entry].presence == Presence::Overwritten;
+        let is_overwritten =
+            |entry: &usize| evidence.entries[*entry].presence == Presence::Overwritten;
         let alternative = match own_entry.filter(|&own| !matching.is_moving(own)) {
             Some(_) => format!("{store_command} to keep those of the document at its path instead"),
-            None if is_overwritten && self.options.sync => format!(
+            None if self.options.sync && entries.iter().any(is_overwritten) => format!(
                 "`sealdex add {} --skip` if it is a backup, or {store_command} if it is a new file",
                 quote_path(&file.path)
             ),
             None => format!("{store_command} if it is a new file"),
         };
+        let containers =
+            entries.iter().take(MAX_PRINTED_CONTAINERS).map(|&entry| evidence.get_document(entry));
+        let describe = |container: &EntryDocument| {
+            (format!("{:?}", container.id), self.format_move_command(index, container))
+        };
+        let (ids, commands): (Vec<_>, Vec<_>) = containers.map(describe).unzip();
         format!(
-            "it may be the container {:?}, whose members have labels and deletions of their own; \
-             run {} to keep those, or {alternative}",
-            container.id,
-            self.format_move_command(index, container)
+            "it may be the container {}, whose members have labels and deletions of their own; run {} \
+             to keep those, or {alternative}",
+            ids.join(" or "),
+            commands.join(" or ")
         )
     }
 
@@ -321,9 +355,24 @@ impl<'a> PlanCheck<'a> {
     }
 
     fn check_protected_labels(&self, index: usize, _: &Action) -> Option<String> {
+        let Relations { evidence, matching, .. } = self.relations;
         let file = self.get_file(index);
         let choice = Some(&self.choices[index]).filter(|_| !self.options.allow_missing_labels)?;
-        choice.find_refusal(|options| self.format_command(file, options), file)
+        // Without its birth time, a command for one file takes it for a copy, which gets no other label.
+        let origin = matching.origins[index].get_entry().map(|origin| &evidence.entries[origin]);
+        let origin = origin.filter(|entry| {
+            entry.presence == Presence::Overwritten && !file.has_birth_time(&entry.state)
+        });
+        let stored_labels =
+            origin.and_then(|entry| entry.document.as_ref()).map(|old| &old.keywords);
+        let carried =
+            stored_labels.into_iter().flatten().filter(|label| choice.labels.contains(label));
+        let keywords =
+            String::from_iter(carried.map(|label| format!(" --keyword={}", quote_word(label))));
+        choice.find_refusal(
+            |options| self.format_command(file, &format!("{options}{keywords}")),
+            file,
+        )
     }
 }
 

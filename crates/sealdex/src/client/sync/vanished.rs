@@ -67,9 +67,11 @@ impl VanishedFiles {
             let is_missing = differences.missing_keys.contains(&entry.key)
                 && entry.presence == Presence::Missing
                 && !is_file(&entry.path);
-            if !(is_missing || is_overwritten_tombstone)
-                || relations.matching.successors.contains_key(&index)
-            {
+            // A document that was only copied has vanished too.
+            let matching = relations.matching;
+            let has_successor = matching.is_moving(index)
+                || entry.document.is_none() && matching.successors.contains_key(&index);
+            if !(is_missing || is_overwritten_tombstone) || has_successor {
                 continue;
             }
             let obstacle = check.check_destruction(index);
