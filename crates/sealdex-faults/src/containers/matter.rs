@@ -33,7 +33,7 @@ impl Matter {
     pub async fn create(index: usize, gateways: &[GatewayClient]) -> Result<Self> {
         let (name, gateway) = (format!("case{index}x"), &gateways[1]);
         let key = json!({"name": name, "scope": "write", "export": true, "require": [format!("matter:{name}")]});
-        let secret = gateway.post_json("/v1/api-keys", &key).await?["secret"].take();
+        let secret = gateway.post_json("/v1/api-keys", &key).await?["key"].take();
         let mut matter = Self {
             name,
             faulty_gateway: gateways[0].clone(),

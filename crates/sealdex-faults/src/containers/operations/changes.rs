@@ -195,7 +195,7 @@ impl Operation for MoveContainer {
     fn build_request(&self, matter: &Matter, gateway: &GatewayClient) -> Result<RequestBuilder> {
         let operation = EntryOperation::Move {
             id: matter.format_container_id(self.index),
-            etag: self.etag.clone(),
+            etag: self.etag.trim_matches('"').into(),
             new_id: matter.format_container_id(self.new_index),
             source: matter.format_source(self.new_index),
             keywords: matter.format_labels(&self.labels),
