@@ -49,7 +49,8 @@ walled matter would have waited for every other user's mailbox. Without that, su
 
 ## Later holds
 
-A batch leaves a held member as it is, and the request gets 409. Any client may have applied the batches, so the request looks at the members afterwards, and only if the holds have changed or it is a retry.
+A batch leaves a held member as it is, and the request gets 409. Any client may have applied the batches, so they set a flag in the container, which needs cluster version 11.
+The first version instead looked at the members afterwards. The model-based test broke that within seconds in each of three runs: a retry no longer knows which change its first attempt had committed.
 A move that stopped would leave a mailbox under two IDs, so the hold waits for it instead. Refusing the hold would leave all its other documents unprotected meanwhile.
 
 ## Withheld bytes

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use sealdex_protocol::codec;
 use sealdex_protocol::limits::CONTENTION_TIMEOUT;
+use sealdex_protocol::version::Version;
 use sealdex_scheme::keys::DocumentHash;
 use tokio::time::{Instant, sleep};
 
@@ -104,6 +105,21 @@ impl Client {
         for ids in self.list_changing_containers().await?.chunks(MAX_CONTAINERS_PER_READ) {
             for container in self.get_documents(ids).await?.into_iter().filter(&is_selected) {
                 self.resume_change(&container.id, |change| self.is_ready(change)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a hold has kept the last change of one of the containers `ids` from a member.
+    pub async fn check_complete_changes(&self, ids: &[String]) -> Result<()> {
+        for ids in ids.chunks(MAX_CONTAINERS_PER_READ) {
+            for StoredDocument { id, record, .. } in self.get_documents(ids).await? {
+                let Relation { role, pending, .. } = record.get_relation().unwrap_or_default();
+                if record.is_change_incomplete()
+                    || role == Role::DeletedContainer && pending.is_none()
+                {
+                    return Err(Error::IncompleteChange { id });
+                }
             }
         }
         Ok(())
@@ -275,6 +291,7 @@ impl ContainerChange {
             has_skipped.fetch_or(!is_allowed && is_required, Relaxed);
             is_allowed
         };
+        let (client, has_skipped) = (self.client.clone(), self.has_skipped_member.clone());
         let decide = move |records: &Records, holds: &HoldTable| {
             let container = records.get(&container_hash).ok_or(Error::Superseded)?;
             let mut relation = container.get_relation().unwrap_or_default();
@@ -286,7 +303,12 @@ impl ContainerChange {
                 new.map(|new| &new.0) != old.map(|old| &old.0)
                     && old.is_none_or(|old| is_allowed(old, new, holds))
             });
-            writes.push((container_hash, replace_container(container, relation)));
+            // Another client may finish the change, or answer the retry of its request.
+            let is_incomplete = container.is_change_incomplete()
+                || has_skipped.load(Relaxed) && client.has_cluster_version(Version::V11);
+            let new = replace_container(container, relation)
+                .map(|new| new.set_change_incomplete(is_incomplete));
+            writes.push((container_hash, new));
             Ok(writes.into_iter().map(|(hash, new)| LoggedOperation::new(hash, new)).collect())
         };
         self.client.commit_derived_records(&hashes, streamed, decide).await

@@ -117,8 +117,8 @@ impl Client {
         let origin = pending.as_ref().and_then(|pending| pending.moved_from.clone());
         let own_id = (has_members || old.is_some() && pending.is_some()).then_some(&*id);
         let container_ids = Vec::from_iter(own_id.into_iter().chain(origin.as_deref()));
-        if let Some(pending) = pending.clone().filter(|_| !container_ids.is_empty()) {
-            request.add_change(id.clone(), pending);
+        if pending.is_some() && !container_ids.is_empty() {
+            request.add_changed_id(id.clone());
         }
         request
             .check_members(&id, &container_ids, self.check_container_change(old, new, rules))

@@ -1,20 +1,24 @@
 //! Checks what a change of a container implies for each of its members.
 
-use sealdex_protocol::limits::MAX_DOCUMENT_KEYWORDS;
+use sealdex_protocol::limits::{MAX_BATCH_RECORD_BYTES, MAX_DOCUMENT_KEYWORDS};
 use sealdex_text::query::Query;
 
 use super::queries::build_member_query;
-use super::request::ContainerRequest;
+use crate::error::check_limit;
 use crate::holds::HoldTable;
 use crate::record::Record;
-use crate::record::relation::{IS_MEMBER, PendingChange};
+use crate::record::relation::IS_MEMBER;
 use crate::update::{LabelChange, LabelTerms};
-use crate::{Client, Error, Restriction, Result, StoredDocument};
+use crate::{Client, Error, Restriction, Result};
 
 /// Most checks fail at their first candidate, if at all.
 const FIRST_READ_COUNT: usize = 64;
 /// A record has each label among its terms and in its details, both times with its length.
 const MIN_BYTES_PER_LABEL: usize = 4;
+/// One request multiplies its labels by the members. Beyond a few for each, it may write as much as
+/// two batches could.
+const MAX_ADDED_BYTES_PER_MEMBER: usize = 1 << 10;
+const MAX_ADDED_BYTES: usize = 2 * MAX_BATCH_RECORD_BYTES;
 
 impl Client {
     /// Fails unless the caller may do to all members what replacing `old` with `new` implies.
@@ -104,7 +108,8 @@ impl Client {
         }
     }
 
-    /// Fails if `change` would give a member of `id` too many labels. It reads only very large records.
+    /// Fails if `change` would give a member of `id` too many labels, or all of them too many bytes. It
+    /// reads only very large records.
     async fn check_label_limits(&self, id: &str, change: &LabelChange) -> Result<()> {
         let added_count = change.count_added_labels();
         if added_count == 0 {
@@ -112,6 +117,9 @@ impl Client {
         }
         let min_bytes = MIN_BYTES_PER_LABEL * MAX_DOCUMENT_KEYWORDS.saturating_sub(added_count);
         let ids = self.list_matching_ids(build_member_query(id)).await?;
+        let (field, count) = ("what the added labels take in the members' records", ids.len());
+        let max_bytes = MAX_ADDED_BYTES + MAX_ADDED_BYTES_PER_MEMBER * count;
+        check_limit(field, LabelTerms::new(change)?.added_bytes * count, max_bytes)?;
         let sizes = self.list_record_sizes(&ids).await?;
         let large = ids.into_iter().zip(sizes).filter(|&(_, bytes)| bytes as usize >= min_bytes);
         let check_limits = |old: &Record| {
@@ -139,48 +147,5 @@ impl Client {
             }
         }
         Ok(())
-    }
-
-    /// Fails if a hold that followed the commit of `request` has kept one of its changes from a member.
-    /// Any client may have applied them, so this looks at the result. `is_replay` says whether an
-    /// earlier attempt may have committed them.
-    pub(crate) async fn check_changes_complete(
-        &self,
-        request: &ContainerRequest,
-        is_replay: bool,
-    ) -> Result<()> {
-        let (changes, checked_version) = request.take_changes();
-        if changes.is_empty() {
-            return Ok(());
-        }
-        let holds = self.0.holds.load_table(&self.0.cluster)?;
-        if holds.get_version() == checked_version && !is_replay {
-            return Ok(());
-        }
-        for (id, change) in changes {
-            if !self.is_change_complete(&id, &change, &holds).await? {
-                return Err(Error::IncompleteChange { id });
-            }
-        }
-        Ok(())
-    }
-
-    async fn is_change_complete(
-        &self,
-        id: &str,
-        change: &PendingChange,
-        holds: &HoldTable,
-    ) -> Result<bool> {
-        if change.deletes_members && change.moved_from.is_none() {
-            let has_members = self.count_allowed_members(id, &Restriction::default()).await? > 0;
-            // The members of a later container are not left over.
-            let is_replaced = |stored: &StoredDocument| stored.record.get_role().keeps_members();
-            return Ok(!has_members || self.get_documents(&[id]).await?.iter().any(is_replaced));
-        }
-        let Some(labels) = LabelChange::from_pending(change) else { return Ok(true) };
-        match self.check_member_labels(id, &labels, (&Restriction::default(), holds)).await {
-            Err(Error::HeldMember { .. }) => Ok(false),
-            result => result.map(|()| true),
-        }
     }
 }

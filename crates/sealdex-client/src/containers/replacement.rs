@@ -31,6 +31,9 @@ impl RelatedRecords {
             let old = self.0.get(&operation.get_hash()).filter(|old| !old.removes_all_members());
             if let Some(new) = &mut operation.record {
                 *new = adapt_put(old, new)?;
+                if old.is_some_and(Record::is_change_incomplete) {
+                    *new = new.clone().set_change_incomplete(false);
+                }
             }
         }
         Ok(())

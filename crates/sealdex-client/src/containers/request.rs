@@ -34,8 +34,9 @@ struct State {
     locked_ids: BTreeSet<String>,
     /// The containers on all of whose members the current round depends.
     checked_ids: BTreeSet<String>,
-    /// The changes that the current round requests, and the version of the holds that it has read.
-    changes: Vec<(String, PendingChange)>,
+    /// The containers that the current round has read, and those that it gives a pending change.
+    read_ids: Vec<String>,
+    changed_ids: Vec<String>,
     holds_version: u64,
 }
 
@@ -58,10 +59,14 @@ enum LockAction {
 impl ContainerRequest {
     /// Forgets the previous round, and removes the lock from the `records` that this one has read.
     pub fn begin_round(&self, records: &mut Records, holds: &HoldTable) {
+        let is_container = |record: &&Record| {
+            record.get_relation().is_some() && record.get_container_id().is_none()
+        };
+        let read_ids = records.values().filter(is_container).map(Record::get_id).collect();
         let mut state = self.0.lock();
         let lock = state.lock.take();
         let has_lock = lock.is_some();
-        *state = State { lock, holds_version: holds.get_version(), ..State::default() };
+        *state = State { lock, read_ids, holds_version: holds.get_version(), ..State::default() };
         drop(state);
         records.values_mut().filter(|_| has_lock).for_each(|record| self.remove_lock(record));
     }
@@ -110,14 +115,8 @@ impl ContainerRequest {
         self.0.lock().checked_ids.iter().cloned().collect()
     }
 
-    pub(super) fn add_change(&self, id: String, change: PendingChange) {
-        self.0.lock().changes.push((id, change));
-    }
-
-    /// Returns the changes that the last round has requested, and the version of its holds.
-    pub(super) fn take_changes(&self) -> (Vec<(String, PendingChange)>, u64) {
-        let mut state = self.0.lock();
-        (std::mem::take(&mut state.changes), state.holds_version)
+    pub(super) fn add_changed_id(&self, id: String) {
+        self.0.lock().changed_ids.push(id);
     }
 
     /// Locks the idle containers whose members the last round has checked, unless it had them locked.
@@ -146,6 +145,28 @@ impl ContainerRequest {
         let lock = self.0.lock().lock.take().map(|lock| (lock.container_ids, lock.change_id));
         if let Some((ids, change_id)) = lock {
             _ = write_lock(client, &ids, change_id, LockAction::Release).await;
+        }
+    }
+}
+
+impl Client {
+    /// Fails if a hold that followed the commit of `request` has kept one of its changes from a member.
+    /// `is_replay` says whether an earlier attempt may have made that commit.
+    pub(crate) async fn check_changes_complete(
+        &self,
+        request: &ContainerRequest,
+        is_replay: bool,
+    ) -> Result<()> {
+        let State { read_ids, changed_ids, holds_version, .. } =
+            std::mem::take(&mut *request.0.lock());
+        if is_replay {
+            Box::pin(self.check_complete_changes(&[read_ids, changed_ids].concat())).await
+        } else if !changed_ids.is_empty()
+            && self.0.holds.load_table(&self.0.cluster)?.get_version() != holds_version
+        {
+            Box::pin(self.check_complete_changes(&changed_ids)).await
+        } else {
+            Ok(())
         }
     }
 }

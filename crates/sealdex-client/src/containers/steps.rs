@@ -5,8 +5,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sealdex_text::query::Query;
-
 use super::change::ContainerChange;
 use super::queries::{build_member_query, select_members};
 use crate::holds::HoldTable;
@@ -43,27 +41,6 @@ impl ContainerChange {
         Ok(())
     }
 
-    /// Replaces the members that `query` selects. Repeats that if it has skipped one for a hold, and
-    /// the holds have changed since it began.
-    async fn replace_all_members(
-        &self,
-        query: Query,
-        added_bytes: usize,
-        replace: impl Fn(&Record, &HoldTable) -> Option<Record> + Clone + Send + Sync + 'static,
-    ) -> Result<()> {
-        loop {
-            let holds_version = self.load_holds()?.get_version();
-            self.has_skipped_member.store(false, Relaxed);
-            let ids = self.client.list_matching_ids(query.clone()).await?;
-            self.replace_members(&ids, added_bytes, replace.clone()).await?;
-            if !self.has_skipped_member.load(Relaxed)
-                || self.load_holds()?.get_version() == holds_version
-            {
-                return Ok(());
-            }
-        }
-    }
-
     fn load_holds(&self) -> Result<Arc<HoldTable>> {
         self.client.0.holds.load_table(&self.client.0.cluster)
     }
@@ -79,7 +56,7 @@ impl ContainerChange {
 
     pub async fn delete_all_members(&self) -> Result<()> {
         let query = select_members(&self.id, &[IS_MEMBER, IS_DELETED]);
-        self.replace_all_members(query, 0, |_, _| None).await?;
+        self.replace_members(&self.client.list_matching_ids(query).await?, 0, |_, _| None).await?;
         self.end_step(|pending| {
             (pending.deletes_members, pending.is_user_deletion) = (false, false)
         })
@@ -107,7 +84,8 @@ impl ContainerChange {
             new.or(Some(old))
         };
         let added_bytes = terms.map_or(0, |terms| terms.added_bytes);
-        self.replace_all_members(build_member_query(&self.id), added_bytes, modify).await?;
+        let ids = self.client.list_matching_ids(build_member_query(&self.id)).await?;
+        self.replace_members(&ids, added_bytes, modify).await?;
         let clear_step = |pending: &mut PendingChange| {
             *pending = PendingChange {
                 stored_count: pending.stored_count,

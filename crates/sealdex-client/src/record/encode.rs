@@ -118,6 +118,20 @@ impl Record {
         Ok(parts.encode())
     }
 
+    /// See [`Version11Details::is_change_incomplete`](super::layout::Version11Details).
+    pub fn is_change_incomplete(&self) -> bool {
+        self.get_details().is_some_and(|details| details.version_11.is_change_incomplete)
+    }
+
+    pub fn set_change_incomplete(self, is_incomplete: bool) -> Self {
+        if self.is_change_incomplete() == is_incomplete {
+            return self;
+        }
+        let mut parts = Parts::decode(&self);
+        parts.details.version_11.is_change_incomplete = is_incomplete;
+        parts.encode()
+    }
+
     /// Returns this version in the current format, as far as that needs no content: its words are
     /// folded and its other terms are derived again. It stays outdated.
     pub fn upgrade(&self) -> Self {

@@ -102,6 +102,9 @@ pub(crate) struct Version11Details {
     /// Whether the bytes of this container have a deleted member, so that only backups have them.
     #[serde(deserialize_with = "deserialize_later_field")]
     pub is_content_withheld: bool,
+    /// Whether a hold has kept the last change at this ID from a member. No export or backup has it.
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub is_change_incomplete: bool,
 }
 
 impl Version11Details {

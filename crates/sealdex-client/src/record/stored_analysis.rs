@@ -39,6 +39,7 @@ impl StoredAnalysis {
     pub(super) fn encode(words: Vec<&str>, details: Details) -> Self {
         let mut details = Details::default().replace_analysis(details);
         details.relation.iter_mut().for_each(|relation| relation.later_labels.clear());
+        details.version_11.is_change_incomplete = false;
         Self(Bytes::from(codec::encode(&(words, details))))
     }
 

@@ -222,6 +222,21 @@ async fn deletion_that_a_later_hold_stops_is_refused_until_it_can_finish() {
 }
 
 #[tokio::test]
+async fn label_change_that_a_later_hold_stops_is_reported_by_any_client() {
+    let (servers, client) = start_cluster(1).await;
+    add_container(&client, "box", "held free", "lease").await;
+    interrupt_change(&client, "box", build_label_change("walled", "all")).await;
+    add_hold(&client, "all held").await;
+    connect_client(&servers).await.finish_container_changes(|_| true).await.unwrap();
+    assert_eq!(search_ids(&client, "walled all").await, ["box!/held"]);
+    let result = client.check_complete_changes(&split_words("box")).await;
+    assert!(matches!(result, Err(Error::IncompleteChange { .. })), "{result:?}");
+    remove_hold(&client).await;
+    change_labels(&client, "box", &[], "all").await.unwrap();
+    client.check_complete_changes(&split_words("box")).await.unwrap();
+}
+
+#[tokio::test]
 async fn hold_is_acknowledged_only_after_the_move_of_its_members() {
     let (_servers, client) = start_cluster(1).await;
     add_container(&client, "old", "a b", "lease").await;
@@ -322,6 +337,11 @@ async fn batches_are_sized_by_the_records_that_they_write() {
     let sizes = Vec::from_iter(snapshot.tail.copy_updates(u64::MAX).values().map(count_bytes));
     assert!(sizes.iter().sum::<usize>() > 2 * MAX_MATCH_BATCH_BYTES, "{sizes:?}");
     assert!(sizes.iter().all(|&bytes| bytes < MAX_MATCH_BATCH_BYTES * 3 / 2), "{sizes:?}");
+    drop(snapshot);
+
+    let labels = Vec::from_iter((0..20_000).map(|index| format!("memo:{index:0240}")));
+    let result = change_labels(&client, "box", &labels, "").await;
+    assert!(matches!(result, Err(Error::TooLarge { .. })), "{result:?}");
 }
 
 #[tokio::test]

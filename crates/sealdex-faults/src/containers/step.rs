@@ -104,7 +104,7 @@ async fn check_step(
             is_held.is_some_and(|(labels, hold)| hold.covers_document(Some(*message), labels));
         ensure!(is_held, "the member {key:?} has left an acknowledged hold: {view:?}");
     }
-    let mut first_reply = completion.reply;
+    let first_reply = completion.reply;
     if first_reply == Reply::Incomplete && second.get_hold().is_some() {
         for operation in [&ReleaseHold, first] {
             let Completion { reply, message, .. } =
@@ -119,9 +119,6 @@ async fn check_step(
             false,
         )
         .await;
-    } else if first_reply == Reply::Incomplete && completion.is_retry && model.hold.is_some() {
-        // The retry cannot tell a member that the change has skipped from one that was changed back.
-        first_reply = Reply::Applied;
     }
     let (first, second_reply) = ((first, &first_reply), &overlap.completion.reply);
     // Members change one at a time, so a read or a refusal may precede a change that has begun.

@@ -112,6 +112,7 @@ impl ContainerUpload {
         let store_members = async {
             let local_file = Some((self.spool.path(), self.content_hash));
             let deleted_count = splitter.finish_container(&self.id, local_file).await?;
+            context.state.client.check_complete_changes(std::slice::from_ref(&self.id)).await?;
             self.describe_members(context, deleted_count, response).await
         };
         store_members.await.map_err(|error| error.qualify(true))
