@@ -149,26 +149,26 @@ impl Matter {
         Ok(self.build_document_request(gateway, Method::PUT, &id).multipart(form))
     }
 
+    /// A ZIP file has a mailbox too, because a plain file may be taken for a deleted one that was renamed.
     fn encode_file(&self, file: &Messages) -> Result<Vec<u8>> {
+        let encode_message = |&message: &Message| {
+            let (day, name, word) = (message + 1, &self.name, self.format_word(message));
+            format!(
+                "From ann@a.example Sat Mar  1 10:00:00 2031\nFrom: ann@a.example\nTo: bob@a.example\n\
+                 Date: {day} Mar 2031 10:00:00 +0000\nMessage-ID: <{name}{day}@a.example>\n\
+                 Subject: Note\n\n{word}\n\n"
+            )
+        };
+        let mailbox = String::from_iter(file.iter().map(encode_message));
         if self.has_mailboxes {
-            let encode_message = |&message: &Message| {
-                let (day, name, word) = (message + 1, &self.name, self.format_word(message));
-                format!(
-                    "From ann@a.example Sat Mar  1 10:00:00 2031\nFrom: ann@a.example\nTo: bob@a.example\n\
-                     Date: {day} Mar 2031 10:00:00 +0000\nMessage-ID: <{name}{day}@a.example>\nSubject: Note\n\n{word}\n\n"
-                )
-            };
-            return Ok(String::from_iter(file.iter().map(encode_message)).into());
+            return Ok(mailbox.into());
         }
         let mut archive = rawzip::ZipArchiveWriter::new(Vec::new());
-        for &message in file {
-            let name = format!("{message}.txt");
-            let (mut entry, config) = archive.new_file(&name).start()?;
-            let mut writer = config.wrap(&mut entry);
-            writer.write_all(self.format_word(message).as_bytes())?;
-            let (_, descriptor) = writer.finish()?;
-            entry.finish(descriptor)?;
-        }
+        let (mut entry, config) = archive.new_file("inbox.mbox").start()?;
+        let mut writer = config.wrap(&mut entry);
+        writer.write_all(mailbox.as_bytes())?;
+        let (_, descriptor) = writer.finish()?;
+        entry.finish(descriptor)?;
         Ok(archive.finish()?)
     }
 

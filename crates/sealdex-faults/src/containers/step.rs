@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -14,7 +14,9 @@ use tokio_util::sync::CancellationToken;
 use super::matter::Matter;
 use super::model::{CONTAINER_COUNT, Caller, Members, Model, View};
 use super::operation::{Completion, Operation, Reply, complete_operation};
-use super::operations::{ReleaseHold, choose_first_operation, choose_second_operation};
+use super::operations::{
+    DeleteContainer, ReleaseHold, choose_first_operation, choose_second_operation,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// About the time in which the faulty gateway applies all batches of a change.
@@ -124,15 +126,37 @@ async fn check_step(
     // Members change one at a time, so a read or a refusal may precede a change that has begun.
     let may_swap = !overlap.is_first_complete
         && (!overlap.is_first_visible || *second_reply != Reply::Applied);
-    let swapped =
-        || apply_in_order(model, &[(second, second_reply), first], &view).filter(|_| may_swap);
-    let Some(result) =
-        apply_in_order(model, &[first, (second, second_reply)], &view).or_else(swapped)
-    else {
-        bail!("no serial order gives those replies and {view:?}");
-    };
-    let has_hold_change = !overlap.is_first_complete && model.hold != result.hold;
-    check_access(matter, result, has_hold_change).await
+    let orders = [[first, (second, second_reply)], [(second, second_reply), first]];
+    let mut results = Vec::new();
+    for order in &orders[..1 + usize::from(may_swap)] {
+        if let Some(result) = apply_in_order(model, order, &view) {
+            let has_hold_change = !overlap.is_first_complete && model.hold != result.hold;
+            results.push(check_access(matter, result, has_hold_change).await);
+        }
+    }
+    results.sort_by_key(Result::is_err);
+    let mut results = results.into_iter();
+    let result = results
+        .next()
+        .with_context(|| format!("no serial order gives those replies and {view:?}"))??;
+    match results.flatten().all(|other| other == result) {
+        true => Ok(result),
+        false => clear_matter(matter, result).await,
+    }
+}
+
+/// No read shows which messages stay deleted, so this ends a state that depends on the order.
+async fn clear_matter(matter: &Matter, model: Model) -> Result<Model> {
+    let mut operations =
+        Vec::<Box<dyn Operation>>::from_iter(model.hold.map(|_| Box::new(ReleaseHold) as _));
+    let build_deletion = |index| Box::new(DeleteContainer { caller: Caller::Admin, index }) as _;
+    operations.extend(model.containers.into_keys().map(build_deletion));
+    for operation in operations {
+        let Completion { reply, message, .. } =
+            complete_operation(&*operation, matter, &matter.healthy_gateway).await?;
+        ensure!(reply == Reply::Applied, "{operation:?} got {message}");
+    }
+    Ok(Model::default())
 }
 
 /// Returns the state after `operations`, if it has `view` and they get their replies.

@@ -62,10 +62,11 @@ impl Operation for Upload {
         }
     }
 
-    /// The bytes of a held container may only grow at their end.
+    /// The bytes of a held container may only grow at their end, and the rules for copies can refuse a user.
     fn may_be_refused(&self, model: &Model) -> bool {
         let old = model.containers.get(&self.index).zip(model.hold);
-        old.is_some_and(|(old, hold)| hold.covers_document(None, &old.labels))
+        self.caller == Caller::User
+            || old.is_some_and(|(old, hold)| hold.covers_document(None, &old.labels))
     }
 
     fn build_request(&self, matter: &Matter, gateway: &GatewayClient) -> Result<RequestBuilder> {
@@ -120,9 +121,9 @@ impl Operation for LabelContainer {
 }
 
 #[derive(Debug)]
-struct DeleteContainer {
-    caller: Caller,
-    index: ContainerIndex,
+pub(in crate::containers) struct DeleteContainer {
+    pub caller: Caller,
+    pub index: ContainerIndex,
 }
 
 pub(super) fn generate_deletion(
