@@ -61,7 +61,7 @@ pub enum Error {
     HeldMember { id: String, member: Option<(String, String)> },
     /// The change of the container `id` has applied, except to the members that a later hold covers.
     #[error(
-        "the container {id:?} was changed, but not all of its members, because a hold on them was placed during the change; repeat the request once that hold is released"
+        "the container {id:?} was changed, but not all of its members, because they came under a hold during the change; once that is released, repeat the request, and any change of the container's labels"
     )]
     IncompleteChange { id: String },
     /// The operation needs every member of the container `id`, and the caller may not access one.

@@ -51,6 +51,7 @@ walled matter would have waited for every other user's mailbox. Without that, su
 
 A batch leaves a held member as it is, and the request gets 409. Any client may have applied the batches, so they set a flag in the container, which needs cluster version 11.
 The first version instead looked at the members afterwards. The model-based test broke that within seconds in each of three runs: a retry no longer knows which change its first attempt had committed.
+A replacement that adds a held label and lacks a member ends the same way, because the label reaches that member first. Nothing is lost, so that stays.
 A move that stopped would leave a mailbox under two IDs, so the hold waits for it instead. Refusing the hold would leave all its other documents unprotected meanwhile.
 
 ## Withheld bytes

@@ -99,7 +99,7 @@ pub(super) async fn complete_operation<'a>(
             Err(error) => error,
         };
         if error.is_rejection() {
-            let is_incomplete = error.message.contains("was placed during the change");
+            let is_incomplete = error.message.contains("but not all of its members");
             let reply = if is_incomplete { Reply::Incomplete } else { Reply::Refused };
             return Ok(Completion { reply, message: error.message, is_retry });
         } else if error.status == Some(500) || Instant::now() > deadline {

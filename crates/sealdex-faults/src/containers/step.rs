@@ -12,10 +12,10 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::matter::Matter;
-use super::model::{CONTAINER_COUNT, Caller, Members, Model, View};
+use super::model::{CONTAINER_COUNT, Caller, Label, Members, Model, View};
 use super::operation::{Completion, Operation, Reply, complete_operation};
 use super::operations::{
-    DeleteContainer, ReleaseHold, choose_first_operation, choose_second_operation,
+    DeleteContainer, LabelContainer, ReleaseHold, choose_first_operation, choose_second_operation,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -108,7 +108,20 @@ async fn check_step(
     }
     let first_reply = completion.reply;
     if first_reply == Reply::Incomplete && second.get_hold().is_some() {
-        for operation in [&ReleaseHold, first] {
+        // The repeat of an upload derives no change from labels that the container already has.
+        let untagged = view.containers.iter().filter(|&(index, labels)| {
+            let had_tag =
+                model.containers.get(index).is_some_and(|old| old.labels.contains(&Label::Tag));
+            had_tag && !labels.contains(&Label::Tag)
+        });
+        let removals = Vec::from_iter(untagged.map(|(&index, _)| LabelContainer {
+            caller: Caller::Admin,
+            index,
+            label: Label::Tag,
+            is_added: false,
+        }));
+        let removals = removals.iter().map(|removal| removal as &dyn Operation);
+        for operation in [&ReleaseHold, first].into_iter().chain(removals) {
             let Completion { reply, message, .. } =
                 complete_operation(operation, matter, &matter.healthy_gateway).await?;
             ensure!(reply == Reply::Applied, "{operation:?} cannot finish the change: {message}");

@@ -14,7 +14,7 @@ use super::arguments::{
 };
 use crate::containers::matter::Matter;
 use crate::containers::model::{
-    CONTAINER_COUNT, Caller, ContainerIndex, Label, Labels, MESSAGE_COUNT, Messages, Model,
+    CONTAINER_COUNT, Caller, ContainerIndex, Hold, Label, Labels, MESSAGE_COUNT, Messages, Model,
     set_label,
 };
 use crate::containers::operation::{Operation, Reply};
@@ -34,9 +34,14 @@ pub(super) fn generate_upload(
 ) -> Option<Box<dyn Operation>> {
     let (caller, index) = (choose_caller(generator), choose_container(model, generator));
     let message_count = generator.random_range(4..=usize::from(MESSAGE_COUNT));
-    let file = Messages::from_iter((0..MESSAGE_COUNT).choose_multiple(generator, message_count));
+    let mut file =
+        Messages::from_iter((0..MESSAGE_COUNT).choose_multiple(generator, message_count));
     let mut labels = model.containers.get(&index).map(|old| old.labels.clone()).unwrap_or_default();
     set_label(&mut labels, choose_label(caller, generator), generator.random());
+    // A label reaches the members before the split, so the hold would keep those that the file lacks.
+    if model.hold == Some(Hold::Tag) && labels.contains(&Label::Tag) {
+        file.extend(0..MESSAGE_COUNT);
+    }
     Some(Box::new(Upload { caller, index, file, labels }))
 }
 
@@ -79,11 +84,11 @@ impl Operation for Upload {
 }
 
 #[derive(Debug)]
-struct LabelContainer {
-    caller: Caller,
-    index: ContainerIndex,
-    label: Label,
-    is_added: bool,
+pub(in crate::containers) struct LabelContainer {
+    pub caller: Caller,
+    pub index: ContainerIndex,
+    pub label: Label,
+    pub is_added: bool,
 }
 
 pub(super) fn generate_label_change(

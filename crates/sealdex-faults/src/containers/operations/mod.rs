@@ -9,7 +9,7 @@ mod reads;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-pub(super) use self::changes::DeleteContainer;
+pub(super) use self::changes::{DeleteContainer, LabelContainer};
 pub(super) use self::holds::ReleaseHold;
 use super::model::Model;
 use super::operation::Operation;
