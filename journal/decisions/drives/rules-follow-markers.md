@@ -28,3 +28,6 @@ releases never read that path.
 
 **Cost.** Shifted directories need an admin, once for each. A walled directory that an earlier release saw renamed or removed has no
 entry, so new directories without a rule fail until its rule is removed.
+
+With this, the probes and the safety check, an unchanged `add --sync --delete` of 100,000 files under 21 rules took 2.00 to 2.70 s
+(median 2.42), and on c8abd800 2.10 to 3.11 s (median 2.40): five alternating runs of release builds, with a load of 95 on 32 cores.

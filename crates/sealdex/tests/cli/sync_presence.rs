@@ -62,12 +62,21 @@ fn directory_that_leaves_a_link_at_its_old_path_is_renamed() {
 #[test]
 fn copy_of_a_member_of_a_new_walled_archive_gets_its_label() {
     let cluster = start_with_wall();
-    let script = "write d/hr/a policy; write d/open/b menu
-        sealdex add d --public; sealdex add d/hr -k team:hr; write d/open/c.txt grievance";
+    let script = "write d/hr/a policy; write d/open/b menu; write d/plain lunch
+        sealdex add d --public; sealdex add d/hr -k team:hr; write d/open/c grievance; write d/open/b appeal";
     run_script(&cluster, script);
-    cluster.write_file("d/hr/case.zip", build_zip(&[("c.txt", b"grievance\n")]));
+    cluster.write_file("d/hr/1.zip", build_zip(&[("c", b"grievance\n"), ("b", b"appeal\n")]));
     run_script(&cluster, SYNC);
-    assert_eq!(cluster.search_ids("grievance team:hr"), ["d/hr/case.zip!/c.txt", "d/open/c.txt"]);
+    assert_eq!(cluster.search_ids("grievance team:hr"), ["d/hr/1.zip!/c", "d/open/c"]);
+    assert_eq!(cluster.search_ids("appeal team:hr"), ["d/hr/1.zip!/b", "d/open/b"]);
+
+    // A large listing is planned in partitions.
+    let texts = Vec::from_iter((0..12).map(|number| format!("notice {number}")));
+    texts.iter().for_each(|text| cluster.write_file(&format!("d/new/{text}"), text));
+    let members = Vec::from_iter(texts.iter().map(|text| (&**text, text.as_bytes())));
+    cluster.write_file("d/hr/2.zip", build_zip(&members));
+    run_script(&cluster, &format!("{SYNC} --max-planned-files 1"));
+    assert_eq!(cluster.search_ids("notice team:hr").len(), 24);
 }
 
 #[test]

@@ -125,4 +125,11 @@ fn read_only_share_is_recognized_at_another_mount_point() {
     run_script(&cluster, &list_advised_commands(&outputs[0])[0]);
     run_script(&cluster, "sealdex add mnt --sync");
     assert_eq!(cluster.search_ids("client:acme"), ["share/acme/a", "share/acme/c"]);
+
+    // An empty mount point does not make the share's files missing, so a copy takes no document.
+    let mut drive = cluster.get_json("drive list --json")["drives"][0].take();
+    drive["locations"][0]["has_marker"] = json!(false);
+    assert_eq!(post_json(&cluster, None, "/v1/drives", &drive), 200);
+    run_script(&cluster, &format!("write d/copy lease; mv mnt volume; mkdir mnt; {SYNC}"));
+    assert_eq!(cluster.search_ids("lease"), ["d/copy", "share/acme/a"]);
 }

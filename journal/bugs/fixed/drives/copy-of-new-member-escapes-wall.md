@@ -10,7 +10,7 @@ Found by a model tester.
 plans again only those that now lack a protected label. Planning all of them again would have compared them with directories
 that the first uploads had changed.
 
-**Limits.** The file is stored first if it is an edit and the container is new, or if a listing of over 30,000 new files has it
-in an earlier partition.
+**Limits.** A listing of over 30,000 new files plans the containers in its first partitions, which reads the start of each file
+once more. There, a copy is still stored first if it is an edit, has the name or the bytes of a known file, or is an archive itself.
 
 **Test.** `copy_of_a_member_of_a_new_walled_archive_gets_its_label` in `crates/sealdex/tests/cli/sync_presence.rs`.

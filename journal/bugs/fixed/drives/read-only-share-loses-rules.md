@@ -9,6 +9,8 @@ Found by a model tester.
 **Fix.** `unmarked_drives.rs` samples one stored file under each of 16 children of every drive without a marker. A directory
 without entries that has half of those paths, and the bytes of one, fails with the commands of `drive attach`.
 
+An empty mount point also made its files count as missing, so that a copy elsewhere took their documents. It now proves nothing.
+
 **Limits.** A mount of only a subdirectory of the share is not recognized, nor is any mount by a restricted key, which cannot
 list drives.
 

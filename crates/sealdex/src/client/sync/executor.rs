@@ -185,27 +185,36 @@ impl Executor<'_, '_> {
             let request = &self.files[unit[0]].request;
             !matches!(request, Request::Commit { needs_upload: true, .. })
         });
-        let edits = self.upload_containers(edits).await?;
-        self.upload_files(edits).await?;
+        let (edited_containers, mut edits) = self.separate_containers(edits).await?;
+        let (new_containers, additions) = self.separate_containers(additions).await?;
+        self.session.has_new_members |= self.upload_files(edited_containers).await?;
+        if new_containers.is_empty() {
+            let edits = self.defer_member_copies(std::mem::take(&mut edits)).await?;
+            self.upload_files(edits).await?;
+        }
         self.commit_units(commits).await?;
-        let additions = self.upload_containers(additions).await?;
+        self.session.has_new_members |= self.upload_files(new_containers).await?;
+        let edits = self.defer_member_copies(edits).await?;
+        self.upload_files(edits).await?;
+        let additions = self.defer_member_copies(additions).await?;
         let additions = self.upload_batches(additions).await?;
         self.upload_files(additions).await.map(drop)
     }
 
-    /// Uploads the containers with protected labels among `indexes`, and returns the others, except the
-    /// copies of their members.
-    async fn upload_containers(&mut self, indexes: Vec<usize>) -> Result<Vec<usize>> {
-        if self.session.options.dry_run || !self.may_retry {
+    /// Divides the uploads `indexes` into the containers with protected labels, and the others.
+    async fn separate_containers(&self, indexes: Vec<usize>) -> Result<(Vec<usize>, Vec<usize>)> {
+        match self.session.options.dry_run || !self.may_retry {
+            true => Ok((Vec::new(), indexes)),
+            false => separate_protected_containers(self.session, self.files, indexes).await,
+        }
+    }
+
+    /// Returns the uploads `indexes` except the copies of new members, which need another attempt.
+    async fn defer_member_copies(&mut self, indexes: Vec<usize>) -> Result<Vec<usize>> {
+        if !self.session.has_new_members {
             return Ok(indexes);
         }
-        let (containers, others) =
-            separate_protected_containers(self.session, self.files, indexes).await?;
-        self.session.has_new_members |= self.upload_files(containers).await?;
-        if !self.session.has_new_members {
-            return Ok(others);
-        }
-        let (copies, others) = separate_protected_copies(self.session, self.files, others).await?;
+        let (copies, others) = separate_protected_copies(self.session, self.files, indexes).await?;
         copies.into_iter().for_each(|index| self.statuses[index] = Status::Conflicted);
         Ok(others)
     }

@@ -2,6 +2,7 @@
 //! protected labels are uploaded first, and the copies of their members are planned again.
 
 use std::collections::HashMap;
+use std::path::Path;
 
 use anyhow::Result;
 use sealdex_api::{FileQuery, FindEntriesBody, hash_labels};
@@ -13,6 +14,10 @@ use super::session::Session;
 use super::upload::format_file_name;
 
 const MAX_REQUEST_FILES: usize = 250;
+const ZIP_NAME_OFFSET: usize = 30;
+/// The usual first entries of the ZIP files that are Office documents.
+const OFFICE_FIRST_NAMES: [&[u8]; 4] =
+    [b"[Content_Types].xml", b"_rels/", b"docProps/", b"mimetype"];
 
 fn get_labels<'a>(plan: &'a FilePlan) -> &'a [String] {
     match &plan.request {
@@ -64,4 +69,14 @@ pub(super) async fn separate_protected_copies(
             hashes.iter().any(|hash| !own_hashes.contains(hash))
         })
     }))
+}
+
+/// Whether the file at `path` is an archive or a mailbox rather than a possible member of one. Only
+/// its bytes count, so that equal files get one answer.
+pub(super) fn is_likely_container(path: &Path) -> bool {
+    read_head(path).is_ok_and(|head| {
+        let first_name = head.get(ZIP_NAME_OFFSET..).unwrap_or_default();
+        sealdex_extract::may_be_container(&head, "", false)
+            && !OFFICE_FIRST_NAMES.iter().any(|name| first_name.starts_with(name))
+    })
 }

@@ -43,7 +43,9 @@ impl Prober {
             enclosing.truncate(relocated.map_or(usize::MAX, |index| index + 1));
             enclosing.reverse();
             let directory = enclosing.iter().find_map(|outer| {
-                Some(registry.find_root(outer)?.join(&drive.name[outer.name.len()..]))
+                // Without a marker, only its files show that it is mounted.
+                let root = registry.find_root(outer).filter(|root| !is_empty_directory(root))?;
+                Some(root.join(&drive.name[outer.name.len()..]))
             });
             let is_synchronized = enclosing.iter().any(|outer| outer.sync_count > 0);
             Root { path_digest: digest_path(&drive.name), directory, is_synchronized }
@@ -127,6 +129,10 @@ impl Prober {
             Err(_) => PathKind::Unknown,
         }
     }
+}
+
+fn is_empty_directory(directory: &Path) -> bool {
+    std::fs::read_dir(directory).is_ok_and(|mut children| children.next().is_none())
 }
 
 /// Returns the names in `directory` by their digests, or else the kind of every path under it.

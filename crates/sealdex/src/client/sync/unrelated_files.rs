@@ -19,6 +19,7 @@ use super::labels::{NewFileRequirements, OtherFiles};
 use super::local_file::LocalFile;
 use super::lost_directories::LostDirectories;
 use super::matching::match_files;
+use super::new_members::is_likely_container;
 use super::plan::Planner;
 use super::policies::{fetch_policies, iter_policy_labels};
 use super::prober::Prober;
@@ -90,7 +91,10 @@ impl UnrelatedFiles {
     ) -> Result<Partitions> {
         let partition_count =
             self.files.value_count.div_ceil(session.options.max_planned_files.max(1));
-        let (mut spool, mut file_counts) = (Spool::new(partition_count), HashMap::new());
+        // The containers get the first partitions, so that the copies of their members follow them.
+        let container_count = if session.rules.may_give_labels() { partition_count } else { 0 };
+        let mut spool = Spool::new(container_count + partition_count);
+        let mut file_counts = HashMap::new();
         let iter_ancestors = |path| differences.new_directories.iter_new_ancestors(path);
         for changed in evidence.files.iter().filter(|_| partition_count > 0) {
             file_counts
@@ -105,8 +109,10 @@ impl UnrelatedFiles {
                 for path in differences.new_directories.iter_new_ancestors(&file.path_digest) {
                     file_counts.get_mut(path).into_iter().for_each(|count| *count += 1);
                 }
-                spool
-                    .append_value(compute_group_key(&file), &(file, policy.as_deref().cloned()))?;
+                let is_container = container_count > 0 && is_likely_container(&file.path);
+                let offset = if is_container { 0 } else { container_count as u64 };
+                let index = offset + compute_group_key(&file) % partition_count as u64;
+                spool.append_value(index, &(file, policy.as_deref().cloned()))?;
             }
         }
         Ok(Partitions { spool, file_counts })
