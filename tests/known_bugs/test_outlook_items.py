@@ -145,7 +145,6 @@ def test_expanded_forwards_are_copies_despite_creation_times(cluster, add_file):
     check_distinct_count(cluster, add_file, mailboxes, 1)
 
 
-@known_bug("exchange-sender-has-no-address")
 def test_sender_has_the_address_of_an_equal_recipient(cluster, add_file):
     exchange_name = "/O=FIRM/OU=FIRST ADMINISTRATIVE GROUP/CN=RECIPIENTS/CN=ALEE"
     message = build_message("training", "agenda") | {SENDER_ADDRESS: exchange_name}

@@ -4,7 +4,7 @@ import io
 import zipfile
 
 import pytest
-from harness import SMALL_SEGMENTS
+from harness import SMALL_SEGMENTS, check_behavior, known_bug
 
 
 def test_amount_in_a_csv_field_is_found(cluster):
@@ -92,3 +92,18 @@ def test_explanation_does_not_reveal_the_label_of_a_walled_archive(start_cluster
         search = {"query": f"{label} lease", "explain": True}
         reply = cluster.request_json("POST", "/v1/search", search, api_key=api_key.strip())
         assert reply["unmatched_terms"] == [label]
+
+
+@known_bug("stored-file-matches-at-cut-passage")
+def test_negated_proximity_ignores_an_unmarked_passage(cluster):
+    # An import stores the text as an earlier release extracted it.
+    text = "this notice is privileged and has no main- tenance\x1eprivileged and has no maintenance"
+    file = {"name": "a.pdf", "media_type": "application/pdf", "content_base64": "eA=="}
+    cluster.import_documents(
+        [{"id": "a", "keywords": [], "file": file | {"extracted": {"text": text}}}]
+    )
+    assert cluster.search_ids("maintenance") == {"a"}
+    query = 'privileged NOT w/5 "this notice"'
+    plan = cluster.request_json("POST", "/v1/delete-by-query", {"query": query, "dry_run": True})
+    assert plan["ids"] == []
+    check_behavior(not cluster.search_ids(query), "the copy of the passage matches")

@@ -1,6 +1,6 @@
 //! Outlook items (MSG): MAPI properties in the streams of a compound file.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use encoding_rs::Encoding;
 use indexmap::IndexSet;
@@ -33,6 +33,8 @@ const RTF_BODY: u16 = 0x1009;
 const HTML_BODY: u16 = 0x1013;
 const DISPLAY_NAME: &[u16] = &[0x3001];
 const RECIPIENT_ADDRESS: &[u16] = &[0x39fe, 0x3003, 0x403e];
+/// The address in the recipient's own system, such as an Exchange name.
+const EMAIL_ADDRESS: &[u16] = &[0x3003];
 /// The names of all recipients of the types 1, 2 and 3.
 const RECIPIENT_LISTS: [u16; 3] = [0x0e04, 0x0e03, 0x0e02];
 pub(super) const RECIPIENT_TYPE: u16 = 0x0c15;
@@ -138,11 +140,17 @@ impl<'a, 'file> Item<'a, 'file> {
     fn extract_headers(&mut self, output: &mut Output) -> Result {
         let path = self.path;
         output.add_subject(&self.read_string(path, SUBJECT)?);
+        let recipients = self.storages.list_storages(path, "__recip");
+        let mut has_exchange_sender = false;
         for (name, address) in SENDERS {
             let name = self.read_string(path, name)?;
-            output.add_mailbox(&name, &self.find_address(path, &name, address)?, Some(Field::From));
+            let mut address = self.find_address(path, &name, address)?;
+            if is_exchange_name(&address) {
+                address = self.find_recipient_address(&recipients, &address)?.unwrap_or(address);
+            }
+            has_exchange_sender |= is_exchange_name(&address);
+            output.add_mailbox(&name, &address, Some(Field::From));
         }
-        let recipients = self.storages.list_storages(path, "__recip");
         for recipient in &recipients {
             let name = self.read_string(recipient, DISPLAY_NAME)?;
             let properties = self.storages.read_stream(recipient, PROPERTIES_STREAM)?;
@@ -169,6 +177,9 @@ impl<'a, 'file> Item<'a, 'file> {
         let transport_headers = self.read_string(path, TRANSPORT_HEADERS)? + "\n\n";
         let message = headers::parse_headers(&transport_headers);
         message.iter().for_each(|message| headers::extract_headers(message, output));
+        if has_exchange_sender && message.as_ref().is_none_or(|message| message.from().is_none()) {
+            output.add_warning("the sender has only an Exchange name, so from: misses its address");
+        }
         output.add_date(message.as_ref().and_then(headers::find_date).or_else(|| {
             Some(WrittenDate {
                 time: convert_file_time(self.get_number(TIME)?),
@@ -191,6 +202,23 @@ impl<'a, 'file> Item<'a, 'file> {
         }
         let address = candidates.into_iter().find(|address| address.contains('@'));
         address.map_or_else(|| self.read_string(storage, identifiers), Ok)
+    }
+
+    /// Returns the SMTP address of the one among `recipients` that has `exchange_name`.
+    fn find_recipient_address(
+        &mut self,
+        recipients: &[PathBuf],
+        exchange_name: &str,
+    ) -> Result<Option<String>> {
+        for recipient in recipients {
+            if self.read_string(recipient, EMAIL_ADDRESS)?.eq_ignore_ascii_case(exchange_name) {
+                let address = self.find_address(recipient, "", RECIPIENT_ADDRESS)?;
+                if address.contains('@') {
+                    return Ok(Some(address));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Displays the first of the plain, HTML and RTF bodies, and indexes all.
@@ -288,6 +316,11 @@ impl<'a, 'file> Item<'a, 'file> {
         }
         Ok(String::new())
     }
+}
+
+/// Whether `address` is a distinguished name such as `/O=FIRM/OU=SITE/CN=ALEE`.
+fn is_exchange_name(address: &str) -> bool {
+    address.starts_with('/') && !address.contains('@')
 }
 
 pub(crate) fn convert_file_time(ticks: i64) -> DateTime {

@@ -7,6 +7,7 @@ There is no warning. A test file of go-pst has such an item.
 
 **Cause.** `find_address` in `mail/outlook.rs` does not look at the recipients.
 
-**Proposed fix.** Map Exchange names through the recipient table, and warn if a sender keeps only such a name.
+**Fix.** A sender's Exchange name is mapped through the recipient table. If it stays unmapped and the transport headers name no sender, the item gets a warning, so that holds
+on addresses cover it. Items that an earlier release stored are not read again.
 
 **Test.** `test_sender_has_the_address_of_an_equal_recipient` in `tests/known_bugs/test_outlook_items.py`.
