@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 
 use crate::error::{Error, Result, check_limit};
 use crate::packs::{PackedContent, Uploaded};
-use crate::record::relation::{Relation, SplitOptions};
+use crate::record::relation::{Relation, Role, SplitOptions};
 
 /// Marks a restored document that may lack a walled label, until an admin has reviewed it.
 pub const QUARANTINE_LABEL: &str = "restored:unreviewed";
@@ -120,7 +120,12 @@ impl Body {
     /// [`Client::open_split`](crate::Client::open_split), which every gateway looks for.
     pub fn mark_as_container(&mut self, detected_type: Option<String>) {
         self.add_extraction(ExtractedText::default(), detected_type);
-        self.set_relation(Relation::for_new_container());
+        let mut relation = Relation::for_new_container();
+        // Only this role keeps the words, until the members have them.
+        if matches!(self, Self::File { words, .. } if !words.is_empty()) {
+            relation.role = Role::Unexpanded;
+        }
+        self.set_relation(relation);
     }
 
     /// Makes each attachment in a container a member of its own.

@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use clap::{Args, Parser};
 use sealdex_faults::campaign::{CampaignOptions, run_campaign, run_heavy_campaign};
 use sealdex_faults::cluster::{ClusterOptions, Setting};
-use sealdex_faults::containers::{ContainerOptions, run_container_test};
+use sealdex_faults::containers::{ContainerOptions, run_container_test, run_copy_test};
 use sealdex_faults::gateway_client::GatewayClient;
 use sealdex_faults::heavy::HeavyOptions;
 use sealdex_faults::history::{read_history, write_history};
@@ -35,6 +35,9 @@ enum Command {
         /// The sealdex executable [default: the one beside this program]
         #[arg(long)]
         binary: Option<PathBuf>,
+        /// Test imports and restores, with one matter
+        #[arg(long)]
+        copies: bool,
         #[command(flatten)]
         options: ContainerOptions,
     },
@@ -154,9 +157,14 @@ async fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
         Command::Run(arguments) => run_local_campaign(arguments, None).await?,
         Command::Heavy { arguments, heavy } => run_local_campaign(arguments, Some(heavy)).await?,
-        Command::Containers { binary, options } => {
+        Command::Containers { binary, copies, options } => {
             let binary = binary.unwrap_or(std::env::current_exe()?.with_file_name("sealdex"));
-            let test = run_container_test(ClusterOptions::new(binary, 3), &options);
+            let test = async {
+                match copies {
+                    true => run_copy_test(ClusterOptions::new(binary, 3), &options).await,
+                    false => run_container_test(ClusterOptions::new(binary, 3), &options).await,
+                }
+            };
             run_until_signal(test)
                 .await?
                 .iter()

@@ -41,9 +41,9 @@ pub(super) fn copy_record(
     job: CopyJob,
 ) -> Result<Option<Record>> {
     let line_relation = line.get_relation();
-    let has_member_lines = line_relation.as_ref().is_some_and(|relation| {
-        job.is_restore || relation.role == Role::Unexpanded || relation.get_stored_count().is_none()
-    });
+    let has_member_lines = line_relation
+        .as_ref()
+        .is_some_and(|relation| job.is_restore || relation.get_stored_count().is_none());
     let record = match old.and_then(|old| Some((old, old.get_relation()?))) {
         Some((old, _)) if !old.admits_import_lines() => {
             return Err(Error::from_busy_container(&old.get_id()));
@@ -116,7 +116,8 @@ fn copy_container(
         relation.role = Role::NEW_CONTAINER;
     }
     let has_same_bytes = old.get_content_hash() == line.get_content_hash()
-        && old_relation.role.get_deleted_content_hash().is_none();
+        && old_relation.role.get_deleted_content_hash().is_none()
+        && !old.is_content_withheld();
     if old_relation.expands_attachments && !relation.expands_attachments {
         // The line's counts lack the attachments.
         relation.expands_attachments = true;

@@ -64,6 +64,11 @@ impl PendingChange {
         self.split_options.extended_hash = None;
     }
 
+    /// Whether the file is the only record of its members in a backup, so that deleted ones return.
+    pub fn restores_whole_file(&self) -> bool {
+        self.get_owner().is_some_and(|owner| owner.job.is_restore && !owner.has_member_lines)
+    }
+
     /// Whether [`ContainerChange::release_from_job`] has to precede the first step.
     pub fn awaits_job(&self) -> bool {
         self.get_owner().is_some_and(|owner| !owner.is_released)

@@ -31,6 +31,8 @@ use crate::{Body, Client, Document, Error, Restriction, Result, StoredDocument};
 
 /// The number of members whose [`SplitMember::body`] is awaited at once.
 pub const MAX_CONCURRENT_MEMBERS: usize = 8;
+/// If an import has supplied more words for a container, only its first member gets them.
+const MAX_SHARED_WORDS: usize = 1000;
 
 /// One member of a file.
 pub struct SplitMember<F> {
@@ -66,6 +68,8 @@ pub struct ContainerSplit {
     document: StoredDocument,
     /// The container with only its labels, walls and holds.
     template: Arc<Record>,
+    /// See [`Record::list_supplied_words`].
+    supplied_words: Vec<String>,
     /// The members that existed at the start.
     live_ids: Vec<String>,
     deleted_ids: HashSet<String>,
@@ -107,9 +111,13 @@ impl Client {
         }
         let relation = Relation { role: Role::NEW_CONTAINER, ..relation };
         let live_ids = self.list_matching_ids(build_member_query(id)).await?;
-        let deleted_ids = self.list_matching_ids(select_members(id, &[IS_DELETED])).await?;
+        let deleted_ids = match change.pending.restores_whole_file() {
+            true => Vec::new(),
+            false => self.list_matching_ids(select_members(id, &[IS_DELETED])).await?,
+        };
         Ok(Some(ContainerSplit {
             template: Arc::new(document.record.replace_relation(Some(relation))),
+            supplied_words: document.record.list_supplied_words(),
             plan: (live_ids.is_empty() && deleted_ids.is_empty()).then(MemberPlan::default),
             live_ids,
             deleted_ids: HashSet::from_iter(deleted_ids),
@@ -206,7 +214,7 @@ impl ContainerSplit {
         let replaced_labels = &self.plan.insert(plan).replaced_labels.clone();
         let changed = self.select_available_ids(changed?).await?;
         let (client, template) = (&self.change.client, &self.template);
-        let container_id_bytes = self.change.id.len();
+        let (container_id_bytes, supplied_words) = (self.change.id.len(), &self.supplied_words);
         let encode_member = async |(id, changed): (String, ChangedMember<F>)| {
             let ChangedMember { seen_count, placement, summary, mut labels, body, .. } = changed;
             let suffix_bytes = (id.len() - container_id_bytes) as u32;
@@ -221,7 +229,10 @@ impl ContainerSplit {
                 }
             };
             let family_role = summary.family_role.filter(|_| id.ends_with(&placement.key));
-            if let Body::File { extracted: Some(extracted), .. } = &mut body {
+            if let Body::File { extracted: Some(extracted), words, .. } = &mut body {
+                if supplied_words.len() <= MAX_SHARED_WORDS || seen_count == 1 {
+                    words.extend_from_slice(supplied_words);
+                }
                 if family_role != summary.family_role {
                     let cause = "another document has its ID, so it is in no family";
                     extracted.warning = Some(
@@ -397,10 +408,12 @@ impl ContainerSplit {
     async fn commit_members(&self, batch: MemberBatch, stored_count: u64) -> Result<()> {
         let MemberBatch { records, streamed, .. } = batch;
         let (hashes, id) = (Vec::from_iter(records.keys().copied()), self.change.id.clone());
-        let template = self.template.clone();
+        let (template, is_restored) =
+            (self.template.clone(), self.change.pending.restores_whole_file());
         let decide = move |stored: &Records, _: &HoldTable| {
             let replace_member = |(new, removed_labels): &(Record, Vec<String>),
                                   old: Option<&Record>| {
+                let old = old.filter(|old| !(is_restored && old.get_role().is_deleted()));
                 let Some(old) = old else { return Ok(new.clone()) };
                 let content_hash = new.get_content_hash().unwrap_or_default();
                 if !may_become_member(old, &id, content_hash) || old.get_role().is_deleted() {

@@ -4,9 +4,11 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use sealdex_protocol::limits::MAX_FILE_NAME_BYTES;
 use sealdex_text::query::Query;
-use sealdex_text::term::HAS_MEMBERS;
+use sealdex_text::stream::{Symbol, iter_symbols};
+use sealdex_text::term::{HAS_MEMBERS, is_internal};
 use sealdex_text::{ANALYZER_VERSION, ExtractedText};
 
+use super::analysis::Analysis;
 use super::contents::{ContentLocation, Contents};
 use super::encode::Parts;
 use super::layout::{Details, HoldId, Record};
@@ -48,6 +50,27 @@ impl Record {
     /// Whether this is a file with several members that nobody has tried to split.
     pub fn awaits_expansion(&self) -> bool {
         self.get_relation().is_none() && self.matches(&Query::from_term(HAS_MEMBERS))
+    }
+
+    /// Returns the words that an import has supplied for an unexpanded container, besides those of its
+    /// content. An analysis ends with the name and the fields, and such words follow those.
+    pub fn list_supplied_words(&self) -> Vec<String> {
+        let details = self.get_details().unwrap_or_default();
+        let BodyKind::File { name, .. } = self.get_kind() else { return Vec::new() };
+        // Without an analysis, the words of the content have no position either.
+        if details.analyzer_version == 0 {
+            return Vec::new();
+        }
+        let indexes = iter_symbols(details.stream).filter_map(|symbol| match symbol {
+            Symbol::Word(word_index) | Symbol::JoinedWord { word_index, .. } => Some(word_index),
+            Symbol::Gap | Symbol::PartEnd => None,
+        });
+        let start = indexes.max().map_or(0, |index| index as usize + 1);
+        let name_analysis = Analysis::from_file(&name, None);
+        let is_supplied = |word: &&str| {
+            !is_internal(word.as_bytes()) && !name_analysis.analyzer.contains_word(word)
+        };
+        self.list_words().into_iter().skip(start).filter(is_supplied).map(str::to_owned).collect()
     }
 
     /// Whether this is a container that has all the stored bytes of `old`, and further ones.

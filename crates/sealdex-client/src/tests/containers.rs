@@ -71,7 +71,7 @@ pub(super) async fn add_container(client: &Client, id: &str, keys: &str, word: &
     split.finish(true).await.unwrap();
 }
 
-async fn change_labels(client: &Client, id: &str, added: &str, removed: &str) {
+pub(super) async fn change_labels(client: &Client, id: &str, added: &str, removed: &str) {
     let change = LabelChange::new(&split_words(added), &split_words(removed)).unwrap();
     let (attempt, restriction) = (client.begin_attempt(None, None), Restriction::default());
     client.change_labels(id, change, Condition::default(), &attempt, &restriction).await.unwrap();
@@ -229,7 +229,7 @@ async fn import_removes_from_members_a_label_that_their_container_gains_during_t
 }
 
 /// Returns the documents `ids` as an export has them.
-async fn export_documents(client: &Client, ids: &str) -> Vec<Document> {
+pub(super) async fn export_documents(client: &Client, ids: &str) -> Vec<Document> {
     let mut documents = Vec::new();
     for id in split_words(ids) {
         let stored = client.get_document(&id).await.unwrap().unwrap();

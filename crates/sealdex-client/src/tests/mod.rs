@@ -21,6 +21,7 @@ mod gateways;
 mod grown_clusters;
 mod heavy_documents;
 mod import_recovery;
+mod imported_containers;
 mod imported_words;
 mod imports;
 mod jobs;

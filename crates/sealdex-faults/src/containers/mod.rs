@@ -12,8 +12,11 @@
 //!    stopped says so, and can be finished after the release.
 //! 4. Nothing stays pending, and no 503 names a container of another matter.
 //!
+//! [`run_copy_test`] adds imports and restores.
+//!
 //! To add operations, implement [`Operation`](operation::Operation) in a file of [`operations`].
 
+mod copies;
 mod matter;
 mod model;
 mod operation;
@@ -31,6 +34,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 use tokio::time::sleep;
 
+use self::copies::run_copy_step;
 use self::matter::Matter;
 use self::model::Model;
 pub use self::step::EventCounts;
@@ -60,8 +64,24 @@ pub struct ContainerOptions {
 
 /// Runs the test on a new cluster, and fails at the first violation.
 pub async fn run_container_test(
+    cluster_options: ClusterOptions,
+    options: &ContainerOptions,
+) -> Result<EventCounts> {
+    run_clients(cluster_options, options, false).await
+}
+
+/// Like [`run_container_test`] for one matter, each of whose steps ends in an import or a restore.
+pub async fn run_copy_test(
+    cluster_options: ClusterOptions,
+    options: &ContainerOptions,
+) -> Result<EventCounts> {
+    run_clients(cluster_options, &ContainerOptions { matter_count: 1, ..*options }, true).await
+}
+
+async fn run_clients(
     mut cluster_options: ClusterOptions,
     options: &ContainerOptions,
+    has_copies: bool,
 ) -> Result<EventCounts> {
     cluster_options.gateway_settings.push(Setting::new("indexer.max_batch_members", 2));
     let mut cluster = Cluster::start(cluster_options).await?;
@@ -70,10 +90,15 @@ pub async fn run_container_test(
     let deadline = Instant::now() + Duration::from_secs(options.duration_seconds);
     let mut generator = SmallRng::seed_from_u64(options.seed);
     let run_client = async |index: usize, mut generator: SmallRng| {
+        // The index decides between mailboxes and ZIP files.
+        let index = if has_copies { options.seed as usize % 2 } else { index };
         let matter = Matter::create(index, &gateways).await?;
         let mut model = Model::default();
         for step in (0..options.step_count).take_while(|_| Instant::now() < deadline) {
-            let result = run_step(&matter, &model, &mut generator, &counts).await;
+            let result = match has_copies {
+                true => run_copy_step(&matter, model, &mut generator, &counts).await,
+                false => run_step(&matter, &model, &mut generator, &counts).await,
+            };
             model = result.with_context(|| format!("step {step} of {}", matter.name))?;
         }
         anyhow::Ok(())

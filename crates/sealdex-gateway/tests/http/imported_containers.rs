@@ -54,6 +54,20 @@ async fn put_unsplit_container(client: &Client, id: &str, content: Vec<u8>) {
     client.apply_batch(vec![Operation::Put(document)], None).await.unwrap();
 }
 
+/// Returns `a.mbox` as the releases before its expansion stored it.
+fn build_unexpanded_mailbox(bodies: &[&str]) -> Document {
+    let line = build_stored_mailbox_line("a.mbox", bodies);
+    let body = Body::File {
+        name: "a.mbox".into(),
+        media_type: "application/mbox".into(),
+        words: Vec::new(),
+        content: bytes::Bytes::from(build_mailbox(bodies)).into(),
+        source: None,
+        extracted: serde_json::from_value(line["file"]["extracted"].clone()).unwrap(),
+    };
+    Document { id: "a.mbox".into(), keywords: vec!["client:acme".into()], body }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn copy_of_a_container_keeps_newer_members_and_the_labels_of_each_line() {
     for route in ["POST /v1/restore", "POST /v1/import", "POST /v1/import?atomic=true"] {
@@ -88,6 +102,43 @@ async fn import_of_a_file_or_a_text_deletes_no_member() {
     let text = json!({"id": "a.mbox", "text": "placeholder"});
     api.import_lines([text]).expect_error(400, "an import deletes no members").await;
     assert_eq!(api.search_ids("first OR second OR third").await.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_get_the_words_that_an_import_has_supplied_for_their_container() {
+    let (_system, api) = start_single_server().await;
+    for id in ["stored", "raw"] {
+        let mut line = build_stored_mailbox_line(id, &["first U.S.C. $5.00", "second co-op"]);
+        line["file"]["words"] = json!(["bates123"]);
+        if id == "raw" {
+            line["file"].as_object_mut().unwrap().remove("extracted");
+        }
+        api.import_lines([line]).expect_json().await;
+    }
+    assert_eq!(api.search_ids("bates123 (first OR second)").await.len(), 4);
+    assert!(api.search_ids("(first coop) OR (second usc)").await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_of_an_unexpanded_container_brings_a_deleted_member_back() {
+    let (system, api) = start_single_server().await;
+    let reader = api.create_key(json!({"name": "r", "scope": "read", "deny": ["team:hr"]})).await;
+    api.upload_mailbox(&["first", "second"]).expect_json().await;
+    let member_id = api.find_only_id("second").await;
+    api.change_labels(&member_id, &["team:hr"], &[]).expect_json().await;
+    api.request_document("DELETE", &member_id, "").expect_json().await;
+
+    let client = connect_client(&system).await;
+    let (attempt, directory) = (client.begin_attempt(None, None), std::env::temp_dir());
+    let mut importer = client.begin_importer(attempt, JobKind::Restore, directory).await.unwrap();
+    let documents = vec![build_unexpanded_mailbox(&["first", "second"])];
+    importer.add_documents(client.encode_restored_documents(documents, 3).unwrap()).await.unwrap();
+    importer.finish().await.unwrap();
+    let get_container = async || api.request_document("GET", "a.mbox", "").expect_json().await;
+    wait_until(async || get_container().await["container"] != "expanding").await;
+    assert_eq!(api.search_ids("second").await, [member_id]);
+    assert!(reader.search_ids("second").await.is_empty());
+    api.request_document("GET", "a.mbox", "/content").expect_bytes().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -200,19 +251,7 @@ async fn members_inherit_the_denied_words_of_a_restore_that_fails_before_its_key
     let _open_job = client.begin_job(&attempt, JobKind::Restore, attempt.hash_request(b"")).await;
 
     // The container stands for one that the failed restore has published.
-    let line = build_stored_mailbox_line("a.mbox", &["falcon", "sibling"]);
-    let body = Body::File {
-        name: "a.mbox".into(),
-        media_type: "application/mbox".into(),
-        words: Vec::new(),
-        content: bytes::Bytes::from(build_mailbox(&["falcon", "sibling"])).into(),
-        source: None,
-        extracted: serde_json::from_value(line["file"]["extracted"].clone()).unwrap(),
-    };
-    client
-        .put_document(Document { id: "a.mbox".into(), keywords: Vec::new(), body })
-        .await
-        .unwrap();
+    client.put_document(build_unexpanded_mailbox(&["falcon", "sibling"])).await.unwrap();
     wait_until(async || api.search_ids("sibling NOT falcon").await.len() == 1).await;
     api.restore_backup(&backup).await;
     assert!(api.with_key(&reader.key).search_ids("sibling").await.is_empty());

@@ -1,0 +1,227 @@
+//! Imports and restores an earlier state of a matter. A restore concerns the whole cluster, so that
+//! has only one matter.
+//!
+//! Each document of the input then has its labels from there, plus in a restore the walled one that it
+//! had, and all other documents are unchanged. That holds after a retry, after a canceled first run,
+//! and while another change is half applied. Nothing stays pending, and nobody downloads a deleted or
+//! a walled message.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use reqwest::{Method, RequestBuilder};
+use sealdex_api::ContainerState;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::matter::Matter;
+use super::model::{Caller, Label, Model, View};
+use super::operation::{Operation, Reply, complete_operation};
+use super::operations::{choose_first_operation, choose_second_operation};
+use super::step::EventCounts;
+use crate::gateway_client::{GatewayClient, send_request};
+use crate::retry::retry_until_success;
+
+const RESTORE_PATH: &str = "/v1/restore?trust_labels=true";
+const PATHS: [&str; 4] = [RESTORE_PATH, RESTORE_PATH, "/v1/import", "/v1/import?atomic=true"];
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// About the time that a copy takes on the faulty gateway.
+const MAX_CANCEL_DELAY: Duration = Duration::from_millis(400);
+
+/// The restore of a backup, or the import of an export.
+struct Copy {
+    path: &'static str,
+    input: Bytes,
+    /// The state that `input` has.
+    source: Model,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Disturbance {
+    /// The faulty gateway gets the copy.
+    Faults,
+    /// The job of a first run is canceled.
+    Cancellation,
+    /// The faulty gateway is applying another change.
+    PendingChange,
+}
+
+impl std::fmt::Debug for Copy {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{} of {:?}", self.path, self.source)
+    }
+}
+
+impl Operation for Copy {
+    fn apply_to_model(&self, model: &mut Model) -> Reply {
+        let is_restore = self.path == RESTORE_PATH;
+        for (&index, line) in &self.source.containers {
+            let container = model.containers.entry(index).or_default();
+            let old = container.clone();
+            for (&message, labels) in &line.members {
+                let kept = old.members.get(&message).and_then(|stored| stored.get(&Label::Wall));
+                let labels = labels.iter().chain(kept.filter(|_| is_restore)).copied().collect();
+                container.members.insert(message, labels);
+            }
+            container.deleted.extend(line.deleted.iter().filter(|_| is_restore));
+            container.deleted.retain(|message| !container.members.contains_key(message));
+            if is_restore && old.has_bytes && !line.has_bytes && old.file == line.file {
+                continue;
+            }
+            let kept = old.labels.get(&Label::Wall).filter(|_| is_restore);
+            container.labels = line.labels.iter().chain(kept).copied().collect();
+            (container.file, container.has_bytes) = (line.file.clone(), line.has_bytes);
+        }
+        Reply::Applied
+    }
+
+    fn build_request(&self, _: &Matter, gateway: &GatewayClient) -> Result<RequestBuilder> {
+        Ok(gateway.build_request(Method::POST, self.path).body(self.input.clone()))
+    }
+}
+
+/// Returns the state of `matter` after some changes, and the copy of a state between those.
+pub(super) async fn run_copy_step(
+    matter: &Matter,
+    mut model: Model,
+    generator: &mut SmallRng,
+    counts: &Mutex<EventCounts>,
+) -> Result<Model> {
+    apply_changes(matter, &mut model, generator).await?;
+    let path = *PATHS.choose(generator).expect("there are paths");
+    let source_path = if path == RESTORE_PATH { "/v1/backup" } else { "/v1/export" };
+    let read_input = || async { Ok(matter.healthy_gateway.get_bytes(source_path).await?) };
+    let input = retry_until_success(source_path, read_input).await?;
+    let copy = Copy { path, input, source: model.clone() };
+    apply_changes(matter, &mut model, generator).await?;
+
+    let disturbances = [Disturbance::Faults, Disturbance::Cancellation, Disturbance::PendingChange];
+    let disturbance = *disturbances.choose(generator).expect("there are disturbances");
+    *counts.lock().entry(format!("{path}: {disturbance:?}")).or_default() += 1;
+    let mut description = format!("{copy:?}\nin {model:?}\nwith {disturbance:?}");
+    let completion = match disturbance {
+        Disturbance::Faults => complete_operation(&copy, matter, &matter.faulty_gateway).await?,
+        Disturbance::Cancellation => {
+            run_canceled_copy(matter, &copy, MAX_CANCEL_DELAY.mul_f64(generator.random())).await?;
+            complete_operation(&copy, matter, &matter.healthy_gateway).await?
+        }
+        Disturbance::PendingChange => {
+            let mut change = choose_first_operation(&model, generator);
+            change.prepare_request(matter).await?;
+            description += &format!(" {change:?}");
+            let (view, change_end) = (model.build_view(), CancellationToken::new());
+            let run_change = async {
+                let _guard = change_end.drop_guard_ref();
+                complete_operation(&*change, matter, &matter.faulty_gateway).await
+            };
+            let run_copy = async {
+                while !change_end.is_cancelled() && matter.read_view().await? == view {
+                    sleep(POLL_INTERVAL).await;
+                }
+                complete_operation(&copy, matter, &matter.healthy_gateway).await
+            };
+            let (change_completion, completion) = tokio::try_join!(run_change, run_copy)?;
+            description += &format!(" {:?} {}", change_completion.reply, change_completion.message);
+            let mut next = model.clone();
+            if change.apply_to_model(&mut next) == Reply::Applied {
+                model = next;
+            }
+            completion
+        }
+    };
+    ensure!(completion.reply == Reply::Applied, "{description}\ngot {}", completion.message);
+    check_copy(matter, &model, &copy).await.context(description)
+}
+
+/// Applies a few operations one by one, so they also show that an earlier copy has left nothing pending.
+async fn apply_changes(matter: &Matter, model: &mut Model, generator: &mut SmallRng) -> Result<()> {
+    for _ in 0..generator.random_range(1..4) {
+        let choose = [choose_first_operation, choose_second_operation].choose(generator).copied();
+        let mut change = choose.expect("there are two tables")(model, generator);
+        let mut next = model.clone();
+        let expected = change.apply_to_model(&mut next);
+        if expected != Reply::Applied || change.get_hold().is_some() {
+            continue;
+        }
+        change.prepare_request(matter).await?;
+        let completion = complete_operation(&*change, matter, &matter.healthy_gateway).await?;
+        let view = matter.read_view().await?;
+        ensure!(
+            completion.reply == expected && view == next.build_view(),
+            "in {model:?}\n{change:?} got {:?} {} and left {view:?}",
+            completion.reply,
+            completion.message
+        );
+        *model = next;
+    }
+    Ok(())
+}
+
+/// Sends `copy`, and cancels its job after `delay`. Returns once the job has ended.
+async fn run_canceled_copy(matter: &Matter, copy: &Copy, delay: Duration) -> Result<()> {
+    let gateway = &matter.healthy_gateway;
+    let cancel_jobs = || async {
+        let reply: Value = serde_json::from_slice(&gateway.get_bytes("/v1/jobs").await?)?;
+        let jobs = reply["jobs"].as_array().context("the reply has no jobs")?.iter();
+        for job in jobs.filter(|job| job["status"] == "running" || job["status"] == "interrupted") {
+            gateway.post_json(&format!("/v1/jobs/{}/cancel", job["id"]), &json!({})).await?;
+        }
+        Ok(())
+    };
+    let cancel_later = async {
+        sleep(delay).await;
+        retry_until_success("a cancellation", cancel_jobs).await
+    };
+    let request = copy.build_request(matter, &matter.faulty_gateway)?;
+    tokio::join!(send_request(request), cancel_later).1?;
+    retry_until_success("a cancellation", cancel_jobs).await
+}
+
+/// Returns the state after `copy`, which was applied to `old`.
+async fn check_copy(matter: &Matter, old: &Model, copy: &Copy) -> Result<Model> {
+    let mut model = old.clone();
+    copy.apply_to_model(&mut model);
+    let view = matter.read_view().await?;
+    adopt_container_labels(&mut model, old, &view);
+    ensure!(view == model.build_view(), "the copy has left {view:?}");
+    let members = matter.search_members(Caller::User).await?;
+    ensure!(members == model.list_members(Caller::User), "the walled user finds {members:?}");
+    for (&index, container) in &mut model.containers {
+        let state = matter.get_container(index).await?.and_then(|stored| stored.container);
+        ensure!(state != Some(ContainerState::Expanding), "container {index} is not expanded");
+        // An import cannot tell whether its bytes contain a member that the cluster has deleted.
+        if copy.path != RESTORE_PATH && !container.deleted.is_empty() {
+            container.has_bytes &= state == Some(ContainerState::Complete);
+        }
+        let has_further_members = container.members.keys().any(|own| !container.file.contains(own));
+        for caller in [Caller::Admin, Caller::User] {
+            let download = matter.download_container(caller, index).await?;
+            ensure!(
+                download.as_ref() == container.get_download(caller)
+                    || download.is_none() && caller == Caller::User && has_further_members,
+                "{caller:?} downloads {download:?} from container {index}"
+            );
+        }
+    }
+    Ok(model)
+}
+
+/// Lets each member that has returned have further labels, if its stored container had them.
+fn adopt_container_labels(model: &mut Model, old: &Model, view: &View) {
+    for (&(index, message), actual) in &view.members {
+        let stored = old.containers.get(&index);
+        let expected =
+            model.containers.get_mut(&index).and_then(|own| own.members.get_mut(&message));
+        if let Some((stored, expected)) = stored.zip(expected)
+            && !stored.members.contains_key(&message)
+        {
+            expected.extend(actual.intersection(&stored.labels));
+        }
+    }
+}
