@@ -21,6 +21,9 @@ containers keep their bytes from restricted callers.
 | A text over a container? | An import fails, and a restore leaves the members | Deleting them is what the bug did |
 | What omits a member's line? | A write that deletes or moves its whole container. Such a write is logged as unconditional | The member's own derived delete: a part cannot know whether the container's line, in another part, is omitted too |
 
+Once expansions ran beside a restore, a test of upgrades failed in 2 of 4 runs with 409. The check of holds compared a line with the whole file in a run,
+although the tail had its expansion. A part now seals such updates before it reports a hold.
+
 ## Cost
 
 - A standby keeps the messages that were removed on the primary. While a container has members that its bytes lack, restricted callers cannot

@@ -17,6 +17,7 @@ use super::exemptions::HoldExemption;
 use super::table::HoldTable;
 use crate::error::{Error, Result};
 use crate::record::Record;
+use crate::record::relation::Role;
 use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
 
 /// Remembers its work, because a publication repeats the check whenever another one comes first.
@@ -60,6 +61,9 @@ impl ImportHoldCheck {
                     // The next build of the part keeps the analysis.
                     let reason = "a document's holds or analysis changed during its import".into();
                     return Err(Error::Unavailable { reason });
+                } else if result.is_err() && new.is_some_and(|new| is_expanded_version(&old, new)) {
+                    // No hold forbids that once the expansion has ended.
+                    return Err(Error::from_busy_container(&old.get_id()));
                 }
                 result
             };
@@ -71,6 +75,13 @@ impl ImportHoldCheck {
         }
         Ok(holds.get_required_setting())
     }
+}
+
+/// Whether `new` is what the container `old` of an earlier release becomes when it is expanded.
+fn is_expanded_version(old: &Record, new: &Record) -> bool {
+    (old.awaits_expansion() || old.get_role() == Role::Unexpanded)
+        && matches!(new.get_role(), Role::Container { deleted_content_hash: None, .. })
+        && old.hash_content() == new.hash_content()
 }
 
 /// Selects the holds that bind the replacement of each version.

@@ -179,7 +179,17 @@ impl Indexer {
                     imported_records,
                     job.list_hold_exemptions(),
                 );
-                required_setting = Some(check.await?);
+                required_setting = match check.await {
+                    // The records may derive from later versions in the tail, such as a container
+                    // that has just been expanded.
+                    Err(Error::OnHold { .. }) if !pending.excludes_conditional_updates => {
+                        pending.excludes_conditional_updates = true;
+                        self.order_after_conditional_updates(pending.session.id, imported_records)
+                            .await?;
+                        continue;
+                    }
+                    result => Some(result?),
+                };
                 deletions.extend(find_built_ordinals(&pending.runs, &omitted));
             }
             if pending.import.is_some() {

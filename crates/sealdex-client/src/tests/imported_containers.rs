@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use sealdex_protocol::command::Task;
+use sealdex_text::{ExtractedText, Member};
 
 use super::containers::{
     add_container, change_labels, export_documents, open_split, put_container, store_members,
@@ -140,5 +141,27 @@ async fn restore_stores_the_members_that_an_earlier_deletion_removes_while_it_ru
     client.modify_records(update, move |_| Ok((vec![deletion.clone()], ()))).await.unwrap();
 
     begin_restore(&client, lines).await.finish().await.unwrap();
+    assert_eq!(search_ids(&client, "lease").await, ["box!/a", "box!/b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_replaces_a_held_container_that_is_expanded_while_it_runs() {
+    let (_servers, client) = start_cluster(1).await;
+    let member = |index| Member { parts: index..index + 1, ..Member::default() };
+    let extracted = ExtractedText {
+        text: "lease\u{1e}rent".into(),
+        members: vec![member(0), member(1)],
+        ..ExtractedText::default()
+    };
+    let body = Body::from_extracted_file("box".into(), bytes::Bytes::from("bytes"), extracted);
+    client.put_document(Document { body, ..create_document("box", "all") }).await.unwrap();
+    let hold = Hold { name: "suit".into(), query: "lease".into(), ..Hold::default() };
+    client.add_hold(hold, &client.begin_attempt(None, None)).await.unwrap();
+
+    let importer = begin_restore(&client, export_documents(&client, "box").await).await;
+    let mut split = open_split(&client, "box").await;
+    store_members(&mut split, &split_words("a b"), "lease").await.unwrap();
+    split.finish(true).await.unwrap();
+    importer.finish().await.unwrap();
     assert_eq!(search_ids(&client, "lease").await, ["box!/a", "box!/b"]);
 }
