@@ -36,7 +36,6 @@ def test_renamed_person_keeps_a_wall_under_a_new_issuer(cluster, reference):
     check_behavior(not ids, f"the walled person finds {ids}")
 
 
-@known_bug("python-import-batch-revives-deleted-document")
 def test_document_deleted_between_import_batches_stays_deleted(cluster):
     def iter_documents():
         yield Put("first", text="lease" + " " * 200_000)

@@ -55,7 +55,8 @@ def test_full_cluster_refuses_puts_and_frees_what_is_deleted(start_cluster, move
     cluster.request_json("POST", "/v1/batch", {"operations": deletes})
     cluster.run_cli("delete", "0.bin", "1.bin", "2.bin", "3.bin")
     cluster.run_cli("compact")
-    assert shutil.disk_usage(path).free > 20 * MIB
+    # The server frees the blocks of large files in the background.
+    assert wait_until(lambda: shutil.disk_usage(path).free > 20 * MIB)
     assert put_text(cluster, "note", 500_000) == 200
 
 

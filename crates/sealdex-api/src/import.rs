@@ -42,6 +42,9 @@ pub struct ImportResponse {
     /// finds those members until their lines are imported, or the file is uploaded.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub incomplete_containers: Vec<IncompleteContainer>,
+    /// The job of the request's `Sealdex-Parent-Key`. Cancel it after the import's last request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent_job: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -59,6 +59,9 @@ pub use upgrade::*;
 /// In a reply, the index that the log has reached. In a request, the last one that its client has
 /// received, or 0. It shows how long ago the request was sent.
 pub const LOG_INDEX_HEADER: &str = "sealdex-log-index";
+/// In each request of an import that has several: one random key, which makes them all keep the
+/// deletes since the first one.
+pub const PARENT_KEY_HEADER: &str = "sealdex-parent-key";
 /// In the reply to a get, for a caller who may write the document: a hold covers it. The value is the
 /// percent-encoded name of that hold, or empty for a restricted caller.
 pub const HOLD_HEADER: &str = "sealdex-hold";

@@ -83,6 +83,11 @@ impl ApiError {
         Self { code: ErrorCode::Unavailable, ..self }
     }
 
+    /// Whether clients send the request again, with the same key.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self.get_status().as_u16(), 408 | 428 | 429 | 502..=504)
+    }
+
     /// With `may_have_applied`, replaces a code that promises that nothing was applied.
     pub fn qualify(mut self, may_have_applied: bool) -> Self {
         if may_have_applied

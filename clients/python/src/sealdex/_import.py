@@ -1,7 +1,9 @@
 """The requests of an import, each of which has a body that a retry can send again."""
 
+import contextlib
 import json
 import re
+import uuid
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -26,6 +28,9 @@ class Import:
         self._replace = replace
         self._line_count = 0
         self._expected_member_counts: dict[str, int] = {}
+        # With it, every batch keeps the deletes since the first one.
+        self._parent_key: str | None = None
+        self._parent_job: int | None = None
 
     async def send_file(self, path: FilePath) -> int:
         length = await self._transport.runtime.run_blocking(get_file_length, path)
@@ -54,6 +59,7 @@ class Import:
             batch.append(chunk)
             length += len(chunk)
             if length >= batch_bytes:
+                self._parent_key = self._parent_key or uuid.uuid4().hex
                 await self._send_batch(batch, length)
                 batch.clear()
                 length = 0
@@ -62,8 +68,11 @@ class Import:
         return await self._finish_import()
 
     async def _send_batch(self, batch: list[bytes], length: int) -> None:
+        headers = {"Content-Length": str(length)}
+        if self._parent_key is not None:
+            headers["Sealdex-Parent-Key"] = self._parent_key
         try:
-            await self._send_lines(length, content=batch, headers={"Content-Length": str(length)})
+            await self._send_lines(length, content=batch, headers=headers)
         except SealdexError as error:
             if self._line_count == 0:
                 raise
@@ -75,11 +84,16 @@ class Import:
             "POST", "/v1/import", params=parameters, **options
         )
         self._line_count += reply["imported"]
+        self._parent_job = reply.get("parent_job", self._parent_job)
         for container in reply.get("incomplete_containers", []):
             self._expected_member_counts[container["id"]] = container["expected_member_count"]
 
     async def _finish_import(self) -> int:
         """Return the number of imported lines, and raise if a container still lacks members."""
+        if self._parent_job is not None:
+            # Otherwise the job expires.
+            with contextlib.suppress(SealdexError):
+                await self._transport.send_request("POST", f"/v1/jobs/{self._parent_job}/cancel")
         incomplete_ids = []
         for container_id, expected_count in self._expected_member_counts.items():
             body = {"container_id": container_id, "limit": 0}

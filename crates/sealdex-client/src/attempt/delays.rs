@@ -54,6 +54,33 @@ impl Attempt {
         clock.take_sample(cluster.log.get_known_index()).stall_count - arrival.stall_count
     }
 
+    /// Whether the caller may have given up during a stall, and no key fences this attempt.
+    fn has_unfenced_stall(&self) -> bool {
+        !self.has_key() && self.request.reception_time.is_some() && self.count_stalls() > 0
+    }
+
+    /// Call this before a job's first step. A job does not know its documents yet, so after a stall
+    /// it fails if any was written since its arrival.
+    pub(crate) async fn check_no_write_after_stall(&self) -> Result<()> {
+        if !self.has_unfenced_stall() {
+            return Ok(());
+        }
+        let (cluster, index) = (self.get_cluster(), self.load_min_arrival_index().await?);
+        cluster.run_barrier().await?;
+        let has_write = cluster.read_state(|state| {
+            state.min_read_index > index || state.tail.back().is_some_and(|last| last.index > index)
+        });
+        if has_write { Err(Error::Superseded) } else { Ok(()) }
+    }
+
+    /// Call this before each step of a job. It fails after a stall that its caller has not outlasted.
+    pub(crate) fn check_not_abandoned(&self) -> Result<()> {
+        match self.has_unfenced_stall() && self.is_disconnected() {
+            true => Err(Error::Superseded),
+            false => Ok(()),
+        }
+    }
+
     /// Returns an index that the log had reached after the request arrived.
     pub(crate) async fn load_max_arrival_index(&self) -> Result<u64> {
         Ok(self.load_arrival_bounds().await?.max_index)

@@ -30,7 +30,7 @@ impl Attempt {
         Self { job: Some(id), ..self.clone() }
     }
 
-    /// Call this before reporting that the request has failed. If it has created a job that has done
+    /// Call this before reporting that the request has failed for good. If it has created a job that has done
     /// nothing, its key is then unused again.
     pub async fn discard_unstarted_job(&self) {
         let (Some(&id), cluster) = (self.request.created_job.get(), self.get_cluster()) else {

@@ -24,6 +24,9 @@ const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest pause that an import survives, and the time that it then needs to read the log.
 const IMPORT_READ_TIMEOUT: Duration = SESSION_TIMEOUT.saturating_add(Duration::from_secs(2));
 
+/// A server may restart while it deletes its garbage.
+const MAX_DELETION_ATTEMPTS: u32 = 3;
+
 /// What one server did.
 enum PurgeOutcome {
     Purged,
@@ -142,6 +145,7 @@ impl Indexer {
         deadline: Instant,
     ) -> PurgeOutcome {
         let (cluster, number) = (&self.cluster, member.id.number);
+        let mut deletion_count = 0;
         while cluster.get_membership().get_member_by_number(number).is_some_and(|now| !now.is_down)
         {
             let call = cluster.context.connections.call(
@@ -152,12 +156,18 @@ impl Indexer {
             );
             match call.await {
                 Ok(_) => {
-                    let result =
-                        cluster.servers.collect_garbage_as_of(&member.address, true, earlier).await;
-                    return result.map_or_else(
-                        |error| PurgeOutcome::Failed(error.into()),
-                        |()| PurgeOutcome::Purged,
-                    );
+                    deletion_count += 1;
+                    match cluster
+                        .servers
+                        .collect_garbage_as_of(&member.address, true, earlier)
+                        .await
+                    {
+                        Ok(()) => return PurgeOutcome::Purged,
+                        Err(_) if deletion_count < MAX_DELETION_ATTEMPTS => {
+                            sleep(POLL_INTERVAL).await
+                        }
+                        Err(error) => return PurgeOutcome::Failed(error.into()),
+                    }
                 }
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
                 Err(error) => {

@@ -14,12 +14,14 @@
 //! | A put or a delete | omits the line, unless a hold covers the line's version | skips the document |
 //! | A put by a writer who may not remove walled labels | the same, if the walls are unchanged and the line has no walled label or exactly those of the put. Otherwise the line replaces the document | skips the document |
 //! | One that depended on the stored version: a label change, a condition, a query, or a caller with a wall or a rule | omits the line if that write saw the line's version. Otherwise the line replaces the document, as in a first attempt | changes the document if it still matches |
+//! | A delete by a rule or a query that tests only labels | omits the line if it has the labels of the deleted version | changes the document if it still matches |
 //! | Another import | either may win | changes the document if it still matches |
 //!
 //! The line of a member is omitted after the deletion or the move of its container, and never
 //! because a pending change has deleted that member.
 //!
-//! An import with `?atomic=true` has one step, and applies like a batch.
+//! Each request of an import with a parent job keeps what was written since that began, like a retry.
+//! Without a parent, an import with `?atomic=true` has one step, and applies like a batch.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -31,7 +33,7 @@ use sealdex_transport::Lane;
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::sealed_writes::EarlierWrites;
+use super::sealed_writes::{EarlierWrite, EarlierWrites};
 use crate::attempt::spawn_periodically;
 use crate::cluster::POLL_INTERVAL;
 use crate::holds::{HoldCache, HoldTable};
@@ -50,6 +52,8 @@ struct LoggedWrite {
     holds: Option<Arc<HoldTable>>,
     /// Whether it left no members at its ID, if this attempt has seen it.
     removes_members: Option<bool>,
+    /// See [`EarlierWrite::may_be_overwritten`].
+    may_be_overwritten: bool,
 }
 
 impl LoggedWrite {
@@ -64,6 +68,7 @@ impl LoggedWrite {
             Precondition::Version(version) => {
                 Some(&version) == line_version || version == record.compute_version_id()
             }
+            Precondition::Labels(digest) => digest == record.compute_label_digest(),
             Precondition::Walls(digest) => walls.allows_logged_put(digest, record),
         };
         is_satisfied && self.holds.iter().all(|holds| holds.check_replacement(record, None).is_ok())
@@ -173,6 +178,7 @@ impl ConcurrentWrites {
                     removes_members: Some(operation.record.is_none_or(|record| {
                         record.removes_all_members() || !record.get_role().keeps_members()
                     })),
+                    may_be_overwritten: false,
                 });
             }
         }
@@ -181,11 +187,33 @@ impl ConcurrentWrites {
     }
 
     fn list_earlier_writes(&self, hash: DocumentHash) -> Vec<LoggedWrite> {
-        let preconditions =
-            self.earlier.iter().flat_map(|earlier| earlier.iter_preconditions(hash));
-        preconditions
-            .map(|precondition| LoggedWrite { precondition, holds: None, removes_members: None })
+        let convert_write = |EarlierWrite { precondition, may_be_overwritten }| LoggedWrite {
+            precondition,
+            holds: None,
+            removes_members: None,
+            may_be_overwritten,
+        };
+        self.earlier
+            .iter()
+            .flat_map(|earlier| earlier.iter_writes(hash))
+            .map(convert_write)
             .collect()
+    }
+
+    /// Whether an earlier request of this import may have stored a line after a write of the
+    /// document with `hash`. Seals do not record imports, so only its absence shows that none did.
+    pub fn may_have_overwritten_write(&self, hash: DocumentHash) -> bool {
+        let mut writes = self.earlier.iter().flat_map(|earlier| earlier.iter_writes(hash));
+        writes.any(|write| write.may_be_overwritten)
+    }
+
+    /// Orders this job's lines of the documents with `hashes` after such writes, so that the last wins.
+    pub async fn forget_overwritten_writes(&self, hashes: Vec<DocumentHash>) {
+        let mut writes = self.writes.lock().await;
+        for hash in hashes {
+            let listed = writes.entry(hash).or_insert_with(|| self.list_earlier_writes(hash));
+            listed.retain(|write| !write.may_be_overwritten);
+        }
     }
 
     /// Whether a write that preceded this attempt had a precondition on the document with `hash`.

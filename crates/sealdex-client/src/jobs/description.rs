@@ -21,13 +21,20 @@ pub enum JobKind {
     RestorePart {
         parent: u64,
     },
+    /// Has no steps, and keeps the writes since the first request of an import that has several. No
+    /// list shows it. It needs cluster version 11.
+    ImportParent,
+    /// One request of the [`Self::ImportParent`] job `parent`.
+    ImportPart {
+        parent: u64,
+    },
 }
 
 impl JobKind {
     /// Returns the name that users see.
     pub fn get_name(self) -> &'static str {
         match self {
-            Self::Import => "import",
+            Self::Import | Self::ImportParent | Self::ImportPart { .. } => "import",
             Self::Restore | Self::RestorePart { .. } => "restore",
             Self::Backup => "backup",
             Self::Verify => "verify",
@@ -38,17 +45,29 @@ impl JobKind {
 
     /// Whether the job stores the documents of an input.
     pub(super) fn is_import(self) -> bool {
-        matches!(self, Self::Import | Self::Restore | Self::RestorePart { .. })
+        self.is_restore() || matches!(self, Self::Import | Self::ImportPart { .. })
     }
 
-    /// Returns the job since whose start this one keeps what was written.
+    pub(crate) fn is_restore(self) -> bool {
+        matches!(self, Self::Restore | Self::RestorePart { .. })
+    }
+
+    /// Returns the background job of which this one is a part.
     pub(crate) fn get_parent(self) -> Option<JobId> {
         if let Self::RestorePart { parent } = self { Some(JobId(parent)) } else { None }
     }
 
+    /// Returns the job since whose start this one keeps what was written.
+    pub(super) fn get_tracking_job(self) -> Option<JobId> {
+        match self {
+            Self::RestorePart { parent } | Self::ImportPart { parent } => Some(JobId(parent)),
+            _ => None,
+        }
+    }
+
     /// Whether a retry or a part must know the documents that were written since the job began.
     pub(super) fn tracks_writes(self) -> bool {
-        matches!(self, Self::Import | Self::Restore | Self::UpdateByQuery | Self::DeleteByQuery)
+        !matches!(self, Self::Backup | Self::Verify | Self::RestorePart { .. })
     }
 }
 
@@ -60,7 +79,7 @@ pub(super) struct JobDescription {
     pub user: String,
     pub owner: String,
     pub unix_seconds: u64,
-    /// What the workers of a background job need to know.
+    /// What the workers of a background job, or the retries of a request, need to know.
     pub arguments: Bytes,
 }
 

@@ -48,7 +48,8 @@ impl Client {
             .read_state(|state| Vec::from_iter(state.added.jobs.iter_jobs().cloned()));
         let mut summaries = Vec::new();
         for job in jobs {
-            summaries.extend(self.summarize_job(&job, owner).await?);
+            let summary = self.summarize_job(&job, owner).await?;
+            summaries.extend(summary.filter(|summary| summary.kind != JobKind::ImportParent));
             tokio::task::coop::consume_budget().await;
         }
         Ok(summaries)

@@ -20,8 +20,8 @@ use std::sync::Arc;
 pub use background::{BackgroundJob, JobTask};
 pub(crate) use concurrent_writes::{ConcurrentWrites, LineVersions};
 pub use description::JobKind;
-use description::JobResult;
 pub(crate) use description::list_equal_jobs;
+use description::{JobDescription, JobResult};
 pub(crate) use expiry::maintain_jobs;
 pub use listing::{JobStatus, JobSummary};
 pub use progress::Progress;
@@ -85,7 +85,17 @@ impl Job {
         {
             return Err(Error::from_expired_session());
         }
+        self.attempt.check_not_abandoned()?;
         self.attempt.check_no_long_pause()
+    }
+
+    /// Returns the arguments of the job's first attempt, unless it had none.
+    pub(crate) fn load_first_arguments<T: DeserializeOwned>(&self) -> Result<Option<T>> {
+        let cluster = &self.client.0.cluster;
+        let job = cluster.read_state(|state| state.added.jobs.get_job(self.id).cloned());
+        let arguments =
+            JobDescription::decrypt(cluster, &*job.ok_or(Error::Superseded)?)?.arguments;
+        Ok((!arguments.is_empty()).then(|| codec::decode(&arguments)).transpose()?)
     }
 
     /// Commits `step` without any other effect. Fails with [`Error::Superseded`] if its part has advanced.

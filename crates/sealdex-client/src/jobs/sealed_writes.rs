@@ -33,6 +33,7 @@ fn encode_precondition(precondition: Precondition) -> (u8, [u8; 16]) {
         Precondition::None => (0, [0; 16]),
         Precondition::Version(version) => (1, version),
         Precondition::Walls(WallDigest(bytes)) => (2, bytes),
+        Precondition::Labels(digest) => (3, digest),
     }
 }
 
@@ -40,7 +41,8 @@ fn decode_precondition(encoded: (u8, [u8; 16])) -> Precondition {
     match encoded {
         (0, _) => Precondition::None,
         (1, version) => Precondition::Version(version),
-        (_, bytes) => Precondition::Walls(WallDigest(bytes)),
+        (2, bytes) => Precondition::Walls(WallDigest(bytes)),
+        (_, digest) => Precondition::Labels(digest),
     }
 }
 
@@ -88,13 +90,21 @@ pub(crate) async fn record_sealed_writes(
     Ok(cluster.propose_command(command).await?.map(drop)?)
 }
 
-/// The sealed writes since a job began: the hash of each document, and the write's
-/// precondition. They are in ascending order.
-pub(super) struct EarlierWrites(Vec<([u8; 16], Precondition)>);
+/// The sealed writes since a job began: the hash of each document, and the write. They are in
+/// ascending order.
+pub(super) struct EarlierWrites(Vec<([u8; 16], EarlierWrite)>);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct EarlierWrite {
+    pub precondition: Precondition,
+    /// Whether it has a precondition, and an earlier request of the same import may have followed it.
+    pub may_be_overwritten: bool,
+}
 
 impl EarlierWrites {
-    /// Fails with [`Error::JobEnded`] if a limit has dropped some of them.
-    pub(super) async fn load(cluster: &Cluster, job: JobId) -> Result<Self> {
+    /// Fails with [`Error::JobEnded`] if a limit has dropped some of them. The earlier requests of
+    /// the same import precede `request_index`.
+    pub(super) async fn load(cluster: &Cluster, job: JobId, request_index: u64) -> Result<Self> {
         let seals = cluster.read_state(|state| state.added.jobs.list_sealed_writes(job));
         let seals = seals.ok_or(Error::JobEnded { id: job.0, is_canceled: false })?;
         let mut writes = Vec::new();
@@ -110,7 +120,12 @@ impl EarlierWrites {
                 .into_iter()
                 .flatten()
                 .filter(|write| u64::from_le_bytes(write.index) > job.0);
-            writes.extend(later.map(|write| (write.hash, decode_precondition(write.precondition))));
+            writes.extend(later.map(|write| {
+                let precondition = decode_precondition(write.precondition);
+                let may_be_overwritten = precondition != Precondition::None
+                    && u64::from_le_bytes(write.index) < request_index;
+                (write.hash, EarlierWrite { precondition, may_be_overwritten })
+            }));
         }
         run_blocking(64 * writes.len(), move || {
             writes.sort_unstable();
@@ -120,18 +135,15 @@ impl EarlierWrites {
         .await
     }
 
-    /// Iterates over the preconditions of the writes of the document with `hash`.
-    pub fn iter_preconditions(&self, hash: DocumentHash) -> impl Iterator<Item = Precondition> {
+    /// Iterates over the writes of the document with `hash`.
+    pub fn iter_writes(&self, hash: DocumentHash) -> impl Iterator<Item = EarlierWrite> {
         let hash = hash.0.to_be_bytes();
         let later = &self.0[self.0.partition_point(|(other, _)| *other < hash)..];
-        later
-            .iter()
-            .take_while(move |(other, _)| *other == hash)
-            .map(|(_, precondition)| *precondition)
+        later.iter().take_while(move |(other, _)| *other == hash).map(|(_, write)| *write)
     }
 
     /// Whether a put or a delete of the document with `hash` did not depend on its stored version.
     pub fn has_unconditional_write(&self, hash: DocumentHash) -> bool {
-        self.iter_preconditions(hash).any(|precondition| !precondition.is_version())
+        self.iter_writes(hash).any(|write| !write.precondition.is_version())
     }
 }

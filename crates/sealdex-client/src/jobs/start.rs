@@ -6,6 +6,7 @@ use bytes::Bytes;
 use sealdex_protocol::command::{Rejection, Task};
 use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::job::{Job as StoredJob, JobCommand, JobDefinition, JobId, JobLifetime};
+use sealdex_protocol::version::Version;
 use sealdex_protocol::{SessionId, codec};
 use sealdex_replica::Maintenance;
 use sealdex_scheme::keys::Purpose;
@@ -30,9 +31,29 @@ impl Client {
         kind: JobKind,
         digest: RequestDigest,
     ) -> Result<Job> {
-        let lifetime = if attempt.has_key() { JobLifetime::Request } else { JobLifetime::Attempt };
-        let begin = self.open_job(attempt, kind, digest, lifetime);
+        self.begin_job_with_arguments(attempt, (kind, digest), &()).await
+    }
+
+    /// Like [`Self::begin_job`]. [`Job::load_first_arguments`] returns the `arguments` of its creator.
+    pub(crate) async fn begin_job_with_arguments(
+        &self,
+        attempt: &Attempt,
+        (kind, digest): (JobKind, RequestDigest),
+        arguments: &impl Serialize,
+    ) -> Result<Job> {
+        let begin = self.open_job(attempt, (kind, digest), codec::encode(arguments).into());
         Box::pin(begin).await.map_err(Error::into_unapplied)
+    }
+
+    /// Creates or joins the [`JobKind::ImportParent`] with `key`, for the user of `attempt`. Returns
+    /// `None` while a process of the previous release may be running.
+    pub async fn join_import_parent(&self, attempt: &Attempt, key: &str) -> Result<Option<Job>> {
+        if !self.0.cluster.has_version(Version::V11) {
+            return Ok(None);
+        }
+        let parent = self.begin_attempt(Some(key), None);
+        parent.set_user(attempt.get_user(), attempt.get_owner().to_owned());
+        self.begin_job(&parent, JobKind::ImportParent, parent.hash_request(&[])).await.map(Some)
     }
 
     /// Creates a job that the gateways work on without a request, and returns its ID. With the
@@ -46,6 +67,9 @@ impl Client {
         let arguments = codec::encode(arguments);
         let digest = attempt.hash_request(&arguments);
         attempt.check_no_long_pause()?;
+        if kind.tracks_writes() {
+            attempt.check_no_write_after_stall().await?;
+        }
         let description = describe_job(attempt, kind, digest, arguments.into());
         let session = self.0.cluster.open_session(Task::Job).await?;
         let enter = || enter_job(attempt, &description, JobLifetime::Background, session.id);
@@ -56,11 +80,11 @@ impl Client {
     async fn open_job(
         &self,
         attempt: &Attempt,
-        kind: JobKind,
-        digest: RequestDigest,
-        lifetime: JobLifetime,
+        (kind, digest): (JobKind, RequestDigest),
+        arguments: Bytes,
     ) -> Result<Job> {
         attempt.check_no_long_pause()?;
+        let lifetime = if attempt.has_key() { JobLifetime::Request } else { JobLifetime::Attempt };
         let cluster = &self.0.cluster;
         let backlog =
             cluster.read_state(|state| cluster.log.update_feed.subscribe(state, HOLDS_SETTING));
@@ -68,25 +92,34 @@ impl Client {
         let task = if kind.is_import() { Task::Import } else { Task::Job };
         let session = cluster.open_session(task).await?;
         attempt.check_no_earlier_release(digest)?;
-        let description = describe_job(attempt, kind, digest, Bytes::new());
+        let description = describe_job(attempt, kind, digest, arguments);
         let enter = || enter_job(attempt, &description, lifetime, session.id);
         let (id, is_resumed) = retry_operation(enter).await?;
         let attempt = attempt.bind_to_job(id, !is_resumed);
+        attempt.check_no_write_after_stall().await?;
         let mut earlier = None;
-        if let Some(parent) = kind.get_parent()
+        if let Some(parent) = kind.get_tracking_job()
             && cluster
                 .read_state(|state| state.added.jobs.iter_open_jobs().all(|job| job.id != parent))
+            && !attempt.is_applied().await?
         {
             // Its cancellation may have missed this job.
             attempt.discard_unstarted_job().await;
             return Err(Error::JobEnded { id: parent.0, is_canceled: true });
         }
-        let tracking_job = kind.get_parent().or((is_resumed && kind.tracks_writes()).then_some(id));
+        let is_retry = is_resumed && kind.tracks_writes() && kind != JobKind::ImportParent;
+        let tracking_job = kind.get_tracking_job().into_iter().chain(is_retry.then_some(id)).min();
         if let Some(tracking_job) = tracking_job
             && !attempt.is_applied().await?
         {
-            self.seal().await?;
-            earlier = Some(retry_operation(|| EarlierWrites::load(cluster, tracking_job)).await?);
+            cluster.run_barrier().await?;
+            let last_index = cluster.read_state(|state| Some(state.tail.back()?.index));
+            if last_index > Some(tracking_job.0) {
+                self.seal().await?;
+            }
+            let request_index = if let JobKind::ImportPart { .. } = kind { id.0 } else { 0 };
+            let load = || EarlierWrites::load(cluster, tracking_job, request_index);
+            earlier = Some(retry_operation(load).await?);
         }
         let writes = (kind.is_import() || earlier.is_some()).then(|| {
             ConcurrentWrites::start(
@@ -215,7 +248,8 @@ async fn find_repeated_job(attempt: &Attempt, own: &JobDescription) -> Result<Op
 
 fn check_same_request(cluster: &Cluster, job: &StoredJob, own: &JobDescription) -> Result<()> {
     let other = JobDescription::decrypt(cluster, job)?;
-    if (other.kind, other.digest) != (own.kind, own.digest) {
+    // The retry of an import has a parent if the upgrade was finalized in between.
+    if (other.kind.get_name(), other.digest) != (own.kind.get_name(), own.digest) {
         return Err(Error::IdempotencyKeyReused);
     }
     check_job_outcome(job.id, job.outcome)

@@ -71,11 +71,14 @@ pub(crate) enum Precondition {
     Version(VersionId),
     /// Those that this put takes out of no wall.
     Walls(WallDigest),
+    /// Those with this [`Record::compute_label_digest`]. It needs cluster version 11.
+    Labels([u8; 16]),
 }
 
 impl Precondition {
+    /// Whether it depends on the version that the operation read.
     pub fn is_version(self) -> bool {
-        matches!(self, Self::Version(_))
+        matches!(self, Self::Version(_) | Self::Labels(_))
     }
 }
 
@@ -92,6 +95,8 @@ enum EncodedChange {
     ReplaceVersion(Record, VersionId),
     Import(Record),
     PutWithinWalls(Record, WallDigest),
+    DeleteLabeled([u8; 16]),
+    ReplaceLabeled(Record, [u8; 16]),
 }
 
 impl From<EncodedOperation> for LoggedOperation {
@@ -109,6 +114,10 @@ impl From<EncodedOperation> for LoggedOperation {
                 (Some(record), Precondition::Walls(walls), None)
             }
             EncodedChange::DeleteVersion(version) => (None, Precondition::Version(version), None),
+            EncodedChange::DeleteLabeled(digest) => (None, Precondition::Labels(digest), None),
+            EncodedChange::ReplaceLabeled(record, digest) => {
+                (Some(record), Precondition::Labels(digest), None)
+            }
             EncodedChange::PutRow(row) => (None, Precondition::None, Some(row)),
         };
         Self { hash, superseded, record, precondition, is_imported, row }
@@ -125,9 +134,13 @@ impl From<LoggedOperation> for EncodedOperation {
             (Some(record), _, Precondition::Walls(walls)) => {
                 EncodedChange::PutWithinWalls(record, walls)
             }
+            (Some(record), _, Precondition::Labels(digest)) => {
+                EncodedChange::ReplaceLabeled(record, digest)
+            }
             (Some(record), _, Precondition::None) => EncodedChange::Put(record),
             (None, Some(row), _) => EncodedChange::PutRow(row),
             (None, None, Precondition::Version(version)) => EncodedChange::DeleteVersion(version),
+            (None, None, Precondition::Labels(digest)) => EncodedChange::DeleteLabeled(digest),
             (None, None, _) => EncodedChange::Delete,
         };
         Self(operation.hash, operation.superseded, change)

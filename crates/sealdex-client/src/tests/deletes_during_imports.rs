@@ -1,5 +1,7 @@
 //! Deletes that are acknowledged while an import of the same documents is running.
 
+use std::collections::BTreeMap;
+
 use super::*;
 
 /// A bulk import, or one in batches.
@@ -196,4 +198,93 @@ async fn delete_is_judged_by_the_holds_at_its_index() {
         import.finish(create_documents("before after", "frozen")).await;
         assert_eq!(search_ids(&other, "frozen").await, ["before"]);
     }
+}
+
+/// What the requests of one import must do with the next line of a document.
+#[derive(Default)]
+struct DocumentModel {
+    stored: Option<String>,
+    has_delete: bool,
+    has_put: bool,
+    /// The versions on which a delete was conditional.
+    deleted_versions: Vec<String>,
+}
+
+impl DocumentModel {
+    fn list_outcomes(&self, line: &str) -> Vec<Option<String>> {
+        let is_deleted = self.has_delete || self.deleted_versions.iter().any(|next| next == line);
+        let (kept, replaced) = (self.stored.clone(), Some(line.to_owned()));
+        match (&self.stored, self.has_put) {
+            (None, _) if is_deleted => vec![None],
+            (_, true) => vec![kept, replaced],
+            (_, false) => vec![replaced],
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_of_one_import_revive_no_deleted_document_and_store_the_last_line() {
+    use rand::prelude::*;
+
+    let (_servers, client) = start_cluster(1).await;
+    let seed = rand::random();
+    let mut random = StdRng::seed_from_u64(seed);
+    let versions = ["first", "second"];
+    let mut models = BTreeMap::from_iter((0..48).map(|number| {
+        let stored = Some(versions[number % 2].to_owned());
+        (format!("d{number}"), DocumentModel { stored, ..Default::default() })
+    }));
+    let create_stored = |(id, model): (&String, &DocumentModel)| {
+        create_document(id, model.stored.as_ref().unwrap())
+    };
+    import_documents(&client, models.iter().map(create_stored).collect()).await;
+
+    for request_index in 0..6 {
+        let attempt = client.begin_attempt(Some(&format!("request {request_index}")), None);
+        let parent = client.join_import_parent(&attempt, "parent").await.unwrap().unwrap();
+        let kind = JobKind::ImportPart { parent: parent.get_id() };
+        let ids = Vec::from_iter(models.keys().filter(|_| random.random_bool(0.7))).into_iter();
+        let lines =
+            Vec::from_iter(ids.map(|id| (id.clone(), *versions.choose(&mut random).unwrap())));
+        let documents = Vec::from_iter(lines.iter().map(|(id, line)| create_document(id, line)));
+        if request_index % 3 == 0 {
+            let importer = client.begin_importer(attempt, kind, std::env::temp_dir());
+            finish_import(importer.await.unwrap(), documents).await;
+        } else {
+            let importer = client.begin_batch_importer(attempt, kind, Restriction::default());
+            let mut importer = importer.await.unwrap();
+            match request_index % 3 {
+                1 => importer.finish(documents).await.unwrap(),
+                _ => importer.finish_atomically(documents).await.unwrap(),
+            };
+        }
+        drop(parent);
+        for (id, line) in lines {
+            let document = client.get_document(&id).await.unwrap();
+            let stored = document.map(|document| document.keywords.concat());
+            let model = models.get_mut(&id).unwrap();
+            assert!(model.list_outcomes(line).contains(&stored), "seed {seed}: {id} is {stored:?}");
+            model.stored = stored;
+        }
+        for (id, model) in &mut models {
+            match (random.random_range(0..16), &model.stored) {
+                (0, _) => {
+                    client.delete_document(id).await.unwrap();
+                    (model.stored, model.has_delete) = (None, true);
+                }
+                (1, _) => {
+                    client.put_document(create_document(id, "put")).await.unwrap();
+                    (model.stored, model.has_put) = (Some("put".into()), true);
+                }
+                (2..=6, Some(_)) => {
+                    delete_stored_version(&client, id).await;
+                    model.deleted_versions.extend(model.stored.take());
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(
+        client.list_jobs(None).await.unwrap().iter().all(|job| job.kind != JobKind::ImportParent)
+    );
 }

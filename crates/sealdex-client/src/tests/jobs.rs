@@ -270,6 +270,16 @@ async fn retry_of_a_delete_by_query_skips_written_matches_and_never_exceeds_the_
     let result = run_batches(usize::MAX).await;
     assert!(matches!(result, Err(Error::CountMismatch { actual: 11, .. })), "{result:?}");
 
+    // Nor does it delete more if the matches are again as many as the first attempt had.
+    let lower_ids = (0..).map(|n| format!("lower{n}")).filter(|id| hash_id(id) < min_hash);
+    let lower_ids = Vec::from_iter(lower_ids.take(MATCH_COUNT - 11));
+    import_documents(&client, lower_ids.iter().map(|id| create_document(id, "all")).collect())
+        .await;
+    let result = run_batches(usize::MAX).await;
+    assert!(matches!(result, Err(Error::CountMismatch { .. })), "{result:?}");
+    assert_eq!(search_ids(&client, "all").await.len(), MATCH_COUNT);
+    client.apply_batch(lower_ids.into_iter().map(Operation::Delete).collect(), None).await.unwrap();
+
     for id in [&imported_id, &remaining[0]] {
         client.delete_document(id).await.unwrap();
     }

@@ -251,13 +251,17 @@ async fn request_that_waited_during_a_stall_replaces_nothing_that_another_reques
     let (servers, client) = start_cluster(1).await;
     let other = connect_client(&servers).await;
     let [put, unrelated_put, import] = [(); 3].map(|()| begin_remote_attempt(&client));
+    let arrival = client.0.clock.take_sample(client.get_log_index());
+    let keyed_import = client.begin_attempt(Some("key"), Some(arrival));
     other.put_document(create_document("d0", "final")).await.unwrap();
     client.0.clock.simulate_pause(arrival::MIN_STALL);
     assert!(matches!(put_attempt(&client, &put, "d0").await, Err(Error::Superseded)));
     put_attempt(&client, &unrelated_put, "unrelated").await.unwrap();
 
     import_documents(&other, vec![create_document("d1", "final")]).await;
-    let importer = add_corpus(&client, import, 2).await.unwrap();
+    assert!(matches!(add_corpus(&client, import, 2).await, Err(Error::Superseded)));
+    // A key exempts an import from that check, but not from yielding to one that began in the stall.
+    let importer = add_corpus(&client, keyed_import, 2).await.unwrap();
     assert!(matches!(importer.finish().await, Err(Error::Superseded)));
     assert_eq!(search_ids(&client, "final").await, ["d0", "d1"]);
 }

@@ -18,7 +18,7 @@ use super::labels::{LabelChange, LabelTerms};
 use super::request::{Dependency, RecordCache, Records, UpdateRequest};
 use crate::cluster::{POLL_INTERVAL, run_blocking};
 use crate::containers::MemberDeletions;
-use crate::snapshot::LoggedOperation;
+use crate::snapshot::{LoggedOperation, Precondition};
 use crate::{Attempt, Client, Error, Job, JobKind, Progress, RequestDigest, Restriction, Result};
 
 /// A batch that readers refuse is divided into this many.
@@ -60,6 +60,8 @@ pub struct QueryUpdate {
     matched_count: u64,
     changed_count: u64,
     all_changed_count: u64,
+    /// No step takes the changes of all attempts beyond this.
+    max_changed_count: u64,
 }
 
 struct Selection {
@@ -82,11 +84,14 @@ impl Client {
         let digest = attempt.compute_digest(|hasher| {
             hasher.update(&codec::encode(&("", "query", query_text, &change)));
         });
-        let kind = match change {
-            MatchChange::Relabel(_) => JobKind::UpdateByQuery,
-            MatchChange::Delete { .. } => JobKind::DeleteByQuery,
+        let (kind, expected_count) = match change {
+            MatchChange::Relabel(_) => (JobKind::UpdateByQuery, 0),
+            MatchChange::Delete { expected_count } => (JobKind::DeleteByQuery, expected_count),
         };
-        let job = Arc::new(self.begin_job(&attempt, kind, digest).await?);
+        // Its encoding has a fixed size, because servers see that of the description.
+        let arguments = expected_count.to_le_bytes();
+        let job =
+            Arc::new(self.begin_job_with_arguments(&attempt, (kind, digest), &arguments).await?);
         Ok(QueryUpdate {
             client: self.clone(),
             step: job.get_attempt().begin_step(digest).allow_division(),
@@ -98,6 +103,7 @@ impl Client {
             matched_count: 0,
             changed_count: 0,
             all_changed_count: 0,
+            max_changed_count: u64::MAX,
         })
     }
 }
@@ -149,20 +155,11 @@ impl QueryUpdate {
         ids: Vec<String>,
         check_access: impl Fn() -> Result<(), E>,
     ) -> Result<(), E> {
-        let Some(progress) = self.update_counts().await? else { return Ok(()) };
-        let actual = ids.len() as u64;
-        if let MatchChange::Delete { expected_count: expected } = self.selection.change
-            && actual != expected
-            && actual + progress.value.changed_count != expected
-            && !self.can_resume_within(expected).await?
-        {
-            // The search may or may not reflect the steps that followed the request's arrival.
-            if progress.step_index > self.step.load_max_arrival_index().await? {
-                return Err(Error::Superseded.into());
-            }
-            return Err(Error::CountMismatch { expected, actual }.into());
+        if self.update_counts().await?.is_none() {
+            return Ok(());
         }
-        if let MatchChange::Delete { .. } = self.selection.change {
+        if let MatchChange::Delete { expected_count } = self.selection.change {
+            self.max_changed_count = self.check_count(expected_count).await?;
             self.member_deletions = self.client.plan_member_deletions(&ids).await?;
         }
         let batches = self.plan_batches(ids).await?;
@@ -178,12 +175,26 @@ impl QueryUpdate {
         Ok(())
     }
 
-    /// Whether an earlier attempt has passed the check of the count and applied a batch, and the
-    /// remaining batches would bring the changes to at most `max_count`.
-    async fn can_resume_within(&self, max_count: u64) -> Result<bool> {
-        let (progress, remaining) = list_remaining(&self.job, &self.matches).await?;
-        let DoneMatches { last_hash, changed_count } = progress.value;
-        Ok(last_hash.is_some() && changed_count + remaining.len() as u64 <= max_count)
+    /// Returns how many documents all attempts together may delete, and fails if this one's matches
+    /// exceed that. A retry may count only its own matches, within the number of the first attempt.
+    async fn check_count(&self, expected: u64) -> Result<u64> {
+        let actual = self.matches.len() as u64;
+        let first_count = self.job.load_first_arguments()?.map(u64::from_le_bytes);
+        let max_count = expected.max(first_count.filter(|_| actual == expected).unwrap_or(0));
+        let (current, remaining) = list_remaining(&self.job, &self.matches).await?;
+        let is_valid = match current.value.last_hash {
+            None => actual == expected,
+            Some(_) => current.value.changed_count + remaining.len() as u64 <= max_count,
+        };
+        if is_valid {
+            return Ok(max_count);
+        }
+        // The search may or may not reflect the steps that followed the request's arrival.
+        if current.step_index > self.step.load_max_arrival_index().await? {
+            return Err(Error::Superseded);
+        }
+        let actual = if actual == expected { actual + current.value.changed_count } else { actual };
+        Err(Error::CountMismatch { expected, actual })
     }
 
     /// Takes the counts from the job. Returns its progress, unless it is finished.
@@ -323,6 +334,7 @@ impl QueryUpdate {
     /// fails with [`Error::Superseded`] if one of them must not be changed any more.
     fn create_step(&self, hashes: Vec<DocumentHash>, change_count: Arc<AtomicU64>) -> Attempt {
         let shared = Arc::new((self.job.clone(), self.matches.clone(), hashes, change_count));
+        let max_changed_count = self.max_changed_count;
         self.step.with_job_step(move || {
             let shared = shared.clone();
             async move {
@@ -337,6 +349,9 @@ impl QueryUpdate {
                     last_hash: Some(last_hash.0.to_be_bytes()),
                     changed_count: progress.value.changed_count + change_count.load(Relaxed),
                 };
+                if done.changed_count > max_changed_count {
+                    return Err(Error::Superseded);
+                }
                 Ok(progress.advance(progress.document_count + match_count as u64, &done))
             }
         })
@@ -389,7 +404,7 @@ impl Selection {
     }
 
     fn list_operations(&self, records: &Records) -> Result<Vec<LoggedOperation>> {
-        let mut operations = Vec::new();
+        let (mut operations, tests_only_labels) = (Vec::new(), self.query.get_min_analyzer() == 0);
         for (&hash, record) in records {
             if !self.restriction.decide_access(record)? || !record.decide_match(&self.query)? {
                 continue;
@@ -398,7 +413,12 @@ impl Selection {
                 MatchChange::Delete { .. } => record.certainly_matches(&self.query).then_some(None),
                 MatchChange::Relabel(change) => change.apply_to_record(record)?.map(Some),
             };
-            operations.extend(new_version.map(|record| LoggedOperation::new(hash, record)));
+            let Some(new_version) = new_version else { continue };
+            let mut operation = LoggedOperation::new(hash, new_version);
+            if operation.record.is_none() && tests_only_labels {
+                operation.precondition = Precondition::Labels(record.compute_label_digest());
+            }
+            operations.push(operation);
         }
         Ok(operations)
     }

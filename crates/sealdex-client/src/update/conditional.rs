@@ -17,13 +17,14 @@ use sealdex_protocol::limits::{
 use tokio::time::{Instant, sleep, timeout};
 
 use super::commit::{Commit, ReadVersions};
+use super::preconditions::DecisionBasis;
 use super::request::{Dependency, Records, UpdateRequest};
 use super::versions::Versions;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
 use crate::containers::{ContainerRequest, RelatedRecords, set_container_preconditions};
 use crate::holds::HoldTable;
 use crate::record::Record;
-use crate::snapshot::{LoggedOperation, Precondition, Resolution, Snapshot};
+use crate::snapshot::{LoggedOperation, Resolution, Snapshot};
 use crate::{Attempt, Client, Error, Restriction, Result};
 
 /// An update locks the containers that it checks after this many failed rounds, or after one this slow.
@@ -288,8 +289,7 @@ impl Client {
             run_blocking(8 * byte_count + 256 * update.hashes.len(), {
                 let restriction = update.restriction.clone();
                 let holds = (!is_analysis).then(|| holds.clone());
-                let depends_on_versions =
-                    !matches!(dependency, Dependency::Request(_)) || !restriction.is_empty();
+                let basis = DecisionBasis::new(&self.0.cluster, dependency);
                 move || {
                     let related = (!is_analysis).then(|| RelatedRecords::extract(&mut records));
                     let (mut operations, output) = decide(&records)?;
@@ -297,11 +297,7 @@ impl Client {
                         Some(job) => related.copy_lines(&mut operations, job),
                         None => related.adapt_puts(&mut operations),
                     })?;
-                    set_preconditions(
-                        &mut operations,
-                        depends_on_versions.then_some(&records),
-                        &restriction,
-                    );
+                    basis.set_preconditions(&mut operations, &records, &restriction);
                     check_operations(&operations, &records, &restriction, holds.as_deref())?;
                     Ok::<_, Error>((operations, output, records, related))
                 }
@@ -447,26 +443,6 @@ impl Client {
             inspect(&*self.0.snapshots.lock_snapshot().await?)
         });
         result.await.map_err(|error| Error::OutcomeUnknown { reason: error.to_string() })
-    }
-}
-
-/// Tells a concurrent job which versions each of `operations` could replace. `versions` is set if they
-/// were decided on those.
-fn set_preconditions(
-    operations: &mut [LoggedOperation],
-    versions: Option<&Records>,
-    restriction: &Restriction,
-) {
-    for operation in operations.iter_mut().filter(|operation| !operation.is_imported) {
-        if let Some(versions) = versions {
-            let old = versions.get(&operation.get_hash());
-            operation.precondition =
-                Precondition::Version(old.map(Record::compute_version_id).unwrap_or_default());
-        } else if let Some((walls, new)) =
-            restriction.get_protected_labels().zip(operation.record.as_ref())
-        {
-            operation.precondition = Precondition::Walls(walls.compute_digest(Some(new)));
-        }
     }
 }
 

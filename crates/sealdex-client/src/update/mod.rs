@@ -9,6 +9,7 @@ mod contention;
 mod entries;
 mod labels;
 mod member_entries;
+mod preconditions;
 mod prepare;
 mod request;
 mod row_updates;

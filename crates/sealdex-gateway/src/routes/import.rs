@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use axum::extract::Request;
-use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, ImportResponse};
-use sealdex_client::{BatchImporter, ContentCheck, EncodedDocuments, ImportedContainers, JobKind};
+use axum::http::HeaderValue;
+use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, ImportResponse, PARENT_KEY_HEADER};
+use sealdex_client::{
+    BatchImporter, ContentCheck, EncodedDocuments, ImportedContainers, Job, JobKind,
+};
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 
 use crate::containers::expander::finish_imported_containers;
@@ -34,6 +37,7 @@ type ImportOutcome = (u64, Vec<String>, ImportedContainers);
     params(("atomic" = Option<bool>, Query, description = "Apply the lines as one batch"),
         ("replace" = Option<bool>, Query, description = "Let a line without content erase content"),
         ("Content-Encoding" = Option<String>, Header, description = "`zstd` for a compressed body"),
+        ("Sealdex-Parent-Key" = Option<String>, Header, description = "Equal in all requests of one import"),
         ("Idempotency-Key" = Option<String>, Header)),
     request_body(content = DocumentLine, content_type = "application/x-ndjson"),
     responses((status = 200, description = "All are durable and searchable", body = ImportResponse)))]
@@ -47,23 +51,51 @@ pub(crate) async fn import_documents(
     let max_inline_bytes = max_inline_bytes.max(CHECKED_BATCH_BYTES);
     let spooler =
         ContentSpooler::new(context.state.prepare_spool_directory().to_owned(), max_inline_bytes);
+    let parent_key = request.headers().get(PARENT_KEY_HEADER).cloned();
     let body = decode_body(request)?;
     let reader = LineBlockReader::new(body, spooler, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
-    let (imported, mut container_ids, containers) = if is_atomic {
-        import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await?
+    let (parent_job, parent) = join_parent_job(context, parent_key).await?;
+    let kind = parent_job.map_or(JobKind::Import, |parent| JobKind::ImportPart { parent });
+    let result = if is_atomic {
+        import_as_one_batch(context, kind, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await
     } else if context.caller.restriction.needs_records() {
-        import_as_checked_batches(context, reader, guard).await?
+        import_as_checked_batches(context, kind, reader, guard).await
     } else {
-        import_as_segments(context, reader, guard).await?
+        import_as_segments(context, kind, reader, guard).await
     };
+    if let Some(parent) =
+        parent.filter(|_| result.as_ref().is_err_and(|error| !error.is_retryable()))
+    {
+        parent.get_attempt().discard_unstarted_job().await;
+    }
+    let (imported, mut container_ids, containers) = result?;
     finish_imported_containers(&context.state, context.get_user_share(), &containers).await?;
-    context.set_audit_target(&ImportResponse { imported, incomplete_containers: Vec::new() });
+    let response = ImportResponse { imported, incomplete_containers: Vec::new(), parent_job: None };
+    context.set_audit_target(&response);
     container_ids.sort_unstable();
     container_ids.dedup();
     let (client, restriction) = (&context.state.client, &context.caller.restriction);
     let incomplete = client.list_incomplete_containers(&container_ids, restriction).await;
     let incomplete_containers = incomplete.map_err(|error| ApiError::from(error).qualify(true))?;
-    Ok(respond_with_json(&ImportResponse { imported, incomplete_containers }))
+    Ok(respond_with_json(&ImportResponse { incomplete_containers, parent_job, ..response }))
+}
+
+/// Returns the ID of the parent job with `key`, and its handle unless it has ended.
+async fn join_parent_job(
+    context: &RequestContext,
+    key: Option<HeaderValue>,
+) -> Result<(Option<u64>, Option<Job>), ApiError> {
+    let Some(key) = key else { return Ok((None, None)) };
+    if key.is_empty() {
+        return Err(ApiError::invalid_input("Sealdex-Parent-Key must not be empty"));
+    }
+    let key = format!("parent {}", context.caller.scope_idempotency_key(key.as_bytes()));
+    match context.state.client.join_import_parent(context.get_attempt(), &key).await {
+        Ok(job) => Ok((job.as_ref().map(Job::get_id), job)),
+        // The retry of a finished request still gets its answer.
+        Err(sealdex_client::Error::JobEnded { id, .. }) => Ok((Some(id), None)),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Tell which of 256 ranges of the keyed hash holds each ID
@@ -87,10 +119,11 @@ pub(crate) async fn get_import_buckets(
 
 async fn import_as_segments(
     context: &mut RequestContext,
+    kind: JobKind,
     reader: LineBlockReader,
     guard: Option<ImportGuard>,
 ) -> Result<ImportOutcome, ApiError> {
-    let mut importer = context.begin_import(JobKind::Import).await?;
+    let mut importer = context.begin_import(kind).await?;
     if let Some(guard) = &guard {
         importer.protect_content(guard.check.clone());
     }
@@ -126,12 +159,13 @@ async fn wait_for_entries(context: &RequestContext) -> Result<(), ApiError> {
 /// A bulk import replaces documents without reading them, which a restricted key must not do.
 async fn import_as_checked_batches(
     context: &mut RequestContext,
+    kind: JobKind,
     reader: LineBlockReader,
     guard: Option<ImportGuard>,
 ) -> Result<ImportOutcome, ApiError> {
     context.get_permit().reserve_memory(CHECKED_BATCH_BYTES * MEMORY_PER_TEXT_BYTE)?;
     let mut importer =
-        begin_batch_import(context, guard.as_ref().map(|guard| guard.check.clone())).await?;
+        begin_batch_import(context, kind, guard.as_ref().map(|guard| guard.check.clone())).await?;
     let mut parser = ParallelParser::<SizedDocuments>::new(context, reader, guard);
     let apply_batches = async {
         let mut batch = Vec::new();
@@ -161,11 +195,12 @@ async fn import_as_checked_batches(
 /// A few documents are faster to log than to build a segment for.
 async fn import_as_one_batch(
     context: &mut RequestContext,
+    kind: JobKind,
     reader: LineBlockReader,
     guard: Option<ImportGuard>,
 ) -> Result<ImportOutcome, ApiError> {
     let mut importer =
-        begin_batch_import(context, guard.as_ref().map(|guard| guard.check.clone())).await?;
+        begin_batch_import(context, kind, guard.as_ref().map(|guard| guard.check.clone())).await?;
     let mut parser = ParallelParser::<SizedDocuments>::new(context, reader, guard);
     let (mut documents, mut reservations) = (Vec::new(), Vec::new());
     while let Some((block_documents, reservation)) = parser.next_block().await? {
@@ -187,11 +222,13 @@ async fn import_as_one_batch(
 
 async fn begin_batch_import(
     context: &RequestContext,
+    kind: JobKind,
     content_check: Option<Arc<ContentCheck>>,
 ) -> Result<BatchImporter, ApiError> {
     let (attempt, restriction) =
         (context.get_attempt().clone(), context.caller.restriction.clone());
-    let mut importer = context.state.client.begin_batch_import(attempt, restriction).await?;
+    let mut importer =
+        context.state.client.begin_batch_importer(attempt, kind, restriction).await?;
     if let Some(check) = content_check {
         importer.protect_content(check);
     }

@@ -1,17 +1,20 @@
 //! `sealdex import`: sends batches of lines, each to all gateways at once.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use reqwest::{Body, Method, RequestBuilder, Response, header};
-use sealdex_api::ImportResponse;
+use sealdex_api::{ImportResponse, PARENT_KEY_HEADER};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ConnectionArguments;
@@ -30,6 +33,7 @@ const DEFAULT_BATCH_MIB: u32 = 96 << 10;
 /// A file up to this size is applied as one batch, which builds no segment. It has
 /// fewer lines than a batch may have operations.
 const MAX_ATOMIC_FILE_BYTES: u64 = 96 << 10;
+const PARENT_JOB_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -68,6 +72,9 @@ struct Import {
     next_line: u64,
     /// The expected member count of each container that lacked members at the end of its request.
     incomplete_containers: BTreeMap<String, u64>,
+    /// Set if the input may have several batches.
+    parent_key: Option<String>,
+    parent_job: Option<u64>,
 }
 
 pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
@@ -91,6 +98,10 @@ pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
         document_count: 0,
         next_line: arguments.start_line,
         incomplete_containers: BTreeMap::new(),
+        parent_key: length
+            .is_none_or(|length| length > batch_bytes || matches!(input, Input::Stream(_)))
+            .then(|| format!("{:032x}", rand::random::<u128>())),
+        parent_job: None,
     };
 
     let result = match input {
@@ -98,6 +109,7 @@ pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
         Input::Stream(stream) => cancel_on_interrupt(import.send_stream(stream, batch_bytes)).await,
     };
     progress.finish_and_clear();
+    import.end_parent_job().await;
     if result.is_err() && import.next_line > arguments.start_line {
         eprintln!("To resume, run the command again with --start-line {}.", import.next_line);
         if !import.incomplete_containers.is_empty() {
@@ -192,6 +204,7 @@ impl Import {
         for (reply, end_line) in results.into_iter().collect::<Result<Vec<_>>>()? {
             self.document_count += reply.imported;
             self.next_line = end_line;
+            self.parent_job = self.parent_job.or(reply.parent_job);
             let containers = reply.incomplete_containers.into_iter();
             self.incomplete_containers.extend(
                 containers.map(|container| (container.id, container.expected_member_count)),
@@ -207,6 +220,14 @@ impl Import {
         Ok(())
     }
 
+    /// If this fails, the job expires.
+    async fn end_parent_job(&self) {
+        let Some(id) = self.parent_job else { return };
+        let (gateway, path) = (&self.partitioner.gateway, format!("/v1/jobs/{id}/cancel"));
+        let request = gateway.send_request(0, Method::POST, &path, identity, Response::bytes);
+        _ = timeout(PARENT_JOB_TIMEOUT, request).await;
+    }
+
     /// Returns the reply, and the number of the line after the batch.
     async fn send_partition(
         &self,
@@ -217,6 +238,9 @@ impl Import {
         let attach_body = |mut request: RequestBuilder| {
             if self.partitioner.is_compressed {
                 request = request.header(header::CONTENT_ENCODING, "zstd");
+            }
+            if let Some(key) = &self.parent_key {
+                request = request.header(PARENT_KEY_HEADER, key);
             }
             let body = self.stream_partition(batch.clone(), index, outcome_sender.clone());
             request.header(header::CONTENT_TYPE, "application/x-ndjson").body(body)

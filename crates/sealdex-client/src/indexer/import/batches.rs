@@ -31,9 +31,19 @@ impl Client {
         attempt: Attempt,
         restriction: Restriction,
     ) -> Result<BatchImporter> {
+        self.begin_batch_importer(attempt, JobKind::Import, restriction).await
+    }
+
+    /// Like [`Self::begin_batch_import`], for a job of `kind`.
+    pub async fn begin_batch_importer(
+        &self,
+        attempt: Attempt,
+        kind: JobKind,
+        restriction: Restriction,
+    ) -> Result<BatchImporter> {
         Ok(BatchImporter {
             client: self.clone(),
-            import: ImportJob::begin(self, &attempt, JobKind::Import).await?,
+            import: ImportJob::begin(self, &attempt, kind).await?,
             restriction,
             document_count: 0,
             applied_count: 0,
@@ -164,7 +174,7 @@ impl BatchImporter {
         }
         let puts = all.operations.iter_mut().flat_map(|put| &mut put.record);
         self.client.redate_imported_records(puts)?;
-        let is_imported = !self.import.fence.is_atomic.load(Relaxed);
+        let is_imported = !self.import.is_plain_batch();
         all.operations.iter_mut().for_each(|put| put.is_imported = is_imported);
         let all = Arc::new(all);
         iter_puts(&all).for_each(|(_, line)| self.import.containers.lock().add_line(line));

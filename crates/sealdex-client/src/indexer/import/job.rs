@@ -21,6 +21,7 @@ use crate::containers::{CopyJob, ImportedContainers};
 use crate::content_check::EarlierAttempts;
 use crate::holds::HoldTable;
 use crate::jobs::ConcurrentWrites;
+use crate::read::TailLookup;
 use crate::record::Record;
 use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED};
 use crate::snapshot::{CatalogView, HashedRecord};
@@ -51,6 +52,7 @@ pub(in crate::indexer) struct ImportJob {
     pub(super) fence: RepeatFence,
     pub(super) position: Mutex<InputPosition>,
     may_have_published: AtomicBool,
+    has_parent: bool,
     /// Set if documents without content must not erase content.
     pub(super) content_check: OnceLock<Arc<ContentCheck>>,
     /// Set if documents keep some labels of the versions that they replace.
@@ -80,7 +82,7 @@ impl ImportJob {
             unexpanded_ids: Vec::new(),
         };
         Ok(Arc::new(Self {
-            owner: CopyJob { id, is_restore: kind != JobKind::Import },
+            owner: CopyJob { id, is_restore: kind.is_restore() },
             containers: containers.into(),
             warnings: Mutex::default(),
             client: client.clone(),
@@ -88,6 +90,7 @@ impl ImportJob {
             job,
             position: InputPosition::new(progress.value).into(),
             may_have_published: AtomicBool::new(false),
+            has_parent: matches!(kind, JobKind::ImportPart { .. }),
             content_check: OnceLock::new(),
             kept_labels: OnceLock::new(),
             hold_exemptions: OnceLock::new(),
@@ -171,8 +174,8 @@ impl ImportJob {
             result => result?,
         };
         let new_count = (records.clone().count() - omitted.len()) as u64;
-        // An atomic import is ordered like any other batch.
-        if !self.fence.is_atomic.load(Relaxed) {
+        if !self.is_plain_batch() {
+            self.forget_overwritten_writes(records.clone().map(|(hash, _)| hash)).await?;
             let kept = self.list_kept_containers(records.clone().map(|(_, record)| record)).await?;
             omitted.extend(
                 self.get_writes()
@@ -190,6 +193,30 @@ impl ImportJob {
             omitted,
             step: progress.advance(progress.document_count + new_count, &lines),
         })
+    }
+
+    /// Whether the whole import is one batch, which is ordered like any other update.
+    pub(super) fn is_plain_batch(&self) -> bool {
+        self.fence.is_atomic.load(Relaxed) && !self.has_parent
+    }
+
+    async fn forget_overwritten_writes(
+        &self,
+        hashes: impl Iterator<Item = DocumentHash>,
+    ) -> Result<()> {
+        let writes = self.get_writes();
+        let hashes = Vec::from_iter(hashes.filter(|&hash| writes.may_have_overwritten_write(hash)));
+        for hashes in hashes.chunks(MAX_BATCH_OPERATIONS) {
+            let list_stored = || async {
+                let TailLookup { catalog, records, sealed, .. } =
+                    self.client.search_cached_tail(hashes).await?;
+                let live = catalog.find_live_documents(&self.client.0.cluster, sealed).await?;
+                Ok(records.into_iter().map(|(hash, _)| hash).chain(live.into_keys()).collect())
+            };
+            let stored = self.client.0.snapshots.retry_read(list_stored).await?;
+            writes.forget_overwritten_writes(stored).await;
+        }
+        Ok(())
     }
 
     /// Returns the containers of `records` that were written before this attempt, and not deleted.

@@ -1,0 +1,13 @@
+# An import undid the delete of anyone under a wall, and a deletion by query
+
+Found by a model tester.
+
+**How it showed.** The line had the stored version's labels and another text. The delete got 200 while the import ran, and the document
+returned.
+
+**Cause.** Such a delete was logged as depending on the exact version that it read.
+
+**Fix.** If its rule and its query test only labels, it is logged with a hash of the labels, and counts for every version with those. This
+holds after `finalize`. [Other lines still return](../../open/import-undoes-restricted-delete.md).
+
+**Test.** `test_import_keeps_a_delete_that_could_have_removed_its_version` in `tests/known_bugs/test_job_histories.py`.
