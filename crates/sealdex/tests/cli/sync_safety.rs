@@ -82,6 +82,17 @@ fn neither_copies_nor_deliveries_take_the_documents_of_unmounted_files() {
 }
 
 #[test]
+fn files_that_vanished_on_earlier_nights_block_no_edit() {
+    let cluster = start_with_files(&["d/a", "d/b", "d/edited"]);
+    run_commands(&cluster, &["add d --sync"]);
+    ["d/a", "d/b"].iter().for_each(|path| fs::remove_file(cluster.get_path(path)).unwrap());
+    run_commands(&cluster, &["add d --sync"]);
+    save_file(&cluster, "d/edited", "amended");
+    run_commands(&cluster, &["add d --sync"]);
+    assert_eq!(cluster.search_ids("amended"), ["d/edited"]);
+}
+
+#[test]
 fn mailbox_follows_its_messages_and_no_advice_deletes_another() {
     let cluster = start_with_files(&["d/fixed"]);
     for (name, words) in [

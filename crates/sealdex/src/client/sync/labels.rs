@@ -60,11 +60,10 @@ impl LabelChoice {
         let required = self.requirements.iter().filter(|(label, evidence)| {
             label.hash != LABEL_MARKER && evidence != EQUAL_FILE_EVIDENCE
         });
-        let mut hashes = Vec::from_iter(required.map(|(label, _)| label.hash));
+        let hashes = Vec::from_iter(required.map(|(label, _)| label.hash));
         let is_protected =
             !hashes.is_empty() || self.labels.iter().any(|label| protected_labels.contains(label));
-        hashes.extend(hash_labels(&self.labels));
-        is_protected.then_some(hashes)
+        is_protected.then(|| [hashes, hash_labels(&self.labels)].concat())
     }
 
     /// Whether the file fails because some unrelated file has vanished.

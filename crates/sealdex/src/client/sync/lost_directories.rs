@@ -14,10 +14,16 @@ use super::matching::{Matching, Origin, has_modification_time};
 
 #[derive(Default)]
 pub(super) struct LostDirectories {
-    /// Their sources, by their paths.
-    sources: BTreeMap<PathDigest, String>,
+    by_path: BTreeMap<PathDigest, LostDirectory>,
     /// Whether `--expected-count` has confirmed that their files are gone.
     is_loss_confirmed: bool,
+}
+
+struct LostDirectory {
+    source: String,
+    /// False if it is lost only with the files that earlier runs have missed. Without `--delete`, those
+    /// accumulate in any directory.
+    is_newly_lost: bool,
 }
 
 /// The inputs of [`LostDirectories::find`].
@@ -43,6 +49,8 @@ enum MountEvidence {
 struct VanishedFiles<'a> {
     directory_source: &'a str,
     count: usize,
+    /// Of those that no earlier run has missed.
+    new_count: usize,
     min_listing_depth: usize,
 }
 
@@ -94,22 +102,30 @@ impl LostDirectories {
                     continue 'directories;
                 }
             }
-            self.sources.insert(path.to_vec(), vanished.directory_source.to_owned());
+            let (source, is_newly_lost) =
+                (vanished.directory_source.to_owned(), vanished.new_count > doubtful_count);
+            self.by_path.insert(path.to_vec(), LostDirectory { source, is_newly_lost });
         }
         Ok(())
     }
 
-    /// Returns the source of a lost directory that contains `path`.
-    pub fn find_directory(&self, path: &[u64]) -> Option<&str> {
-        let mut ancestors = (0..path.len()).filter(|_| Invariant::LostDirectories.is_enforced());
-        ancestors.find_map(|length| self.sources.get(&path[..length])).map(String::as_str)
+    fn find_ancestor(&self, path: &[u64]) -> Option<&LostDirectory> {
+        let mut lengths = (0..path.len()).filter(|_| Invariant::LostDirectories.is_enforced());
+        lengths.find_map(|length| self.by_path.get(&path[..length]))
     }
 
-    /// Returns the lost directory of `entry`, if its file is older than the loss and so may return.
+    /// Returns the source of a lost directory that contains `path`.
+    pub fn find_directory(&self, path: &[u64]) -> Option<&str> {
+        self.find_ancestor(path).map(|directory| &*directory.source)
+    }
+
+    /// Returns the lost directory of `entry`, if its file has vanished with that and so may return.
     pub fn find_protecting_directory(&self, entry: &KnownEntry) -> Option<&str> {
+        let directory = self.find_ancestor(&entry.path).filter(|_| !self.is_loss_confirmed)?;
         let unconfirmed_depth = usize::from(update_depth(None, &entry.state, false));
-        let may_return = get_depth(&entry.state) < unconfirmed_depth && !self.is_loss_confirmed;
-        self.find_directory(&entry.path).filter(|_| may_return)
+        let may_return = get_depth(&entry.state) < unconfirmed_depth
+            && (directory.is_newly_lost || entry.state.status == FileStatus::Gone);
+        may_return.then_some(&directory.source)
     }
 
     /// Turns each move out of a lost directory into a copy, unless the file itself has moved.
@@ -170,9 +186,15 @@ fn add_vanished_entry<'a>(
     let paths = (0..entry.key.path.len()).rev().map(|length| &entry.key.path[..length]);
     for (path, directory_source) in paths.zip(iter_source_directories(source)) {
         if trees.iter().any(|tree| path.starts_with(&tree.path_digest)) {
-            let new = VanishedFiles { directory_source, count: 0, min_listing_depth: usize::MAX };
+            let new = VanishedFiles {
+                directory_source,
+                count: 0,
+                new_count: 0,
+                min_listing_depth: usize::MAX,
+            };
             let vanished = directories.entry(path).or_insert(new);
             vanished.count += 1;
+            vanished.new_count += usize::from(is_file_expected(&entry.state));
             vanished.min_listing_depth = vanished.min_listing_depth.min(get_depth(&entry.state));
         }
     }
