@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
 use sealdex_api::{ContentDigest, EntryKind, FileStatus};
 use sealdex_protocol::limits::{MAX_FILE_NAME_BYTES, MAX_KEYWORD_BYTES};
 use sealdex_text::{FileFields, LabelSelection, Member, UNVERIFIED_PREFIX, normalize_keyword};
@@ -28,7 +29,7 @@ use crate::snapshot::RowView;
 use crate::{Error, Result, build_unverified_label};
 
 /// The records that are in memory at once.
-const MAX_READ_MEMBERS: usize = 256;
+pub(super) const MAX_READ_MEMBERS: usize = 256;
 
 /// A sender, and the minute of sending.
 type Envelope = (String, i64);
@@ -69,7 +70,7 @@ pub(super) struct MemberLabels {
 }
 
 impl MemberSummary {
-    /// Returns the ascending labels of `folders`. Labels grant access and outsiders write mail, so no
+    /// Returns the distinct labels of `folders`. Labels grant access and outsiders write mail, so no
     /// folder becomes a label of another field.
     pub fn list_folder_labels(folders: &[String], is_unverified: bool) -> Vec<String> {
         let prefix_bytes =
@@ -79,7 +80,7 @@ impl MemberSummary {
             let value = &value[..value.floor_char_boundary(MAX_KEYWORD_BYTES - prefix_bytes)];
             (!value.is_empty()).then(|| [FOLDER_PREFIX, value].concat())
         });
-        Vec::from_iter(BTreeSet::from_iter(labels))
+        labels.unique().collect()
     }
 }
 
@@ -156,7 +157,7 @@ fn describe_member(
         content_hash: details.content_hash.unwrap_or_default(),
         duplicate_key: details.duplicate_key,
         message_keys: record.list_message_keys(),
-        folder_labels: Vec::from_iter(BTreeSet::from_iter(folders.cloned())),
+        folder_labels: folders.cloned().collect(),
         has_own_label: own_labels.iter().any(|label| !is_in_mailbox || !is_folder_label(label)),
         own_labels,
         has_protection: count_protections(record) > count_protections(template),

@@ -23,7 +23,7 @@ pub struct MemberSummary {
     pub version_key: Option<DuplicateKey>,
     /// Set for a message whose attachments are members, and for those.
     pub family_role: Option<FamilyRole>,
-    /// The ascending results of [`Self::list_folder_labels`].
+    /// The results of [`Self::list_folder_labels`].
     pub folder_labels: Vec<String>,
     /// Whether its sender may have chosen those, which then grant no access.
     pub has_unverified_folders: bool,
@@ -69,7 +69,7 @@ pub(in crate::containers) struct StoredVersion {
     pub message_keys: Vec<DuplicateKey>,
     /// The labels that its container lacks.
     pub own_labels: Vec<String>,
-    /// Those among them that name a folder, ascending.
+    /// Those among them that name a folder.
     pub folder_labels: Vec<String>,
     /// Whether one of them does not follow from the file.
     pub has_own_label: bool,

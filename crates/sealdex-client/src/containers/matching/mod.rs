@@ -430,15 +430,20 @@ impl<'a> Matcher<'a> {
         let undecided = entries.iter().filter(|entry| self.decisions[entry.index].is_none());
         let new_names =
             HashSet::from_iter(undecided.flat_map(|entry| [entry.key.as_str(), entry.path]));
+        let distinguished = live.iter().filter(|&&index| self.is_distinguished(index));
+        let distinguished_names = HashSet::from_iter(
+            distinguished.filter_map(|&index| Some(get_file_name(&self.get_version(index)?.path))),
+        );
         let (pinned, moved): (Vec<_>, Vec<_>) = pairs.into_iter().partition(|&(entry, index)| {
             let target = self.indexes.get(entry.key.as_str()).copied();
             let path = self.get_version(index).map_or("", |old| &old.path);
-            let is_rename = target.is_none()
-                && !new_names.contains(path)
-                && !new_names.contains(self.stored[index].key.as_str());
+            let may_be_overwritten =
+                new_names.contains(path) || new_names.contains(self.stored[index].key.as_str());
             self.is_pinned(index)
                 || target.is_some_and(|target| self.is_distinguished(target))
-                || self.is_distinguished(index) && !is_rename
+                || self.is_distinguished(index) && (target.is_some() || may_be_overwritten)
+                // A resumed split would otherwise take it for an edited version of its namesake.
+                || may_be_overwritten && distinguished_names.contains(get_file_name(entry.path))
         });
         self.accept_pairs(pinned, true);
         moved.iter().for_each(|&(_, index)| self.has_content[index] = true);
@@ -545,6 +550,7 @@ impl<'a> Matcher<'a> {
             if let Some(decision) = &mut self.decisions[entry.index] {
                 if let Decision::Store(placement) = decision {
                     placement.is_same_content |= source.is_some();
+                    placement.sources.extend(source);
                 }
                 continue;
             }

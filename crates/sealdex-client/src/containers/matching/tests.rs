@@ -102,7 +102,7 @@ fn edit_file(
 
 #[test]
 fn labels_and_deletions_stay_with_their_contents() {
-    for seed in 0..2000 {
+    for seed in 0..3000 {
         let (rng, is_mailbox) = (&mut StdRng::seed_from_u64(seed), seed % 4 == 0);
         let (mut store, mut contents, mut next_content) = (Store::default(), vec![1, 2, 3, 4], 5);
         for _ in 0..6 {
@@ -117,7 +117,8 @@ fn labels_and_deletions_stay_with_their_contents() {
                 if store.deleted_contents.contains(content) {
                     assert_eq!(new, None, "seed {seed}: {path} has returned");
                 } else if old.is_some() {
-                    assert_eq!(new, old, "seed {seed}: the labels of {path} have changed");
+                    let members = &before.members;
+                    assert_eq!(new, old, "seed {seed}: {path} of {file:?}, after {members:?}");
                 } else {
                     let has_deleted_key = before.members.get(path) == Some(&None);
                     let is_refused = has_deleted_key && matches!(decision, Decision::Refused(_));
