@@ -1,5 +1,6 @@
 //! Tells whether a caller may still read some documents, cheaply enough for a page to poll it.
 
+use rand::seq::SliceRandom;
 use sealdex_transport::Lane;
 
 use crate::ownership::{TestedVersion, test_versions};
@@ -19,7 +20,9 @@ impl Client {
     ) -> Result<Vec<String>> {
         let cluster = &self.0.cluster;
         let hash_id = |id: &String| cluster.keys.hash_document_id(id.as_bytes());
-        let hashes = Vec::from_iter(ids.iter().map(hash_id));
+        let mut hashes = Vec::from_iter(ids.iter().map(hash_id));
+        // The order of the reads would be that of the page.
+        hashes.shuffle(&mut rand::rng());
         let find_allowed_hashes = || async {
             let TailLookup { catalog, records, sealed, .. } = self.search_tail(&hashes).await?;
             let mut allowed = Vec::new();

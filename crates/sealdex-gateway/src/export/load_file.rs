@@ -2,7 +2,7 @@
 //!
 //! It goes to another party, so it has no ID, label or warning that the request does not name.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use indexmap::IndexSet;
 use sealdex_api::{CUSTODIAN_FIELD, ConcordanceOptions, DuplicateGroup, escape_formulas};
@@ -40,7 +40,7 @@ pub(crate) struct LoadFile {
     prefix: String,
     first_number: usize,
     fields: IndexSet<String>,
-    rows: Vec<Row>,
+    rows: BTreeMap<usize, Row>,
 }
 
 struct Row {
@@ -87,16 +87,18 @@ impl LoadFile {
         };
         let fields = options.fields.iter().map(parse_field).collect::<Result<_, _>>()?;
         let first_number = options.bates_start.unwrap_or(1) as usize;
-        Ok(Self { prefix, first_number, fields, rows: Vec::new() })
+        Ok(Self { prefix, first_number, fields, rows: BTreeMap::new() })
     }
 
-    /// Gives `document` the next number. Returns `None` if it has no content. `copies` are those that it stands for.
+    /// Gives `document` the number of the row at `index`. Returns `None` if it has no content. `copies` are
+    /// those that it stands for.
     pub fn add_row(
         &mut self,
+        index: usize,
         document: &StoredDocument,
         copies: Option<&DuplicateGroup>,
     ) -> Option<DocumentPaths> {
-        let number = self.format_number(self.rows.len());
+        let number = self.format_number(index);
         // The name of a member begins with that of its container.
         let name = match &document.kind {
             BodyKind::File { name, .. } => name.rsplit('/').next().unwrap_or_default(),
@@ -128,19 +130,20 @@ impl LoadFile {
         ];
         let named = self.fields.iter().map(|field| format_field(document, copies, field));
         let (id, role) = (&document.id, document.get_family_role());
-        self.rows.push(Row {
+        let row = Row {
             id: id.clone(),
             family_id: role.map(|role| role.get_family_id(id).into()),
             parent_id: role.and_then(|role| role.get_parent_id(id)).map(Into::into),
             metadata: encode_cells(cells.into_iter().chain(named)),
-        });
+        };
+        self.rows.insert(index, row);
         paths
     }
 
     /// A family's range has only its documents in this file.
     pub fn into_bytes(self) -> Vec<u8> {
         let (mut indexes, mut family_ranges) = (HashMap::new(), HashMap::new());
-        for (index, row) in self.rows.iter().enumerate() {
+        for (&index, row) in &self.rows {
             if let Some(family_id) = &row.family_id {
                 indexes.insert(&row.id, index);
                 family_ranges.entry(family_id).or_insert((index, index)).1 = index;
@@ -149,7 +152,7 @@ impl LoadFile {
         let names = COLUMNS.into_iter().chain(self.fields.iter().map(String::as_str));
         let mut bytes = UTF8_BOM.to_vec();
         bytes.extend((encode_cells(names.map(str::to_uppercase)) + "\r\n").bytes());
-        for (index, row) in self.rows.iter().enumerate() {
+        for (&index, row) in &self.rows {
             let (first, last) = row.family_id.as_ref().map(|id| family_ranges[id]).unzip();
             let parent = row.parent_id.as_ref().and_then(|id| indexes.get(id).copied());
             let numbers = [Some(index), Some(index), first, last, parent]

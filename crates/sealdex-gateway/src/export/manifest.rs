@@ -1,6 +1,6 @@
 //! The CSV file that describes an exported archive, and the paths in that archive.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use sealdex_api::{CUSTODIAN_FIELD, DuplicateGroup, escape_formulas};
 use sealdex_client::{BodyKind, StoredDocument};
@@ -27,28 +27,28 @@ const MAX_EXTENSION_BYTES: usize = 16;
 const IN_MEMORY: &str = "a Vec accepts every write";
 
 pub(crate) struct Manifest {
-    writer: csv::Writer<Vec<u8>>,
-    row_count: usize,
+    /// The encoded lines, by their index.
+    rows: BTreeMap<usize, Vec<u8>>,
     /// By the ID of the exported copy. `None` unless the export is deduplicated.
     groups: Option<HashMap<String, DuplicateGroup>>,
 }
 
 impl Manifest {
     pub fn new(groups: Option<HashMap<String, DuplicateGroup>>) -> Self {
-        // Without a BOM, Excel assumes the system's legacy encoding.
-        let mut writer = csv::Writer::from_writer(UTF8_BOM.to_vec());
-        let added_columns = groups.iter().flat_map(|_| DUPLICATE_COLUMNS);
-        writer.write_record(COLUMNS.into_iter().chain(added_columns)).expect(IN_MEMORY);
-        Self { writer, row_count: 0, groups }
+        Self { rows: BTreeMap::new(), groups }
     }
 
     /// Returns the path for the content, if there is one. `document` is `None` for a match that
-    /// the caller may no longer read.
-    pub fn add_row(&mut self, id: &str, document: Option<&StoredDocument>) -> Option<String> {
-        self.row_count += 1;
+    /// the caller may no longer read. Rows can be added in any order of `index`.
+    pub fn add_row(
+        &mut self,
+        index: usize,
+        id: &str,
+        document: Option<&StoredDocument>,
+    ) -> Option<String> {
         let Some(document) = document else {
             let warning = "not exported: it was hidden from the caller during the export";
-            self.write_row([id, "", "", "", "", "", "", "", warning, "", ""], None);
+            self.write_row(index, [id, "", "", "", "", "", "", "", warning, "", ""], None);
             return None;
         };
         let (name, media_type) = match &document.kind {
@@ -58,11 +58,12 @@ impl Manifest {
         };
         let path = match document.kind {
             BodyKind::Empty => None,
-            BodyKind::Text => Some(build_path(self.row_count, &format!("{id}.txt"))),
-            BodyKind::File { .. } => Some(build_path(self.row_count, name)),
+            BodyKind::Text => Some(build_path(index + 1, &format!("{id}.txt"))),
+            BodyKind::File { .. } => Some(build_path(index + 1, name)),
         };
         let family_role = document.get_family_role();
         self.write_row(
+            index,
             [
                 id,
                 path.as_deref().unwrap_or_default(),
@@ -82,10 +83,19 @@ impl Manifest {
     }
 
     pub fn into_bytes(self) -> Vec<u8> {
-        self.writer.into_inner().expect(IN_MEMORY)
+        let added_columns = self.groups.iter().flat_map(|_| DUPLICATE_COLUMNS);
+        // Without a BOM, Excel assumes the system's legacy encoding.
+        let mut bytes = [UTF8_BOM, &encode_row(COLUMNS.into_iter().chain(added_columns))].concat();
+        bytes.extend(self.rows.into_values().flatten());
+        bytes
     }
 
-    fn write_row(&mut self, cells: [&str; COLUMNS.len()], document: Option<&StoredDocument>) {
+    fn write_row(
+        &mut self,
+        index: usize,
+        cells: [&str; COLUMNS.len()],
+        document: Option<&StoredDocument>,
+    ) {
         let added_cells = self.groups.as_ref().map(|groups| match groups.get(cells[0]) {
             Some(group) => [group.duplicate_ids.join("\n"), group.custodians.join("\n")],
             None => {
@@ -95,8 +105,14 @@ impl Manifest {
             }
         });
         let cells = cells.into_iter().chain(added_cells.iter().flatten().map(String::as_str));
-        self.writer.write_record(cells.map(escape_formulas)).expect(IN_MEMORY);
+        self.rows.insert(index, encode_row(cells.map(escape_formulas)));
     }
+}
+
+fn encode_row(cells: impl Iterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    writer.write_record(cells).expect(IN_MEMORY);
+    writer.into_inner().expect(IN_MEMORY)
 }
 
 /// Returns a path that is unique by `number`, and valid on Windows, macOS and Linux.
@@ -120,7 +136,7 @@ mod tests {
         for separator in [',', ';', '\t', '|', ' ', '\n', '\r'] {
             for formula in ["=1+1", "+1+1", "-1+1", "@SUM(1)", " =1+1", "\"=1+1", "- 1"] {
                 let mut manifest = Manifest::new(None);
-                manifest.add_row(&format!("{formula}{separator}a{separator}{formula}"), None);
+                manifest.add_row(0, &format!("{formula}{separator}a{separator}{formula}"), None);
                 for cell in
                     String::from_utf8(manifest.into_bytes()).unwrap().split([separator, '\n'])
                 {

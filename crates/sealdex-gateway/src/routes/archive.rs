@@ -12,6 +12,7 @@ use flate2::Compression;
 use flate2::write::DeflateEncoder;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use rawzip::time::UtcDateTime;
 use rawzip::{CompressionMethod, ZipArchiveWriter};
 use sealdex_api::{ExportByQueryBody, LOAD_FILE_NAME, MANIFEST_FILE_NAME, SearchBody};
@@ -99,6 +100,19 @@ impl ArchiveStream {
         Ok(())
     }
 
+    /// Reads all of `content` also without a `path`.
+    async fn write_or_discard(
+        &mut self,
+        path: Option<String>,
+        date: Option<DocumentDate>,
+        content: ContentStream,
+    ) -> Result<(), ApiError> {
+        match path {
+            Some(path) => self.write_file(&path, date, content).await,
+            None => Ok(content.try_for_each(async |_| Ok(())).await?),
+        }
+    }
+
     fn finish_archive(mut self) -> Result<BodyWriter, ApiError> {
         self.archive.finish().map_err(ApiError::internal)?;
         self.body.buffer.append(&mut self.output.0.lock());
@@ -181,7 +195,7 @@ pub(crate) async fn export_by_query(
     let body: ExportByQueryBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&body);
     let load_file = body.concordance.as_ref().map(LoadFile::new).transpose()?;
-    let mut versions = list_versions(context, &body).await?;
+    let versions = list_versions(context, &body).await?;
     let (mut groups, mut omitted_ids) = (HashMap::new(), HashSet::new());
     let expected = body.etags.as_ref().map(ExpectedVersions);
     if body.deduplicate {
@@ -199,10 +213,10 @@ pub(crate) async fn export_by_query(
     if let Some(expected) = &expected {
         expected.check_versions(&context.state.client, &versions, &omitted_ids).await?;
     }
-    versions.retain(|(id, _)| !omitted_ids.contains(id));
+    let matches = plan_reads(versions, &omitted_ids);
     let (state, user) = (context.state.clone(), context.get_user_share());
     let selection = Arc::new((context.state.clone(), context.caller.clone()));
-    let reads = futures::stream::iter(versions).map(move |(id, version)| {
+    let reads = futures::stream::iter(matches).map(move |(row_index, id, version)| {
         let selection = selection.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
             let (state, caller) = &*selection;
@@ -217,7 +231,7 @@ pub(crate) async fn export_by_query(
             let is_allowed = restriction.allows_document(&document)?
                 && restriction.allows_document(current.as_ref().unwrap_or(&document))?;
             let content = is_allowed.then(|| start_content_read(&state.client, &document));
-            Ok::<_, ApiError>((id, is_allowed.then_some(document), content))
+            Ok::<_, ApiError>((row_index, id, is_allowed.then_some(document), content))
         }))
     });
     let produce = async move |writer: BodyWriter| {
@@ -226,33 +240,50 @@ pub(crate) async fn export_by_query(
         if let Some(mut load_file) = load_file {
             while let Some(read) = reads.next().await {
                 // The load file may not say which one is missing.
-                let (_, Some(document), Some(content)) = read?? else {
+                let (row_index, _, Some(document), Some(content)) = read?? else {
                     let message = "a match was hidden from the caller during the export; retry";
                     return Err(ApiError::new(ErrorCode::Unavailable, message));
                 };
-                let Some(paths) = load_file.add_row(&document, groups.get(&document.id)) else {
+                let copies = groups.get(&document.id);
+                let paths = row_index.and_then(|index| load_file.add_row(index, &document, copies));
+                if document.kind == BodyKind::Empty {
                     continue;
-                };
+                }
+                let (native_path, text_path) =
+                    paths.map(|paths| (paths.native, paths.text)).unzip();
                 let (text, native) = tokio::join!(
                     read_text(&state, &user, &document),
-                    archive.write_file(&paths.native, document.date, content),
+                    archive.write_or_discard(native_path, document.date, content),
                 );
-                archive.write_file(&paths.text, document.date, native.and(text)?).await?;
+                archive.write_or_discard(text_path, document.date, native.and(text)?).await?;
             }
             archive.write_file(LOAD_FILE_NAME, None, create_stream(load_file.into_bytes())).await?;
             return archive.finish_archive();
         }
         let mut manifest = Manifest::new(body.deduplicate.then_some(groups));
         while let Some(read) = reads.next().await {
-            let (id, document, content) = read??;
-            let Some((path, content)) = manifest.add_row(&id, document.as_ref()).zip(content)
-            else {
-                continue;
-            };
-            archive.write_file(&path, document.and_then(|document| document.date), content).await?;
+            let (row_index, id, document, content) = read??;
+            let path = row_index.and_then(|index| manifest.add_row(index, &id, document.as_ref()));
+            if let Some((document, content)) = document.zip(content) {
+                archive.write_or_discard(path, document.date, content).await?;
+            }
         }
         archive.write_file(MANIFEST_FILE_NAME, None, create_stream(manifest.into_bytes())).await?;
         archive.finish_archive()
     };
     Ok(respond_with_body("application/zip", stream_body(context.permit.take(), produce).await?))
+}
+
+/// Returns all `versions` in a random order, so that their reads show servers neither the order of
+/// the IDs nor the copies. Each that is not among `omitted_ids` has the index of its row.
+fn plan_reads(
+    versions: Vec<(String, MatchedVersion)>,
+    omitted_ids: &HashSet<String>,
+) -> Vec<(Option<usize>, String, MatchedVersion)> {
+    let mut row_indexes = 0..;
+    let mut reads = Vec::from_iter(versions.into_iter().map(|(id, version)| {
+        (if omitted_ids.contains(&id) { None } else { row_indexes.next() }, id, version)
+    }));
+    reads.shuffle(&mut rand::rng());
+    reads
 }
