@@ -41,7 +41,8 @@ pub struct Pack {
     pub object: ObjectId,
     /// Overlaps that of no other pack.
     pub interval: Range<Address>,
-    /// The number of addresses that it holds.
+    /// The number of addresses that it holds. With a directory, it is at least that, and at most the
+    /// padded size of the object's plaintext.
     pub content_bytes: u64,
     /// Whether it starts with a list of its addresses. Otherwise it has all of `interval`.
     pub has_directory: bool,

@@ -52,8 +52,19 @@ pub fn encrypt_message(
     associated: &[u8],
     plaintext: &[u8],
 ) -> Vec<u8> {
+    encrypt_with_padding(keys, purpose, associated, plaintext, pad_length)
+}
+
+/// Like [`encrypt_message`]. `get_padded_length` replaces [`pad_length`], and must not shorten.
+pub fn encrypt_with_padding(
+    keys: &Keys,
+    purpose: Purpose,
+    associated: &[u8],
+    plaintext: &[u8],
+    get_padded_length: fn(usize) -> usize,
+) -> Vec<u8> {
     let length = u32::try_from(plaintext.len()).expect("a message is shorter than 4 GiB");
-    let padded_end = get_message_length(plaintext.len()) - TAG_BYTES;
+    let padded_end = HEADER_BYTES + get_padded_length(LENGTH_BYTES + plaintext.len());
     let mut message = Vec::with_capacity(padded_end + TAG_BYTES);
     message.push(get_message_version(keys.get_epoch()));
     message.extend(generate_random_bytes::<SALT_BYTES>());

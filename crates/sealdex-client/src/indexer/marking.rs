@@ -84,10 +84,13 @@ impl Indexer {
             attempt_count += 1;
             match result.and(tail_ranges) {
                 Ok(ranges) => {
+                    let pack_sizes = self.pack_sizes.load_sizes(cluster, &packs).await;
                     return run_blocking(usize::MAX, move || {
                         let mut builder = builder.lock();
                         builder.add_ranges(ranges);
-                        Mark { live: builder.finish(index, &open_sessions), packs, boundaries }
+                        let mut live = builder.finish(index, &open_sessions);
+                        live.pack_sizes = pack_sizes;
+                        Mark { live, packs, boundaries }
                     })
                     .await;
                 }

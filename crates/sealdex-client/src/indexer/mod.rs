@@ -48,6 +48,7 @@ pub use watchdog::StalledTask;
 use crate::cluster::{Cluster, retry_operation};
 use crate::holds::CoverageCache;
 use crate::jobs::maintain_jobs;
+use crate::packs::PackSizeCache;
 use crate::snapshot::{CatalogView, PurgePoint, RunView, Snapshots};
 use crate::{Error, IndexerConfig, MemoryReservation, Result};
 
@@ -58,6 +59,7 @@ pub(crate) struct Indexer {
     snapshots: Arc<Snapshots>,
     pub config: IndexerConfig,
     pub hold_coverage: CoverageCache,
+    pack_sizes: PackSizeCache,
     workers: workers::BuildWorkers,
     resident_set: resident_setting::ResidentSetting,
     last_seal: last_seal::LastSeal,
@@ -87,6 +89,7 @@ impl Indexer {
             last_seal: last_seal::LastSeal::default(),
             write_load: write_load::WriteLoad::default(),
             hold_coverage: CoverageCache::default(),
+            pack_sizes: PackSizeCache::default(),
             watchdog: watchdog::Watchdog::default(),
             merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),
         });

@@ -53,6 +53,10 @@ impl Directory {
         self.0.len()
     }
 
+    pub fn count_addresses(&self) -> u64 {
+        self.0.iter().map(|(range, _)| count_bytes(range)).sum()
+    }
+
     /// Iterates over the stored parts of `interval`, with the offsets of each in the plaintext.
     pub fn iter_parts(
         &self,

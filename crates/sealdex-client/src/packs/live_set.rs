@@ -6,6 +6,7 @@ use sealdex_protocol::SessionId;
 use sealdex_protocol::pack::{Address, Pack};
 
 use super::directory::count_bytes;
+use super::sizes::PackSizes;
 
 /// Collects the addresses of records in bounded memory: it ignores those outside a window, whose
 /// end it lowers whenever there are too many.
@@ -48,7 +49,7 @@ impl LiveSetBuilder {
         join_ranges(&mut unknown);
         ranges.extend(unknown.iter().cloned());
         join_ranges(&mut ranges);
-        LiveSet { index, window_end: window.end, kept: ranges, unknown }
+        LiveSet { index, window_end: window.end, kept: ranges, unknown, pack_sizes: <_>::default() }
     }
 }
 
@@ -61,6 +62,8 @@ pub(crate) struct LiveSet {
     kept: Vec<Range<Address>>,
     /// The part of `kept` that is there only because this set cannot decide it.
     unknown: Vec<Range<Address>>,
+    /// The padding of a pack without an entry counts as dead.
+    pub pack_sizes: PackSizes,
 }
 
 /// The live part of a pack.
@@ -68,6 +71,8 @@ pub(crate) struct LiveSet {
 pub(crate) struct LiveSize {
     pub byte_count: u64,
     pub range_count: u64,
+    /// The bytes of the other part.
+    pub dead_bytes: u64,
 }
 
 impl LiveSet {
@@ -81,12 +86,14 @@ impl LiveSet {
         if intersect_ranges(&self.unknown, pack.interval.clone()).next().is_some() {
             return None;
         }
-        let mut size = LiveSize { byte_count: 0, range_count: 0 };
+        let (mut byte_count, mut range_count) = (0, 0);
         for range in self.iter_kept(&pack.interval) {
-            size.byte_count += count_bytes(&range);
-            size.range_count += 1;
+            byte_count += count_bytes(&range);
+            range_count += 1;
         }
-        Some(size)
+        let stored_bytes = self.pack_sizes.get(&pack.object).unwrap_or(&pack.content_bytes);
+        let dead_bytes = stored_bytes.saturating_sub(byte_count);
+        Some(LiveSize { byte_count, range_count, dead_bytes })
     }
 }
 

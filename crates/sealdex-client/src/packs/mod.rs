@@ -9,7 +9,7 @@
 //! session, and an offset. It never changes, so merges, moves and label changes copy no content. A
 //! **pack** is an object with the contents of an interval of addresses, and never has a record. The
 //! state maps intervals to packs. A pack that has gaps starts with a directory, which gateways
-//! cache.
+//! cache. Only that has its exact size.
 //!
 //! | Step | Rewrites | When |
 //! |---|---|---|
@@ -45,6 +45,7 @@ mod policy;
 mod reader;
 mod record_uploads;
 mod repacking;
+mod sizes;
 mod uploaded;
 mod writer;
 
@@ -55,5 +56,6 @@ pub(crate) use policy::{CollectionScope, plan_collection, plan_packing};
 pub(crate) use reader::PackReader;
 pub(crate) use record_uploads::{check_addresses, select_uploads};
 pub(crate) use repacking::rewrite_packs;
+pub(crate) use sizes::PackSizeCache;
 pub(crate) use uploaded::Uploaded;
 pub(crate) use writer::PackWriter;

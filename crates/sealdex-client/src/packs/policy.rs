@@ -115,9 +115,8 @@ pub(crate) fn plan_collection<'a>(
     let mut follows_group = false;
     for (pack, live) in packs {
         let is_adjacent = std::mem::take(&mut follows_group);
-        let Some(LiveSize { byte_count, range_count }) = live else { continue };
-        let dead_bytes = pack.content_bytes.saturating_sub(byte_count);
-        let is_sparse = 100 * byte_count <= MAX_SPARSE_PERCENT * pack.content_bytes;
+        let Some(LiveSize { byte_count, range_count, dead_bytes }) = live else { continue };
+        let is_sparse = 100 * byte_count <= MAX_SPARSE_PERCENT * (byte_count + dead_bytes);
         if dead_bytes == 0 || (scope == CollectionScope::Sparse && !is_sparse) {
             remaining_dead_bytes += dead_bytes;
             continue;
@@ -196,7 +195,9 @@ mod tests {
             }
             let sizes = self.packs.iter().map(|(pack, files)| {
                 let range_count = files.iter().filter(|&&file| self.is_live[file]).count() as u64;
-                (pack, Some(LiveSize { byte_count: range_count * FILE_BYTES, range_count }))
+                let byte_count = range_count * FILE_BYTES;
+                let dead_bytes = pack.content_bytes - byte_count;
+                (pack, Some(LiveSize { byte_count, range_count, dead_bytes }))
             });
             for (interval, _) in plan_collection(sizes, &[], CollectionScope::Sparse).0 {
                 self.rewrite_interval(interval, true);

@@ -92,18 +92,26 @@ impl PackReader {
         if !pack.has_directory {
             return Ok(Directory::from_interval(pack).into());
         }
-        let read_prefix = async |length| {
-            let extents = Extents(vec![Extent { object: pack.object, range: 0..length }]);
-            self.cluster.servers.read_extents_with(&extents, layouts, lane).await
-        };
-        let read_directory = async {
-            let mut prefix = read_prefix(DIRECTORY_READ_BYTES.min(pack.content_bytes)).await?;
-            let length = Directory::decode_length(&prefix)?;
-            if length > prefix.len() {
-                prefix = read_prefix(length as u64).await?;
-            }
-            Directory::decode(&prefix).map(Arc::new)
-        };
-        self.directories.get_or_insert_async(&pack.object, read_directory).await
+        let read = async { read_directory(&self.cluster, pack, layouts, lane).await.map(Arc::new) };
+        self.directories.get_or_insert_async(&pack.object, read).await
     }
+}
+
+/// `pack` must have a directory.
+pub(super) async fn read_directory(
+    cluster: &Cluster,
+    pack: &Pack,
+    layouts: &Layouts,
+    lane: Lane,
+) -> Result<Directory> {
+    let read_prefix = async |length| {
+        let extents = Extents(vec![Extent { object: pack.object, range: 0..length }]);
+        cluster.servers.read_extents_with(&extents, layouts, lane).await
+    };
+    let mut prefix = read_prefix(DIRECTORY_READ_BYTES.min(pack.content_bytes)).await?;
+    let length = Directory::decode_length(&prefix)?;
+    if length > prefix.len() {
+        prefix = read_prefix(length as u64).await?;
+    }
+    Directory::decode(&prefix)
 }

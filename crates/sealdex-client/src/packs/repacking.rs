@@ -10,7 +10,9 @@ use sealdex_protocol::ObjectId;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::limits::OBJECT_BYTES;
 use sealdex_protocol::pack::{Address, Collection, Pack, PackReplacement};
+use sealdex_protocol::version::Version;
 use sealdex_replica::Maintenance;
+use sealdex_scheme::envelope::pad_length;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::directory::Directory;
@@ -34,19 +36,28 @@ pub(crate) async fn rewrite_packs(
     let inputs = cluster.read_state(|state| {
         Vec::from_iter(state.added.packs.iter_overlapping(interval.clone()).cloned())
     });
+    let input_bytes = inputs.iter().map(|pack| pack.content_bytes).sum();
     let (ranges, bytes) = read_kept_ranges(cluster, inputs, live).await?;
     let has_directory = !ranges.is_empty() && ranges != [interval];
     let mut writer = ObjectWriter::new(&cluster.servers, session.id);
+    let mut live_bytes = bytes.len() as u64;
     if has_directory {
-        writer.append_bytes(&Directory::encode(&ranges)).await?;
+        let directory = Directory::encode(&ranges);
+        writer.append_bytes(&directory).await?;
+        // The log has the size of each upload, so the exact remainder would identify the deleted ones.
+        // Version 10 adds the sizes of packs that it joins, and would read beyond the object's end.
+        if cluster.has_version(Version::V11) {
+            live_bytes = (pad_length(directory.len() + bytes.len()) as u64).min(input_bytes);
+        }
     }
     writer.append_bytes(&bytes).await?;
-    let live_bytes = bytes.len() as u64;
     drop(bytes);
     let output = writer.finish_uploads().await?.into_iter().at_most_one();
     let output = output
         .map_err(|_| Error::Internal { cause: "the packs of a plan exceed one object".into() })?;
-    let collection = live.map(|live| Collection { mark_index: live.index, live_bytes });
+    // Without a mark, only the padding of the inputs is omitted.
+    let collection = (live.is_some() || live_bytes < input_bytes)
+        .then(|| Collection { mark_index: live.map_or(0, |live| live.index), live_bytes });
     let replacement = PackReplacement { session: session.id, output, has_directory, collection };
     cluster.propose_command(Maintenance::ReplacePacks(replacement)).await??;
     // The replacement is committed even if the replica cannot be refreshed now.

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::contents::create_file;
 use super::packs::*;
 use super::*;
-use crate::packs::CollectionScope;
+use crate::packs::{CollectionScope, PackSizeCache};
 use crate::record::ContentLocation;
 use crate::snapshot::LoggedOperation;
 use crate::update::{Dependency, Records, UpdateRequest};
@@ -52,8 +52,14 @@ async fn collect_now(client: &Client) {
     indexer.purge_servers().await.unwrap();
 }
 
+/// Its `stored_bytes` omit the padding of rewritten packs.
 async fn get_content_status(client: &Client) -> ContentStatus {
-    client.get_status().await.unwrap().contents
+    let status = client.get_status().await.unwrap().contents;
+    let packs = get_packs(client).await;
+    let sizes = PackSizeCache::default().load_sizes(&client.0.cluster, &packs).await;
+    let sizes =
+        packs.iter_packs().map(|pack| sizes.get(&pack.object).unwrap_or(&pack.content_bytes));
+    ContentStatus { stored_bytes: sizes.sum(), ..status }
 }
 
 /// Checks that each of `documents` has the content that its file name determines. Returns their IDs.
@@ -398,8 +404,8 @@ async fn contents_survive_a_crash_at_each_write_and_the_loss_of_a_minority() {
             break;
         }
     }
-    let status = client.get_status().await.unwrap();
-    assert_eq!(status.contents.stored_bytes, expected.len() as u64 * STORED_BYTES);
+    let status = get_content_status(&client).await;
+    assert_eq!(status.stored_bytes, expected.len() as u64 * STORED_BYTES);
     for index in 0..2 {
         servers.stop_server(index).await;
         std::fs::remove_dir_all(servers.data_directory(index)).unwrap();

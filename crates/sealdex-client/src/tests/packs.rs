@@ -178,3 +178,32 @@ async fn concurrent_puts_share_objects_and_keep_their_own_records_and_contents()
         assert_eq!(search_ids(&reader, &format!("label-{number}-0")).await, [id]);
     }
 }
+
+/// Returns the size in the state of a pack of eight uploads, after the one at `index` was collected.
+async fn collect_one_upload(servers: &InProcessCluster, index: usize) -> u64 {
+    let client = connect_client(servers).await;
+    let get_length = |index: usize| if index < 2 { 1000 * (index + 1) } else { 100_000 };
+    let files = (0..8).map(|index| create_unique_file(&index.to_string(), get_length(index)));
+    import_documents(&client, files.collect()).await;
+    client.delete_document(&index.to_string()).await.unwrap();
+    client.compact().await.unwrap();
+    let packs = get_packs(&client).await;
+    // The padding is not taken for dead bytes.
+    client.compact().await.unwrap();
+    assert!(get_packs(&client).await.iter_packs().eq(packs.iter_packs()));
+    assert_eq!(client.get_status().await.unwrap().contents.dead_bytes, 0);
+    assert_content(&client, "7", get_length(7)).await;
+    packs.count_stored_bytes()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn collection_logs_only_the_padded_size_once_the_upgrade_is_finalized() {
+    let sizes = futures::future::join_all([0, 1].map(async |index| {
+        let padded = collect_one_upload(&InProcessCluster::start(1).await, index).await;
+        let previous = InProcessCluster::start_at_previous_version(1).await;
+        (padded, collect_one_upload(&previous, index).await)
+    }));
+    let sizes = sizes.await;
+    assert_eq!(sizes[0].0, sizes[1].0);
+    assert!(sizes[0].1 > sizes[1].1, "{sizes:?}");
+}

@@ -17,7 +17,7 @@ use crate::search::request::PreparedSearch;
 use crate::search::scope::Scope;
 
 const MIN_PADDED_BYTES: usize = 1 << 10;
-/// Longer values have only the finer padding of every message between gateways.
+/// Longer values have only the padding of their message.
 const MAX_PADDED_BYTES: usize = 1 << 20;
 
 /// Some tasks on the same runs of one snapshot.
