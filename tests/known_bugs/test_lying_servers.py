@@ -15,7 +15,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from harness import check_behavior, known_bug, repeat_in_background, wait_until, write_file
+from harness import check_behavior, repeat_in_background, wait_until, write_file
 from proxies import open_connection, start_thread
 
 CLONE_NEWNET, SIOCSIFFLAGS, IFF_UP = 0x40000000, 0x8914, 1
@@ -32,8 +32,8 @@ REJECTED_AS_JOB_CHANGED = b"\1\1\x0f"
 REPAIR_SESSION_BODY = bytes(7) + b"\3\6"
 PROPOSAL_MARKER = b"\xfc" + b"\xff" * 8 + b"\1" + bytes([PROPOSAL_VERSION])
 OVERLOADED = b"\1\3"
-# No conditions, no contents, and `Job(JobCommand::Create)`.
-JOB_CREATION_MARKER = bytes(5) + b"\x14\0"
+# No job condition, no contents, and `Job(JobCommand::Create)`.
+JOB_CREATION_MARKER = bytes(2) + b"\x14\0"
 MAX_SESSIONS = 4096
 
 
@@ -126,7 +126,6 @@ def reject_first_proposal(cluster, marker, reply, is_applied=False):
         thread.join()
 
 
-@known_bug("false-job-rejection-skips-tombstone")
 @pytest.mark.usefixtures("network_namespace")
 def test_revoked_key_stays_revoked_after_a_false_rejection(start_cluster, directory):
     cluster = start_cluster(server_count=1)
@@ -145,7 +144,6 @@ def test_revoked_key_stays_revoked_after_a_false_rejection(start_cluster, direct
     check_behavior(status_code == 401, status_code)
 
 
-@known_bug("refused-restore-job-runs")
 @pytest.mark.usefixtures("network_namespace")
 def test_restore_job_that_the_leader_falsely_refuses_gets_no_429(start_cluster, directory):
     store = write_file(directory / "store/.sealdex-store", "").parent
@@ -162,7 +160,6 @@ def test_restore_job_that_the_leader_falsely_refuses_gets_no_429(start_cluster, 
     check_behavior(response.status_code not in (429, 503), response.text)
 
 
-@known_bug("repair-sessions-exclude-uploads", is_race=True)
 @pytest.mark.usefixtures("network_namespace")
 def test_uploads_succeed_while_a_follower_opens_repair_sessions(cluster):
     number = cluster.get_status()["leader"]
@@ -193,7 +190,6 @@ def test_uploads_succeed_while_a_follower_opens_repair_sessions(cluster):
     check_behavior(response.status_code == 200, response.text)
 
 
-@known_bug("late-accept-loss-applies-to-later-outage", is_race=True)
 def test_paused_gateway_accepts_no_later_loss(start_cluster, directory):
     cluster = start_cluster(gateway_count=2)
     (intact, restored, lagging), (paused, writer) = cluster.servers, cluster.gateways
@@ -220,4 +216,5 @@ def test_paused_gateway_accepts_no_later_loss(start_cluster, directory):
         time.sleep(11)
         paused_process.resume()
         response = connection.getresponse()
-        check_behavior(response.status != 200, response.read())
+        body = response.read()
+        check_behavior(response.status == 503 and b"gateway was paused" in body, body)

@@ -12,7 +12,7 @@ use sealdex_protocol::command::{
     Checkpoint, Command, KeyEpoch, LayoutVerification, MembershipCommand, Publication, Task, Upload,
 };
 use sealdex_protocol::ids::RequestId;
-use sealdex_protocol::job::JobCommand;
+use sealdex_protocol::job::{JobCommand, JobLifetime};
 use sealdex_protocol::pack::{ContentUploads, PackReplacement};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::{AUDIT_SETTING_PREFIX, ClusterState};
@@ -52,7 +52,7 @@ impl MaintenanceSetting {
     }
 }
 
-/// A command that is harmless however late it applies. See the [`Command`] of the same name.
+/// A command that needs no fence against a retry. See the [`Command`] of the same name.
 pub enum Maintenance {
     OpenSession(Task),
     RenewSession(SessionId),
@@ -103,6 +103,20 @@ pub enum Maintenance {
     Unfenced(Command),
 }
 
+impl Maintenance {
+    /// Whether an admin waits for this command, and acts on its refusal. That must then be final.
+    fn needs_cancellation(&self) -> bool {
+        match self {
+            Self::RotateKey(_) | Self::SetClusterVersion(_) => true,
+            // Only a request's own commands do the work of another job.
+            Self::Job(JobCommand::Create { definition, .. }) => {
+                definition.lifetime == JobLifetime::Background
+            }
+            _ => false,
+        }
+    }
+}
+
 /// The publication of a seal or a merge.
 pub struct Reorganization(Publication, ContentUploads);
 
@@ -131,6 +145,7 @@ impl FencedProposal {
     /// Wraps `maintenance` with a random request ID, when the log has reached `index`.
     pub(crate) fn from_maintenance(maintenance: Maintenance, index: u64) -> Self {
         let mut contents = None;
+        let cancellation_id = maintenance.needs_cancellation().then(RequestId::generate);
         let command = match maintenance {
             Maintenance::OpenSession(task) => Command::OpenSession(task),
             Maintenance::RenewSession(id) => Command::RenewSession(id),
@@ -174,7 +189,7 @@ impl FencedProposal {
             #[cfg(any(test, feature = "test-hooks"))]
             Maintenance::Unfenced(command) => command,
         };
-        Self(Proposal { contents, ..Proposal::new(command, index) })
+        Self(Proposal { contents, cancellation_id, ..Proposal::new(command, index) })
     }
 
     /// Wraps the command of a request, and makes it cancelable. `proposal` must carry that request's

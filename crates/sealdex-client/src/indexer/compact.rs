@@ -20,6 +20,8 @@ use crate::{Client, Result};
 
 /// Exceeds the `SESSION_LIFETIME` of a shared upload session by the time to close it.
 const UPLOAD_SESSION_TIMEOUT: Duration = Duration::from_secs(15);
+/// A server could renew a repair's session forever. An honest one starts that repair again.
+const REPAIR_SESSION_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 3 } else { 60 });
 
 impl Client {
     /// Moves every update that was acknowledged before the call from the tail into runs.
@@ -52,8 +54,9 @@ impl Client {
         indexer.end_pack_sessions(index).await?;
         indexer.collect_contents(CollectionScope::All, None).await?;
         // A server keeps what a repair has copied until its session ends, even if it was replaced.
-        for session in indexer.list_sessions(|task| matches!(task, Task::Repair | Task::Rebalance))
-        {
+        let rebalancing = indexer.list_sessions(|task| *task == Task::Rebalance);
+        indexer.end_repair_sessions().await?;
+        for session in rebalancing {
             indexer.wait_for_session_end(session).await?;
         }
         indexer.snapshots.wait_for_transition().await?;
@@ -182,6 +185,18 @@ impl Indexer {
     /// Ends the current sessions that keep replaced objects in the catalog.
     async fn release_pinned_objects(&self) -> Result<()> {
         self.end_sessions(|_, _, session| !session.pinned_objects.is_empty()).await
+    }
+
+    /// Waits for the current repairs, and closes the sessions of those that outlast the timeout.
+    async fn end_repair_sessions(&self) -> Result<()> {
+        let deadline = Instant::now() + REPAIR_SESSION_TIMEOUT;
+        for session in self.list_sessions(|task| *task == Task::Repair) {
+            if timeout_at(deadline, self.wait_for_session_end(session)).await.is_err() {
+                _ = self.cluster.propose_command(Maintenance::CloseSession(session)).await?;
+            }
+            self.wait_for_session_end(session).await?;
+        }
+        Ok(())
     }
 
     /// Ends the sessions up to `index` that have added a pack, because it is not collected before.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::command::{Command, Task};
-use sealdex_protocol::message::Request;
+use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::{Connections, Lane};
 use tempfile::TempDir;
@@ -120,12 +120,16 @@ async fn founder_abandons_the_second_log_that_it_began_while_the_others_were_dow
         cluster.start_founder_with_old_disk().await;
         cluster.servers.wait_for_leader(0).await;
         let connections = Connections::new(&cluster.servers.server_identity(0)).unwrap();
+        let mut command = Command::OpenSession(Task::Repair);
         for _ in 0..150 {
-            let request =
-                Request::Propose(Proposal::new(Command::OpenSession(Task::Repair), 0).into());
+            let request = Request::Propose(Proposal::new(command.clone(), 0).into());
             let timeout = Duration::from_secs(60);
             let call = connections.call(&cluster.founders[0], Lane::Interactive, &request, timeout);
-            call.await.unwrap();
+            if let (Response::Committed { index }, Command::OpenSession(_)) =
+                (call.await.unwrap(), &command)
+            {
+                command = Command::RenewSession(sealdex_protocol::SessionId(index));
+            }
         }
         if restarts_founder {
             cluster.servers.stop_server(0).await;

@@ -38,6 +38,13 @@ async fn assert_copy_is_purged(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn compaction_purges_the_copy_of_a_running_repair() {
+    for is_endless in [false, true] {
+        assert_repair_is_purged(is_endless).await;
+    }
+}
+
+/// With `is_endless`, the server renews the session for as long as it can.
+async fn assert_repair_is_purged(is_endless: bool) {
     let cluster = start_cluster(1).await;
     let connections = Connections::new(&cluster.0.server_identity(0)).unwrap();
     let propose_command = async |command| {
@@ -47,8 +54,15 @@ async fn compaction_purges_the_copy_of_a_running_repair() {
     };
     let reply = propose_command(Command::OpenSession(Task::Repair)).await;
     let Ok(Response::Committed { index }) = reply else { panic!("the session was not opened") };
-    let end_session = async { _ = propose_command(Command::CloseSession(SessionId(index))).await };
-    assert_copy_is_purged(&cluster, SessionId(index), end_session).await;
+    let session = SessionId(index);
+    let end_session = async {
+        while is_endless && propose_command(Command::RenewSession(session)).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        _ = propose_command(Command::CloseSession(session)).await;
+    };
+    let purge = assert_copy_is_purged(&cluster, session, end_session);
+    tokio::time::timeout(Duration::from_secs(120), purge).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

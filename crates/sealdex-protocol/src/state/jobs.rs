@@ -23,6 +23,31 @@ impl ClusterState {
         })
     }
 
+    /// Whether this state and every later one shows what [`Rejection::JobChanged`] says of `proposal`.
+    pub fn has_changed_job(&self, proposal: &Proposal) -> bool {
+        let jobs = &self.added.jobs;
+        let is_changed = |job: JobId, last_index: Option<u64>| {
+            job.0 <= self.index
+                && jobs.open.get(&job).is_none_or(|open| {
+                    last_index.is_some_and(|last_index| open.last_index > last_index)
+                })
+        };
+        proposal.job.as_ref().is_some_and(|condition| jobs.is_outdated(condition))
+            || match *proposal.command {
+                Command::Job(
+                    JobCommand::Join { job, .. }
+                    | JobCommand::Finish { job, .. }
+                    | JobCommand::Cancel(job)
+                    | JobCommand::KeepScan { job, .. },
+                ) => is_changed(job, None),
+                Command::Job(JobCommand::Expire { job, last_index }) => {
+                    is_changed(job, Some(last_index))
+                }
+                Command::Job(JobCommand::Discard(job)) => is_changed(job, Some(job.0)),
+                _ => false,
+            }
+    }
+
     fn has_outdated_key(&self, step: &JobStep) -> bool {
         self.get_key_rotation().is_some_and(|rotation| rotation.is_outdated(&step.progress))
     }

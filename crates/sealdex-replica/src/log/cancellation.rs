@@ -44,7 +44,7 @@ impl Log {
     }
 
     /// Stops `proposal`, which was first sent at `start_index`, unless it has applied. Returns the
-    /// index at which it has. Maintenance needs no cancellation.
+    /// index at which it has. Background work needs no cancellation.
     pub(super) async fn cancel_proposal(
         &self,
         proposal: &FencedProposal,

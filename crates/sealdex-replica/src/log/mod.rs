@@ -71,6 +71,7 @@ mod recovery;
 mod registration;
 mod server_states;
 mod sessions;
+mod stalls;
 mod sync;
 mod update_feed;
 pub(crate) mod verified_sync;
@@ -132,6 +133,7 @@ pub struct Log {
     /// Notified by a barrier whose backlog is too large for a sync.
     download_requested: Notify,
     leader: leader_state::LeaderLocator,
+    stalls: Arc<stalls::StallDetector>,
 }
 
 impl Log {
@@ -153,6 +155,7 @@ impl Log {
         context.spawn_task(log.clone().run_checkpoints());
         context.spawn_task(log.clone().run_shared_barriers());
         context.spawn_task(log.clone().run_downloads());
+        context.spawn_task(log.stalls.clone().run_sampling());
         log
     }
 
@@ -183,6 +186,7 @@ impl Log {
             report_requested: Notify::new(),
             download_requested: Notify::new(),
             leader: Default::default(),
+            stalls: stalls::StallDetector::new(),
         }
     }
 

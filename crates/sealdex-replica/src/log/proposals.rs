@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use sealdex_protocol::chain::DeduplicationWindow;
+use sealdex_protocol::chain::{DeduplicationWindow, LogState};
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::proposal::Proposal;
@@ -222,7 +222,7 @@ impl Log {
         start_index: u64,
         refusal: Result<Rejection>,
     ) -> Result<Result<u64, Rejection>> {
-        if let Ok(rejection @ (Rejection::RequestIdReused | Rejection::Superseded)) = &refusal {
+        if let Ok(rejection) = &refusal {
             self.confirm_earlier_request(proposal.get_proposal(), rejection).await?;
         }
         let Some(index) = self.cancel_proposal(proposal, start_index).await? else {
@@ -232,25 +232,41 @@ impl Log {
         Ok(Ok(index))
     }
 
-    /// Checks the claim that the request ID of `proposal` was used with another fingerprint, or that
-    /// its fence has applied. Callers conclude from either that an earlier attempt has applied.
+    /// Checks in the verified chain a `rejection` which says that another command has done the work of
+    /// `proposal`, or has ended it. Callers take such a rejection for success.
     async fn confirm_earlier_request(
         &self,
         proposal: &Proposal,
         rejection: &Rejection,
     ) -> Result<()> {
-        let barrier = self.run_barrier().await;
-        let is_confirmed = match rejection {
-            Rejection::Superseded => proposal.fence.is_some_and(|id| {
-                let found =
-                    self.read_requests(|window| window.find_request(id, proposal.first_index));
-                matches!(found, Ok(Some(_)))
-            }),
-            _ => self.replica.read().find_gateway_index(proposal).as_ref() == Err(rejection),
+        let is_confirmed: fn(&LogState, &Proposal) -> bool = match rejection {
+            Rejection::Superseded => |state, proposal| {
+                let find_request = |id| state.get_requests().find_request(id, proposal.first_index);
+                matches!(proposal.fence.map(find_request), Some(Ok(Some(_))))
+            },
+            Rejection::RequestIdReused => |state, proposal| {
+                state.find_gateway_index(proposal) == Err(Rejection::RequestIdReused)
+            },
+            Rejection::JobChanged => |state, proposal| state.has_changed_job(proposal),
+            // After these, a caller fails, or decides again from the replica.
+            Rejection::TailFull
+            | Rejection::TooManySessions
+            | Rejection::SessionClosed(_)
+            | Rejection::TaskClaimed
+            | Rejection::Conflict
+            | Rejection::ObjectMissing(_)
+            | Rejection::NotDurable(_)
+            | Rejection::Expired
+            | Rejection::UnknownHead
+            | Rejection::Invalid { .. }
+            | Rejection::Membership(_)
+            | Rejection::TooManyScans
+            | Rejection::VersionNotActive { .. } => return Ok(()),
         };
-        if !is_confirmed {
+        let barrier = self.run_barrier().await;
+        if !is_confirmed(&self.replica.read(), proposal) {
             let reason = match barrier {
-                Ok(()) => "the log lacks the request that the leader has reported".into(),
+                Ok(()) => format!("the log does not confirm the leader's reply: {rejection}"),
                 Err(error) => error.to_string(),
             };
             return Err(Error::OutcomeUnknown { reason });

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures::future::join_all;
 use sealdex_protocol::message::Request;
@@ -16,6 +16,8 @@ use super::heads::MissingDeposit;
 use crate::{Error, Result};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A process that resumes has read the requests in its sockets within this time.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A server that takes no part in the log, because it cannot rule out a loss of updates.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -69,10 +71,18 @@ impl Recovery {
 
     /// Lets the cluster continue from the longest log that answers. The updates that only absent
     /// servers or gateways know of are lost. Fails, and changes nothing, unless a majority answers.
+    ///
+    /// Also fails soon after a pause of this process: the request may then be about an earlier outage,
+    /// and without a log nothing shows whether its retry has ended that.
     pub async fn accept_loss(&self) -> Result<AcceptedLoss> {
-        let log = &*self.0;
+        let (log, start_time) = (&*self.0, Instant::now());
         let barrier = log.run_barrier().await;
         let states = log.survey_servers(false).await;
+        if log.stalls.find_last_stall_end().is_some_and(|end| start_time < end + BACKLOG_TIMEOUT) {
+            let reason = "the request may have waited while the gateway was paused; check whom \
+                the servers wait for now, and send it again";
+            return Err(Error::Unavailable { reason: reason.into() });
+        }
         let mut waits = states.list_waits();
         let is_missing = |(_, wait): &(_, _)| matches!(wait, RecoveryWait::MissingEntry { .. });
         let is_authentic = |found: &_| matches!(found, MissingDeposit::Authentic { .. });

@@ -79,7 +79,10 @@ impl LogHandle {
                         forward_proposal(&self.0.network.connections, &leader, proposal.clone())
                             .await
                     }
-                    None => leader::commit_proposal(&self.0, proposal.clone()).await,
+                    None => {
+                        let number = self.server_id().number;
+                        self.commit_server_proposal(number, proposal.clone()).await
+                    }
                 };
                 match result {
                     Ok(index) => {
@@ -253,8 +256,25 @@ impl LogHandle {
         }
         // A follower that cannot decode an entry would stop, so this check precedes the log.
         self.read_state(|state| state.check_version(&proposal))?;
-        let index = leader::commit_proposal(&self.0, proposal).await?;
+        let index = match peer {
+            Role::Server(number) => self.commit_server_proposal(number, proposal).await?,
+            Role::Gateway => leader::commit_proposal(&self.0, proposal).await?,
+        };
         Ok(Response::Committed { index })
+    }
+
+    /// Commits a `proposal` that the server `number` is permitted to make.
+    async fn commit_server_proposal(
+        &self,
+        number: u16,
+        proposal: HashedProposal,
+    ) -> Result<u64, ServerError> {
+        let term = self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
+        let sessions = &self.0.repair_sessions;
+        self.read_state(|state| sessions.admit_proposal(state, term, number, &proposal))?;
+        let index = leader::commit_proposal(&self.0, proposal.clone()).await?;
+        sessions.record_commit(number, &proposal, index);
+        Ok(index)
     }
 
     /// Fails unless `index` is applied within [`CATCH_UP_TIMEOUT`].

@@ -66,6 +66,7 @@ mod peer_write_counts;
 mod proposal_queue;
 mod recovery;
 mod removal_check;
+mod repair_sessions;
 mod replica;
 mod requests;
 mod rpc;

@@ -27,6 +27,7 @@ use super::proposal_queue::ProposalQueue;
 use super::recovery::gateway_heads::GatewayHeads;
 use super::recovery::required_log::RequiredLog;
 use super::removal_check::RemovalCheck;
+use super::repair_sessions::RepairSessions;
 use super::rpc::{NodeWriteCount, RaftCall};
 use super::types::{
     Configuration, LogId, Metrics, NodeId, RaftSnapshot, Types, Vote, to_entry_id, to_node_id,
@@ -90,6 +91,7 @@ pub(super) struct Replica {
     pub network: Arc<Network>,
     pub proposals: ProposalQueue,
     pub removal_check: RemovalCheck,
+    pub repair_sessions: RepairSessions,
     pub timer: ElectionTimer,
     pub gateway_heads: Arc<GatewayHeads>,
     pub required_log: RequiredLog,
@@ -160,6 +162,7 @@ impl Replica {
             network,
             proposals: ProposalQueue::default(),
             removal_check: RemovalCheck::default(),
+            repair_sessions: RepairSessions::default(),
             timer: ElectionTimer::new(),
             gateway_heads,
             required_log: RequiredLog::default(),

@@ -49,12 +49,31 @@ async fn checkpoint_does_not_count_as_committed_on_the_word_of_the_leader() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn step_does_not_count_as_superseded_on_the_word_of_the_leader() {
     let (servers, client) = start_cluster(1).await;
-    servers.set_interceptor(0, Some(reject_commands(is_setting, Rejection::Superseded)));
-    for key in [None, Some("unused")] {
-        let step = client.begin_attempt(key, None).begin_step(None);
-        let result = step.put_setting(&[], "tombstones", 0, &[]).await;
-        assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+    for rejection in [Rejection::Superseded, Rejection::JobChanged] {
+        servers.set_interceptor(0, Some(reject_commands(is_setting, rejection)));
+        for key in [None, Some("unused")] {
+            let step = client.begin_attempt(key, None).begin_step(None);
+            let result = step.put_setting(&[], "tombstones", 0, &[]).await;
+            assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+        }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rotation_that_the_leader_applies_and_refuses_succeeds() {
+    let servers = InProcessCluster::start(1).await;
+    let mut config = create_config(&servers);
+    config.master_key = config.master_key.with_next(crate::MasterKey::from_bytes([99; 32]));
+    let client = Client::connect(config).await.unwrap();
+    let refuse_rotation: Interceptor = Arc::new(|request| match request {
+        Request::Propose(proposal) if matches!(*proposal.command, Command::RotateKey(_)) => {
+            Box::new(|result| *result = Err(ServerError::Overloaded))
+        }
+        _ => edit_response(|_| ()),
+    });
+    servers.set_interceptor(0, Some(refuse_rotation));
+    client.start_key_rotation().await.unwrap();
+    assert_eq!(client.get_key_status().epoch, 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

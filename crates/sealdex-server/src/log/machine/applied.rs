@@ -8,7 +8,7 @@ use openraft::EntryPayload;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal, LogState};
 use sealdex_protocol::codec::{self, DecodeError};
-use sealdex_protocol::command::{Command, Rejection};
+use sealdex_protocol::command::{Command, Rejection, Task};
 use sealdex_protocol::limits::{CHUNK_BYTES, MAX_SYNC_BYTES};
 use sealdex_protocol::message::{Changes, ServerError};
 use sealdex_protocol::state::Format5State;
@@ -178,9 +178,12 @@ impl Applied {
             _ => return,
         };
         self.renewal_times.insert(session, Instant::now());
-        let indexes = self.renewal_indexes.entry(session).or_default();
-        indexes.rotate_right(1);
-        indexes[0] = self.state.index;
+        // A lying server can renew at any rate, so only the renewals of gateways measure time.
+        if self.state.sessions.get(&session).is_some_and(|open| open.task != Task::Repair) {
+            let indexes = self.renewal_indexes.entry(session).or_default();
+            indexes.rotate_right(1);
+            indexes[0] = self.state.index;
+        }
         if self.renewal_times.len() > 2 * self.state.sessions.len() {
             self.renewal_times.retain(|session, _| self.state.sessions.contains_key(session));
             self.renewal_indexes.retain(|session, _| self.state.sessions.contains_key(session));
@@ -217,7 +220,7 @@ fn list_voter_sets(configuration: &Configuration) -> Arc<Vec<Vec<ServerId>>> {
 #[cfg(test)]
 mod tests {
     use sealdex_protocol::ServerAddress;
-    use sealdex_protocol::command::{MembershipCommand, Task};
+    use sealdex_protocol::command::MembershipCommand;
     use sealdex_protocol::ids::RequestId;
     use sealdex_protocol::proposal::Proposal;
     use sealdex_protocol::state::ClusterState;
@@ -239,6 +242,19 @@ mod tests {
             (index, 7u64, membership, catalog, tail, tail_bytes, objects, sessions, settings, 0u64);
         let bytes = codec::encode(&(SnapshotMeta::default(), state, requests, WriteCounts::new()));
         Applied::from_image(Image::decode_format5(&bytes).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn renewals_of_a_repair_expire_no_other_session() {
+        for (task, expected) in [(Task::Repair, false), (Task::Upload, true)] {
+            let mut applied = Applied::default();
+            let openings = [Task::ConditionalUpdate, task].map(Command::OpenSession);
+            let renewals = vec![Command::RenewSession(SessionId(2)); RECORDED_RENEWALS];
+            for command in openings.into_iter().chain(renewals) {
+                applied.apply_proposal(&Proposal::new(command, 0).into()).unwrap();
+            }
+            assert_eq!(applied.has_missed_renewals(SessionId(1)), expected);
+        }
     }
 
     #[test]

@@ -7,6 +7,8 @@ The restore then replaces newer versions and revives deleted documents. A key ro
 
 **Cause.** These commands are proposed as `Maintenance`, and `cancel_proposal` in `log/cancellation.rs` makes only the refusals of requests final.
 
-**Proposed fix.** Give the creation of a background job, `RotateKey` and `SetClusterVersion` a `cancellation_id`.
+**Fix.** `Maintenance::needs_cancellation` gives the creation of a background job, `RotateKey` and `SetClusterVersion` a `cancellation_id`. Their
+refusal then counts only once the chain excludes them, and a command that has applied gets 200.
 
 **Test.** `test_restore_job_that_the_leader_falsely_refuses_gets_no_429` in `tests/known_bugs/test_lying_servers.py`.
+Also `rotation_that_the_leader_applies_and_refuses_succeeds`.
